@@ -54,8 +54,8 @@ func (c *Client) Get(ctx context.Context, name string, opts ReadOptions) ([]byte
 	return body.Bytes(), r.info, nil
 }
 
-// Download reads an object into a file. The file is replaced whole, or not at all, and keeps its permissions.
-// A symbolic link is followed, and stays.
+// Download reads an object into a file. The file is replaced whole, or not at all, and keeps its permissions,
+// and its owner and group where the caller may set them. A symbolic link is followed, and stays.
 func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptions) (Info, error) {
 	path, replaced, err := destination(path)
 	if err != nil {
@@ -70,6 +70,7 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 	defer file.Close()
 	if replaced != nil {
 		_ = file.Chmod(replaced.Mode().Perm()) // some file systems have no permissions to keep
+		keepOwner(file, replaced)
 	}
 	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: file, empty: func() error { return file.Truncate(0) }}
 	if err := r.run(ctx); err != nil {

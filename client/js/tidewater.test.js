@@ -136,3 +136,11 @@ test("at a site's host name, no other version and no other bucket stands in", as
   assert.equal((await tidewater.get("maps/north")).version, 9);
   await assert.rejects(tidewater.get("maps/north", { version: 4 }), { status: 400 });
 });
+
+test("a watch of a name that exists leaves a box that is out of touch", async (t) => {
+  const cutOff = await box(t, (response) => response.writeHead(200, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }).end("v5"));
+  const inTouch = await box(t, serve(6));
+  const watch = new Tidewater([cutOff.url, inTouch.url], patient).watch("b/k", { signal: AbortSignal.timeout(30_000) });
+  assert.equal((await watch.next()).value.version, 5);
+  assert.equal((await watch.next()).value.version, 6);
+});

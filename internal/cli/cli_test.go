@@ -20,17 +20,21 @@ import (
 
 // run gives a command one server as both of its URLs.
 func run(t *testing.T, handler http.HandlerFunc, args ...string) (output string, err error) {
+	var out strings.Builder
+	err = runTo(t, &out, handler, args...)
+	return out.String(), err
+}
+
+func runTo(t *testing.T, out io.Writer, handler http.HandlerFunc, args ...string) error {
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(Commands(t.TempDir())...)
-	var out strings.Builder
-	root.SetOut(&out)
+	root.SetOut(out)
 	root.SetErr(io.Discard)
 	root.SetIn(strings.NewReader("bytes"))
 	root.SetArgs(append(args, "--url", server.URL, "--admin-url", server.URL))
-	err = root.ExecuteContext(t.Context())
-	return out.String(), err
+	return root.ExecuteContext(t.Context())
 }
 
 // folderWithFile returns the paths of both.
@@ -117,6 +121,23 @@ func TestRmAndGetDoNotTakeAStaleDeletionForFinal(t *testing.T) {
 		if !errors.Is(err, client.ErrStale) {
 			t.Errorf("%s gave: %v", verb, err)
 		}
+	}
+}
+
+func TestGetAddsToTheFileThatIsItsStandardOutputAndDoesNotReplaceIt(t *testing.T) {
+	_, path := folderWithFile(t)
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	err = runTo(t, log, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Version", "5")
+		fmt.Fprint(w, ", object")
+	}, "get", "menus/north", path)
+	fmt.Fprint(log, ", more")
+	if got, _ := os.ReadFile(path); err != nil || string(got) != "text, object, more" {
+		t.Errorf("get gave %v, and the file has %q", err, got)
 	}
 }
 

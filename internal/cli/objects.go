@@ -89,7 +89,7 @@ func get(in *invocation) *cobra.Command {
 		c.Remember(name, minVersion)
 		opts.Progress = bar.update
 		var info client.Info
-		if len(args) == 2 && args[1] != "-" {
+		if len(args) == 2 && args[1] != "-" && !leadsTo(args[1], in.out) {
 			info, err = download(cmd, c, name, args[1], opts)
 		} else {
 			var body []byte
@@ -125,6 +125,17 @@ func download(cmd *cobra.Command, c *client.Client, name, to string, opts client
 		return info, os.WriteFile(to, body, 0o666)
 	}
 	return c.Download(cmd.Context(), name, to, opts)
+}
+
+// leadsTo reports whether a path, such as /dev/stdout, names the file behind a stream. To replace that would lose what else is written to it.
+func leadsTo(path string, stream io.Writer) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	opened, openedErr := file.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 func ls(in *invocation) *cobra.Command {

@@ -19,4 +19,5 @@ An independent tester judged the change to "a watch of a deleted name leaves a b
 box now refuses once before it answers. The change was needed, since a read now looks past a stale deletion, and its assertions are
 the same. But it is **less strict**. If `watch` is made to keep to its first box, the old test fails on the old client, and the new one
 passes, as does every other JavaScript test. A watch of a name that exists still depends on asking the boxes in turn, so it needs a
-test of its own, with a stale 200 in place of the stale 404.
+test of its own, with a stale 200 in place of the stale 404. It now has one, which the tester wrote: "a watch of a name that exists
+leaves a box that is out of touch". That fails if `watch` keeps to its first box.
