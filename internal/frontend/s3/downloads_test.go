@@ -218,6 +218,19 @@ func TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish(t *te
 	}
 }
 
+// This is expected to fail: see journal/bugs/s3-second-head-hides-the-first.md.
+func TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes(t *testing.T) {
+	r := tool{newRig(t)}
+	for _, size := range []int{2 << 20, 3 << 20} {
+		r.put("tiles", strings.Repeat("a", size))
+		must(r.HeadObject(r.ctx, &sdk.HeadObjectInput{Bucket: r.bucket, Key: new("tiles")}))
+	}
+	if last, err := r.GetObject(r.ctx, r.part("1048576-2097151")); err == nil {
+		last.Body.Close()
+		t.Skip("known bug: s3-second-head-hides-the-first: the first client's last part is the second client's middle one")
+	}
+}
+
 // This is expected to fail: see journal/bugs/s3-download-spliced.md.
 func TestKnownIssueADownloadThatChangesBoxIsNotSpliced(t *testing.T) {
 	var network s3.Config

@@ -37,6 +37,8 @@ type sighting struct {
 type history struct {
 	// sized is from its latest HEAD, until it has had all of that version.
 	sized sighting
+	// heads has the latest HEAD of each of the last few versions, since several clients may be behind one reader.
+	heads []sighting
 	// listed is when it last listed the bucket, which gave it this name's size too.
 	listed    time.Time
 	downloads []download
@@ -107,6 +109,11 @@ func (h *history) splicedBy(asked string, next sighting) (sighting, bool) {
 	if h.isMiscut(asked, next) {
 		return h.sized, true
 	}
+	for _, told := range h.heads {
+		if told.cutsShort(asked, next) {
+			return told, true
+		}
+	}
 	for _, d := range h.downloads {
 		pause := longPause
 		if h.sized.version != 0 && h.sized.version != d.version || h.listed.After(d.at) {
@@ -135,6 +142,19 @@ func (h *history) isMiscut(asked string, next sighting) bool {
 		return told.mayBePart(told.spanOf(asked))
 	}
 	return told.size != next.size && told.isToolsPart(told.spanOf(asked))
+}
+
+// cutsShort reports whether a request is for the last part of this version, and would leave out the end of a longer one.
+// If that part ends on a whole unit, the longer one has such a part too. Then only a cut is reason enough to refuse it, and not for long.
+func (s sighting) cutsShort(asked string, next sighting) bool {
+	span := next.spanOf(asked)
+	if span.End() != s.size || next.size <= s.size || !s.mayBePart(span) {
+		return false
+	}
+	if s.size%partUnit == 0 {
+		return (s.stale || next.stale) && next.at.Sub(s.at) <= shortPause
+	}
+	return next.at.Sub(s.at) <= longPause
 }
 
 // goesOnWith reports whether a request may be for more of a download. A range that follows a publish may as well
@@ -174,6 +194,10 @@ func (h *history) downloadOf(version object.Version) int {
 // noteSize notes a HEAD. It forgets no download, since it may be another client's at that address.
 func (h *history) noteSize(s sighting) {
 	h.sized = s
+	if s.version != 0 {
+		h.heads = slices.DeleteFunc(h.heads, func(told sighting) bool { return told.version == s.version })
+		h.heads = appendLatest(h.heads, s, maxDownloads)
+	}
 	h.allowRepeats()
 }
 
@@ -239,7 +263,7 @@ func (h *history) owesPartOf(version object.Version) bool {
 }
 
 func (h *history) isEmpty() bool {
-	return h.sized.version == 0 && len(h.downloads) == 0 && len(h.transfers) == 0
+	return len(h.heads) == 0 && len(h.downloads) == 0 && len(h.transfers) == 0
 }
 
 // appendLatest is append, but drops the oldest element if there would be more than a limit.

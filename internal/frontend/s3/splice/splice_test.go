@@ -121,6 +121,35 @@ func TestAnotherClientsHeadDoesNotFreeADownloadToBeSpliced(t *testing.T) {
 	})
 }
 
+func TestARangeThatWasCutForAShorterVersionIsRefusedWhoeverHasAskedForTheSizeSince(t *testing.T) {
+	const shorter = 8*mb + 100
+	last := fmt.Sprintf("bytes=%d-%d", 8*mb, shorter-1)
+	for _, learnSize := range []func(*box){(*box).head, (*box).list} {
+		scenario(t, func(b *box) {
+			b.serve(1, shorter)
+			b.head()
+			b.serve(2, 12*mb)
+			learnSize(b)
+			b.get(part(0), served)
+			b.get(part(1), served)
+			b.get(last, object.NotNow)
+			b.get(part(2), served) // for the other client
+		})
+	}
+}
+
+func TestASizeThatWasGivenInACutHoldsBackThePartThatEndsThereForAMinute(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.serveStale(1, 8*mb)
+		b.head()
+		b.serve(2, 12*mb)
+		b.download(0)
+		b.get(part(1), object.NotNow)
+		time.Sleep(61 * time.Second)
+		b.download(0, 1, 2)
+	})
+}
+
 func TestTwoHalvesOfDownloadsDoNotPassForOneWhole(t *testing.T) {
 	scenario(t, func(b *box) {
 		b.serve(1, 8*mb)

@@ -1,0 +1,18 @@
+# s3-second-head-hides-the-first: a download got the new version's parts, cut for the old one's size
+
+**Found by** the outside check, once, by its rule `joined`.
+
+**Showed.** A tool's `HEAD` got the old version in a cut. The cut healed, and another client at that address sent a `HEAD`. The first one's ranges then got the new version, and its file was no version's.
+
+**Cause.** The box kept only an address's latest `HEAD`, and a download that has had no part has nothing else to be known by.
+
+**Fix.** It keeps the sizes that it gave for the last four versions, whatever is asked or finished since. As with [a copy](s3-recursive-move-truncated.md), the range itself shows
+what it was cut for: a part that stops where one of those did, and short of the end, is refused. The other client's parts don't stop there.
+
+**Open.** They do if the old size is of whole mebibytes. The first client's last part is then the very same request as one of the second's, from the same address and key, so no box can refuse one alone.
+The box refuses both for a minute if a cut is involved. After a plain publish it serves both, since the second client is owed the new version. A last part with no end, as `aws` sends, is safe.
+
+**Test.** `TestARangeThatWasCutForAShorterVersionIsRefusedWhoeverHasAskedForTheSizeSince` and `TestASizeThatWasGivenInACutHoldsBackThePartThatEndsThereForAMinute`
+in `internal/frontend/s3/splice`, which fail without the fix. `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes` is expected to fail.
+
+**Cost.** That minute's refusal. A reader that has sent a `HEAD` keeps its place among the 1,024 until others push it out.
