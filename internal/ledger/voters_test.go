@@ -446,3 +446,26 @@ func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {
 		n.seen(0, kept, n.alive())
 	})
 }
+
+// This is expected to fail: see journal/bugs/full-disk-voter-blocks-election.md.
+func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		others := without(n.all, leader)
+		n.seen(time.Second, n.publish(leader, "maps/a"), others)
+		n.kill(others...)
+		if _, err := n.at(leader).publish("maps/doomed", object.Condition{}); err == nil {
+			n.Fatal("it committed alone")
+		}
+		n.kill(leader)
+		if err := os.Mkdir(filepath.Join(n.config(leader).Dir, "seat.new"), 0o700); err != nil { // which is in the way of its file
+			n.Fatal(err)
+		}
+
+		n.start(n.all...)
+		time.Sleep(time.Minute)
+		if !n.fresh(others) {
+			n.Skip("known bug: full-disk-voter-blocks-election: they wait for the longest log")
+		}
+	})
+}

@@ -13,6 +13,6 @@ The same came of cutting its links to two of the others (`half-cut-voter-blocks-
 see [three-voters-and-a-restart](three-voters-and-a-restart.md).
 
 **Test.** `TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther` in `internal/ledger`, which fails both ways without the fix.
-`TestAClearanceAlwaysCoversWhatWasCommitted` in `internal/ledger/voting` now checks the lowered bound too.
+`TestAClearanceAlwaysCoversWhatWasCommitted` in `internal/ledger/voting` now checks the lowered bound too. `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` is expected to fail.
 
 **Cost.** An election that takes over 6 s outlives one old disk, as promised, where five answers might have outlived two.
