@@ -11,3 +11,7 @@ An independent check of the tests of the catalogue, retention, snapshots and rel
 
 The check itself changed two, and somebody else should judge them. `applyOne` in `internal/ledger/catalog/members_test.go` passes each request through the leader's
 test, where a join token's limits now are; every expectation is as it was. `FuzzHistory` has more seeds and fields, and one more comparison.
+
+A later independent tester judged the deletion of `TestBoxesOfTwoBuildsMakeWayAlike`, and found it sound. That test could only skip or pass, and it fed the
+catalogue a field that nothing sets any more. Of [the two that replace it](../bugs/upgrade-splits-origin-buckets.md), one fails if the field is set, and the
+other without the entries that make way. Neither compares two builds, so that was done on real boxes, which agreed.

@@ -23,3 +23,6 @@ That mended this case, and in 12 of the simulation's first 24 seeds it left fail
 
 **Cost.** A tenure's row has the tick at which it ended. A few more files may be set aside after a recovery. `progress` is 28 bytes longer,
 and is written twice for each batch of entries. An earlier build takes the longer file for a damaged one, and goes without it for one start.
+
+**Attack.** An independent tester copied three voters under 32 writers, put them back, and took the ledger from four holders. In three minutes none of 543
+acknowledged files was deleted everywhere, and 209 were set aside.

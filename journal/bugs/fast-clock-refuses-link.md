@@ -16,3 +16,5 @@ questions a second at most, and dials nobody for them, so no trusted box's load 
 `TestAStolenParentCannotPlayBackASignedDate` shows that the nonce is needed.
 
 **Cost.** One more small file among a box's credentials, a new field in a poll and in its answer, and a new kind of message.
+
+**Attack.** An independent tester reran the case, which passes. The signed date was only read, and no fault was found in it.

@@ -11,3 +11,6 @@
 **Test.** `TestAFleetThatJoinsAtOnceOverLongLinksIsAdmitted` in `internal/ledger`, which fails without the fix. It also shows that a limit is met exactly.
 
 **Cost.** None.
+
+**Attack.** An independent tester twice had 24 real boxes join at once by a token for ten, and killed the leader within a second. Exactly ten were admitted, and
+every voter listed the same ten.

@@ -16,3 +16,7 @@ see [three-voters-and-a-restart](three-voters-and-a-restart.md).
 `TestAClearanceAlwaysCoversWhatWasCommitted` in `internal/ledger/voting` now checks the lowered bound too. `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` is expected to fail.
 
 **Cost.** An election that takes over 6 s outlives one old disk, as promised, where five answers might have outlived two.
+
+**Attack.** An independent tester reran both cases (eight outages), and those of two-old-disks-fork and restored-voters-fork with one variation each. In seven
+more outages the last leader was half cut off, and in five of them another voter's disk was old or empty. Publishing always went on within 10 s, no number was
+given twice, and the last 300 publishes before each were there.

@@ -11,3 +11,6 @@
 **Test.** `TestALookAtAnOlderReleasesDiskLeavesItInThatFormat` in `internal/box`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester looked at a real disk of 903b918. No file's bytes changed, in the data or the credentials, and that release started on it
+again.

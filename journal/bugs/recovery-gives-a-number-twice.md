@@ -16,3 +16,7 @@ changes of the voters. So nothing in the log is lost, and the old numbers count 
 
 **Cost.** With four or five voters, a publish that was acknowledged just before the failure may come back under a new number, and its old one gets 503.
 A publish that was in doubt takes effect after the recovery, so a client that saw a version which was given up may be given that one as newer.
+
+**Attack.** An independent tester reran the case, and recovered on a follower of five voters that had saved 60 acknowledged publishes and never heard of their
+commit. All 60 came back under new numbers, with their bytes, and the 20 that were counted had three copies each. A recovery on a leader that had been cut off
+for two minutes left every name readable.

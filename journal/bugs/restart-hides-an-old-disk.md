@@ -13,3 +13,6 @@ would try, and committed another entry in its place.
 **Test.** `TestARestartDoesNotMakeAnOldDiskGood` in `internal/ledger`, which fails without the fix.
 
 **Cost.** One empty file, which the release before ignores.
+
+**Attack.** An independent tester varied the case of two-old-disks-fork, restarting all four running voters twice. They still waited for the fifth, and nothing
+was lost. The two old disks were still short then, so only the test covers two that have caught up.

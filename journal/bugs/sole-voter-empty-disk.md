@@ -14,3 +14,6 @@ then showed `sole-voter-old-credentials-fork`: with credentials from a copy, or 
 `TestTheOnlyVoterOnAnEmptyDiskDoesNotLeadByAnOldRecordOfItsProgress` fails with that fix put back.
 
 **Cost.** None.
+
+**Attack.** An independent tester showed that fork on real boxes, twice with credentials from a copy and once after a reboot. With the fix undone, the box waits
+in both cases.

@@ -14,3 +14,5 @@ the moment of asking. So the upgraded box took every answer for a new confirmati
 Real boxes of the two builds now mark their answers within 10 s.
 
 **Cost.** None.
+
+**Attack.** An independent tester cut off a site that had one trusted box of each build. Both marked their answers stale 11 s after a publish.

@@ -24,3 +24,6 @@ Three real boxes, one on 903b918, had 24, 24 and 48 records after 32 fetches. Wi
 **Cost.** A write to a full bucket with an origin may take a few more commits. Until then the bucket is over its quota by variants, and never by versions.
 Each variant counts as 4 KiB at least, and toward the 250,000 records. A box that still runs c26a92f, or another build from before this fix,
 sets the field when it fetches, so don't run those beside 903b918.
+
+**Attack.** An independent tester made 1,250 reads of 80 pages through a quota of 600 kB, 16 at a time, while seven real boxes were upgraded from 903b918. At
+each of six stages every box had as many records, the trusted boxes' listings were the same, and the bucket was within its quota. No page had wrong bytes.

@@ -15,3 +15,6 @@ It now vets requests side by side, unless they are of one token, one bucket, or 
 
 **Cost.** A join takes one more commit. A leader that had not been upgraded when a token was ended still honours it:
 [end it again](../../docs/guides/upgrading.md) afterwards.
+
+**Attack.** An independent tester used up one join token and ended another while one voter of three ran 903b918, and then upgraded that one. The joins that
+should fail did, and the three kept one roster.

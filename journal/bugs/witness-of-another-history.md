@@ -19,3 +19,6 @@ ends the stop for good. A second ledger that an earlier build founded has no lin
 `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` is expected to fail. It also shows that a forced recovery ends the stop while the thief goes on.
 
 **Cost.** In a ledger that this build founds, each entry and each head is up to 8 bytes longer.
+
+**Attack.** An independent tester upgraded seven real boxes from 903b918, restarted them all in the middle, and forced a recovery afterwards. Nothing stopped or
+was lost, and a case of two-ledgers passes. No thief was run on real boxes.
