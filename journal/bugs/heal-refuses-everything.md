@@ -7,11 +7,13 @@
 **Cause.** A box that had heard that it was behind held every read, whatever its name, and then refused it.
 
 **Fix.** Names that have not changed are served: see [thin-link-worse-than-cut](thin-link-worse-than-cut.md). For one that has, the trusted box's opinion now
-comes with a loan: the name's newest record and its variants', sealed with the asker's nonce. The read fetches by that, and is marked stale. Nothing lent is stored.
+comes with a loan: the name's newest record and its variants', sealed with the asker's nonce. The read fetches by that, and is marked stale. A loan that is used is [kept](loan-forgotten-in-a-cut.md), apart from the catalogue.
 A loan is made only within one history, and used only while the box's own settings, rules, tokens and recoveries are the lender's, since the frontends and the gate go by those.
 
 **Open.** So a name still waits for the catalogue, and is refused after 9 s, if its bucket's settings or rules have changed too, or any token has and the bucket is private, or there
 has been a recovery. Lending those as well has not been tried: every frontend would need a second source of settings. Listings wait too.
+An independent check saw two more refusals at a box that is being lent, neither of which has been tried or has a test: a `_redirects` rule is held for 9 s, and refused to a client with a lent release's cookie;
+and the first `?version=N` of a lent version gets 503, since its wait ends before the question is put.
 
 **Test.** `loan_test.go` in `internal/read/delivery`, `internal/read/version` and `internal/ledger`; `TestNorDoesOneThatWasLentASecret` in `internal/auth/private`, and
 `TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback` in `internal/frontend/web`. The case passes: the new version took 4 s.

@@ -9,9 +9,10 @@ and gave 503 to its own readers with cookies.
 
 **Fix.** A loan is written to disk before anything is answered by it, and kept until the catalogue has got as far. A box that is not fresh decides by its catalogue and its kept loans together,
 by the usual rules. If a loan can't be kept, it is not used. Placement leaves alone a version that is beyond the box's position.
+The same check saw a page whose deletion was lent refused in place of its fallback. It now gets that.
 
 **Test.** `TestABoxThatIsCutOffAgainDoesNotGoBackFromWhatItWasLent` and `TestNothingIsAnsweredByALoanThatCannotBeKept` in `internal/read/delivery`, which fail without the fix;
-`loan_test.go` in `internal/read/version` and `internal/ledger`; `internal/ledger/borrowed`.
+`loan_test.go` in `internal/read/version` and `internal/ledger`; `internal/ledger/borrowed`. The check's script passes, also with a restart in the second cut.
 
 **Cost.** A new folder, `ledger/loans`, of at most 32 MB, which earlier builds ignore. The first read by each loan waits for a small synced write. With about 8,000 names kept, or a disk that takes
 no writes, other changed names wait for the catalogue. In a cut, a box that has answered by a loan and can't get those bytes whole gives 503, unless it knows the version just before: a deletion may lie between.

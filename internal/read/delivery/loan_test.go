@@ -190,3 +190,34 @@ func TestNothingIsAnsweredByALoanThatCannotBeKept(t *testing.T) {
 		}
 	})
 }
+
+// A deletingLedger is lent the deletion of b/map.
+type deletingLedger struct{ borrowingLedger }
+
+func (l deletingLedger) Opinion(object.Name) object.Opinion { return object.Changed }
+
+func (l deletingLedger) Loan(name object.Name) *object.Loan {
+	loan := l.borrowingLedger.Loan(name)
+	loan.Newest.Deleted = name == "b/map"
+	return loan
+}
+
+func TestALentDeletionIsEnoughForTheFallback(t *testing.T) {
+	l := line(3, 2)
+	stuckAt := new(atomic.Uint64)
+	stuckAt.Store(2)
+	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
+		if box != "c0" {
+			return whole
+		}
+		return deletingLedger{borrowingLedger{Catalog: whole, stuckAt: stuckAt, isCutOff: new(atomic.Bool), kept: new(sync.Map)}}
+	}
+	scenario(t, l, func(r *rig) {
+		index := r.publish("b/index.html", kb, "c0")
+		r.publish("b/map", kb, "c0")
+		r.publish("b/map", kb, "a0")
+		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: "b/map"}); o.Record.Version != index.Version {
+			t.Errorf("the deleted page got version %d (%v)", o.Record.Version, o.err)
+		}
+	})
+}
