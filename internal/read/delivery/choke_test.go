@@ -151,6 +151,30 @@ func TestBytesThatAreLateFromTwoHoldersInTouchAreNoReasonToServeAnOldVersion(t *
 	})
 }
 
+// A full uplink drops packets, and a connection that loses several in a row carries nothing for seconds, while the others go on.
+func TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff(t *testing.T) {
+	l := line(4, 1)
+	uplink := &thinUplink{slower: 190 * time.Millisecond}
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		r.publish("b/map", kb, "d0")
+		newest := r.publish("b/map", kb, "a0")
+		clip := r.publish("b/clip", 2*mb, "b0")
+		time.Sleep(time.Hour)
+		stallEnds := time.Now().Add(4 * time.Second)
+		r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+			return from != "a0" && to != "a0" || time.Now().After(stallEnds)
+		})
+		var readers sync.WaitGroup
+		readers.Go(func() { r.get("d0", clip.Name) })
+		o := r.try("d0", api.Query{Name: newest.Name})
+		readers.Wait()
+		if o.Record.Version != newest.Version {
+			r.t.Skipf("known bug: burst-on-real-tcp-gets-old: version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+	})
+}
+
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {
 	l := line(4, 1)
 	uplink := new(thinUplink)
