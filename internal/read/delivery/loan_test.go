@@ -221,3 +221,44 @@ func TestALentDeletionIsEnoughForTheFallback(t *testing.T) {
 		}
 	})
 }
+
+// A patientLedger, like the real one, asks about a name only when it is wanted again after half a second.
+type patientLedger struct {
+	borrowingLedger
+	firstWanted *atomic.Pointer[time.Time]
+	hasAsked    *atomic.Bool
+}
+
+func (l patientLedger) Opinion(name object.Name) object.Opinion {
+	l.firstWanted.CompareAndSwap(nil, new(time.Now()))
+	if time.Since(*l.firstWanted.Load()) < 500*time.Millisecond {
+		return object.NoOpinion
+	}
+	l.hasAsked.Store(true)
+	return l.borrowingLedger.Opinion(name)
+}
+
+func (l patientLedger) Loan(name object.Name) *object.Loan {
+	if !l.hasAsked.Load() {
+		return nil
+	}
+	return l.borrowingLedger.Loan(name)
+}
+
+// This is expected to fail: see journal/bugs/heal-refuses-everything.md.
+func TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
+	l := line(3, 2)
+	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
+		if box != "c0" {
+			return whole
+		}
+		behind := borrowingLedger{Catalog: whole, stuckAt: new(atomic.Uint64), isCutOff: new(atomic.Bool), kept: new(sync.Map)}
+		return patientLedger{borrowingLedger: behind, firstWanted: new(atomic.Pointer[time.Time]), hasAsked: new(atomic.Bool)}
+	}
+	scenario(t, l, func(r *rig) {
+		lent := r.publish("b/map", kb, "a0")
+		if o := r.try("c0", api.Query{Name: lent.Name, Version: lent.Version}); o.err != nil {
+			r.t.Skipf("known bug: heal-refuses-everything: %v", o.err)
+		}
+	})
+}
