@@ -68,6 +68,31 @@ Those of 6x3 had three cores, but for 24655, and that of 50x4 had seven.
 P10, P12 and P14 were broken only in the three ways that no system can avoid. P4, P29, P30, P49, P51, P52, P56, P59 and P60 are not checked.
 All the others held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked. No run lost a saved byte, gave a wrong one, or took back a client that remembers.
 
+### Seed 46528 again
+
+It was replayed to test [a fix](../bugs/mute-cut-refuses-old-version.md), by that fix's author, on cores that other tests shared.
+
+| build | verdict |
+| --- | --- |
+| a first form of the fix | **Broken:** 1 read behind a one-way cut (P16), and 1 S3 download whose ranges were not of its HEAD's version (P38). A second HEAD had come from its address after a heal. |
+| `82a474e` | **Broken:** the fix stopped ten boxes. `2bcbf01` mends that. |
+| `2bcbf01` | **Broken:** 5 reads behind a one-way cut (P16), and 1 answer that stopped short, where it could have been refused (P10). |
+
+Seed 76322 was not replayed. Other reads at that site took up to 8.2 s then, which fits the same cause, but doesn't show it.
+
+### A check of three changes to the judge
+
+Commit `5c41edb` gave the judge three new excuses. Someone who didn't write them held them against the list of promises.
+
+- **No deadline for a repair while a disk is full: too wide.** P27 asks only for room, and one full disk anywhere was enough. Now the boxes
+  in reach that are not full must be unable to make a floor.
+- **A release counts as a possible deletion: too wide.** Only a release of the newest version makes one (P26). An unanswered release of any older version
+  excused a fallback or a missing file for the rest of the run. Now it must be of the version in question, or a later one.
+- **Puts that nobody waits for are exempt from `recovers`: sound.** They have no answer to judge, and every other put is still held to P40.
+  But `unawaited` wants them published only with no box down, no cut and no disk full. So during a fault, P57 is checked only for their order.
+
+The first two each have a planted violation that the judge missed, and now finds. The records of seeds 24655, 96269, 55302 and 82198 have as many violations by the narrower rules as by the wider.
+
 ## The fault check's stricter judge
 
 [Its new rules](../bugs/blind-judges.md) were run on builds from `b2b2441` to `283cfdf`: CI's part of the fault check three times, with seed 1;

@@ -12,7 +12,13 @@ If the search did end in time, the last fetch might still begin with a holder be
 **Fix.** A fetch that is 2 s late has the read's other choices sought beside it, and a miss takes that result. A search that put all its own questions
 is dated by its start, so a read that joins it need not repeat it. A late read fetches its start from the boxes that have just answered. It takes no less to count as out of reach.
 
-**Test.** `oneway_test.go` in `internal/read/delivery`, whose two tests fail without the fix.
+At first, beside the change that keeps loans, that search had no catalogue, and stopped the box. The next commits mended it.
+
+**Open.** Seed 46528 still showed it with the fix, on a busy machine: 5 reads at one box, in one of three such cuts. Each was owed a version about a minute old, in the next site.
+Their cause has not been traced. One way is left that fits: a search has no result until its last question has ended, and each holder that is heard again
+meanwhile is asked anew, for 3 s. Taking what a search has found when the read's time is up has not been tried.
+
+**Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the fix. `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` is expected to fail.
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s.

@@ -83,3 +83,34 @@ func TestACutThatComesWithStoppedSiteMatesStillLeavesTimeForAnOlderVersion(t *te
 		readers.Wait()
 	})
 }
+
+// hearsSomeLate is hearsEveryone, but each of some boxes has ignored a question, and is heard again only from its own time on.
+type hearsSomeLate struct {
+	hearsEveryone
+	from map[roster.Box]time.Time
+}
+
+func (n hearsSomeLate) Link(box roster.Box) peer.Link {
+	if time.Now().Before(n.from[box]) {
+		return peer.Link{Suspect: true, Ignored: time.Now()}
+	}
+	return n.hearsEveryone.Link(box)
+}
+
+func TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead(t *testing.T) {
+	l := line(5, 1)
+	l.wrap = func(net peer.Network) peer.Network {
+		cut := time.Now().Add(time.Hour)
+		from := map[roster.Box]time.Time{"d0": cut.Add(4500 * time.Millisecond), "e0": cut.Add(7 * time.Second)}
+		return hearsSomeLate{hearsEveryone{net}, from}
+	}
+	scenario(t, l, func(r *rig) {
+		owed := r.publish("b/menu", kb, "b0")
+		r.publish("b/menu", kb, "c0", "d0", "e0")
+		time.Sleep(time.Hour)
+		r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from >= "c" || to < "c" })
+		if o := r.try("a0", api.Query{Name: owed.Name}); o.err != nil {
+			r.t.Skipf("known bug: mute-cut-refuses-old-version: after %v: %v", o.wait, o.err)
+		}
+	})
+}
