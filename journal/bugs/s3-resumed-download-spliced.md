@@ -9,8 +9,7 @@
 **Fix.** A box remembers each transfer of more than one piece until it has sent all of it, by address and name, whatever its size. It refuses a range with no condition that is the rest of one, if that
 would be of another version. A `HEAD` doesn't clear that. The first form of the fix said only 503, and rclone was still trying after 200 s, so it might have outlasted the box's five minutes.
 So after 20 s the refusal is 412, for a download in parts too.
-
-**Open.** As there, a tool that resumes at another box is not seen. Nor is one that loses bytes after the box has handed all of them to its kernel, or one at a box that has restarted or has had 1,024 other downloads since.
+What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 
 **Test.** `TestATransferThatWasBrokenOffIsResumedOnlyFromItsOwnVersion` in `internal/frontend/s3`, and `TestAToolThatKeepsRetryingIsToldToStopBeforeItIsForgotten` in its `splice`, which fail without the fix. In the tester's script rclone now begins again, and its file is whole.
 

@@ -8,8 +8,7 @@
 
 **Fix.** After a `HEAD` and a `GET` that was broken off, the same `GET` is refused if it would bring another version. A listing [now counts as the `HEAD`](s3-sync-spliced-by-a-cut.md). A new `HEAD` ends that, and so does a minute.
 See [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
-
-**Open.** Here the `HEAD` of another client at that address ends it too. Otherwise a cut that broke off one reader's transfer would keep the old version from all of them.
+What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 
 **Test.** `TestAGetThatIsRepeatedIsNotAnsweredWithLessThanCameTheFirstTime` in `internal/frontend/s3/splice`, which fails without the fix. The tester's download now fails.
 

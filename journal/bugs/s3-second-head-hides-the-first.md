@@ -7,12 +7,10 @@
 **Cause.** The box kept only an address's latest `HEAD`, and a download that has had no part has nothing else to be known by.
 
 **Fix.** It keeps the sizes that it gave for the last four versions, whatever is asked or finished since. As with [a copy](s3-recursive-move-truncated.md), the range itself shows
-what it was cut for: a part that stops where one of those did, and short of the end, is refused. The other client's parts don't stop there.
-
-**Open.** They do if the old size is of whole mebibytes. The first client's last part is then the very same request as one of the second's, from the same address and key, so no box can refuse one alone.
-The box refuses both for a minute if a cut is involved. After a plain publish it serves both, since the second client is owed the new version. A last part with no end, as `aws` sends, is safe.
+what it was cut for: a part that stops where one of those did, and short of the end, is refused. The other client's parts don't stop there, unless that size is of whole mebibytes. Then both are refused for a minute, if a cut is involved.
+What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 
 **Test.** `TestARangeThatWasCutForAShorterVersionIsRefusedWhoeverHasAskedForTheSizeSince` and `TestASizeThatWasGivenInACutHoldsBackThePartThatEndsThereForAMinute`
-in `internal/frontend/s3/splice`, which fail without the fix. `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes` is expected to fail.
+in `internal/frontend/s3/splice`, which fail without the fix.
 
 **Cost.** That minute's refusal. A reader that has sent a `HEAD` keeps its place among the 1,024 until others push it out.

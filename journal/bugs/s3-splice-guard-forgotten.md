@@ -9,8 +9,7 @@
 **Fix.** One mechanism, `internal/frontend/s3/splice`, now serves this and [its](s3-resumed-download-spliced.md) [siblings](s3-retried-get-spliced.md). It keeps what each address has
 under way: its latest `HEAD`, each version whose parts don't yet make up whole files, and each unfinished transfer. No `HEAD` ends a download. A part is any range of whole mebibytes.
 For a minute after a restart, a later part of a download that the box knows nothing of is refused, if the name may have been served in another version before.
-
-**Open.** See s3-download-spliced. Also a tool that pauses for over a minute after such a `HEAD` or restart, and parts that are under 5 MiB and not of whole mebibytes.
+What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 
 **Test.** `TestAnotherClientsHeadDoesNotFreeADownloadToBeSpliced` and `TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten` in that package, whose parts are of 4 MiB. Each fails without its rule.
 The check's script now has all four of its downloads refused.

@@ -8,12 +8,10 @@
 
 **Fix.** A listing counts as a `HEAD` of every name in the bucket, for a day, and takes the place of an earlier `HEAD`.
 A client is now an address and a key. Only a key can list, so a player with none is not taken for a tool that shares its address.
-
-**Open.** A publish still splices a download whose client sent this box neither, and sends no `If-Match`. No box can mend that. Take a player that reads one range and, 10 s after a publish, the next.
-It is owed the new version. A tool that learns the size from its first part sends the same two requests at the same times, so it gets the same answers.
+What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 
 **Test.** `TestAPublishDuringASyncFailsItAndSplicesNothing` in `internal/frontend/s3` and `TestAListingTakesThePlaceOfAnEarlierHead` in its `splice`, which fail without the fix.
-The tester's first `sync` now fails, and the second gets the new version. `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish` is expected to fail.
+The tester's first `sync` now fails, and the second gets the new version.
 
 **Cost.** A client that has listed the bucket, and has read some ranges of whole mebibytes of a name but not all, is refused such ranges of the next version.
 That lasts five minutes, or one if it lists again or sends a `HEAD`. A box remembers 1,024 such clients.

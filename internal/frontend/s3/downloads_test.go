@@ -206,7 +206,7 @@ func TestACopyInPartsThatWasCutForAShorterVersionIsRefused(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/s3-sync-spliced-by-a-publish.md.
+// This is expected to fail: see journal/bugs/s3-download-spliced.md.
 func TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish(t *testing.T) {
 	r := tool{newRig(t)}
 	r.overwrite("a")
@@ -214,11 +214,11 @@ func TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish(t *te
 	r.overwrite("b")
 	if last, err := r.GetObject(r.ctx, r.part("5242880-")); err == nil {
 		last.Body.Close()
-		t.Skip("known bug: s3-sync-spliced-by-a-publish: ranges that follow no HEAD or listing are a player's too, and get the new version")
+		t.Skip("known bug: s3-download-spliced: ranges that follow no HEAD or listing are a player's too, and get the new version")
 	}
 }
 
-// This is expected to fail: see journal/bugs/s3-second-head-hides-the-first.md.
+// This is expected to fail: see journal/bugs/s3-download-spliced.md.
 func TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes(t *testing.T) {
 	r := tool{newRig(t)}
 	for _, size := range []int{2 << 20, 3 << 20} {
@@ -227,7 +227,7 @@ func TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes(t *te
 	}
 	if last, err := r.GetObject(r.ctx, r.part("1048576-2097151")); err == nil {
 		last.Body.Close()
-		t.Skip("known bug: s3-second-head-hides-the-first: the first client's last part is the second client's middle one")
+		t.Skip("known bug: s3-download-spliced: the first client's last part is the second client's middle one")
 	}
 }
 

@@ -308,3 +308,41 @@ func TestReadsThatAreNoToolsFollowEveryChangeAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/s3-download-spliced.md.
+func TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced(t *testing.T) {
+	for way, begin := range map[string]func(*box) (next string){
+		"another client's HEAD comes before a repeat": func(b *box) string {
+			b.breaks = true
+			b.get("", served)
+			b.head()
+			return ""
+		},
+		"bytes are lost after they were sent": func(b *box) string {
+			b.get("", served)
+			return "bytes=12000000-"
+		},
+		"the tool pauses until it is forgotten": func(b *box) string {
+			b.get(part(0), served)
+			time.Sleep(6 * time.Minute)
+			return part(1)
+		},
+		"the parts are small and odd": func(b *box) string {
+			b.get("bytes=0-2999999", served)
+			return "bytes=3000000-5999999"
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			var isSpliced bool
+			scenario(t, func(b *box) {
+				b.head()
+				next := begin(b)
+				b.serve(2, 12*mb)
+				isSpliced = b.guard.Admit(who, next, &b.now) == nil
+			})
+			if isSpliced {
+				t.Skip("known bug: s3-download-spliced: the download goes on in another version")
+			}
+		})
+	}
+}
