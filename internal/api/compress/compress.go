@@ -65,7 +65,7 @@ func (p *publisher) Publish(ctx context.Context, u api.Upload) (object.Record, e
 	if !worthTrying(u) {
 		return p.Publisher.Publish(ctx, u)
 	}
-	body := &hold{memory: p.bodies}
+	body := &hold{memory: p.bodies, isFetch: u.Origin != nil}
 	defer body.release()
 	err := body.read(ctx, u)
 	body.trim()

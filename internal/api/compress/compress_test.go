@@ -116,6 +116,47 @@ func TestSlowUploadsHoldUpNoOther(t *testing.T) {
 	}
 }
 
+func TestAFetchDoesNotWaitForAPublishersPace(t *testing.T) {
+	for scenario, c := range map[string]struct {
+		sent         []int
+		wantVariants bool
+	}{
+		"one that has over half of the memory": {sent: []int{mostBytes/2 + 4*smallBytes}, wantVariants: true},
+		"two that have over half between them": {sent: []int{mostBytes / 3, mostBytes / 3}},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				box := apitest.New()
+				p := Publisher(box, noQuota)
+				slowEnded := make(chan struct{}, len(c.sent))
+				for _, sent := range c.sent {
+					stalled, client := io.Pipe()
+					defer client.CloseWithError(io.ErrUnexpectedEOF)
+					defer time.AfterFunc(patience/2, func() { client.CloseWithError(io.ErrUnexpectedEOF) }).Stop()
+					slow := text("kiosk/log.txt", sent)
+					slow.Size = -1
+					slow.Body = io.MultiReader(slow.Body, stalled)
+					go func() {
+						p.Publish(t.Context(), slow)
+						slowEnded <- struct{}{}
+					}()
+					synctest.Wait()
+				}
+				fetch := text("old/main.js", 2*smallBytes)
+				fetch.Size = -1
+				fetch.Origin = &object.Origin{}
+				rec, err := p.Publish(t.Context(), fetch)
+				if len(slowEnded) > 0 {
+					t.Errorf("it waited for %s", scenario)
+				}
+				if hasVariants := box.Position() == 3; err != nil || rec.Size != 2*smallBytes || hasVariants != c.wantVariants {
+					t.Errorf("beside %s: %v, with %d versions", scenario, err, box.Position())
+				}
+			})
+		})
+	}
+}
+
 // A busy publisher takes its time over each version, and counts those that have no variants.
 type busy struct {
 	api.Publisher

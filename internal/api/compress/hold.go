@@ -17,6 +17,9 @@ const (
 	// as long. If the line is moving it waits on, up to maxWait for all of its body.
 	patience = 30 * time.Second
 	maxWait  = 2 * time.Minute
+	// A fetch has readers waiting, and one of its bucket's few turns at the origin. Those matter more than its variants.
+	fetchPatience = 2 * time.Second
+	fetchMaxWait  = 5 * time.Second
 	// retryPause is little beside the time that a megabyte takes to come and be compressed.
 	retryPause = 20 * time.Millisecond
 )
@@ -25,6 +28,8 @@ const (
 type hold struct {
 	blocks
 	memory *memory
+	// isFetch says that the body is an origin's.
+	isFetch bool
 	// waited is how long it has waited for memory.
 	waited time.Duration
 
@@ -72,9 +77,8 @@ func (h *hold) take(ctx context.Context, bytes int64, piecemeal bool) bool {
 		return true
 	}
 	// Not in turn: a large upload that waited for a slow one would hold up all the small ones that fit beside it.
-	for !h.memory.tryTake(h, bytes, piecemeal) {
-		hopeless := h.waited >= maxWait || h.waited >= patience && !h.memory.isMoving()
-		if hopeless || !sleep.For(ctx, retryPause) {
+	for !h.memory.tryTake(h, h.held(), bytes, piecemeal) {
+		if h.hasWaitedEnough() || !sleep.For(ctx, retryPause) {
 			return false
 		}
 		h.waited += retryPause
@@ -83,6 +87,19 @@ func (h *hold) take(ctx context.Context, bytes int64, piecemeal bool) bool {
 	defer h.mu.Unlock()
 	h.taken += bytes
 	return true
+}
+
+func (h *hold) held() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.taken
+}
+
+func (h *hold) hasWaitedEnough() bool {
+	if h.isFetch {
+		return h.waited >= fetchMaxWait || h.waited >= fetchPatience && !h.memory.hasMoved(fetchPatience)
+	}
+	return h.waited >= maxWait || h.waited >= patience && !h.memory.hasMoved(patience)
 }
 
 // trim gives back the memory that is not in use.

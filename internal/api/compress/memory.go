@@ -8,6 +8,7 @@ import (
 // memory is what the bodies that are being gathered share.
 //
 // Those that take it as their bytes come could each get a part and none the whole. So they stop when half is gone, and one goes on.
+// If that one comes to have half by itself, it may be a long while about the rest. The others then share what it leaves, by the same rule.
 type memory struct {
 	totalBytes int64
 
@@ -15,20 +16,31 @@ type memory struct {
 	freeBytes int64
 	// lead is the one that may go on.
 	lead *hold
+	// large is the one that has over half, and largeBytes is how much.
+	large      *hold
+	largeBytes int64
 	// freed is when any was last given back.
 	freed time.Time
 }
 
 func newMemory(bytes int64) *memory { return &memory{totalBytes: bytes, freeBytes: bytes} }
 
-// tryTake never waits. piecemeal says that h may need more.
-func (m *memory) tryTake(h *hold, bytes int64, piecemeal bool) bool {
+// tryTake never waits. h has heldBytes already, and piecemeal says that it may need more.
+func (m *memory) tryTake(h *hold, heldBytes, bytes int64, piecemeal bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if bytes > m.freeBytes {
 		return false
 	}
-	if piecemeal && m.freeBytes-bytes < m.totalBytes/2 {
+	switch {
+	case !piecemeal:
+	case heldBytes+bytes > m.totalBytes/2:
+		m.large = h
+		m.largeBytes = heldBytes + bytes
+		if m.lead == h {
+			m.lead = nil
+		}
+	case m.freeBytes-bytes < (m.totalBytes-m.largeBytes)/2:
 		if m.lead != nil && m.lead != h {
 			return false
 		}
@@ -45,6 +57,10 @@ func (m *memory) gathered(h *hold) {
 	if m.lead == h {
 		m.lead = nil
 	}
+	if m.large == h {
+		m.large = nil
+		m.largeBytes = 0
+	}
 }
 
 func (m *memory) give(bytes int64) {
@@ -54,9 +70,9 @@ func (m *memory) give(bytes int64) {
 	m.freed = time.Now()
 }
 
-// isMoving reports whether waiting is likely to bring a turn.
-func (m *memory) isMoving() bool {
+// hasMoved reports whether any was given back within some time, so that waiting is likely to bring a turn.
+func (m *memory) hasMoved(within time.Duration) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return time.Since(m.freed) < patience
+	return time.Since(m.freed) < within
 }
