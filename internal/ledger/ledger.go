@@ -107,6 +107,7 @@ type Ledger struct {
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
 	vetting     [vettingLanes]lane
+	fetches     pendingFetches
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.

@@ -2,10 +2,13 @@ package ledger_test
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestWhatManyBucketsFetchLeavesRoomOnTheFloor(t *testing.T) {
@@ -44,6 +47,42 @@ func TestWhatManyBucketsFetchLeavesRoomOnTheFloor(t *testing.T) {
 		}
 		commit("old11/ours", tenthBytes-clipBytes, nil)
 		commit("old11/more", clipBytes, &object.Origin{LifetimeMs: 1000})
+	})
+}
+
+func TestWhatManyBucketsFetchAtOnceLeavesRoomOnTheFloor(t *testing.T) {
+	const (
+		buckets    = 12
+		floorBytes = 30 << 20
+		filmBytes  = floorBytes / 10 * 3 / 4
+	)
+	simulate(t, shape{sites: 3, boxes: 1, diskBytes: floorBytes}, func(n *network) {
+		for i := range buckets {
+			if err := n.at("s1-0").Configure(n.Context(), fmt.Sprint("old", i), object.BucketChange{Origin: new("http://origin.test")}); err != nil {
+				n.Fatal(err)
+			}
+		}
+		time.Sleep(time.Second) // for every box to hear of them
+		var fetches sync.WaitGroup
+		var keptBytes atomic.Int64
+		for i := range buckets {
+			fetches.Go(func() {
+				l := n.at(roster.Box(fmt.Sprintf("s%d-0", i%3)))
+				r := draft(object.Name(fmt.Sprint("old", i, "/film")))
+				r.Size = filmBytes
+				r.Origin = &object.Origin{LifetimeMs: 1000}
+				_, err := l.Commit(n.Context(), r, object.Condition{}, l.Ticket(time.Minute))
+				if err == nil {
+					keptBytes.Add(filmBytes)
+				} else if object.AsRefusal(err).Reason != object.NoRoom {
+					n.Errorf("%s: %v", r.Name, err)
+				}
+			})
+		}
+		fetches.Wait()
+		if kept := keptBytes.Load(); kept > floorBytes/2 || kept < floorBytes/3 {
+			n.Errorf("they have %d of the floor's %d bytes, and should have from a third to a half", kept, floorBytes)
+		}
 	})
 }
 

@@ -3,12 +3,15 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -87,26 +90,67 @@ func defaultQuotaOf(members []roster.Member) int64 {
 
 // defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
 func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
-	adds := c.Op == catalog.OpPublish || c.Op == catalog.OpStage
 	hasOrigin := l.Bucket(c.Record.Name.Bucket()).Origin != ""
-	if adds && c.Record.Origin != nil {
-		return l.defaultQuotaForFetch(c.Record.Name.Bucket())
+	if isFetch(c) { // for a leader of an earlier build, which does not work it out again
+		return l.defaultQuotaForFetch(c.Record.Name.Bucket(), nil)
 	}
-	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || adds && hasOrigin {
+	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || addsRecord(c) && hasOrigin {
 		return l.defaultQuota()
 	}
 	return 0
 }
 
+func addsRecord(c catalog.Command) bool { return c.Op == catalog.OpPublish || c.Op == catalog.OpStage }
+
+func isFetch(c catalog.Command) bool { return addsRecord(c) && c.Record.Origin != nil }
+
+// proposeFetch is the leader's. Only it sees every fetch that is on its way into the log, so it has the last word on the room
+// that is left. Fetches are too many to be vetted in turn: each counts those before it as if they had been taken.
+func (l *Ledger) proposeFetch(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+	bucket := c.Record.Name.Bucket()
+	earlier := l.fetches.enter(bucket, c.Record.Size)
+	defer l.fetches.leave(bucket, c.Record.Size)
+	c.DefaultQuota = l.defaultQuotaForFetch(bucket, earlier)
+	return l.voter.Propose(ctx, c)
+}
+
+// pendingFetches has the bytes, by bucket, that the leader has proposed and its catalogue may not yet count. The zero value is ready.
+type pendingFetches struct {
+	mu    sync.Mutex
+	bytes map[string]int64
+}
+
+// enter adds a fetch, and returns what was pending before it.
+func (p *pendingFetches) enter(bucket string, bytes int64) (earlier map[string]int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bytes == nil {
+		p.bytes = map[string]int64{}
+	}
+	earlier = maps.Clone(p.bytes)
+	p.bytes[bucket] += bytes
+	return earlier
+}
+
+func (p *pendingFetches) leave(bucket string, bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bytes[bucket] -= bytes
+	if p.bytes[bucket] == 0 {
+		delete(p.bytes, bucket)
+	}
+}
+
 // defaultQuotaForFetch is the default quota, or less once all the buckets that have it have fetched their fill, so that this
 // one makes way sooner. An entry evicts only from its own bucket, so a latecomer has a little room of its own on top.
-func (l *Ledger) defaultQuotaForFetch(bucket string) int64 {
+func (l *Ledger) defaultQuotaForFetch(bucket string, pendingBytes map[string]int64) int64 {
 	quota := l.defaultQuota()
 	room := fetchedQuotas * quota
 	sharers := int64(1)
 	for name, b := range l.Buckets() {
 		if name != bucket && b.Origin != "" && b.QuotaBytes == 0 {
-			room -= l.catalog.Usage(name).PulledBytes
+			pulled := l.catalog.Usage(name).PulledBytes
+			room -= max(pulled, min(pulled+pendingBytes[name], quota)) // beyond its quota, a fetch only replaces others
 			sharers++
 		}
 	}
@@ -117,7 +161,7 @@ func (l *Ledger) defaultQuotaForFetch(bucket string) int64 {
 
 // MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.
 func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
-	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket()))
+	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket(), nil))
 	return l.catalog.MayPullVariants(name, cmp.Or(quota, math.MaxInt64), sizes...)
 }
 

@@ -36,6 +36,9 @@ type candidate struct {
 
 // proposeVetted proposes a command, or its refusal if it fails a test that only the leader makes. See catalog.Vet.
 func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+	if isFetch(c) {
+		return l.proposeFetch(ctx, c)
+	}
 	subject := c.Subject()
 	if subject == "" {
 		return l.voter.Propose(ctx, c)
