@@ -67,17 +67,19 @@ func TestPausedForAMinuteAcrossAPublishAndAskedAtOnce(t *testing.T) {
 }
 
 func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
-	const (
-		oldBytes = 1_000_000
-		newBytes = 40_000_000
-	)
-	harness.NeedFastLinks(t)
+	const oldBytes = 1_000_000
+	// The new version is too large to have come whole before the cut, and small enough to be read back within readPatience.
+	newBytes := 40_000_000
+	if harness.LinksAreSlow() {
+		newBytes = 10_000_000
+	}
 	tr := begin(t, 6, 2)
 	tr.load()
 	far := tr.Site("s5")
 	publisher := tr.Box("s0-0")
 	// Floor copies go where they will, and new bytes come quickly. So it may take a few names to set the scene.
-	var old saved
+	var old, current saved
+	var cutAt time.Duration
 	for try := 0; ; try++ {
 		if try == 8 {
 			t.Fatal("the site never ended up with only a part")
@@ -87,11 +89,12 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 			tr.awaitServed(far[0], old)
 			tr.awaitServed(far[1], old)
 		}
-		current := tr.publish(publisher, old.Name, newBytes)
+		current = tr.publish(publisher, old.Name, newBytes)
 		c := tr.newClient(judge.Header)
 		c.seen[old.Name] = current.Version
 		begun := c.read(far[0], ask{name: old.Name, length: 200_000})
 		tr.cut("s5")
+		cutAt = tr.now()
 		time.Sleep(time.Second)
 		var held int64
 		for _, b := range far {
@@ -103,18 +106,28 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 				}
 			}
 		}
-		if begun.Content == current.id && held > 0 && held < newBytes {
+		if begun.Content == current.id && held > 0 && held < int64(newBytes) {
 			break
 		}
 		tr.heal()
 		time.Sleep(3 * time.Second)
 	}
+	// Where packets are lost, a second's silence need not be a cut. So a box may begin the new version and have to
+	// break it off, but only in its first answer, and only if that does not show that it knew.
+	asked := map[string]bool{}
+	hadYetToNotice := func(r judge.Read) bool {
+		brokenOff := r.Status == http.StatusOK && r.Version == current.Version && r.Broken
+		return harness.LinksAreSlow() && brokenOff && !r.Stale && !asked[r.Box] && r.From < cutAt+judge.VisibleIn
+	}
 	// Longer than --idle-after, and than any lease.
 	for end := time.Now().Add(40 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
 		r := tr.newClient(judge.Nothing).get(pick(tr.random, far), old.Name)
-		if err := is(r, old); err != nil || !r.Stale {
+		if hadYetToNotice(r) {
+			t.Logf("before the cut was noticed: %v", &r)
+		} else if err := is(r, old); err != nil || !r.Stale {
 			t.Fatalf("want the old version, marked stale: %v", &r)
 		}
+		asked[r.Box] = true
 	}
 	tr.finish()
 }

@@ -101,10 +101,13 @@ func (b *Box) OnMachine(do func() error) error {
 	return b.within(do)
 }
 
-// NeedFastLinks skips a test that must move tens of megabytes in seconds. Stock TCP can't, over a long link that loses packets.
+// LinksAreSlow reports whether the links lose packets under stock TCP, which then can't move tens of megabytes in seconds.
+func LinksAreSlow() bool { return packetLinks.tcp == packets.Stock && packetLinks.lossPct > 0 }
+
+// NeedFastLinks skips a test that can't be set up on slow links.
 func NeedFastLinks(t testing.TB) {
 	t.Helper()
-	if packetLinks.tcp == packets.Stock && packetLinks.lossPct > 0 {
+	if LinksAreSlow() {
 		t.Skip("its large objects can't cross lossy links with stock TCP in time")
 	}
 }
