@@ -8,9 +8,10 @@
 it at once. A test with none of our code crashes inside the detector too, at `-cpu 8` and not at `-cpu 1`: in one bubble, eight goroutines
 each start a timer of a millisecond, sleep for as long, and then receive from it, 20,000 times.
 
-**Fix.** None here. `.ci/run` runs a package again if the detector crashed, and no test failed, panicked or raced. It does so twice at most.
+**Fix.** The ledger's tests came to crash in three runs of three. So `.ci/run` gives each of them a process with one thread, where that can't happen, and
+then runs them all on many threads without the detector. It runs any other package again if the detector crashed, and no test failed, panicked or raced, twice at most.
 
-**Cost.** The time of that package's tests.
+**Cost.** The time of those runs.
 
 **Attack.** An independent check repeated the crash with none of our code. It found that the rerun could hide real failures: any segmentation
 fault counted as the detector's, as did another package's being killed or exiting in the same run. Now each package that failed must show the detector's own crash.
