@@ -14,4 +14,4 @@ So it missed the dead holder's stand-in, found the floor short, and made a copy 
 **Cost.** An order can have a box ask six unnamed boxes, where it was four.
 
 **Attack.** An independent tester broke a link between two of eight real, ordinary boxes, with no leader, and killed a third. Copying stopped within a minute, with 17 of 80 versions on four boxes, and all were on three once there was a leader and one end of the link was drained.
-Without the fix its test failed 26 times of 30.
+Without the fix its test failed 26 times of 30. So `TestARecruitCountsAStandInThatOnlyTheOrderTellsItOf` now gives the order outright, and fails 30 times of 30.

@@ -28,5 +28,6 @@ Holders that choose differently keep a fourth copy until there is a leader, and 
 build has no lineage for it, and counts it as before. If it leads, it passes over requests to second that name, which are repeated every 30 s or so.
 
 **Attack.** An independent tester put networks of 11 and 13 real, honest boxes, all but three ordinary, through deaths, drains, moves, cuts, broken links and revocations, and every version came back to three copies.
-The fix caused two new faults: a death during an upgrade from 903b918 can leave versions on four boxes, or copied and deleted over and over, and five dead holders that are not revoked can fill a lineage and stop a drain.
+The fix caused two new faults: [a death during an upgrade](upgrade-splits-lineages.md) from 903b918 left versions on four boxes, or copied and deleted over and over, and five dead holders that were not revoked
+[filled a lineage and stopped a drain](full-lineage-stops-a-drain.md). Two more were found by reading: [builds named different holders](lineages-split-the-holders.md), and [the lot was cut short](lot-cut-short.md). All four have been fixed.
 The test [as it was before the fix](../audits/changed-tests-repair.md#lineages-and-two-new-fault-scenarios) still loses the version in 73 runs of 100, so the bug is narrowed, and not gone.

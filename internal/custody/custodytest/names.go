@@ -98,8 +98,11 @@ func (v *view) Consent(object.Version, roster.Box) ledger.Consent {
 }
 
 func (v *view) Sponsor(version object.Version, box roster.Box, consent ledger.Consent) {
-	if v.HasLeader() && string(consent.Signature) == string(box) {
-		v.log.rename(catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box})
+	n := catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box}
+	rec, _ := v.Lookup(version)
+	isSilent := func(name roster.Box) bool { return v.net.Link(name).Suspect } // as the leader would find
+	if v.HasLeader() && string(consent.Signature) == string(box) && !n.Crowds(rec, v.Roster(), isSilent) {
+		v.log.rename(n)
 	}
 }
 

@@ -121,6 +121,48 @@ func TestTwoHoldersThatChooseDifferentStandInsEndWithThreeCopies(t *testing.T) {
 	})
 }
 
+func TestDisputedCopiesMeetThoughEveryOtherBoxIsNearlyFull(t *testing.T) {
+	amongOrdinary(t, 30, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		dead := rec.Holders[0]
+		last := roster.Member{Box: "tiny", DiskBytes: 1} // every box has a better right than this one
+		lot := custody.Situation{Version: rec.Version, Self: last.Box, Reports: []custody.Report{{Member: last}}}
+		order := without(custody.Boxes(lot.Lot(n.Roster(), nil)), rec.Holders...)
+		full := order[:len(order)-2]
+		standIns := order[len(order)-2:]
+		for _, box := range full {
+			stage, err := n.Box(box).Floor.Stage(roomy / 100 * 95)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer stage.Discard()
+		}
+		n.Crash(dead)
+		for i, standIn := range standIns {
+			n.Sponsor(rec, rec.Holders[1+i], standIn)
+			n.Order(rec.Holders[1+i], standIn, rec)
+		}
+		time.Sleep(custody.SpreadTime)
+		expectCopies(t, n, rec, custody.FloorBoxes+1, dead)
+		time.Sleep(3 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, dead)
+	})
+}
+
+func TestADrainEndsThoughTheDeadHaveFilledALineage(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		var dead []roster.Box
+		for _, together := range []int{2, 2, 1, 1} {
+			for _, box := range without(n.Holding(rec), dead...)[:together] {
+				n.Crash(box)
+				dead = append(dead, box)
+			}
+			time.Sleep(3 * deadline)
+		}
+		expectDrained(t, n, without(n.Holding(rec), dead...)[0], deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, dead...)
+	})
+}
+
 // This is expected to fail: see journal/bugs/stolen-site-stands-in-for-itself.md.
 func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
 	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {

@@ -16,10 +16,10 @@ import (
 // maxDisputes is how many disputed copies are moved at once, and how many more may wait for that.
 const maxDisputes = 32
 
-// betterByLot lists the boxes in reach that this one should hand a disputed copy to.
+// betterByLot lists the boxes in reach that this one should hand a disputed copy to. The list is never cut short:
+// if the first on it were all full, the two sides would not meet. Its length does not grow with the network.
 func (rp *Repairer) betterByLot(s custody.Situation, staying []roster.Member) []roster.Member {
-	lot := slices.DeleteFunc(s.Lot(rp.cfg.Ledger.Roster(), staying), func(m roster.Member) bool { return rp.cfg.Net.Link(m.Box).Suspect })
-	return lot[:min(len(lot), maxRecruits)]
+	return slices.DeleteFunc(s.Lot(rp.cfg.Ledger.Roster(), staying), func(m roster.Member) bool { return rp.cfg.Net.Link(m.Box).Suspect })
 }
 
 // mustYield reports whether this box's copy is disputed, and may have somewhere better to go.

@@ -66,6 +66,28 @@ func TestABrokenLinkBesideADeadHolderComesToRestWithNoLeader(t *testing.T) {
 	})
 }
 
+// The scenario above leads to this order in most runs. Here it is given outright.
+func TestARecruitCountsAStandInThatOnlyTheOrderTellsItOf(t *testing.T) {
+	scenario(t, 7, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		asker := rec.Holders[0]
+		dead := rec.Holders[2]
+		n.Log.SetLeader(false)
+		n.Crash(dead)
+		time.Sleep(deadline)
+		standIn := without(n.Holding(rec), rec.Holders...)[0]
+		recruit := n.Names(append([]roster.Box{standIn}, rec.Holders...)...)[0]
+		before := adopted(n, recruit)
+		asAskerHears := rec
+		asAskerHears.Holders = []roster.Box{asker, standIn}
+		n.Order(asker, recruit, asAskerHears)
+		time.Sleep(deadline)
+		if adopted(n, recruit) != before {
+			t.Errorf("%s made a fourth copy, beside %v", recruit, without(n.Holding(rec), dead, recruit))
+		}
+	})
+}
+
 func TestTwoSitesThatCannotReachEachOtherComeToRest(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		n.Publish(20, 2000)

@@ -95,11 +95,7 @@ func (s *step) apply(c Command) {
 			s.Origin = c.Seat.ID
 		}
 	case OpName:
-		for _, n := range c.Namings {
-			if c.Until >= s.Tick {
-				s.rename(n)
-			}
-		}
+		s.name(c)
 	case OpSeat, OpUnseat:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:

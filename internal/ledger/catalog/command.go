@@ -76,6 +76,8 @@ type Command struct {
 	// Premise is for the leader to test, and Veto is why it refused the request that this entry stands for. See Vet.
 	Premise Premise       `cbor:"21,keyasint,omitzero"`
 	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
+	// Kinships has one for each version among the Namings, unless the leader's build is from before lineages.
+	Kinships []Kinship `cbor:"25,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 }

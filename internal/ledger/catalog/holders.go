@@ -11,7 +11,7 @@ import (
 // MaxHolders bounds the names in one record. Only boxes that have died and are still in the roster can use up so many.
 const MaxHolders = 12
 
-// MaxPerLineage keeps a stolen holder from using up the room for names.
+// MaxPerLineage keeps a stolen holder from using up the room for names. It is the leader's to test: see Crowds.
 const MaxPerLineage = MaxHolders / 2
 
 // A Naming adds a box to a version's holders, or takes it off. The leader has checked the signatures that it came with.
@@ -25,6 +25,16 @@ type Naming struct {
 	Seen object.Version
 }
 
+// A Kinship is one record's lineages as the leader had them, before an entry's namings. Builds from before lineages keep none,
+// so boxes that were upgraded at different times may differ. Each takes the leader's, and so they agree again.
+type Kinship struct {
+	_       struct{} `cbor:",toarray"`
+	Version object.Version
+	// NamedAt is the record's. If a name has been added since, the leader's word is out of date, and would make that one a senior.
+	NamedAt  object.Version
+	Lineages object.Lineages
+}
+
 // Resigns reports whether the naming takes a box off.
 func (n Naming) Resigns() bool { return n.Sponsor == "" }
 
@@ -35,31 +45,58 @@ func (n Naming) Changes(r object.Record, sponsorIsTrusted bool) bool {
 	if n.Resigns() {
 		return named && n.Seen >= max(r.Version, r.NamedAt)
 	}
-	if r.Deleted || !sponsorIsTrusted && !slices.Contains(r.Holders, n.Sponsor) {
-		return false
-	}
 	seconds := r.Lineages.IsJunior(n.Box) && r.Lineages.Of(n.Box) != r.Lineages.Of(n.Sponsor)
-	return !named || seconds
+	return n.isSponsored(r, sponsorIsTrusted) && (!named || seconds)
 }
 
-// Apply gives a record as it is after a naming at a position, unless that is not allowed. It drops the names of boxes that
-// have been removed. A new name takes its sponsor's lineage, unless one of the two is trusted. When a second sponsor asks for
-// it, it gets a lineage of its own, and shares that with the later names of the old one, which it may have sponsored.
+// MaySecond reports whether the naming would second a name at a box that has it as a junior, whether or not this record does.
+func (n Naming) MaySecond(r object.Record, isTrusted func(roster.Box) bool) bool {
+	mayBeJunior := slices.Contains(r.Holders, n.Box) && !isTrusted(n.Box)
+	return mayBeJunior && n.Box != n.Sponsor && n.isSponsored(r, isTrusted(n.Sponsor))
+}
+
+func (n Naming) isSponsored(r object.Record, sponsorIsTrusted bool) bool {
+	return !r.Deleted && (sponsorIsTrusted || slices.Contains(r.Holders, n.Sponsor))
+}
+
+// Crowds reports whether the naming would take room that is kept for a record's other lineages.
+//
+// Honest boxes fill a lineage too, when one survivor has named all the rest and the dead stay named. In the ledger that looks
+// just like a thief and its accomplices. So while every other name is silent, a lineage may have any place but the last,
+// which is enough for a move by one that comes back.
+func (n Naming) Crowds(r object.Record, members *roster.Roster, isSilent func(roster.Box) bool) bool {
+	box, _ := members.Lookup(n.Box)
+	sponsor, _ := members.Lookup(n.Sponsor)
+	if n.Resigns() || slices.Contains(r.Holders, n.Box) || box.Trusted || sponsor.Trusted {
+		return false
+	}
+	names := slices.DeleteFunc(slices.Clone(r.Holders), func(name roster.Box) bool {
+		_, enrolled := members.Lookup(name)
+		return !enrolled
+	})
+	kin := r.Lineages.Sharing(names, n.Sponsor)
+	needsRoom := func(name roster.Box) bool { return !slices.Contains(kin, name) && !isSilent(name) }
+	return len(kin) >= MaxPerLineage && (len(names) >= MaxHolders-1 || slices.ContainsFunc(names, needsRoom))
+}
+
+// Apply gives a record as it is after a naming at a position, unless that is not allowed. A new name takes its sponsor's lineage,
+// unless one of the two is trusted. When a second sponsor asks for it, it gets a lineage of its own, and shares that with
+// the later names of the old one, which it may have sponsored. Any other naming drops the names of boxes that have been removed.
+//
+// Lineages must have no say in who is named, since some builds know nothing of them.
 func (n Naming) Apply(r object.Record, at object.Version, isTrusted, isRemoved func(roster.Box) bool) (after object.Record, allowed bool) {
 	if isRemoved(n.Sponsor) || !n.Changes(r, isTrusted(n.Sponsor)) {
 		return r, false
 	}
 	before := r.Lineages
-	lineageOf := before.Of
-	r.Holders = slices.DeleteFunc(slices.Clone(r.Holders), func(box roster.Box) bool {
-		return box == n.Box && n.Resigns() || isRemoved(box)
-	})
-	switch {
-	case n.Resigns():
-	case slices.Contains(r.Holders, n.Box):
+	if !n.Resigns() && slices.Contains(r.Holders, n.Box) {
 		sharing := before.Sharing(r.Holders, n.Box)
-		lineageOf = regrouped(before, sharing[slices.Index(sharing, n.Box):], n.Box)
-	default:
+		r.Lineages = object.GroupNames(r.Holders, regrouped(before, sharing[slices.Index(sharing, n.Box):], n.Box))
+		return r, true
+	}
+	lineageOf := before.Of
+	r.Holders = slices.DeleteFunc(slices.Clone(r.Holders), func(box roster.Box) bool { return box == n.Box || isRemoved(box) })
+	if !n.Resigns() {
 		if !isTrusted(n.Sponsor) && !isTrusted(n.Box) {
 			lineageOf = regrouped(before, []roster.Box{n.Box}, before.Of(n.Sponsor))
 		}
@@ -67,7 +104,7 @@ func (n Naming) Apply(r object.Record, at object.Version, isTrusted, isRemoved f
 		r.NamedAt = at
 	}
 	r.Lineages = object.GroupNames(r.Holders, lineageOf)
-	return r, n.Resigns() || len(r.Holders) <= MaxHolders && len(r.Lineages.Sharing(r.Holders, n.Box)) <= MaxPerLineage
+	return r, n.Resigns() || len(r.Holders) <= MaxHolders
 }
 
 // regrouped gives each box's lineage, once some have gone over to another's.
@@ -80,8 +117,32 @@ func regrouped(lineages object.Lineages, moved []roster.Box, to roster.Box) func
 	}
 }
 
-// rename carries out one naming, if it is still allowed.
-func (s *step) rename(n Naming) {
+// name carries out an entry's namings, unless it came too late.
+func (s *step) name(c Command) {
+	if c.Until < s.Tick {
+		return
+	}
+	for _, k := range c.Kinships {
+		s.adoptKinship(k)
+	}
+	for _, n := range c.Namings {
+		s.rename(n, len(c.Kinships) > 0)
+	}
+}
+
+// adoptKinship gives a record the leader's lineages, unless those are out of date.
+func (s *step) adoptKinship(k Kinship) {
+	r, found := get[object.Record](&s.View, records, numberKey(k.Version))
+	lineages := object.GroupNames(r.Holders, k.Lineages.Of)
+	if found && r.NamedAt == k.NamedAt && !slices.Equal(lineages, r.Lineages) {
+		r.Lineages = lineages
+		s.putRenamed(Change{Renamed: r})
+	}
+}
+
+// rename carries out one naming, if it is still allowed. It makes no junior for a leader that knows nothing of lineages,
+// since that one would record no seconding.
+func (s *step) rename(n Naming, leaderKeepsLineages bool) {
 	before, found := get[object.Record](&s.View, records, numberKey(n.Version))
 	if !found {
 		return
@@ -92,10 +153,18 @@ func (s *step) rename(n Naming) {
 	if !allowed {
 		return
 	}
+	if !leaderKeepsLineages {
+		r.Lineages = object.GroupNames(r.Holders, before.Lineages.Of)
+	}
+	s.putRenamed(Change{Renamed: r, Added: !slices.Contains(before.Holders, n.Box)})
+}
+
+func (s *step) putRenamed(change Change) {
+	r := change.Renamed
 	s.Put(records, numberKey(r.Version), wire.Encode(r))
 	s.newest.forget(r.Name)
 	s.versions.forget(r.Version)
-	s.changes = append(s.changes, Change{Renamed: r, Added: !slices.Contains(before.Holders, n.Box)})
+	s.changes = append(s.changes, change)
 }
 
 // enrolmentOf is a box's row in the table of boxes, or zero. It comes from memory, since each naming needs five.

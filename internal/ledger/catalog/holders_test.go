@@ -52,10 +52,6 @@ func TestNamingsGoByTheRosterAsOfTheirEntryHoweverEntriesAreBatched(t *testing.T
 func TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt(t *testing.T) {
 	named := func(box, sponsor roster.Box) Naming { return Naming{Box: box, Sponsor: sponsor} }
 	resigns := func(box roster.Box) Naming { return Naming{Box: box, Seen: 1} }
-	var crowd []Naming
-	for _, box := range []roster.Box{"u", "v", "w", "x", "y", "z"} {
-		crowd = append(crowd, named(box, "a"))
-	}
 	for name, c := range map[string]struct {
 		namings []Naming
 		want    string // the names, each junior with its senior
@@ -67,7 +63,6 @@ func TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt(t *testing.T) {
 		"a second sponsor frees a name":  {[]Naming{named("x", "a"), named("x", "b")}, "a b c x"},
 		"but not those it may have made": {[]Naming{named("x", "a"), named("y", "x"), named("x", "b"), named("x", "b")}, "a b c x y:x"},
 		"a trusted box needs no second":  {[]Naming{named("x", "trusted"), named("trusted", "a")}, "a b c x trusted"},
-		"one lineage leaves room":        {crowd, "a b c u:a v:a w:a x:a y:a"},
 	} {
 		r := object.Record{Holders: []roster.Box{"a", "b", "c"}}
 		for _, n := range c.namings {
@@ -76,11 +71,64 @@ func TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt(t *testing.T) {
 				r = after
 			}
 		}
-		var got []string
-		for _, box := range r.Holders {
-			got = append(got, strings.TrimSuffix(string(box+":"+r.Lineages.Of(box)), string(":"+box)))
+		if got := spellNames(r); got != c.want {
+			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
-		if strings.Join(got, " ") != c.want {
+	}
+}
+
+// spellNames lists a record's names, each junior with its senior.
+func spellNames(r object.Record) string {
+	var names []string
+	for _, box := range r.Holders {
+		names = append(names, strings.TrimSuffix(string(box+":"+r.Lineages.Of(box)), string(":"+box)))
+	}
+	return strings.Join(names, " ")
+}
+
+// The names that are wanted here are those that a build from before lineages comes to.
+func TestEveryBuildNamesTheSameHoldersAndTakesTheLeadersLineages(t *testing.T) {
+	const version = 4 // the first naming is at 5
+	byOldLeader := func(sponsor roster.Box, boxes ...roster.Box) Command {
+		c := Command{Op: OpName}
+		for _, box := range boxes {
+			c.Namings = append(c.Namings, Naming{Version: version, Box: box, Sponsor: sponsor})
+		}
+		return c
+	}
+	byLeader := func(k Kinship, sponsor roster.Box, boxes ...roster.Box) Command {
+		c := byOldLeader(sponsor, boxes...)
+		k.Version = version
+		c.Kinships = []Kinship{k}
+		return c
+	}
+	first := byLeader(Kinship{}, "a", "x")
+	xOfA := Kinship{NamedAt: 5, Lineages: object.Lineages{{Box: "x", Senior: "a"}}}
+	removeC := Command{Op: OpRemove, ID: NewRequestID(), Member: roster.Member{Box: "c"}}
+	for name, c := range map[string]struct {
+		commands []Command
+		want     string
+	}{
+		"a full lineage refuses no name":     {[]Command{byLeader(Kinship{}, "a", "u", "v", "w", "x", "y", "z")}, "a b c u:a v:a w:a x:a y:a z:a"},
+		"a seconding drops no name":          {[]Command{first, removeC, byLeader(xOfA, "b", "x")}, "a b c x"},
+		"an old leader makes no junior":      {[]Command{byOldLeader("a", "x")}, "a b c x"},
+		"nor does it free one":               {[]Command{first, byOldLeader("a", "y")}, "a b c x:a y"},
+		"a box learns a lineage it missed":   {[]Command{byOldLeader("a", "x"), byLeader(xOfA, "b", "y")}, "a b c x:a y:b"},
+		"and forgets one the leader missed":  {[]Command{first, byLeader(Kinship{NamedAt: 5}, "b", "y")}, "a b c x y:b"},
+		"a leader that is behind frees none": {[]Command{first, byLeader(Kinship{}, "a", "y")}, "a b c x:a y:a"},
+	} {
+		var commands []Command
+		holders := []roster.Box{"a", "b", "c"}
+		for _, box := range holders {
+			commands = append(commands, Command{Op: OpEnrol, ID: NewRequestID(), Member: roster.Member{Box: box}})
+		}
+		commands = append(commands, Command{Op: OpPublish, ID: NewRequestID(), Record: object.Record{Name: "maps/a", Holders: holders}})
+		catalog := open(t)
+		for i, command := range append(commands, c.commands...) {
+			catalog.Apply([]chain.Entry{{Position: object.Version(i + 1), Command: wire.Encode(command)}}, func(Change) {})
+		}
+		r, _ := catalog.Lookup(version)
+		if got := spellNames(r); got != c.want {
 			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +57,7 @@ type Courier struct {
 	cfg  CourierConfig
 	self roster.Box
 	wake chan struct{}
+	roll rollCall
 
 	mu      sync.Mutex
 	waiting map[roster.Box][]request // by the box that brought them
@@ -65,6 +65,13 @@ type Courier struct {
 
 	// Only Run's goroutine uses these.
 	spentUntil map[roster.Box]time.Time // each author's allowance, at the leader
+	seen       map[signedNaming]uint64  // until which tick each could be replayed, at its author's cost
+}
+
+// A signedNaming is what a request's signatures cover.
+type signedNaming struct {
+	naming catalog.Naming
+	until  uint64
 }
 
 // A subject is what a request is about.
@@ -85,9 +92,11 @@ func NewCourier(cfg CourierConfig) *Courier {
 		cfg:        cfg,
 		self:       cfg.Net.Self().Box,
 		wake:       make(chan struct{}, 1),
+		roll:       rollCall{net: cfg.Net, hailed: map[roster.Box]hailing{}},
 		waiting:    map[roster.Box][]request{},
 		own:        map[subject]ownRequest{},
 		spentUntil: map[roster.Box]time.Time{},
+		seen:       map[signedNaming]uint64{},
 	}
 	wire.Handle(cfg.Net, peer.KindNamings, c.receive)
 	return c
@@ -163,6 +172,7 @@ func (r request) bytes() int {
 
 // Run carries requests until ctx ends. With none it sleeps.
 func (c *Courier) Run(ctx context.Context) {
+	defer c.roll.calls.Wait()
 	for ctx.Err() == nil {
 		batch := c.takeBatch()
 		if len(batch) > 0 {
@@ -219,23 +229,39 @@ func (c *Courier) send(to roster.Box, batch []request) {
 func (c *Courier) record(ctx context.Context, batch []request) {
 	now := time.Now()
 	maps.DeleteFunc(c.spentUntil, func(_ roster.Box, until time.Time) bool { return now.Sub(until) > authorBurst })
-	command := catalog.Command{Op: catalog.OpName, Until: c.cfg.Catalog.Summary().Tick + 1}
+	tick := c.cfg.Catalog.Summary().Tick
+	maps.DeleteFunc(c.seen, func(_ signedNaming, until uint64) bool { return until < tick })
+	entry := newDraft(c.cfg.Catalog)
 	for _, r := range batch {
-		if !r.isLive(c.cfg.Catalog) || c.spentUntil[r.author()].After(now) || slices.Contains(command.Namings, r.Naming) {
+		signed := signedNaming{naming: r.Naming, until: r.Consent.Until}
+		_, isReplay := c.seen[signed]
+		rec, _ := entry.record(r.Naming.Version)
+		crowds := r.Naming.Crowds(rec, c.cfg.Catalog.Roster(), c.roll.isSilent)
+		changes := r.isLive(c.cfg.Catalog)
+		if isReplay && (crowds || !changes) || !changes && !r.maySecond(c.cfg.Catalog) {
+			continue
+		}
+		if c.spentUntil[r.author()].After(now) || entry.has(r.Naming) {
 			continue
 		}
 		// Only a request that its author signed is charged, or a forger could use up another box's allowance.
-		if r.isSigned(c.cfg.Catalog.Roster(), c.cfg.Signer) {
-			c.charge(r.author(), now)
-			command.Namings = append(command.Namings, r.Naming)
+		if !r.isSigned(c.cfg.Catalog.Roster(), c.cfg.Signer) {
+			continue
+		}
+		c.charge(r.author(), now)
+		c.seen[signed] = min(signed.until, tick+2*requestTicks) // no honest sponsor's word lasts longer
+		if crowds {
+			c.roll.hail(ctx, rec.Holders) // so that the silent are known when it comes again
+		} else {
+			entry.add(r.Naming)
 		}
 	}
-	if len(command.Namings) == 0 {
+	if len(entry.command.Namings) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposeTime)
 	defer cancel()
-	_ = c.cfg.Propose(ctx, command) // their authors see that they were not recorded
+	_ = c.cfg.Propose(ctx, entry.command) // their authors see that they were not recorded
 }
 
 func (c *Courier) charge(author roster.Box, now time.Time) {

@@ -58,6 +58,20 @@ func (r request) isLive(c Catalog) bool {
 	return found && r.Consent.Until >= c.Summary().Tick && r.Naming.Changes(rec, sponsor.Trusted)
 }
 
+// maySecond reports whether a request has not expired, and could change the catalogue of a box that has other lineages than
+// this one. If the leader dropped it, its sponsor would never see its choice recorded.
+func (r request) maySecond(c Catalog) bool {
+	rec, found := c.Lookup(r.Naming.Version)
+	return found && r.Consent.Until >= c.Summary().Tick && r.Naming.MaySecond(rec, trustedIn(c.Roster()))
+}
+
+func trustedIn(members *roster.Roster) func(roster.Box) bool {
+	return func(box roster.Box) bool {
+		member, _ := members.Lookup(box)
+		return member.Trusted
+	}
+}
+
 // isSigned reports whether a request has the word of the box that it names, and of its sponsor if it has one.
 func (r request) isSigned(members *roster.Roster, signer Signer) bool {
 	message := statement(r.Naming, r.Consent.Until)

@@ -1,0 +1,13 @@
+# lot-cut-short: among nearly full boxes, a disputed version stayed on four
+
+**Found by** reading the fix for [holder-sponsors-accomplices](holder-sponsors-accomplices.md).
+
+**Showed.** In simulated time, with 25 of 30 boxes 95% full: two holders chose different stand-ins, and both copies were still there three minutes later.
+
+**Cause.** Each stand-in asked only the first 12 boxes of the lot. If those were all too full for a move, neither came as far as the other.
+
+**Fix.** It asks them all. The lot has 64 boxes and the rival names, however large the network is.
+
+**Test.** `TestDisputedCopiesMeetThoughEveryOtherBoxIsNearlyFull` in `internal/custody/repair`.
+
+**Cost.** More requests for one try, where boxes refuse.
