@@ -24,3 +24,11 @@ An independent tester checked three later changes.
   By the voters' logs, the ordinary boxes that they asked had every entry up to those, and not those. That is beyond [one voter's disk at a time](../../docs/GUARANTEES.md#what-all-of-them-assume). The judge, the 15 s that are taken back and the deadlines are unchanged. But no write is now
   under way at the kill, in either case, so that is no longer tried with a restored majority. It passed the one time that it was run.
 - The judge's `Outage.Beyond`, in 1e849d01: **as strict.** Where it is not set, two sites are parted exactly when they were before. Only `TestOneLinkIsBroken` sets it, and there it excuses less than a cut would.
+
+## A volume that is away
+
+An independent tester judged the changes that came with [unmounted-volume-takes-publishes](../bugs/unmounted-volume-takes-publishes.md) and twelve other late fixes.
+
+- `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain` in `internal/box`, changed in 7377e772: **the change was needed, and the test is narrower.** It moved the whole data directory away, which a box
+  must now wait out, and it now moves only the ledger's folder. Its demands are the same. But it no longer takes the floor or the directory itself, so it should also delete the whole directory. On real boxes, a voter and an ordinary box both came back from that.
+- The tests of `PutBack` in `internal/transport/identity`, and the harnesses of `internal/ledger`, `internal/cli` and `internal/read/origin`: **as strict.** They gained an argument, an option or a method, and demand what they did.

@@ -15,3 +15,6 @@ each voter's room. To go by its own would let one full disk stop every deletion.
 `TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` is expected to fail.
 
 **Cost.** Such a box refuses deletions that the ledger might have had room for. A network that is full only by `--disk-mb` takes them as before.
+
+**Attack.** An independent tester ran the first case again: deletions were refused after 376, and a release went through. The test fails without the fix. By
+reading, the deletions that an origin's 404 makes are not held back either.

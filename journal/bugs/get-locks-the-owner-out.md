@@ -12,3 +12,6 @@ A path to another open descriptor, such as `/dev/fd/3`, is still a link to a fil
 **Test.** `TestADownloadKeepsAFilesOwnerAndGroup` in `client`, which needs root, and `TestGetAddsToTheFileThatIsItsStandardOutputAndDoesNotReplaceIt` in `internal/cli`. Both fail without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran `get` as root onto another user's file, and onto `/dev/stdout` and `/proc/self/fd/1`, appended to a log or piped, with and
+without `--json`. The owner, group and mode were kept, and so was the log. The owner's test fails without the fix.

@@ -13,3 +13,6 @@ name out, and its listing ends with `ErrStale` as before. A name that a page lac
 
 **Cost.** `List` fails where no box has caught up within its five rounds. If a version that the client saw was lost in a forced
 recovery, that lasts until the name is published again.
+
+**Attack.** An independent tester read and then listed a site's files with the Go client on real boxes, by bucket and by host name, through a deploy that
+dropped a file, a redirect and a rollback. No listing was refused. The test fails without the fix; no real box that was behind was tried.

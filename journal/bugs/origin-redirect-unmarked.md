@@ -14,3 +14,6 @@ redirect's headers, so the JavaScript client can't do the same.
 `internal/frontend/web` and `TestAReadIsStaleIfARedirectOnItsWayWas` in `client`. Each fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the change and found nothing. The tests of the origin's reader and of the Go client fail without the fix. No real boxes
+were tried.

@@ -11,3 +11,6 @@
 **Test.** `TestBytesThatAnOriginSendsAgainNeedNoRoom` in `internal/read/origin`, which fails without the fix.
 
 **Cost.** An object that has changed, and has no room, is read to its end at each try.
+
+**Attack.** An independent tester ran the first case again: the object was fresh, and its origin was asked twice in all. By reading, the rest of a body is read
+within the same limits of time and quota as a publish. The test fails without the fix.

@@ -14,3 +14,6 @@ No reader can tell that from a file which has those bytes; only a lock that the 
 **Test.** `TestAChangeThatAltersNeitherSizeNorTimeIsNoticed` in `internal/cli`, which fails without the fix.
 
 **Cost.** The file is read twice.
+
+**Attack.** An independent tester put files of six sizes, most at a block's edge, and rewrote a 20 MB file through a memory mapping at eight moments. Each `put`
+published one whole content, or failed and published nothing. The test fails without the fix.

@@ -12,3 +12,7 @@ that it lacks a copy only if it has got as far as the record, and has no file fo
 **Test.** `TestALastCopyOnABoxThatHasYetToGetItsLedgerIsStillALastCopy` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** A look in the catalogue for each copy that a box is asked about and lacks.
+
+**Attack.** An independent tester ran the first case again, which passed, and saw the test fail without the fix. The rule keeps the loss that was found in [the
+fix before it](revoke-takes-an-unreadable-last-copy.md): one box that is unsure excuses the revocation of another. By reading, that holds for a box that is
+fetching its ledger too.

@@ -11,3 +11,7 @@
 **Test.** `TestALastCopyThatCannotBeReadForNowIsStillALastCopy` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** A box whose last copies really have been deleted needs `--force`.
+
+**Attack.** An independent tester ran the first case again, which passed, and saw the test fail without the fix. But the fix caused a new loss: a holder whose
+files were deleted now counts as one that may have them, so a box that was switched off with the last copies was revoked with no warning, in 2 runs of 2.
+Without the fix that revocation was refused.

@@ -11,3 +11,5 @@
 **Test.** `TestEmptyLinesOfCacheControlSayNothing` in `internal/service`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the change and found nothing, and saw the test fail without the fix. No real boxes were tried.

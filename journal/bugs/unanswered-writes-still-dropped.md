@@ -24,3 +24,7 @@ effect in order with a `DELETE` or a short `PUT` last. At the S3 port 389 do, in
 
 **Cost.** A write may wait 90 s, where it waited 20, for an earlier one of its name that is kept at the gate. A client that
 does wait for its answer, but joins such a line, is ordered as if it had left, and may get 503 to make way.
+
+**Attack.** An independent tester sent a burst among 64 clients that waited for their answers at one name; none of those was refused, though their rate was
+about half from then on, in the one run. The fix caused a new loss: a token with no place left began 70 writes of a name and sent no body, and 83 of another
+token's 101 whole writes were dropped for them, the newest too. That showed in 3 runs of 3, and not before the fix.

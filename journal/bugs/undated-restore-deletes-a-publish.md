@@ -11,3 +11,6 @@
 **Test.** `TestARestoreThatKeepsNoDatesAndSkipsTheKeyIsNoticed` in `internal/transport/identity`, which fails without the fix.
 
 **Cost.** 12 more bytes in `progress`. A power cut may look like a restore, and a failed upload is then set aside. A backup that an earlier build made has only its dates to go by.
+
+**Attack.** An independent tester put six boxes back in two ways that keep no dates, one of which skips unchanged files. Both times the publish stayed on three
+disks. The test fails without the fix.

@@ -13,3 +13,7 @@ again only if the ledger has been deleted from that directory itself.
 **Test.** `TestABoxWhoseVolumeIsAwaySavesNothingInItsPlace` in `internal/box`, which fails without the fix.
 
 **Cost.** One more system call for each save. A box whose volume is swapped for another must be restarted. One that is *started* on a bare mount point still takes that for a new disk.
+
+**Attack.** An independent tester unmounted three voters' volumes under load: with bare mount points the ledger stopped at its next file, went on at their
+return, and lost nothing. But where the folder that the data had been copied from was still under the mount, the ledger began its next files there, and after a
+restart some 900 acknowledged entries were out of sight and the network answered 503, in 3 runs of 3. The test fails without the fix.
