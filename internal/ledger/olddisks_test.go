@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A deposed leader's log is longer than what the two once had, and has other entries.
@@ -77,6 +80,61 @@ func TestARestartDoesNotMakeAnOldDiskGood(t *testing.T) {
 		n.start(old...) // their disks are good again, so four voters are enough
 		n.commits(old[0])
 	})
+}
+
+// The two take their seats once all five have answered. The only other voter with the record never heard that it was committed, and is not elected.
+func TestTakingASeatDoesNotMakeAnOldDiskGood(t *testing.T) {
+	for name, dies := range map[string]bool{"the holder answers and can't be elected": false, "the holder dies": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 5, boxes: 1, remembers: true}, func(n *network) {
+				leader := n.status().Leader
+				others := without(n.all, leader)
+				old := []roster.Box{leader, others[0]}
+				holder := others[1]
+				unaware := others[2:]
+				n.backUp(old[0])
+				n.backUp(old[1])
+				earlier := n.publish(leader, "maps/earlier")
+				n.seen(time.Second, earlier, n.all)
+				n.Isolate(unaware...)
+				var told atomic.Bool
+				n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+					if from != holder && to != holder {
+						return true
+					}
+					if to == holder && bytes.Contains(m.Body, []byte("maps/precious")) {
+						return !told.Swap(true)
+					}
+					return m.Kind == peer.KindRaft && (from == holder || !told.Load())
+				})
+				rec := n.losingProgress(old, func() object.Record { return n.publish(leader, "maps/precious") })
+				n.restore(old[0])
+				n.restore(old[1])
+				n.SetFilter(func(from, _ roster.Box, m peer.Message) bool { return from != holder || m.Kind != peer.KindRaft })
+				time.Sleep(5 * time.Second)
+				n.Heal()
+				n.start(old...)
+				n.seen(10*time.Second, earlier, old)
+				n.within(10*time.Second, "the two take their seats", func() bool {
+					return n.each(old, func(r *run) bool { return r.Status().WaitingFor == "" })
+				})
+				if dies {
+					n.kill(holder)
+				}
+
+				time.Sleep(20 * time.Second)
+				if _, err := n.at(old[0]).publish("maps/usurper", object.Condition{}); err == nil {
+					n.Fatal("four voters that lack an acknowledged record committed another")
+				}
+				n.SetFilter(nil)
+				if dies {
+					n.start(holder)
+				}
+				n.settle(5)
+				n.seen(time.Second, rec, n.all)
+			})
+		})
+	}
 }
 
 // losingProgress cuts some boxes' power just after a publish, before they have synced the record of their progress.

@@ -8,7 +8,7 @@ and two acknowledged version numbers were given again.
 **Cause.** A voter that was short of its recorded progress was cleared by any log that was long enough. Length says nothing of
 which entries a log has. And the others counted its disk as a good one.
 
-**Fix.** A voter says in its status that its disk is old, until it is seated again, and whether it is still short. The comparison
+**Fix.** A voter says in its status that its disk is old, until it has caught up in its seat, and whether it is still short. The comparison
 counts such a disk as bad, so two of them among four answers clear nobody. A voter that is short waits for the entries themselves,
 unless it is the only voter, or all have answered and the rest are exactly half: then they can't commit without it, and one of
 them has every committed entry.

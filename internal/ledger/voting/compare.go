@@ -40,7 +40,7 @@ type voterStatus struct {
 	// Commit is how much of its seat's log it knows to be committed. After a cut of power that may be beyond Position.
 	Commit uint64  `cbor:"8,keyasint,omitempty"`
 	Clocks reading `cbor:"9,keyasint"`
-	// Old means that it has started with less than it once had, and has not been seated since. Short means that it has less still.
+	// Old means that it has started with less than it once had, and has yet to catch up in its seat. Short means that it has less still.
 	Old   bool `cbor:"10,keyasint,omitempty"`
 	Short bool `cbor:"11,keyasint,omitempty"`
 }

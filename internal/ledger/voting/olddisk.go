@@ -26,7 +26,11 @@ func (v *Voter) noteOldDisk() bool {
 	return true
 }
 
-// forgetOldDisk is for a seat that has all that it could have lost.
+// forgetOldDisk is for a seat that has all that it could have lost. To be seated is not enough: logs are
+// compared again while there is no leader, and each comparison must count this disk as bad.
 func (v *Voter) forgetOldDisk() {
+	v.mu.Lock()
+	v.diskIsOld = false
+	v.mu.Unlock()
 	_ = os.Remove(oldDiskPath(v.Dir)) // if it stays, the next start is only more careful
 }

@@ -60,11 +60,11 @@ type Voter struct {
 	leavers leavers
 	sync    func(*frames.File) error // a test's may hang
 
-	mu         sync.Mutex // guards changes, which only Run makes
+	mu         sync.Mutex // guards changes. Only Run makes them, except to diskIsOld
 	disk       *seatDisk  // nil if it has no seat
 	nextID     uint64
 	waitingFor string
-	diskIsOld  bool // it started with less than it once had, and has not been seated since
+	diskIsOld  bool // it started with less than it once had, and has yet to catch up in its seat
 }
 
 // Open makes a Voter, and registers its handlers.
@@ -274,7 +274,6 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 			v.nextID = newSeatID()
 		}
 		v.waitingFor = ""
-		v.diskIsOld = false
 		v.node.Store(n)
 		v.mu.Unlock()
 		if err != nil {

@@ -1,0 +1,17 @@
+# seated-old-disks-pass-as-good: two old disks counted as good once seated, and an acknowledged record was lost
+
+**Found by** an independent check of the fix for [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md), by reading.
+
+**Showed.** In a test. Two voters of five came back on old disks, without a record that they had saved just before their power went. The only
+other voter that had it never heard that it was committed. All five answered, so the two took their seats, to support no worse log than that
+voter's. It then died, or could not be elected. The other four elected one of themselves, and committed another entry in the record's place.
+
+**Cause.** A voter stopped saying that its disk was old as soon as it sat, though it had yet to catch up. Logs are compared again while there
+is no leader. Those comparisons saw four good disks, and so did without the fifth voter's log.
+
+**Fix.** A voter says that its disk is old until it has caught up in its seat. That is when the file of
+[restart-hides-an-old-disk](restart-hides-an-old-disk.md) goes, and one function now does both.
+
+**Test.** `TestTakingASeatDoesNotMakeAnOldDiskGood` in `internal/ledger`, which fails both ways without the fix.
+
+**Cost.** With two old disks and no leader, the others wait for the voter that showed the best log, even if it then dies or can't be elected.
