@@ -20,4 +20,4 @@ every voter, about half of the writes still take over 20 s, where hardly any did
 
 **Attack.** An independent tester found that slow disks which the ledger needs keep it going, and that two slow voters elect a leader in 20 to 30 s. But one
 slow voter beside a fast one often elected none in two minutes, since the fast one starts again before the other has saved its vote
-(`one-slow-disk-blocks-election`). That showed in 2 runs of 2 with fsyncs of 7 s, in 2 of 6 with 4.5 s, and on 903b918 too.
+([one-slow-disk-blocks-election](one-slow-disk-blocks-election.md)). That showed in 2 runs of 2 with fsyncs of 7 s, in 2 of 6 with 4.5 s, and on 903b918 too.

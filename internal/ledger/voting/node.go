@@ -61,7 +61,8 @@ type node struct {
 	unsaved     []raftpb.Message // waiting for writes to have room
 	boxes       map[uint64]roster.Box
 	heard       map[uint64]time.Time
-	ledAt       time.Time    // when it last heard from a leader
+	ledAt       time.Time // when it last heard from a leader
+	candidacy   candidacy
 	leaderState *leaderState // nil unless it leads
 }
 
@@ -183,7 +184,7 @@ func (n *node) tick() error {
 	if err := n.heedEvidence(); err != nil {
 		return err
 	}
-	if !n.awaitsOwnDisk() {
+	if !n.awaitsOwnDisk() && !n.awaitsSlowVotes() {
 		n.raft.Tick()
 	}
 	switch leader := n.leader.Load(); {
@@ -263,6 +264,10 @@ func (n *node) step(in inboundMessage) {
 		n.boxes[in.message.From] = in.from
 		n.heard[in.message.From] = time.Now()
 	}
+	if in.message.Type == raftpb.MsgPreVote && n.awaitsOwnDisk() {
+		return // the answer would leave with the vote that is being saved, and depose whoever that elects
+	}
+	n.noteLateVote(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
 
@@ -286,6 +291,7 @@ func (n *node) drain() error {
 		ready := n.raft.Ready()
 		if ready.SoftState != nil {
 			n.leader.Store(ready.Lead)
+			n.candidacy.note(*ready.SoftState)
 		}
 		n.trackLeadership()
 		for _, m := range ready.Messages {

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -53,3 +56,35 @@ func (n *node) waitOutStall(ctx context.Context) {
 // awaitsOwnDisk reports whether the clock that starts elections should stand still. A vote counts only once it is
 // saved, so voters whose disks take longer than an election would otherwise begin the next before any had ended.
 func (n *node) awaitsOwnDisk() bool { return n.leaderState == nil && n.saving.hasTaken(tickEvery) }
+
+// A candidacy is a seat's last bid to lead. It is forgotten once there is a leader.
+type candidacy struct {
+	began time.Time
+	// patience is how long the next may wait for votes before its clock runs. It is zero until a vote has come too late.
+	patience time.Duration
+}
+
+func (c *candidacy) note(state raft.SoftState) {
+	switch {
+	case state.Lead != raft.None:
+		*c = candidacy{}
+	case state.RaftState == raft.StateCandidate:
+		c.began = time.Now()
+	}
+}
+
+// noteLateVote learns how slow the others' disks are, from a vote for an election that this seat has given up.
+func (n *node) noteLateVote(m raftpb.Message) {
+	if m.Type != raftpb.MsgVoteResp || m.Reject {
+		return
+	}
+	if status := n.raft.BasicStatus(); status.RaftState == raft.StatePreCandidate && status.Term == m.Term {
+		took := min(time.Since(n.candidacy.began), hungAfter)
+		n.candidacy.patience = min(2*took, hungAfter) // the next save may be slower
+	}
+}
+
+// awaitsSlowVotes is awaitsOwnDisk for the disks of those whose votes a candidate needs. It may still vote for another meanwhile.
+func (n *node) awaitsSlowVotes() bool {
+	return time.Since(n.candidacy.began) < n.candidacy.patience && n.raft.BasicStatus().RaftState == raft.StateCandidate
+}

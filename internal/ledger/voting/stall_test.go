@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,19 +27,20 @@ import (
 // A hangingVoter's fsyncs take for as long as hung is set, and then as long as slow says.
 type hangingVoter struct {
 	*Voter
-	hung atomic.Bool
-	slow atomic.Int64
+	world *peertest.World
+	hung  atomic.Bool
+	slow  atomic.Int64
 }
 
-// seatThree runs three voters, with nothing between them but Raft, until the test ends.
-func seatThree(t *testing.T) []*hangingVoter {
+// seatVoters runs some voters, with nothing between them but Raft, until the test ends.
+func seatVoters(t *testing.T, count int) []*hangingVoter {
 	world := peertest.New(1)
 	var members []roster.Member
 	var entries []chain.Entry
 	record := func(c catalog.Command) {
 		entries = append(entries, chain.Entry{Position: object.Version(len(entries) + 1), Term: 1, Command: wire.Encode(c)})
 	}
-	for i := range 3 {
+	for i := range count {
 		m := roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: roster.Site(fmt.Sprint("s", i)), Trusted: true}
 		members = append(members, m)
 		record(catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Member: m})
@@ -54,7 +56,7 @@ func seatThree(t *testing.T) []*hangingVoter {
 		disk, err := createSeat(dir, uint64(i+1), r.Catalog.Summary())
 		must(err)
 		disk.close()
-		v := new(hangingVoter)
+		v := &hangingVoter{world: world}
 		net := world.Add(m)
 		v.Voter, err = Open(Config{
 			Dir: dir, Net: net, Replica: r, Court: witness.New(net, r), Wall: time.Now, Log: log,
@@ -110,7 +112,7 @@ func commitAtAny(t *testing.T, voters []*hangingVoter, limit time.Duration) *han
 
 func TestALeaderWhoseDiskHangsIsReplacedAndComesBackWithTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		voters := seatThree(t)
+		voters := seatVoters(t, 3)
 		first := commitAtAny(t, voters, time.Minute)
 		first.hung.Store(true)
 		second := commitAtAny(t, voters, 30*time.Second)
@@ -127,7 +129,7 @@ func TestALeaderWhoseDiskHangsIsReplacedAndComesBackWithTheDisk(t *testing.T) {
 // Holding still would leave no majority, and a vote takes these disks longer than an election.
 func TestSlowDisksThatTheLedgerNeedsCostItNeitherItsLeaderNorItsLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		voters := seatThree(t)
+		voters := seatVoters(t, 3)
 		leader := commitAtAny(t, voters, time.Minute)
 		for _, v := range voters {
 			if v != leader {
@@ -144,7 +146,7 @@ func TestSlowDisksThatTheLedgerNeedsCostItNeitherItsLeaderNorItsLease(t *testing
 
 func TestVotersWithSlowDisksCanReplaceALeaderWhoseDiskHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		voters := seatThree(t)
+		voters := seatVoters(t, 3)
 		first := commitAtAny(t, voters, time.Minute)
 		for _, v := range voters {
 			v.slow.Store(int64(2 * stalledAfter))
@@ -161,9 +163,36 @@ func TestVotersWithSlowDisksCanReplaceALeaderWhoseDiskHangs(t *testing.T) {
 	})
 }
 
+// The voters with fast disks stand first, and can't win without a vote that takes longer to save than an election lasts.
+func TestVotersWithFastDisksWaitForASlowVoteThatTheyNeed(t *testing.T) {
+	for _, c := range []struct{ voters, slow int }{{3, 1}, {5, 2}, {5, 3}} {
+		t.Run(fmt.Sprintf("%d of %d", c.slow, c.voters), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				voters := seatVoters(t, c.voters)
+				first := commitAtAny(t, voters, time.Minute)
+				time.Sleep(time.Second)
+				rest := slices.DeleteFunc(slices.Clone(voters), func(v *hangingVoter) bool { return v == first })
+				for _, v := range rest[:c.slow] {
+					v.slow.Store(int64(7 * time.Second))
+				}
+				first.world.Isolate(first.Net.Self().Box)
+				for began := time.Now(); time.Since(began) < 5*time.Minute; time.Sleep(tickEvery) {
+					for _, v := range rest {
+						if _, leading := v.Role(); leading && v.commit(t, time.Minute) == nil {
+							t.Logf("committed after %v", time.Since(began))
+							return
+						}
+					}
+				}
+				t.Fatal("nothing was committed")
+			})
+		})
+	}
+}
+
 func TestAHungDiskThatTheLedgerNeedsIsGivenUpInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		voters := seatThree(t)
+		voters := seatVoters(t, 3)
 		leader := commitAtAny(t, voters, time.Minute)
 		for _, v := range voters {
 			v.hung.Store(true)
