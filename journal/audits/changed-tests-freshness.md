@@ -35,3 +35,12 @@ Both are stricter than they were, by an independent check.
   fetcher's backlog taken out, or with `isOnlySlow`, it fails at 790 ms and passes at 390, so the old figure was too easy to show either loss. [Real links](../bugs/queue-brings-old-version.md) are harder still.
 - `TestNothingOfANewEpochHidesAVersionThatWasGivenUp` in `internal/auth/session`: two clients that keep one cookie were added, and nothing was taken away. Those two fail without the
   positions after the dot, and all four fail if no lost position is gathered.
+
+## A released version's wait, and a lost bound
+
+An independent check of two more.
+
+- `TestScripts` in `internal/read/version`: two lines with `Released: 3` demanded a refusal, and now demand a wait. The refusal on one box's word was [the bug](../bugs/thief-says-released.md), so the change is right.
+  They are as strict: each fails if its wait is taken out, and a new line demands the refusal once the release is heard.
+- `minVersion` in `internal/auth/session/lost_test.go` now counts a bound only if it is marked as lost. That is stricter where a bound is demanded, and fails without the mark.
+  It is a little looser in the two places that demand none, which would now miss an unmarked bound. A planted bug of that kind still failed this test, at another line, and three others.

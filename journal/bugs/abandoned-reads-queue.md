@@ -15,3 +15,6 @@ most 5 s of requests.
 The case's slowest read now takes 2.4 s.
 
 **Cost.** None. While the seeking lasts, the later chunks of other reads can still wait up to 5 s.
+
+**Attack.** An independent tester ran the case again, and its slowest read took 2.1 s. Bursts at two site-mates on a link of 1.5 Mbit/s had transfers broken off, and at times twice their bytes crossed the link.
+A box with no mate broke some off too, so that was not traced to this fix.

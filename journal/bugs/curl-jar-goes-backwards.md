@@ -12,3 +12,6 @@ That was the one that has everything, and the box then overwrote it with less.
 **Test.** `TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing` in `internal/auth/session`, which fails without the fix. After 600 reads real curl had 88 cookies, and went backwards on none.
 
 **Cost.** Such a curl comes to send 8 KB with each request, and is then safe only one request at a time. A browser that has had some 30 requests in flight keeps one more cookie, of up to 900 bytes. Earlier builds ignore the spare.
+
+**Attack.** An independent tester had real curl follow a few names that were often published, and the bug still showed. With 3 or 8 names curl met its limit of 150 cookies before 8 KB,
+and left out the spare with the whole. Its jar grew by a cookie a read, and it went backwards on 4 to 6 names of 12.

@@ -13,3 +13,6 @@ A given-up tag or `Tidewater-Min-Version` counts as the page's, unless the cooki
 
 **Cost.** A client with no cookie, whose tag is of a given-up fallback, is refused that address until it drops the tag: nothing tells that from a lost page's.
 A cookie whose lost positions have been folded now holds back some routes, as it does other names that don't exist.
+
+**Attack.** An independent tester forced a recovery on real boxes, with a fallback, a rewrite rule, a `404.html` and a given-up release, and four kinds of client. None had a given-up page hidden.
+The cost is wider than stated: a client that sends `Tidewater-Min-Version` of a given-up fallback is refused too, and publishing the fallback again helps neither it nor one with only a tag, as it did before.

@@ -11,3 +11,6 @@
 **Test.** `TestAClientThatWantsNothingAsOldAsTheFallbackIsToldOfTheDeletion` in `internal/frontend/web`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester tried a deleted page behind a rewrite rule on real boxes, with four kinds of client, and then a new fallback and a new rule. None was refused.
+A client with `Tidewater-Min-Version` does get 503 at a route if the bucket's fallback is changed to an older file, which that header allows.

@@ -17,3 +17,6 @@ The same check saw a page whose deletion was lent refused in place of its fallba
 **Cost.** A new folder, `ledger/loans`, of at most 32 MB, which earlier builds ignore. The first read by each loan waits for a small synced write. With about 8,000 names kept, or a disk that takes
 no writes, other changed names wait for the catalogue. In a cut, a box that has answered by a loan and can't get those bytes whole gives 503, unless it knows the version just before: a deletion may lie between.
 A client with a lent release's cookie still gets 503 in a cut for the bucket's names that were never lent.
+
+**Attack.** An independent tester lent a real box new versions, a release and a deletion, and then cut it off and restarted it. It never went back, and dropped its loans after the heal.
+But the fix caused two refusals in the cut: a route that gets a lent fallback is refused on a reload, and one `HEAD` or range by a loan hides the box's whole copy of a name that was published twice.

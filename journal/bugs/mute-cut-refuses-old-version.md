@@ -22,3 +22,6 @@ meanwhile is asked anew, for 3 s. Taking what a search has found when the read's
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s.
+
+**Attack.** An independent tester made 72 plain, gzip and range reads at two real boxes behind one-way cuts, lasting and brief. All got the right bytes within 6 s, and old versions were marked.
+Bursts on a slow link [got old versions](burst-on-real-tcp-gets-old.md), before this fix as after it.

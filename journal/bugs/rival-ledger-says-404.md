@@ -11,3 +11,5 @@
 **Test.** "a name that was seen in a rival ledger is not denied" in `internal/read/version`, which fails without the fix; `lost_test.go` in `internal/auth/session`.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran the first check again on real boxes, and both names got 503. The tests fail if either half of the fix is taken out. Nothing else was tried.

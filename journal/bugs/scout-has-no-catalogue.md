@@ -12,3 +12,5 @@ began a second search, which was given neither.
 **Test.** The tests of `lab/sim` and those four seeds, which crash without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester had real boxes make reads that were over 2 s late, behind one-way cuts and slow links, and none crashed. Without the fix `oneway_test.go` crashes too.

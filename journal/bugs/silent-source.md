@@ -16,3 +16,6 @@ nothing for 1.2 s is replaced too, and if every source has been asked there is a
 So do `TestASourceThatSendsNothingIsReplacedThoughNoHedgeIsLeft` and `TestRequestsThatAllGoUnansweredLeadToASearchLongBeforeTheyAreGivenUp` in `internal/read/fetch/machine`.
 
 **Cost.** A holder whose one answer was lost is the last choice for a minute. On a link that takes over 1.2 s for a chunk, a few chunks cross twice.
+
+**Attack.** An independent tester had two real boxes claim everything and send nothing, while eight others read objects of up to 3 MB, about half of which those held. All 1,728 reads got the newest version whole.
+Two took about 5.5 s, which did not recur in six more rounds, and the rest under 1 s.

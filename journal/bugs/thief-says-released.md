@@ -11,3 +11,6 @@
 **Test.** "nor does a liar's word that the next was released" in `internal/read/version`, which fails without the fix.
 
 **Cost.** A read whose time is up, and whose box can't get the news of a true release in that wait, now gets the older version marked stale, as one with time left did.
+
+**Attack.** An independent tester ran the thief again: all 32 reads got the box's own copy, within 9.3 s. With no cut, two thieves that claimed every version spoilt none of 192 reads.
+A true release at the end of a read's time was judged only by reading and by the unit tests.
