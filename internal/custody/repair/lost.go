@@ -288,8 +288,22 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 	}
 }
 
-// whereabouts are what the boxes that are listed for a version said of it. Those that lack it are left out, and one whose disk hangs or gives errors is as good as silent.
-type whereabouts struct{ have, silent []roster.Box }
+// whereabouts are what the boxes that are listed for a version said of it. Those that are sure that they lack it are left out.
+type whereabouts struct{ have, unsure, silent []roster.Box }
+
+// endWith reports whether a version might be lost with a box, and whether it would be left with one other copy. A silent
+// box is hoped to come back. One that is unsure may have the last copy, and is no reason to do without any other.
+func (w whereabouts) endWith(box roster.Box) (lost, leftAlone bool) {
+	has := slices.Contains(w.have, box)
+	if !has && !slices.Contains(w.unsure, box) && !slices.Contains(w.silent, box) {
+		return false, false
+	}
+	isBox := func(b roster.Box) bool { return b == box }
+	others := slices.DeleteFunc(slices.Clone(w.have), isBox)
+	othersSilent := slices.DeleteFunc(slices.Clone(w.silent), isBox)
+	answered := !slices.Contains(w.silent, box)
+	return len(others) == 0 && (answered || len(othersSilent) == 0), len(others) == 1
+}
 
 // findCopies asks each box that is listed for any of up to maxListed versions one question.
 func (rp *Repairer) findCopies(ctx context.Context, records []object.Record) map[object.Version]whereabouts {
@@ -316,9 +330,12 @@ func (rp *Repairer) findCopies(ctx context.Context, records []object.Record) map
 				where := found[v]
 				_, lacks := slices.BinarySearch(reply.Lacks, v)
 				_, unsure := slices.BinarySearch(reply.Unsure, v)
-				if err != nil || unsure {
+				switch {
+				case err != nil:
 					where.silent = append(where.silent, box)
-				} else if !lacks {
+				case unsure:
+					where.unsure = append(where.unsure, box)
+				case !lacks:
 					where.have = append(where.have, box)
 				}
 				found[v] = where
@@ -336,8 +353,7 @@ type Census interface {
 	NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool
 }
 
-// LastCopies counts the versions that would be lost with a box. Either it has the only copy that can be found, or it
-// is silent, and no other box may have one. A copy that would be left alone counts only if it has been read again.
+// LastCopies counts the versions that would be lost with a box. A copy that would be left alone counts only if it has been read again.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, err error) {
 	var held []object.Record
 	err = rp.eachRecord(ctx, func(rec object.Record) {
@@ -348,14 +364,13 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, e
 	if err != nil {
 		return 0, err
 	}
-	only := []roster.Box{box}
 	var leftAlone []object.Version
 	for page := range slices.Chunk(held, maxListed) {
 		for v, where := range rp.findCopies(ctx, page) {
-			switch {
-			case slices.Equal(where.have, only) || len(where.have) == 0 && slices.Equal(where.silent, only):
+			lost, oneLeft := where.endWith(box)
+			if lost {
 				last++
-			case slices.Contains(where.have, box) && len(where.have) == 2, slices.Contains(where.silent, box) && len(where.have) == 1:
+			} else if oneLeft {
 				leftAlone = append(leftAlone, v)
 			}
 		}

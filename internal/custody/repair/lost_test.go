@@ -201,6 +201,23 @@ func TestALastCopyOnABoxThatHasYetToGetItsLedgerIsStillALastCopy(t *testing.T) {
 	})
 }
 
+func TestAHolderThatIsUnsureOfItsCopyIsNoReasonToGiveUpAnothers(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		n.Crash(rec.Holders[0])
+		n.Crash(rec.Holders[1])
+		unsure := n.Box(rec.Holders[2])
+		unsure.Disk.Spoil("floor/", syscall.EACCES)
+		unsure.Floor.Verify(rec)
+		revoke(n, rec.Holders[1])
+		count, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || count != 1 {
+			t.Errorf("the box that is switched off has %d last copies: %v", count, err)
+		}
+	})
+}
+
 // The next revocation in a row is waiting for that.
 func TestALastCopyIsSoonMadeAgainWhenItsCompanionsAreRevoked(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {

@@ -1,0 +1,13 @@
+# revoke-trusts-a-deleted-copy: a holder that was unsure of its copy let `revoke` take another's last one
+
+**Found by** an independent tester of the fix for [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md), which caused it.
+
+**Showed.** One holder was revoked, one had had its files deleted, and the third was switched off. `revoke` took the third with no warning, and 10 versions with it.
+
+**Cause.** A box that was unsure was counted as silent, and another silent holder is hoped to come back.
+
+**Fix.** The two are kept apart. Being unsure protects a box's own copy, and excuses the loss of no other.
+
+**Test.** `TestAHolderThatIsUnsureOfItsCopyIsNoReasonToGiveUpAnothers` in `internal/custody/repair`, which fails without the fix.
+
+**Cost.** None.
