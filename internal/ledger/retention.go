@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -207,6 +208,10 @@ func (l *Ledger) retain(ctx context.Context) {
 			return true
 		})
 	}
+	var scanning sync.Map // of buckets
+	var scans errgroup.Group
+	scans.SetLimit(retainBuckets)
+	defer scans.Wait()
 	var scanned uint64 // the last tick at which the rules were applied
 	pause := tickPoll
 	for sleep.For(ctx, pause) {
@@ -224,15 +229,16 @@ func (l *Ledger) retain(ctx context.Context) {
 		for key := range l.Settings(catalog.RetentionPrefix) {
 			buckets[strings.TrimPrefix(key, catalog.RetentionPrefix)] = object.Bucket{}
 		}
-		var scans errgroup.Group
-		scans.SetLimit(retainBuckets)
 		for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
+			if _, busy := scanning.LoadOrStore(bucket, true); busy {
+				continue // its backlog outlasts a tick, and holds up no other bucket
+			}
 			scans.Go(func() error {
+				defer scanning.Delete(bucket)
 				scan(bucket)
 				return nil
 			})
 		}
-		_ = scans.Wait() // none fails
 	}
 }
 

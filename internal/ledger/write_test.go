@@ -362,3 +362,36 @@ func TestManyBucketsExpireAsSoonAsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestOneBucketsBacklogHoldsUpNoOthersExpiry(t *testing.T) {
+	const (
+		backlog = 16_000
+		expiry  = 40 * time.Second
+	)
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		l := n.at(leader)
+		var publishes sync.WaitGroup
+		for range backlog {
+			publishes.Go(func() { n.publish(leader, "archive/a") })
+		}
+		publishes.Wait()
+		if err := l.Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
+			n.Fatal(err)
+		}
+		rule, _ := json.Marshal(ledger.Retention{KeepVersions: 1})
+		if err := l.Set(n.Context(), ledger.RetentionKey("archive"), rule); err != nil {
+			n.Fatal(err)
+		}
+		n.publish(leader, "live/a")
+		n.SetRTT(func(_, _ roster.Site) time.Duration { return 900 * time.Millisecond })
+
+		n.within(10*time.Minute, "the name expires", func() bool {
+			rec, _ := l.Newest("live/a")
+			return rec.Deleted
+		})
+		if len(l.Versions("archive/", "", 0, 2)) < 2 {
+			n.Error("it waited until the other bucket's backlog had gone")
+		}
+	})
+}
