@@ -125,3 +125,22 @@ func FuzzOpenLog(f *testing.F) {
 		}
 	})
 }
+
+func TestALogBeginsNoSegmentInAFolderThatStandsInForItsOwn(t *testing.T) {
+	runs, _ := history(3, segmentBytes/4) // two runs to a segment
+	dir, l := written(t, runs[:2])
+	away := filepath.Join(t.TempDir(), "away")
+	if err := errors.Join(os.Rename(dir, away), os.Mkdir(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if l.Append(runs[2]) == nil {
+		t.Fatal("a run was taken that the log's own folder will not have")
+	}
+
+	if err := errors.Join(os.Remove(dir), os.Rename(away, dir)); err != nil {
+		t.Fatal(err)
+	}
+	if err := l.Append(runs[2]); err != nil {
+		t.Errorf("with its folder back: %v", err)
+	}
+}

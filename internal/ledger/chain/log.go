@@ -128,11 +128,9 @@ func (l *Log) Append(run Run) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Size() >= segmentBytes {
-		file, err := frames.Create(l.path(l.end))
-		if err != nil {
+		if err := l.beginSegment(); err != nil {
 			return err
 		}
-		l.segments = append(l.segments, &segment{after: l.end, file: file})
 	}
 	s := l.segments[len(l.segments)-1]
 	place, err := s.file.Append(wire.Encode(run))
@@ -141,6 +139,21 @@ func (l *Log) Append(run Run) error {
 	}
 	l.end = run.Head.Position
 	s.runs = append(s.runs, storedRun{l.end, place})
+	return nil
+}
+
+func (l *Log) beginSegment() error {
+	if len(l.segments) > 0 {
+		last := l.segments[len(l.segments)-1]
+		if err := last.file.CheckAt(l.path(last.after)); err != nil {
+			return err
+		}
+	}
+	file, err := frames.Create(l.path(l.end))
+	if err != nil {
+		return err
+	}
+	l.segments = append(l.segments, &segment{after: l.end, file: file})
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"syscall"
 )
 
 // A frame's header is the payload's length, and then a checksum.
@@ -47,6 +48,24 @@ func Open(path string, visit func(Place, []byte) bool) (*File, error) {
 // Create makes an empty file, in place of any that is there.
 func Create(path string) (*File, error) {
 	return Open(path, func(Place, []byte) bool { return false })
+}
+
+// CheckAt fails if the file still exists, and its path no longer leads to it, as when its volume has been
+// unmounted. A file that was to follow it would then be made on another volume, and be hidden when this one came back.
+func (f *File) CheckAt(path string) error {
+	held, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	stat, known := held.Sys().(*syscall.Stat_t)
+	if known && stat.Nlink == 0 {
+		return nil
+	}
+	named, err := os.Stat(path)
+	if err != nil || !os.SameFile(held, named) {
+		return fmt.Errorf("%s no longer leads to the file that is open", path)
+	}
+	return nil
 }
 
 func (f *File) scan(visit func(Place, []byte) bool) error {

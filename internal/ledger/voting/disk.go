@@ -133,6 +133,11 @@ func (d *seatDisk) rewrite() error {
 	if err != nil {
 		return err
 	}
+	if d.file != nil {
+		if err := d.file.CheckAt(d.path); err != nil {
+			return err
+		}
+	}
 	file, err := frames.Create(d.path + ".new")
 	if err != nil {
 		return err
