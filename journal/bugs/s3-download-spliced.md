@@ -20,7 +20,8 @@ an innocent reader would send, who is owed an answer, so it can't refuse one wit
 4. Such a client's `HEAD` comes between a broken `GET` and its repeat. That is how a tool begins again.
 5. Bytes are lost after the box has handed all of them to its kernel. The rest is then a range that follows a finished read.
 6. The box has forgotten the download. It does after five idle minutes, or one after another `HEAD` or a restart, or after 1,024 other readers. A longer memory would refuse innocent readers for longer.
-7. The parts are under 5 MiB and not of whole mebibytes. They are taken for a player's.
+7. The parts are not of whole mebibytes, and are under 5 MiB or it is a publish that comes. They are taken for a player's.
+8. The tool's only part is `bytes=0-`, it is broken off, and a publish comes before the repeat. [Every player asks so](s3-player-refused-after-a-sync.md), and is owed the new version.
 
 [More was mended later](s3-splice-guard-forgotten.md).
 
@@ -28,10 +29,11 @@ an innocent reader would send, who is owed an answer, so it can't refuse one wit
 `internal/read/delivery`, and `TestACutThatBeginsOrHealsDuringADownloadFailsItAndSplicesNothing` in `internal/frontend/s3`, which fail
 without the fix. So does `TestAPublishDuringADownloadFailsItAndSplicesNothing` there. The case now gets the old version, whole.
 These are expected to fail: `TestKnownIssueADownloadThatChangesBoxIsNotSpliced` (1), `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish` (2),
-`TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes` (3) and, in `splice`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` (4 to 7).
+`TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes` (3) and, in `splice`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` (4 to 8).
 
 **Cost.** One more round trip for an S3 `HEAD` or range of an overwritten object that is not all on the box. A download that a cut or a publish
 interrupts must be begun again. A reader that looks like such a tool and is none is refused the new version's parts for five minutes, or for one if it sends a `HEAD`.
+That is [a bug too](s3-guard-refuses-a-reader.md).
 
 **Attack.** Independent testers found four more ways to splice: see [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
 An independent tester later published during a download in parts, on real boxes with no fault. `aws s3 cp` was refused, but

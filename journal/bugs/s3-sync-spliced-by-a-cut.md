@@ -15,4 +15,5 @@ The first form of this kept rclone from beginning again after its 412, so that i
 in `internal/frontend/s3/splice`, which fail without the fix. The tester's downloads now fail.
 
 **Cost.** After a `HEAD` or a listing, a client whose `GET` was broken off or abandoned is refused the same `GET` of another version for a minute, or until its next `HEAD` or 412.
+That took in players after a publish, and [no longer does](s3-player-refused-after-a-sync.md).
 When a cut begins or heals, a large range that was never finished is not repeated from another version either.

@@ -100,8 +100,12 @@ func (s sighting) mayBePart(span object.Span) bool {
 }
 
 // knowsSize reports whether the reader has asked how long the object is. A tool does, to plan its download, and a player doesn't.
-func (h *history) knowsSize(now time.Time) bool {
-	return h.sized.version != 0 || now.Sub(h.listed) <= listingLife
+// A recent HEAD of this version counts even if a download has ended since, which may have been another client's.
+func (h *history) knowsSize(s sighting) bool {
+	wasTold := slices.ContainsFunc(h.heads, func(told sighting) bool {
+		return told.version == s.version && s.at.Sub(told.at) <= longPause
+	})
+	return wasTold || h.sized.version != 0 || s.at.Sub(h.listed) <= listingLife
 }
 
 // splicedBy gives what a request's answer would be joined to, if that is of another version.
@@ -171,6 +175,7 @@ func (d download) goesOnWith(asked string, next sighting) bool {
 }
 
 // goesOnWith reports whether a request may be for the rest of a transfer, or be the same again, to be written over what came of it.
+// A player drops an open range and asks for it again as a matter of course, so after a publish only a tool's request is taken for a repeat.
 func (t *transfer) goesOnWith(asked string, next sighting) bool {
 	span := t.spanOf(asked)
 	switch {
@@ -179,7 +184,8 @@ func (t *transfer) goesOnWith(asked string, next sighting) bool {
 	case span.Offset != t.span.Offset:
 		return t.span.Offset < span.Offset && span.Offset <= t.reached
 	}
-	return t.isBroken && t.isSized && next.at.Sub(t.at) <= shortPause
+	isSuspect := t.stale || next.stale || asked == "" || t.isToolsPart(span)
+	return isSuspect && t.isBroken && t.isSized && next.at.Sub(t.at) <= shortPause
 }
 
 // has reports whether the reader is known to be downloading a version.
@@ -210,7 +216,7 @@ func (h *history) allowRepeats() {
 
 // notePart notes that a part of a version is about to be sent.
 func (h *history) notePart(s sighting) {
-	d := download{sighting: s, isSized: h.knowsSize(s.at)}
+	d := download{sighting: s, isSized: h.knowsSize(s)}
 	if i := h.downloadOf(s.version); i >= 0 {
 		if before := h.downloads[i]; s.at.Sub(before.at) <= longPause {
 			d.stale = d.stale || before.stale
@@ -224,7 +230,7 @@ func (h *history) notePart(s sighting) {
 
 // noteTransfer notes an answer that has begun. It takes the place of the one that it repeats, if that was broken off.
 func (h *history) noteTransfer(t *transfer) {
-	t.isSized = h.knowsSize(t.at)
+	t.isSized = h.knowsSize(t.sighting)
 	repeated := slices.IndexFunc(h.transfers, func(other *transfer) bool {
 		return other.isBroken && other.version == t.version && other.span == t.span
 	})

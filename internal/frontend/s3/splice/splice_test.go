@@ -283,6 +283,58 @@ func TestAPlayerFollowsAPublishAtOnceWhoeverElseAtItsAddressHasListed(t *testing
 	})
 }
 
+func TestAPlayerThatDroppedARangeFollowsAPublishThoughItsKeyHasAskedForTheSize(t *testing.T) {
+	for _, learnSize := range []func(*box){(*box).head, (*box).list} {
+		for _, asked := range []string{"bytes=0-", "bytes=7000000-"} {
+			scenario(t, func(b *box) {
+				learnSize(b)
+				b.breaks = true
+				b.get(asked, served)
+				b.serve(2, 13*mb)
+				b.get(asked, served)
+			})
+		}
+	}
+}
+
+func TestARepeatIsStillRefusedIfItIsAToolsOrACutChangedTheAnswer(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.list()
+		b.breaks = true
+		b.get("", served)
+		b.serve(2, 1000)
+		b.get("", object.NotNow)
+	})
+	scenario(t, func(b *box) {
+		b.serve(2, 8*mb)
+		b.list()
+		b.breaks = true
+		b.get("bytes=0-", served)
+		b.serveStale(1, 8*mb)
+		b.get("bytes=0-", object.NotNow)
+	})
+}
+
+func TestAnotherClientsFinishedDownloadDoesNotHideAHead(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.head()
+		b.download(0, 1, 2) // by the other
+		b.get(part(0), served)
+		b.serve(2, 12*mb)
+		b.get(part(1), object.NotNow)
+	})
+}
+
+func TestTheHeadOfAFinishedDownloadIsForgottenInTime(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0, 1, 2)
+		time.Sleep(6 * time.Minute)
+		b.get(part(0), served)
+		b.serve(2, 12*mb)
+		b.get(part(1), served)
+	})
+}
+
 func TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten(t *testing.T) {
 	scenario(t, func(b *box) {
 		b.guard = splice.New(1)
@@ -331,6 +383,11 @@ func TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced(t *testing.T) {
 			b.get("bytes=0-2999999", served)
 			return "bytes=3000000-5999999"
 		},
+		"its only part is broken off": func(b *box) string {
+			b.breaks = true
+			b.get("bytes=0-", served)
+			return "bytes=0-"
+		},
 	} {
 		t.Run(way, func(t *testing.T) {
 			var isSpliced bool
@@ -342,6 +399,45 @@ func TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced(t *testing.T) {
 			})
 			if isSpliced {
 				t.Skip("known bug: s3-download-spliced: the download goes on in another version")
+			}
+		})
+	}
+}
+
+// This is expected to fail: see journal/bugs/s3-guard-refuses-a-reader.md.
+func TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion(t *testing.T) {
+	for way, begin := range map[string]func(*box) (next string){
+		"it listed, and dropped a plain GET": func(b *box) string {
+			b.list()
+			b.breaks = true
+			b.get("", served)
+			return ""
+		},
+		"it asked whether the name exists": func(b *box) string {
+			b.head()
+			return part(0)
+		},
+		"it listed, and read a range of whole mebibytes": func(b *box) string {
+			b.list()
+			b.get(part(0), served)
+			return part(1)
+		},
+		"it seeks into what it dropped": func(b *box) string {
+			b.breaks = true
+			b.get("bytes=0-", served)
+			return "bytes=1000-"
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			var isRefused bool
+			scenario(t, func(b *box) {
+				next := begin(b)
+				b.serve(2, 11*mb)
+				time.Sleep(11 * time.Second)
+				isRefused = b.guard.Admit(who, next, &b.now) != nil
+			})
+			if isRefused {
+				t.Skip("known bug: s3-guard-refuses-a-reader: a new read is refused the new version")
 			}
 		})
 	}
