@@ -48,8 +48,8 @@ type history struct {
 // A download is a version that a reader has asked for in parts, until those that were sent make up whole files.
 type download struct {
 	sighting
-	// isSized is set if the reader knew the size beforehand.
-	isSized bool
+	// isTools is set if the reader knew the size beforehand, and cut a part just as a tool would.
+	isTools bool
 	// looseEnds is the sum of the ends of the parts that were sent.
 	looseEnds uint64
 }
@@ -171,7 +171,7 @@ func (d download) goesOnWith(asked string, next sighting) bool {
 	if d.stale || next.stale {
 		return d.mayBePart(span)
 	}
-	return d.isSized && d.isToolsPart(span)
+	return d.isTools && d.isToolsPart(span)
 }
 
 // goesOnWith reports whether a request may be for the rest of a transfer, or be the same again, to be written over what came of it.
@@ -215,12 +215,12 @@ func (h *history) allowRepeats() {
 }
 
 // notePart notes that a part of a version is about to be sent.
-func (h *history) notePart(s sighting) {
-	d := download{sighting: s, isSized: h.knowsSize(s)}
+func (h *history) notePart(s sighting, part object.Span) {
+	d := download{sighting: s, isTools: h.knowsSize(s) && s.isToolsPart(part)}
 	if i := h.downloadOf(s.version); i >= 0 {
 		if before := h.downloads[i]; s.at.Sub(before.at) <= longPause {
 			d.stale = d.stale || before.stale
-			d.isSized = d.isSized || before.isSized
+			d.isTools = d.isTools || before.isTools
 			d.looseEnds = before.looseEnds
 		}
 		h.downloads = slices.Delete(h.downloads, i, i+1)

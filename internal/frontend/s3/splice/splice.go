@@ -116,7 +116,7 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 		case span.Offset > 0 && next.isToolsPart(span) && !h.has(next.version) && g.mayHaveForgotten(answer):
 			err = refusal(next.at.Sub(g.began))
 		case next.mayBePart(span):
-			h.notePart(next)
+			h.notePart(next, span)
 		}
 	})
 	return err

@@ -335,6 +335,17 @@ func TestTheHeadOfAFinishedDownloadIsForgottenInTime(t *testing.T) {
 	})
 }
 
+func TestALargeRangeThatIsNoToolsPartHoldsBackNoDownloadAfterAPublish(t *testing.T) {
+	for _, asked := range []string{"bytes=4-6000003", "bytes=9000000-"} {
+		scenario(t, func(b *box) {
+			b.head()
+			b.get(asked, served)
+			b.serve(2, 8*mb)
+			b.download(0, 1)
+		})
+	}
+}
+
 func TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten(t *testing.T) {
 	scenario(t, func(b *box) {
 		b.guard = splice.New(1)
