@@ -33,3 +33,12 @@ Of that scenario's two failures, one was a download of 40 MB that outlasted its 
 began the new version and broke it off. The contract allows that and the test does not, and the skip hides it. The skip also applies at any loss above zero.
 
 Both scenarios still run, and passed once each, on the ordinary links, on stock TCP with no loss, and on tuned TCP with 0.5% loss.
+
+## Copies in parts, and the site that is cut off on lossy links
+
+An independent tester read bc9c194f and d5bb8328, and ran what is named here.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestACopyInPartsThatWasCutForAShorterVersionIsRefused` | The refusal is wanted at completion, with no `HEAD`, where it was wanted at the first part after one. | As strict about what is published, and wider: it checks the destination, and both of its refusals fail without the fix. The early refusal went with the mechanism. It no longer shows that a refused tool can begin again; on real boxes, whole copies of sources that had grown were completed. |
+| `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld` | Its skip is gone. With stock TCP and loss the new version has 10 MB, and a box's first answer may be broken off. | As strict on every link where it ran before: the size and demands there are the same. On lossy links it replaces a skip, and excuses only what the guarantees allow: one unmarked answer for each box, within 10 s of the cut. It passed the one run made with 0.5% loss and 5 ms of jitter, and needed no excuse. |

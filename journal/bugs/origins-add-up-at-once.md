@@ -15,3 +15,6 @@ On real boxes the twelve kept 38% in two runs of two, and the publish was taken.
 **Cost.** The leader looks at every such bucket's usage for each fetch. It errs toward refusing: a fetch counts twice for a moment as it is
 applied, and one that will be refused counts until it is. So a crowd may get less than the 45% that the same fetches get one after another. The leader
 does not count a fetch that an earlier leader proposed, or whose asker has given up, until it is applied. A leader of an earlier build counts none.
+
+**Attack.** An independent tester saw the case pass and the test fail without the fix. With 36 readers of small keys in twelve buckets the room held, but 1 to 5 of 432 reads got 503
+because their object had made way as soon as it was fetched, in 4 runs of 4. Without the fix none did, in 3 runs.

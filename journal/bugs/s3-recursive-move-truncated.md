@@ -13,3 +13,6 @@ and stop where an earlier version of it did, the completion gets 412. So it does
 
 **Cost.** The refusal comes after the parts have been copied. A copy of an object's start that is meant is refused too, if an earlier version had that length or has been released,
 or if there are 256 of them. It can name a `versionId`.
+
+**Attack.** An independent tester copied the start of a source that had grown by a publish, a deletion, a release, a deploy or a rollback, in eight ways on real boxes, and each completion was refused.
+A whole copy, and a start that no version was as long as, were completed. Nothing was found.

@@ -14,3 +14,6 @@ What is left is listed in [s3-download-spliced](s3-download-spliced.md).
 in `internal/frontend/s3/splice`, which fail without the fix.
 
 **Cost.** That minute's refusal. A reader that has sent a `HEAD` keeps its place among the 1,024 until others push it out.
+
+**Attack.** An independent tester saw both tests fail without the fix, and found a sibling on real boxes. If another client with that address and key finishes the object between a tool's `HEAD` and its first part,
+the tool is taken for a player. A publish then spliced `aws s3 cp`, which exited 0, in 2 runs of 2.

@@ -17,3 +17,6 @@ in `internal/frontend/s3/splice`, which fail without the fix. The tester's downl
 **Cost.** After a `HEAD` or a listing, a client whose `GET` was broken off or abandoned is refused the same `GET` of another version for a minute, or until its next `HEAD` or 412.
 That took in players after a publish, and [no longer does](s3-player-refused-after-a-sync.md).
 When a cut begins or heals, a large range that was never finished is not repeated from another version either.
+
+**Attack.** An independent tester cut a site during `aws s3 sync`, in parts and in one piece, and during a copy to a pipe: each failed, and none was spliced.
+But the rule for repeats refuses a player with no fault. After an upload by `sync`, `ffprobe` of a presigned URL and another upload, `ffprobe` got 503 at 11 s and 412 at 30 s, in 2 runs of 2.

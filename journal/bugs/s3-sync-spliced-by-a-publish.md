@@ -15,3 +15,6 @@ The tester's first `sync` now fails, and the second gets the new version.
 
 **Cost.** A client that has listed the bucket, and has read some ranges of whole mebibytes of a name but not all, is refused such ranges of the next version.
 That lasts five minutes, or one if it lists again or sends a `HEAD`. A box remembers 1,024 such clients.
+
+**Attack.** An independent tester overwrote and downloaded eight versions in turn from one address, in each of nine ways with the AWS CLI, boto3, rclone and plain requests, and got no wrong file. A `sync` after a `HEAD` and a publish is now served.
+But a download was refused 11 s after an overwrite if an earlier read, which had ended well, had one large range at an odd offset; and so was a first range after the client's own `HEAD` and write.

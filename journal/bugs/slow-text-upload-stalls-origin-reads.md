@@ -16,3 +16,6 @@ has the memory, a fetch waits for it 2 s, or 5 s in a line that moves, and then 
 
 **Cost.** Fetched text of over 1 MiB goes without variants sooner when memory is short. So may an upload of over 33 MB that takes its memory as it
 comes, since others may now take what it has left.
+
+**Attack.** An independent tester saw the case pass and the test fail without the fix, and found a bug that the fix caused. Two uploads of 40 MB of text at once, with no length, each took part of the memory and waited 30 s for the other,
+and one went without variants, in 2 runs of 2. Without the fix they took 8 and 10 s, and both had them.
