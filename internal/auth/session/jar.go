@@ -19,6 +19,8 @@ import (
 //
 // Some jars bring back the parts that were ended, as curl does from its file. When they have too many, they leave out the cookies
 // with the shortest names, and so the whole. So a jar with many parts is given a spare of the whole, under the longest name.
+// Past 150 cookies curl may leave out any, so it must be found out before that. A crowded jar is given a receipt for the parts
+// that a merge has ended. One that sends the receipt, and all of those parts too, is given no more.
 
 const (
 	// CookiePrefix begins the name of every network's cookies.
@@ -43,6 +45,10 @@ const (
 	spareBytes = 3 << 10
 	// spareSuffix makes a longer name than any part's. Older boxes leave it alone.
 	spareSuffix = ".spare-of-the-whole"
+	// receiptParts are more than a calm client has, and leave curl 100 cookies short of its limit.
+	receiptParts = 3 * groupParts
+	// receiptSuffix is no part's either.
+	receiptSuffix = ".receipt"
 )
 
 // A Jar is the cookies that came with one request.
@@ -62,6 +68,9 @@ type Jar struct {
 	keepsEnded bool
 	// sentWhole and sentSpare say which of the two came. whole is their union.
 	sentWhole, sentSpare bool
+	// receipt is the suffixes of the parts that a merge has ended, run together. revivesEnded is set if they all came with it.
+	receipt      string
+	revivesEnded bool
 }
 
 type part struct {
@@ -90,6 +99,8 @@ func (n Network) ParseCookies(headers ...string) Jar {
 				j.lostAsSent = Versions(value)
 			case value == ended:
 				j.keepsEnded = true
+			case suffix == receiptSuffix:
+				j.receipt = value
 			case isPartSuffix(suffix):
 				j.parts = append(j.parts, part{name: name, value: Versions(value)})
 			case strings.HasPrefix(suffix, epochSuffix) && len(j.foundings) < maxFoundings:
@@ -99,8 +110,24 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			}
 		}
 	}
+	j.revivesEnded = j.hasAllOfReceipt()
 	j.gatherLost()
 	return j
+}
+
+// hasAllOfReceipt asks for all, since a late answer may bring one or two parts back to any jar.
+func (j *Jar) hasAllOfReceipt() bool {
+	numbers, ok := strings.CutPrefix(j.receipt, "-")
+	if !ok {
+		return false
+	}
+	for number := range strings.SplitSeq(numbers, "-") {
+		name := CookiePrefix + j.network.mark + "-" + number
+		if !slices.ContainsFunc(j.parts, func(p part) bool { return p.name == name }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (j *Jar) takeWhole(seen, lost Versions) {
@@ -170,6 +197,10 @@ func (j *Jar) seenAndLost() Versions {
 }
 
 func (j *Jar) setSeen() []string {
+	if j.revivesEnded {
+		// A jar that was mistaken for such a one is rid of the receipt. curl revives that too, unless it is ended by the last header.
+		return []string{j.endReceipt(), j.set(CookiePrefix+j.network.mark, j.newWhole())}
+	}
 	news := j.news()
 	if news == "" {
 		return j.merge(news)
@@ -226,13 +257,26 @@ func (j *Jar) merge(news Versions) []string {
 	}
 	name := j.nameOf(merged)
 	headers := []string{j.set(name, merged)}
+	var receipt string
 	for _, p := range group {
 		if p.name != name {
 			headers = append(headers, p.name+"="+ended+ending)
+			receipt += strings.TrimPrefix(p.name, CookiePrefix+j.network.mark)
 		}
+	}
+	// The receipt comes last, so that a browser which takes the headers one by one never has it with its parts.
+	switch {
+	case len(j.parts) >= receiptParts:
+		headers = append(headers, j.set(j.receiptName(), Versions(receipt))+expendable)
+	case j.receipt != "":
+		headers = append(headers, j.endReceipt())
 	}
 	return headers
 }
+
+func (j *Jar) receiptName() string { return CookiePrefix + j.network.mark + receiptSuffix }
+
+func (j *Jar) endReceipt() string { return j.receiptName() + "=" + ended + ending }
 
 func (j *Jar) partsBytes() (bytes int) {
 	for _, p := range j.parts {

@@ -19,7 +19,7 @@ type client struct {
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
 	keepsEnded, keepsOne bool
 	saw                  map[object.Name]object.Version
-	// isCurl has no cookie ended, and sends those with the longest names, as far as 150 of them or 8 KB.
+	// isCurl has no cookie ended but by an answer's last header, and sends those with the longest names, as far as 150 of them or 8 KB.
 	isCurl bool
 	// history is the ledger of the boxes that it asks, if that has been recovered.
 	history History
@@ -58,6 +58,10 @@ func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
 		c.saw[name] = max(c.saw[name], version)
 		for _, header := range headers {
 			c.take(header)
+		}
+		if last := len(headers) - 1; c.isCurl && last >= 0 && strings.Contains(headers[last], "Max-Age=0") {
+			name, _, _ := strings.Cut(headers[last], "=")
+			c.cookies = slices.DeleteFunc(c.cookies, func(kept string) bool { return strings.HasPrefix(kept, name+"=") })
 		}
 	}
 }
@@ -150,6 +154,37 @@ func TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing(t *testin
 	if kept := len(strings.Join(c.cookies, "; ")); kept > 12<<10 {
 		t.Errorf("its file has grown to %d bytes", kept)
 	}
+}
+
+func TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends(t *testing.T) {
+	const sentCookies = 150 // beyond that, curl leaves some out whatever their names
+	for names := 1; names <= 20; names++ {
+		c := &client{isCurl: true}
+		for i := range 400 {
+			c.ask(object.Name(fmt.Sprint("b/", i%names)), object.Version(1+i))()
+		}
+		if len(c.cookies) > sentCookies/2 {
+			t.Errorf("following %d names, it has come to %d cookies", names, len(c.cookies))
+		}
+		for name, saw := range c.saw {
+			if c.bound(name) < saw {
+				t.Errorf("following %d names, it may be given an older version of %s", names, name)
+			}
+		}
+	}
+}
+
+func TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain(t *testing.T) {
+	c := &client{isCurl: true}
+	for i := range 100 {
+		c.ask(object.Name(fmt.Sprint("b/", i%3)), object.Version(1+i))()
+	}
+	c.isCurl = false
+	if jar := c.jar(); !jar.revivesEnded {
+		t.Fatal("it was not mistaken")
+	}
+	c.ask("b/0", 1)()
+	c.browse(t, rand.New(rand.NewPCG(1, 0)), 30, 30)
 }
 
 func TestTheOneCookieOfAnOlderBoxIsHonouredAndKeptUp(t *testing.T) {
