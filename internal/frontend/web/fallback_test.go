@@ -227,3 +227,21 @@ func TestKnownIssueAClientWithALentReleaseIsRedirected(t *testing.T) {
 		t.Skipf("known bug: heal-refuses-everything: it got %d %s", got.Code, got.Body)
 	}
 }
+
+// This is expected to fail: see journal/bugs/given-up-fallback-refused-for-good.md.
+func TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/index.html", "to be given up")
+	network := session.NetworkOf("test")
+	network.History = lostVersion{version: r.box.Position()}
+	tag := r.get("/cart", atSite).want(200).Header.Get("Etag")
+	r.publish("/app/index.html", "home, again")
+
+	request := httptest.NewRequest("GET", "http://app.example/cart", nil)
+	request.Header.Set("If-None-Match", tag)
+	got := httptest.NewRecorder()
+	web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(got, request)
+	if got.Code != 200 {
+		t.Skipf("known bug: given-up-fallback-refused-for-good: got %d %s", got.Code, got.Body)
+	}
+}

@@ -58,6 +58,13 @@ func (l borrowingLedger) Lookup(v object.Version) (object.Record, bool) {
 	return l.Catalog.Lookup(v)
 }
 
+func (l borrowingLedger) At(name object.Name, v object.Version) (object.Record, bool) {
+	if v > l.Position() {
+		return object.Record{}, false
+	}
+	return l.Catalog.At(name, v)
+}
+
 func (l borrowingLedger) Newest(name object.Name) (object.Record, bool) {
 	return l.Before(name, l.Position()+1)
 }
@@ -261,4 +268,44 @@ func TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
 			r.t.Skipf("known bug: heal-refuses-everything: %v", o.err)
 		}
 	})
+}
+
+// This is expected to fail: see journal/bugs/lent-fallback-refuses-a-reload.md.
+func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) {
+	var reload error
+	isCutOff := new(atomic.Bool)
+	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		index := r.publish("b/map", kb, "a0")
+		r.get("c0", index.Name)
+		r.cutOff("c")
+		isCutOff.Store(true)
+		route := api.Query{Name: index.Name, StandsFor: "b/cart"}
+		if o := r.try("c0", route); o.err != nil || o.Record.Version != index.Version {
+			t.Errorf("the first visit got version %d (%v)", o.Record.Version, o.err)
+		}
+		route.MinPosition = index.Version
+		reload = r.try("c0", route).err
+	})
+	if reload != nil {
+		t.Skipf("known bug: lent-fallback-refuses-a-reload: %v", reload)
+	}
+}
+
+// This is expected to fail: see journal/bugs/lent-head-hides-the-old-copy.md.
+func TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) {
+	var refusal error
+	isCutOff := new(atomic.Bool)
+	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		r.publish("b/map", kb, "a0")
+		newest := r.publish("b/map", 6*mb, "a0")
+		if o := r.try("c0", api.Query{Name: newest.Name, Span: only(5*mb, kb)}); o.err != nil || o.Record.Version != newest.Version {
+			t.Errorf("the range got version %d (%v)", o.Record.Version, o.err)
+		}
+		r.cutOff("c")
+		isCutOff.Store(true)
+		refusal = r.try("c0", api.Query{Name: newest.Name}).err
+	})
+	if refusal != nil {
+		t.Skipf("known bug: lent-head-hides-the-old-copy: %v", refusal)
+	}
 }
