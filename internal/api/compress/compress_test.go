@@ -157,6 +157,60 @@ func TestAFetchDoesNotWaitForAPublishersPace(t *testing.T) {
 	}
 }
 
+// A throttled body is sent at so many bytes a second. What was sent while nobody read comes at once.
+type throttled struct {
+	io.Reader
+	bytesPerSecond int
+	due            time.Time
+}
+
+func (b *throttled) Read(to []byte) (int, error) {
+	n, err := b.Reader.Read(to)
+	b.due = b.due.Add(time.Second * time.Duration(n) / time.Duration(b.bytesPerSecond))
+	time.Sleep(time.Until(b.due))
+	return n, err
+}
+
+// gatherTwo sends two bodies that fit in memory only one at a time, each over so many seconds, and counts those that
+// are held whole. It leaves out the compressing, which would take long.
+func gatherTwo(t *testing.T, haveLength bool, seconds int) int32 {
+	const size = mostBytes * 5 / 8
+	var whole atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		shared := newMemory(mostBytes)
+		var uploads sync.WaitGroup
+		for range 2 {
+			u := text("logs/day.csv", size)
+			if !haveLength {
+				u.Size = -1
+			}
+			u.Body = &throttled{Reader: u.Body, bytesPerSecond: size / seconds, due: time.Now()}
+			uploads.Go(func() {
+				body := &hold{memory: shared}
+				defer body.release()
+				if body.read(t.Context(), u) == io.EOF {
+					whole.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		uploads.Wait()
+	})
+	return whole.Load()
+}
+
+func TestTwoLargeUploadsDoNotWaitForEachOther(t *testing.T) {
+	if whole := gatherTwo(t, false, 4); whole != 2 {
+		t.Errorf("%d of 2 got memory for their whole body", whole)
+	}
+}
+
+func TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart(t *testing.T) {
+	if whole := gatherTwo(t, true, 27); whole != 2 {
+		t.Skipf("known bug: two-slow-texts-each-keep-a-part: %d of 2 got memory for their whole body", whole)
+	}
+}
+
 // A busy publisher takes its time over each version, and counts those that have no variants.
 type busy struct {
 	api.Publisher

@@ -8,7 +8,8 @@ import (
 // memory is what the bodies that are being gathered share.
 //
 // Those that take it as their bytes come could each get a part and none the whole. So they stop when half is gone, and one goes on.
-// If that one comes to have half by itself, it may be a long while about the rest. The others then share what it leaves, by the same rule.
+// If that one comes to have half by itself, it may be a long while about the rest. Fetches then share what it leaves, by the same rule.
+// Other uploads do not: a fetch that runs short soon gives its part back, but an upload would wait for the large one, and that for it.
 type memory struct {
 	totalBytes int64
 
@@ -40,6 +41,8 @@ func (m *memory) tryTake(h *hold, heldBytes, bytes int64, piecemeal bool) bool {
 		if m.lead == h {
 			m.lead = nil
 		}
+	case m.large != nil && m.large != h && !h.isFetch:
+		return false
 	case m.freeBytes-bytes < (m.totalBytes-m.largeBytes)/2:
 		if m.lead != nil && m.lead != h {
 			return false

@@ -1,0 +1,16 @@
+# two-slow-texts-each-keep-a-part: two slow uploads of large text wait for each other, and one loses its variants
+
+**Found by** a test that was written for [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md). It also fails on the code from before
+the fix that caused that bug.
+
+**Showed.** Two uploads of 40 MiB declare their length, and are each sent over 27 s. What is sent while one waits comes at once when it is read again. One gives
+up at 31 MB, so it would be published whole, but without variants. It has not been seen on real boxes.
+
+**Cause.** By reading: an upload with a length takes its memory all at once, outside the rule that only one goes on when half is gone. After 10 s it keeps only
+what has come. So each of two can be left with nearly half, and neither can finish.
+
+**Open.** No fix has been tried, for want of time.
+
+**Test.** `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` in `internal/api/compress`, which is expected to fail.
+
+**Cost.** None, as nothing has changed.
