@@ -11,11 +11,13 @@ that had stalled. The gate gave all of a token's memory to writes that could onl
 
 **Fix.** A write waits outside the gate, unread, until 16 or fewer stand before it. One that the box keeps waiting, there or
 at the gate, counts as in line, and no later one is saved before it is read. When the token has no place left, the oldest
-write of that name that waits outside gives up its own.
+of its writes of that name that wait outside gives up its own. (At first any token's did, which caused
+[making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md).)
 
 **Open.** A burst of more writes than the token has places, about 389 at the S3 port, still loses some, though no longer its
 newest. That is the limit in [unanswered-writes-dropped](unanswered-writes-dropped.md): the client can't be slowed, and memory
 is finite. HTTP/2 writes don't wait outside, since they share a window, so a full port still refuses their newest.
+And this fix caused [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md).
 
 **Test.** `TestWritesThatWaitUnreadAreNotDroppedForADeletionOrAShortWrite`, `TestAWriteThatOtherUploadsKeepAtTheGateIsNotTakenForStalled`,
 `TestALongLineHoldsUpNoOtherName` and `TestABurstThatOverfillsThePortKeepsItsNewest` in `internal/api/writes`, which fail without

@@ -9,7 +9,10 @@ import (
 const wayTime = time.Second
 
 // Approach returns when the write is near enough to its turn to be given memory. crowded is as for Body.
-func (t *Turn) Approach(crowded func() bool) error {
+func (t *Turn) Approach(token string, crowded func() bool) error {
+	t.queue.mu.Lock()
+	t.token = token
+	t.queue.mu.Unlock()
 	t.crowded = crowded
 	err := t.wait(savedAhead, entering)
 	t.queue.mu.Lock()
@@ -32,10 +35,10 @@ func (t *Turn) become(next state) {
 	}
 }
 
-// MakeWay drops the oldest of the name's writes that wait outside, if it is older than t, and reports whether it did.
+// MakeWay drops the oldest of the token's writes of the name that wait outside, if it is older than t, and reports whether it did.
 // It is for a port that would otherwise refuse t, and so leave the name with an old body for good.
-func (t *Turn) MakeWay() bool {
-	oldest := t.dropOldest()
+func (t *Turn) MakeWay(token string) bool {
+	oldest := t.dropOldest(token)
 	if oldest == nil {
 		return false
 	}
@@ -46,12 +49,12 @@ func (t *Turn) MakeWay() bool {
 	return true
 }
 
-func (t *Turn) dropOldest() *Turn {
+func (t *Turn) dropOldest(token string) *Turn {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	turns := t.queue.byName[t.name]
 	for _, earlier := range turns[:slices.Index(turns, t)] {
-		if earlier.state == outside {
+		if earlier.state == outside && earlier.token == token {
 			earlier.endLocked()
 			return earlier
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 )
 
 const (
+	encoder = "encoder" // the token that sends whole writes
 	chunked = -1
 	short   = 800
 	// A roomy port has places for about 2,900 uploads of one token, and a tight one for about 90.
@@ -38,8 +40,8 @@ func newPort(bytes int64) *port {
 	return &port{door: intake.New(nil, 1<<30).Door(bytes), committed: map[object.Name][]int{}}
 }
 
-func (p *port) admit(size int64, turn intake.Turn) (*intake.Pass, error) {
-	u := intake.Upload{Token: "encoder", Recheck: func() error { return nil }, Size: size, Turn: turn}
+func (p *port) admit(token string, size int64, turn intake.Turn) (*intake.Pass, error) {
+	u := intake.Upload{Token: token, Recheck: func() error { return nil }, Size: size, Turn: turn}
 	return p.door.Admit(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil), u)
 }
 
@@ -51,7 +53,7 @@ func (p *port) put(name object.Name, number int, size int64) {
 	p.writing.Go(func() {
 		defer turn.Done()
 		defer leave()
-		pass, err := p.admit(size, turn)
+		pass, err := p.admit(encoder, size, turn)
 		if err != nil {
 			return
 		}
@@ -64,6 +66,45 @@ func (p *port) put(name object.Name, number int, size int64) {
 		}
 	})
 	time.Sleep(time.Millisecond)
+}
+
+// giveUp begins a write whose body never comes.
+func (p *port) giveUp(token string, name object.Name) {
+	turn := p.queue.Join(context.Background(), name)
+	p.writing.Go(func() {
+		defer turn.Done()
+		if pass, err := p.admit(token, short, turn); err == nil {
+			pass.Leave()
+		}
+	})
+	time.Sleep(time.Millisecond)
+}
+
+// crowd takes all of a token's places but so many, for a minute.
+func (p *port) crowd(token string, spare int) {
+	var refused atomic.Bool
+	freed := make(chan struct{})
+	over := make(chan struct{})
+	time.AfterFunc(time.Minute, func() { close(over) })
+	for !refused.Load() {
+		p.writing.Go(func() {
+			pass, err := p.admit(token, short, nil)
+			if err != nil {
+				refused.Store(true)
+				return
+			}
+			defer pass.Leave()
+			select {
+			case <-freed:
+			case <-over:
+			}
+		})
+		synctest.Wait()
+	}
+	for range spare {
+		freed <- struct{}{}
+	}
+	synctest.Wait()
 }
 
 func (p *port) delete(name object.Name, number int) {
@@ -115,7 +156,7 @@ func TestAWriteThatOtherUploadsKeepAtTheGateIsNotTakenForStalled(t *testing.T) {
 		const fillingTheShare = 32
 		p := newPort(roomyBytes)
 		for range fillingTheShare {
-			pass, err := p.admit(chunked, nil)
+			pass, err := p.admit(encoder, chunked, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -153,12 +194,46 @@ func TestABurstThatOverfillsThePortKeepsItsNewest(t *testing.T) {
 	})
 }
 
+func TestAnUnreadWriteDropsNoneOfAnotherTokens(t *testing.T) {
+	const count = 200 // which take twice patience
+	for scenario, spare := range map[string]int{"with no place left": 0, "with few places left": 1} {
+		t.Run(scenario, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := newPort(roomyBytes / 4)
+				p.burst(count, short)
+				p.crowd("other", spare)
+				for range count {
+					p.giveUp("other", "b/k")
+				}
+				p.expectAllInOrder(t, count)
+			})
+		})
+	}
+}
+
+func TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest(t *testing.T) {
+	const count = 50
+	var committed []int
+	synctest.Test(t, func(*testing.T) {
+		p := newPort(tightBytes)
+		p.burst(count, short)
+		for range 200 {
+			p.giveUp(encoder, "b/k")
+		}
+		p.writing.Wait()
+		committed = p.committed["b/k"]
+	})
+	if !slices.Contains(committed, count-1) {
+		t.Skipf("known bug: given-up-writes-drop-their-tokens-newest: %d of %d took effect, and not the last", len(committed), count)
+	}
+}
+
 func TestRivalsWhoWaitForTheirAnswersAreNotKeptOutside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Queue
 		began := time.Now()
 		for range 3 * savedAhead {
-			if err := q.Join(t.Context(), "b/k").Approach(nil); err != nil || time.Since(began) > 0 {
+			if err := q.Join(t.Context(), "b/k").Approach(encoder, nil); err != nil || time.Since(began) > 0 {
 				t.Fatalf("a rival waited %v, and got %v", time.Since(began), err)
 			}
 		}

@@ -57,6 +57,7 @@ type Turn struct {
 	crowded func() bool   // nil for a write with no body
 	// Under the queue's lock.
 	state       state
+	token       string    // set when it approaches the gate
 	firstWaited time.Time // when it first looked at the line
 	resumed     time.Time // when it last stopped waiting
 	// presumedLeft is set from when it waits outside until it is saved. A client's leaving shows only after its body.
@@ -184,7 +185,7 @@ func (t *Turn) advance(ahead int, next state, now time.Time) (waitFor *Turn, unt
 		if earlier.state == ended || bothWait {
 			continue // no order is owed
 		}
-		at, may := t.overtakes(earlier, crowded)
+		at, may := t.overtakes(earlier, next, crowded)
 		if may && !now.Before(at) {
 			earlier.endLocked()
 			continue
@@ -227,11 +228,13 @@ func (t *Turn) resumeLocked(next state, now time.Time) {
 	t.state = next
 }
 
-// overtakes says when t may go ahead of an earlier write, if that stays as it is.
-func (t *Turn) overtakes(earlier *Turn, crowded bool) (at time.Time, may bool) {
+// overtakes says when t, on the way to its next state, may go ahead of an earlier write, if that stays as it is.
+func (t *Turn) overtakes(earlier *Turn, next state, crowded bool) (at time.Time, may bool) {
 	onlyWaits := earlier.state == inLine || earlier.state.waitsUnread()
 	switch {
 	case earlier.state == committing: // which is bounded, and can't be called back
+		return at, false
+	case onlyWaits && next == entering && earlier.token != t.token: // t's body may never come
 		return at, false
 	case onlyWaits && crowded:
 		return t.arrived.Add(patience), true

@@ -49,8 +49,8 @@ type Ledger interface {
 
 // A Turn is an upload's place among the writes of its name: a *writes.Turn.
 type Turn interface {
-	MakeWay() bool
-	Approach(crowded func() bool) error
+	MakeWay(token string) bool
+	Approach(token string, crowded func() bool) error
 	WaitAtGate() (over func())
 }
 
@@ -128,11 +128,11 @@ func placeFor(r *http.Request) int64 {
 	return int64(bytes)
 }
 
-// findPlace takes a free place, or else that of an older write which the upload would replace in any case.
+// findPlace takes a free place, or else that of an older write of the same token, which the upload is to replace.
 func (d *Door) findPlace(p *Pass) bool {
 	turn := p.upload.Turn
 	for dropped := 0; !d.takePlace(p); dropped++ {
-		if turn == nil || dropped == mostMakingWay || !turn.MakeWay() {
+		if turn == nil || dropped == mostMakingWay || !turn.MakeWay(p.upload.Token) {
 			return false
 		}
 	}
@@ -162,7 +162,7 @@ func (d *Door) leave(p *Pass) {
 func (p *Pass) awaitTurn(r *http.Request) error {
 	u := p.upload
 	if u.Turn != nil && r.ProtoMajor == 1 { // an HTTP/2 stream would keep its connection's window from those ahead of it
-		if err := u.Turn.Approach(p.Crowded); err != nil {
+		if err := u.Turn.Approach(u.Token, p.Crowded); err != nil {
 			return err
 		}
 	}
