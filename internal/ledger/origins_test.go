@@ -140,3 +140,42 @@ func TestABucketIsWithinItsQuotaAfterEachFetchThoughVariantsGoOnlyWithTheirVersi
 		}
 	})
 }
+
+func TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket(t *testing.T) {
+	const (
+		buckets    = 12
+		each       = 6 // which together fill the room that they share
+		floorBytes = 30 << 20
+		pageBytes  = floorBytes / 2 / buckets / each
+	)
+	simulate(t, shape{sites: 3, boxes: 1, diskBytes: floorBytes}, func(n *network) {
+		l := n.at("s0-0")
+		fetch := func(bucket, key int) {
+			r := draft(object.Name(fmt.Sprint("old", bucket, "/", key)))
+			r.Size = pageBytes
+			r.Origin = &object.Origin{LifetimeMs: 1000}
+			if _, err := l.Commit(n.Context(), r, object.Condition{}, l.Ticket(time.Minute)); err != nil {
+				n.Errorf("%s: %v", r.Name, err)
+			}
+		}
+		for i := range buckets {
+			if err := l.Configure(n.Context(), fmt.Sprint("old", i), object.BucketChange{Origin: new("http://origin.test")}); err != nil {
+				n.Fatal(err)
+			}
+			for key := range each {
+				fetch(i, key)
+			}
+		}
+		var fetches sync.WaitGroup
+		for i := range 2 * buckets {
+			fetches.Go(func() { fetch(i%buckets, each+i) })
+		}
+		fetches.Wait()
+		for i := range 2 * buckets {
+			name := object.Name(fmt.Sprint("old", i%buckets, "/", each+i))
+			if rec, found := l.Newest(name); !found || rec.Deleted {
+				n.Errorf("%s made way as soon as it was fetched", name)
+			}
+		}
+	})
+}

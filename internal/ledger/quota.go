@@ -147,14 +147,17 @@ func (l *Ledger) defaultQuotaForFetch(bucket string, pendingBytes map[string]int
 	quota := l.defaultQuota()
 	room := fetchedQuotas * quota
 	sharers := int64(1)
+	var coming int64
 	for name, b := range l.Buckets() {
 		if name != bucket && b.Origin != "" && b.QuotaBytes == 0 {
 			pulled := l.catalog.Usage(name).PulledBytes
-			room -= max(pulled, min(pulled+pendingBytes[name], quota)) // beyond its quota, a fetch only replaces others
+			room -= pulled
+			coming += max(0, min(pendingBytes[name], quota-pulled)) // beyond its quota, a fetch only replaces others
 			sharers++
 		}
 	}
 	own := l.catalog.Usage(bucket)
+	room -= min(coming, max(0, room-own.PulledBytes)) // and so it does once the room that is free has gone
 	published := own.Bytes - own.PulledBytes
 	return min(quota, published+max(room, quota/sharers))
 }

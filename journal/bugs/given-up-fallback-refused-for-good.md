@@ -7,7 +7,7 @@ The refusal said to publish the route's name, which never existed. The same clie
 
 **Cause.** A given-up version's record is gone, so nothing says whether it was the page's or the fallback's. Without a cookie it is taken for the page's.
 
-**Open.** There was no time, and no fix was built. Taking it for the fallback's would bring back the wrong answer that the earlier fix ended. A fallback's tag could say that it is one,
+**Open.** No fix has been built yet. Taking it for the fallback's would bring back the wrong answer that the earlier fix ended. A fallback's tag could say that it is one,
 but a bare `Tidewater-Min-Version` can't. The client is served once it stops sending that version.
 
 **Test.** `TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` in `internal/frontend/web` is expected to fail.

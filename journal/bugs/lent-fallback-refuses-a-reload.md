@@ -7,7 +7,7 @@ or `Tidewater-Min-Version`, it got 503, for as long as the cut lasted. Routes th
 
 **Cause.** The fallback comes from the loan, but of the route the box knows only what its catalogue says. What the client has seen of either name is merged into one bound, and that is beyond the catalogue.
 
-**Open.** There was no time, and no fix was built. Letting through a bound that equals the lent fallback's version is not safe: it is the highest of several, and may hide a page that the client has seen
+**Open.** No fix has been built yet. Letting through a bound that equals the lent fallback's version is not safe: it is the highest of several, and may hide a page that the client has seen
 at that route and the box lacks. The query must carry the route's bound apart from the fallback's. The fix that caused this stays, since it ended a wrong answer.
 
 **Test.** `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` in `internal/read/delivery` is expected to fail.

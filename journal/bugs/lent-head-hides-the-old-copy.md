@@ -7,7 +7,7 @@ also after a restart. It still served a name with the same history that nobody h
 
 **Cause.** The loan is kept though its bytes never came whole. A read doesn't fall back across the gap between a loan and the catalogue, since a deletion may lie there.
 
-**Open.** There was no time, and no fix was built. Crossing the gap blindly could serve deleted bytes. The lender would have to say that no deletion or release lies in it, which changes the protocol.
+**Open.** No fix has been built yet. Crossing the gap blindly could serve deleted bytes. The lender would have to say that no deletion or release lies in it, which changes the protocol.
 The fix that caused this stays, since it ended a wrong answer.
 
 **Test.** `TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed` in `internal/read/delivery` is expected to fail.
