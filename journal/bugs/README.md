@@ -12,32 +12,38 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtTheBackup` |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | no | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
+| [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault | no | `TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room | in part | `TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` |
-| [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | as for three-voters-and-a-restart |
+| [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
+| [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | no | `TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` |
+| [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones | no | `TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest` |
+| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestAFloodThatBeginsInAPauseCostsNoMore`, now and then |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueAClientWithALentReleaseIsRedirected`, `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings`, `TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
+| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
+| [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole | no | `TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version is refused some listings for good | no | `TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` |
+| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne`, `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestAnImportOfAnyWidthWaitsItsTurn` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
-| [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source | in part | none |
 | [s3-date-hides-a-version](s3-date-hides-a-version.md) | If-Modified-Since got 304 for an object that had changed | in part | `TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart` |
-| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatChangesBoxIsNotSpliced` |
-| [s3-resumed-download-spliced](s3-resumed-download-spliced.md) | `rclone copy` resumed a broken transfer from another version | in part | none |
-| [s3-retried-get-spliced](s3-retried-get-spliced.md) | `aws s3 cp` wrote an older, shorter version over the start of a newer one | in part | none |
-| [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md) | a heal still spliced a download, after a second `HEAD`, after a restart, or in small parts | in part | none |
+| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
+| [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
 | [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | no | `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` |
 | [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue | in part | `TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp` |
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
-| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueALineThatIsTooLongDropsSupersededWrites` |
+| [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants | no | `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` |
+| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueABurstThatOverfillsThePortDropsSupersededWrites`, `TestKnownIssueALineThatIsTooLongDropsSupersededWrites` |
+| [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 
 ## The reviews of `903b918`, and their cases
@@ -142,6 +148,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 
 | bug | what went wrong |
 | --- | --- |
+| [a-skip-hid-a-cut-off-site](a-skip-hid-a-cut-off-site.md) | a fault test was skipped on lossy links, where it could be set up and sometimes failed |
 | [announced-trailers-take-memory](announced-trailers-take-memory.md) | one line of a header took a box to 1.5 GB |
 | [away-then-blind](away-then-blind.md) | a box that had been away while its disk was changed, and then could not get the ledger, was replaced late |
 | [blind-judges](blind-judges.md) | the fault check's judge excused far more than the promises do |
@@ -149,6 +156,8 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
+| [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
+| [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
 | [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
 | [duplicate-deleted-unread](duplicate-deleted-unread.md) | of two files for one upload, one was deleted at the start without being read |
 | [emptied-under-a-running-box](emptied-under-a-running-box.md) | a box whose data directory was emptied went on voting into deleted files |
@@ -156,28 +165,40 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [expiry-early-after-delete](expiry-early-after-delete.md) | a version that had been deleted and published again expired early |
 | [expiry-late-with-many-buckets](expiry-late-with-many-buckets.md) | among many buckets an expiry was up to 66 s late, where 30 are promised |
 | [expiry-put-off](expiry-put-off.md) | versions outlived their expiry by up to a whole period |
+| [expiry-waits-for-a-big-bucket](expiry-waits-for-a-big-bucket.md) | while one bucket had a backlog to release, no other's names expired |
 | [fallback-at-a-box-that-is-behind](fallback-at-a-box-that-is-behind.md) | a box that had been told of a new page gave the fallback for it |
 | [fallback-hides-a-lost-page](fallback-hides-a-lost-page.md) | after a forced recovery, a client that had seen a given-up page got the site's fallback |
 | [fallback-refuses-min-version](fallback-refuses-min-version.md) | a deleted page at a site with a fallback got 503 for good |
 | [fleet-cannot-join](fleet-cannot-join.md) | boxes that joined at once by one token queued until most timed out |
+| [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
+| [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
 | [get-replaces-a-link](get-replaces-a-link.md) | `get` replaced a symbolic link, and left its file old |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
+| [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
 | [hung-last-copy-revoked](hung-last-copy-revoked.md) | `revoke` gave no warning of a last copy whose disk was hanging |
 | [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
 | [js-client-cors](js-client-cors.md) | in a browser, the JavaScript client failed against a healthy box in three ways |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
+| [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
+| [lineages-split-the-holders](lineages-split-the-holders.md) | an upgraded box and an old one could name different holders after the same entries |
 | [link-cookies-crowd-out](link-cookies-crowd-out.md) | a player's ninth playlist in a folder had its segments refused |
 | [loan-forgotten-in-a-cut](loan-forgotten-in-a-cut.md) | a box that was cut off again went back from the version that it had been lent |
-| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach |
+| [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
+| [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
+| [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
+| [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
+| [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
+| [origins-add-up-at-once](origins-add-up-at-once.md) | fetches that came at the same moment all saw the floor's room as free |
 | [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
 | [overlapping-uploads-take-the-ledgers-room](overlapping-uploads-take-the-ledgers-room.md) | on a small file system, two uploads were given the same room |
 | [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
 | [publisher-collapse](publisher-collapse.md) | among 4,000 boxes, a publisher that fell behind never caught up |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
+| [put-misses-a-quiet-change](put-misses-a-quiet-change.md) | `put` missed a change that altered neither its file's size nor its time |
 | [put-trusts-a-files-size](put-trusts-a-files-size.md) | `put` saved bytes that its file never had |
 | [queue-brings-old-version](queue-brings-old-version.md) | a burst of reads on a slow uplink got old versions, with no fault |
 | [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
@@ -191,11 +212,26 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoke-counts-a-rotten-copy](revoke-counts-a-rotten-copy.md) | `revoke` took a last intact copy, and the loss was never shown |
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
+| [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
+| [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
+| [s3-download-refused-after-a-finished-read](s3-download-refused-after-a-finished-read.md) | with no fault, a read that had ended well held back the next version's download |
+| [s3-finished-download-hides-a-head](s3-finished-download-hides-a-head.md) | `aws s3 cp` exited 0 with a file of two versions, after another worker's download |
+| [s3-player-refused-after-a-sync](s3-player-refused-after-a-sync.md) | with no fault, a player was refused a new version for a minute |
+| [s3-recursive-move-truncated](s3-recursive-move-truncated.md) | `aws s3 mv --recursive` published the start of an object, and deleted the source |
+| [s3-resumed-download-spliced](s3-resumed-download-spliced.md) | `rclone copy` resumed a broken transfer from another version |
+| [s3-retried-get-spliced](s3-retried-get-spliced.md) | `aws s3 cp` wrote an older, shorter version over the start of a newer one |
+| [s3-second-head-hides-the-first](s3-second-head-hides-the-first.md) | a download got the new version's parts, cut for the old one's size |
+| [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md) | a heal still spliced a download, after a second `HEAD`, after a restart, or in small parts |
+| [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md) | `aws s3 sync` exited 0 with a file of two versions when a cut began |
+| [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) | `aws s3 sync` exited 0 with a file of two versions, with no fault |
+| [scout-has-no-catalogue](scout-has-no-catalogue.md) | a read whose fetch was 2 s late could crash its box |
 | [scrub-reads-the-cache](scrub-reads-the-cache.md) | a copy that stayed in memory was never checked on its medium |
+| [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
+| [service-cache-control-empty](service-cache-control-empty.md) | a service's empty Cache-Control lines left its answer with no directive |
 | [service-cache-control-lines](service-cache-control-lines.md) | a service's second Cache-Control line was dropped |
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
@@ -203,17 +239,21 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
 | [slow-module-keeps-a-compiler](slow-module-keeps-a-compiler.md) | two modules that were slow to fetch kept every other service from starting |
 | [slow-snapshots](slow-snapshots.md) | a snapshot stalled on a thin link, or at the will of its source |
+| [slow-text-upload-stalls-origin-reads](slow-text-upload-stalls-origin-reads.md) | one slow upload of large text held up the readers of another bucket's origin |
 | [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md) | a publish of 100 bytes waited 74 s behind its token's slow uploads |
 | [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
 | [stale-deletion-taken-as-final](stale-deletion-taken-as-final.md) | the word of a box that was cut off was taken as final, or lost its mark |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
+| [thief-says-released](thief-says-released.md) | a stolen box made its site-mate refuse its own old copies in a cut, by saying that a newer one was released |
 | [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
+| [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |
 | [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
 | [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
 | [upgrade-revoke-leaves-join-token](upgrade-revoke-leaves-join-token.md) | revoking a box that had joined before the upgrade did not end its join token |
+| [upgrade-splits-lineages](upgrade-splits-lineages.md) | a death during an upgrade left versions on four boxes, or copied and deleted for ever |
 | [upgrade-splits-origin-buckets](upgrade-splits-origin-buckets.md) | boxes of two builds evicted different objects of an origin |
 | [upgrade-splits-the-roster](upgrade-splits-the-roster.md) | a join token that was ended during an upgrade gave two rosters, for good |
 | [vanished-file-condemned-for-good](vanished-file-condemned-for-good.md) | a floor file that was out of sight for a moment never counted again |
