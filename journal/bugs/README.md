@@ -30,6 +30,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version is refused some listings for good | no | `TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne`, `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` |
+| [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file can go backwards | no | `TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestAnImportOfAnyWidthWaitsItsTurn` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |

@@ -17,6 +17,9 @@ machine's stalls, and its limits are as they were.
 22 attacks pass on four quiet cores. In 15 starved runs of the three with unread answers, three of them on one core, the peak was 125 to 156
 MB. The code just before had 130 to 221 MB in ten, so the 335 MB was not seen again to compare with.
 
+On a machine that is only busy, the attack `readers who do not read` failed too, in the whole check of `da00ea83`: 3 of 237 large reads got 503, where 2 are allowed.
+[It has done so before](../strangers.md). The other 21 attacks passed.
+
 **Cost.** While a port is evicting requests, a stream beyond eight on its connection may wait up to 2 s.
 
 **Open.** Riders still time out there, calls first, since workers run at a lower priority than the busy loops. Starved, `HTTP2 unread

@@ -174,6 +174,26 @@ func TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends(t *testing
 	}
 }
 
+// This is expected to fail: see journal/bugs/parallel-curl-goes-backwards.md.
+func TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight(t *testing.T) {
+	c := &client{isCurl: true}
+	for i := range 100 {
+		c.ask("b/live", object.Version(1+i))()
+	}
+	var flying []func()
+	for i := range 12 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1000+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	for name, saw := range c.saw {
+		if c.bound(name) < saw {
+			t.Skipf("known bug: parallel-curl-goes-backwards: it may be given an older version of %s", name)
+		}
+	}
+}
+
 func TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain(t *testing.T) {
 	c := &client{isCurl: true}
 	for i := range 100 {
