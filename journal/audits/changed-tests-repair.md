@@ -32,3 +32,12 @@ An independent tester judged the changes that came with [unmounted-volume-takes-
 - `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain` in `internal/box`, changed in 7377e772: **the change was needed, and the test is narrower.** It moved the whole data directory away, which a box
   must now wait out, and it now moves only the ledger's folder. Its demands are the same. But it no longer takes the floor or the directory itself, so it should also delete the whole directory. On real boxes, a voter and an ordinary box both came back from that.
 - The tests of `PutBack` in `internal/transport/identity`, and the harnesses of `internal/ledger`, `internal/cli` and `internal/read/origin`: **as strict.** They gained an argument, an option or a method, and demand what they did.
+
+## The limit on a lineage moves to the leader
+
+An independent tester judged the two changes in ec928e58.
+
+- `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` lost its case "one lineage leaves room": **the case had to go, and its replacement is as strict.** It demanded [a bug](../bugs/lineages-split-the-holders.md), that an entry's
+  effect depend on lineages. `TestALineageLeavesRoomForOthersUnlessTheyAreAllSilent` demands the same six names of the leader, and fails if the limit is dropped or raised by one.
+- `custodytest` tests the limit in `view.Sponsor`, and no longer in `rename`: **as strict for every existing scenario.** A liar's `Sponsor` now passes the limit by, but no scenario with a thief reaches it.
+  The harness is kinder than a real leader in one way: it takes the sponsor's word for who is silent, with no wait for a second request. On real boxes such drains ended within 20 s.

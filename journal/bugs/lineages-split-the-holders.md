@@ -11,3 +11,6 @@
 **Test.** `TestEveryBuildNamesTheSameHoldersAndTakesTheLeadersLineages` in `internal/ledger/catalog`. `TestALineageLeavesRoomForOthersUnlessTheyAreAllSilent` in `internal/ledger/naming` has the limit.
 
 **Cost.** An old leader doesn't limit a lineage. One whose last entry is still on its way can let a lineage go over.
+
+**Attack.** An independent tester found no split by reading, and no wrong number of copies after two upgrades with a death halfway, which filled no lineage. The first
+test fails if the limit is put back where entries are applied, and the second if the leader's limit is dropped or raised by one.

@@ -11,3 +11,6 @@
 **Test.** `TestDisputedCopiesMeetThoughEveryOtherBoxIsNearlyFull` in `internal/custody/repair`.
 
 **Cost.** More requests for one try, where boxes refuse.
+
+**Attack.** An independent tester killed a holder among 16 ordinary boxes, 12 of them nearly full: all 40 versions came to rest on three, with no needless copy. That run
+forced no dispute. The test fails without the fix.

@@ -16,3 +16,8 @@ without the fix. The case takes a write after 30 s.
 
 **Cost.** The first election is still lost, since that is how the candidate learns. If the slow voter dies during the second, the candidate stands
 again up to 30 s later, though it votes for others meanwhile. A pre-vote that is ignored is asked for again within 2.5 s.
+
+**Attack.** An independent tester killed or paused the leader of three and of five voters on sound disks, 48 times before the fix and 48 after: the next write came
+within 2.4 s in both. With fsyncs of 0.4 to 7 s, and with the slow voter cut off or paused during the elections, a leader was always elected, and two slow disks of five
+at 2 s took 9 to 12 s where they had taken 11 to 41 s. The test is weak, though: it fails in 17 runs of 20 with both rules taken out, in 4 without the rule for
+pre-votes, and in none without the candidate's wait.

@@ -15,3 +15,6 @@ is no leader. Those comparisons saw four good disks, and so did without the fift
 **Test.** `TestTakingASeatDoesNotMakeAnOldDiskGood` in `internal/ledger`, which fails both ways without the fix.
 
 **Cost.** With two old disks and no leader, the others wait for the voter that showed the best log, even if it then dies or can't be elected.
+
+**Attack.** An independent tester killed all five voters eight times, put one or two back on old ledgers, and killed the new leader soon after its first write. Writes
+resumed within about 3 s, and none of 104 publishes was lost. The loss itself was not staged on real boxes, but the test fails without the fix.
