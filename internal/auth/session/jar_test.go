@@ -177,8 +177,8 @@ func TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends(t *testing
 // This is expected to fail: see journal/bugs/parallel-curl-goes-backwards.md.
 func TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight(t *testing.T) {
 	c := &client{isCurl: true}
-	for i := range 100 {
-		c.ask("b/live", object.Version(1+i))()
+	for i := range 300 {
+		c.ask(object.Name(fmt.Sprint("live/", i%3)), object.Version(1+i))()
 	}
 	var flying []func()
 	for i := range 12 {
