@@ -44,3 +44,13 @@ An independent check of two more.
   They are as strict: each fails if its wait is taken out, and a new line demands the refusal once the release is heard.
 - `minVersion` in `internal/auth/session/lost_test.go` now counts a bound only if it is marked as lost. That is stricter where a bound is demanded, and fails without the mark.
   It is a little looser in the two places that demand none, which would now miss an unmarked bound. A planted bug of that kind still failed this test, at another line, and three others.
+
+## The model of curl, and a ledger that is behind
+
+An independent tester judged two changed helpers.
+
+- `isCurl` in `internal/auth/session/jar_test.go` now lets an answer's last header end a cookie: **the change weakens no test.** The tests that use it pass under the old model too, and with the code from before
+  the receipt, less the spare, `TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing` still fails. The model was not compared with real curl. But the receipt now keeps that test's jars small, so with it
+  the spare can be taken out and no test of the package fails.
+- `borrowingLedger.At` in `internal/read/delivery/loan_test.go` now hides versions beyond the box's position, as a real catalogue does: **stricter, and right.** Every older test in the file has the same result with it and without.
+  Without it, the new test of [lent-head-hides-the-old-copy](../bugs/lent-head-hides-the-old-copy.md) misses its bug.

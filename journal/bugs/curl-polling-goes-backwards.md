@@ -16,3 +16,7 @@ The check's script passes with 3 names and with 8. Real curl (7.88.1), after 500
 **Cost.** Such a curl is safe only one request at a time, and every answer to it sets cookies. A busy browser has one more cookie for a while, of about 250 bytes. Earlier builds ignore the receipt.
 A browser is mistaken for such a jar only if late answers bring back every cookie that a receipt names, which happened in none of 36,000 simulated requests.
 A cookie file that has already passed 150 cookies is not mended, and nor is one in which the site's own cookies take it past that.
+
+**Attack.** An independent tester found two wrong answers that this fix, as first made, caused: [`curl -Z` goes backwards](parallel-curl-goes-backwards.md), and so did real Chromium, which was
+mistaken for such a jar. That took a page which asked for 80 names twice over, all at once, and then preloaded four stylesheets; in 4 loads of 10 it went backwards on 5 of the next 6 names, and in none of 5 without the fix.
+Chromium passed the case `browser-mixes-releases` and 600 random reads, 30 at once, and both tests fail if the receipt is ignored.

@@ -11,3 +11,5 @@
 **Test.** `TestOneBucketsBacklogHoldsUpNoOthersExpiry` in `internal/ledger`, which fails without the fix.
 
 **Cost.** None. The names in a backlog are still released at 256 for two commits, and 32 backlogs at once still hold up the rest.
+
+**Attack.** An independent tester ran the first script again: beside a backlog of 30,000, all 39 of the camera's names went, at most 25 s late. Reading found nothing new, and the test fails without the fix.

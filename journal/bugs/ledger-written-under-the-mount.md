@@ -11,3 +11,6 @@
 **Test.** `TestALogBeginsNoSegmentInAFolderThatStandsInForItsOwn` in `internal/ledger/chain`, which fails without the fix.
 
 **Cost.** Two system calls for each 2 MB of log.
+
+**Attack.** An independent tester ran the first script again: the voters stopped voting while their volumes were away, took their seats when those came back, and had all 30 later publishes after a kill.
+The test fails without the fix, but covers only the log and not the seat. By reading, a log that a snapshot has just emptied has no file to compare with, and still begins one by path.

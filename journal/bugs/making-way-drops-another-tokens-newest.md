@@ -14,3 +14,6 @@ its own token had most of its places.
 **Test.** `TestAnUnreadWriteDropsNoneOfAnotherTokens` in `internal/api/writes`, which fails without either half of the fix.
 
 **Cost.** A token with no place left gets 503 where it took another's place. A write may wait outside for over 90 s behind another token's line of its name.
+
+**Attack.** An independent tester ran the first script again, and all 101 writes took effect. So did 200 unanswered writes of two tokens in turn, with the last as the newest, and 150 bodiless
+writes of other tokens did not delay a whole one. The test fails without either half of the fix.

@@ -11,3 +11,6 @@
 **Test.** `TestAHolderThatIsUnsureOfItsCopyIsNoReasonToGiveUpAnothers` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran the first script again on real boxes, and `revoke` refused for the 9 versions at stake. The other mixes of sure, unsure and silent holders were
+checked only by reading, which found nothing new. The test fails without the fix.

@@ -12,3 +12,6 @@ The file had 16 MiB of one version and 32 MiB of the next.
 **Test.** `TestAnotherClientsFinishedDownloadDoesNotHideAHead` in `internal/frontend/s3/splice`, which fails without the fix. The tester's download now fails.
 
 **Cost.** For those five minutes, another reader of that version with that address and key [can be taken for a tool](s3-guard-refuses-a-reader.md).
+
+**Attack.** An independent tester ran the first script again, and the download failed where it had been spliced. Reading found nothing beyond the cost above, and no new client was tried.
+The test fails without the fix.

@@ -15,3 +15,6 @@ The readers that are still refused are in [s3-guard-refuses-a-reader](s3-guard-r
 `TestARepeatIsStillRefusedIfItIsAToolsOrACutChangedTheAnswer` holds the rest of the rule. Both of the tester's players now get the new version.
 
 **Cost.** A tool that asks just as a player does is not guarded, if its connection breaks and a publish comes too. See ways 7 and 8 in [s3-download-spliced](s3-download-spliced.md).
+
+**Attack.** An independent tester ran the first script again: `ffprobe` and the player with no key got the new version, and an SDK's range after a `HEAD` was still refused, [as is known](s3-guard-refuses-a-reader.md).
+Reading found nothing beyond the cost above, and no new client was tried. The first test fails without the fix.
