@@ -75,6 +75,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
+	jar.SentBy(r.UserAgent())
 	c := call{Name: name, Seen: jar.Seen(), Lost: jar.Lost(name)}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {

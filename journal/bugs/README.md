@@ -155,6 +155,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [blind-judges](blind-judges.md) | the fault check's judge excused far more than the promises do |
 | [board-cost-flake](board-cost-flake.md) | a test of announcements' cost failed now and then |
 | [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
+| [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |

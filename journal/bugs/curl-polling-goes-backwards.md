@@ -8,13 +8,12 @@
 The box went on giving small cookies, and overwrote both with less.
 
 **Fix.** Such a jar is now found out before either limit. A merge in a jar of 48 small cookies or more also sets a receipt, which names those that it ended. A client that sends the receipt with all of
-them gets no more. Each such answer ends the receipt, so a browser that was taken for such a jar by chance is so only until one arrives.
+them gets no more. [Only curl is given receipts.](chromium-taken-for-curl.md)
 
-**Test.** `TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends` and `TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain` in `internal/auth/session`, which fail without the fix.
+**Test.** `TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends` in `internal/auth/session`, which fails without the fix.
 The check's script passes with 3 names and with 8. Real curl (7.88.1), after 500 reads of 1 to 400 names, had at most 63 cookies, and had forgotten nothing.
 
-**Cost.** Such a curl is safe only one request at a time, and every answer to it sets cookies. A busy browser has one more cookie for a while, of about 250 bytes. Earlier builds ignore the receipt.
-A browser is mistaken for such a jar only if late answers bring back every cookie that a receipt names, which happened in none of 36,000 simulated requests.
+**Cost.** Such a curl is safe only one request at a time, and every answer to it sets cookies. Earlier builds ignore the receipt.
 A cookie file that has already passed 150 cookies is not mended, and nor is one in which the site's own cookies take it past that.
 
 **Attack.** An independent tester found two wrong answers that this fix, as first made, caused: [`curl -Z` goes backwards](parallel-curl-goes-backwards.md), and so did real Chromium, which was

@@ -19,7 +19,7 @@ import (
 //
 // Some jars bring back the parts that were ended, as curl does from its file. When they have too many, they leave out the cookies
 // with the shortest names, and so the whole. So a jar with many parts is given a spare of the whole, under the longest name.
-// Past 150 cookies curl may leave out any, so it must be found out before that. A crowded jar is given a receipt for the parts
+// Past 150 cookies curl may leave out any, so it must be found out before that. Its jar, once crowded, is given a receipt for the parts
 // that a merge has ended. One that sends the receipt, and all of those parts too, is given no more.
 
 const (
@@ -71,6 +71,7 @@ type Jar struct {
 	// receipt is the suffixes of the parts that a merge has ended, run together. revivesEnded is set if they all came with it.
 	receipt      string
 	revivesEnded bool
+	isCurl       bool
 }
 
 type part struct {
@@ -110,9 +111,14 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			}
 		}
 	}
-	j.revivesEnded = j.hasAllOfReceipt()
 	j.gatherLost()
 	return j
+}
+
+// SentBy takes the request's User-Agent. Only curl is given receipts, since late answers can bring all of one's parts back to any busy jar.
+func (j *Jar) SentBy(userAgent string) {
+	j.isCurl = strings.HasPrefix(userAgent, "curl/")
+	j.revivesEnded = j.isCurl && j.hasAllOfReceipt()
 }
 
 // hasAllOfReceipt asks for all, since a late answer may bring one or two parts back to any jar.
@@ -266,7 +272,7 @@ func (j *Jar) merge(news Versions) []string {
 	}
 	// The receipt comes last, so that a browser which takes the headers one by one never has it with its parts.
 	switch {
-	case len(j.parts) >= receiptParts:
+	case j.isCurl && len(j.parts) >= receiptParts:
 		headers = append(headers, j.set(j.receiptName(), Versions(receipt))+expendable)
 	case j.receipt != "":
 		headers = append(headers, j.endReceipt())

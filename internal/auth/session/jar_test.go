@@ -28,7 +28,13 @@ type client struct {
 func (c *client) jar() Jar {
 	n := network
 	n.History = c.history
-	return n.ParseCookies(c.header())
+	jar := n.ParseCookies(c.header())
+	agent := "Mozilla/5.0"
+	if c.isCurl {
+		agent = "curl/7.88.1"
+	}
+	jar.SentBy(agent)
+	return jar
 }
 
 func (c *client) header() string {
@@ -194,16 +200,27 @@ func TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight(t *te
 	}
 }
 
-func TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain(t *testing.T) {
-	c := &client{isCurl: true}
+func TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts(t *testing.T) {
+	c := &client{isCurl: true} // which leaves it the same cookies
 	for i := range 100 {
 		c.ask(object.Name(fmt.Sprint("b/", i%3)), object.Version(1+i))()
 	}
-	c.isCurl = false
-	if jar := c.jar(); !jar.revivesEnded {
-		t.Fatal("it was not mistaken")
+	if jar := c.jar(); !jar.hasAllOfReceipt() {
+		t.Fatal("not all of its parts have come back")
 	}
-	c.ask("b/0", 1)()
+	c.isCurl = false
+	var flying []func()
+	for i := range 6 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("c/", i)), object.Version(1000+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	for name, saw := range c.saw {
+		if c.bound(name) < saw {
+			t.Errorf("it may be given an older version of %s", name)
+		}
+	}
 	c.browse(t, rand.New(rand.NewPCG(1, 0)), 30, 30)
 }
 

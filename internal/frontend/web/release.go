@@ -90,6 +90,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	}
 	if !fe.cfg.Catalog.Bucket(bucket).NoCookie {
 		jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+		jar.SentBy(r.UserAgent())
 		jar.Shown.NoteRelease(object.Name(bucket+"/"), done.Release)
 		w.Header()["Set-Cookie"] = jar.SetCookies()
 	}

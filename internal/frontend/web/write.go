@@ -75,6 +75,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		// So that a publisher reads its own writes.
 		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
 			jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+			jar.SentBy(r.UserAgent())
 			jar.Shown.Note(name, rec.Version)
 			w.Header()["Set-Cookie"] = jar.SetCookies()
 		}
