@@ -93,6 +93,39 @@ Commit `5c41edb` gave the judge three new excuses. Someone who didn't write them
 
 The first two each have a planted violation that the judge missed, and now finds. The records of seeds 24655, 96269, 55302 and 82198 have as many violations by the narrower rules as by the wider.
 
+### A check of those two tightenings
+
+Someone who didn't write commit `86e3c1f5` read it, and judged eleven more planted records with it and without. **Both are sound, and stricter than what they replace.**
+Each only adds a condition to an excuse, so neither can pass a record that failed before. Each one's planted violation is missed without it, and found with it.
+A late repair is still excused when no three boxes have room, and a fallback after a release of the newest version, as they should be.
+
+Both excuses are still a little wider than the promises. A full box is not counted towards the floor even if it already has the copy, so a late repair passes
+if only one or two boxes have room, though one would do. And an unanswered release of the version in question passes for a deletion even if a newer one had been acknowledged before it was sent.
+
+## After the last fixes
+
+By another tester, who wrote none of the product or the check. Each seed was drawn at random, and run once. The cores were shared, and but for seed 8911 they had no idle time for 136 to 192 s of each run.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `b0432b0` | 8911 | 6x3, by the check's first edition, on three cores | 439,726 | 6,217 | **Held.** |
+| `b0432b0` | 32062 | 6x3, all the faults | 803,391 | 15,685 | **Broken:** 7 refusals (P16), by three open bugs, below. Also 19 false alarms. |
+| `cba708b` | 39991 | 50x2 with 7 trusted boxes, on five cores; 17 of the 23 kinds of fault | 437,409 | 9,536 | **Held.** No publish got a 507 for want of room, so P54 was not tried. |
+| `cba708b` | 6393 | 6x3 with relays, on three cores; 11 of the 23 | 336,871 | 6,614 | **Broken:** 5 refusals (P16), by [release-hides-old-version](../bugs/release-hides-old-version.md). |
+
+No run lost a saved byte, gave a wrong one, spliced a download, or took back a client that remembers. No new bug was found. Fixes that came after `cba708b`,
+to curl's cookies, fetches from origins and waiting writes, were in none of these runs.
+
+- **Seed 32062.** One refusal was [past a release](../bugs/release-hides-old-version.md). One came after 8.1 s, two seconds into [a one-way cut](../bugs/mute-cut-refuses-old-version.md), on a starved machine.
+  Five were of clients with [full cookies](../bugs/cookie-hides-old-version.md), after a forced recovery. Numbers are longer then, so by the code a cookie lists 40 names, and not about 60.
+  The last two causes are inferred from the record.
+- **The false alarms are the judge's, and not mended.** An S3 upload was completed at a box that could not hear, and left files on 17 boxes. It was tried again, and published from three new files.
+  The judge knows a copy by its bytes, so it took the failed try's files for the version's. The version's own were all beyond the next cut, and the 19 reads rightly got the one before, marked stale.
+  `uploadedTwice` allows for this only in a deploy. The same mistake could hide a short floor while such files last.
+- **[The guard against splices](../bugs/s3-guard-refuses-a-reader.md)** refused none of 55,821 ordinary S3 `GET`s in the last three runs. But no rule judges the refusal of a download in parts, so those were counted by hand.
+  Of 575, 119 were refused a part when their version was no longer the newest, and 26 while it still was. Of those 26, 18 came within a minute of an unfinished download of an older version, from the same address at the same box,
+  which is that open bug. Six came just after the box's restart, and two in a new cut. The record lacks these refusals' words, so their causes are inferred.
+
 ## The fault check's stricter judge
 
 [Its new rules](../bugs/blind-judges.md) were run on builds from `b2b2441` to `283cfdf`: CI's part of the fault check three times, with seed 1;
