@@ -54,3 +54,9 @@ An independent tester judged two changed helpers.
   the spare can be taken out and no test of the package fails.
 - `borrowingLedger.At` in `internal/read/delivery/loan_test.go` now hides versions beyond the box's position, as a real catalogue does: **stricter, and right.** Every older test in the file has the same result with it and without.
   Without it, the new test of [lent-head-hides-the-old-copy](../bugs/lent-head-hides-the-old-copy.md) misses its bug.
+
+## The browser that was taken for curl
+
+An independent tester judged `TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts`, which replaced `TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain`.
+**It is stricter for browsers.** The old test demanded the mistake itself. The new one has the same cookies and the same browsing, demands that six answers in flight lose nothing, and fails without the fix.
+**One check was lost.** If `setSeen` no longer ends the receipt of a jar that brought its parts back, the old test fails, but now no test of the package does. That line now serves only a client that gives the name of curl.

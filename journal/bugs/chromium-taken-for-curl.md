@@ -12,3 +12,6 @@
 demanded only that a browser recover from the mistake, and ends with the same browsing.
 
 **Cost.** A curl that gives another name has the earlier bug again.
+
+**Attack.** An independent tester ran the case on real boxes over HTTP/1.1, over HTTP/2 and through services, six page loads each, and Chromium never went backwards.
+Nor did curl after 300 reads, in any of the three ways. The test fails if every client is taken for curl.

@@ -11,3 +11,7 @@
 **Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester had all 432 reads served in three runs on real boxes, with objects of a thirteenth of a quota or less, and the test fails without the fix.
+**With objects of an eighth or a quarter the bug still shows:** 1 to 6 reads got 503 in six runs of six, a few were broken off, and a quarter or more got 507.
+Without the fix, two such runs had no 503, but more 507s.

@@ -12,3 +12,6 @@ The readers that are still refused are in [s3-guard-refuses-a-reader](s3-guard-r
 **Test.** `TestALargeRangeThatIsNoToolsPartHoldsBackNoDownloadAfterAPublish` in `internal/frontend/s3/splice`, which fails without the fix. Both of the tester's downloads are now served.
 
 **Cost.** A tool with odd parts was refused after a publish if a later one happened to be of whole mebibytes. Now it isn't: see way 7 in [s3-download-spliced](s3-download-spliced.md).
+
+**Attack.** An independent tester reran the case on real boxes, and both downloads were served, while an `aws s3 sync` that a publish interrupted was still refused.
+The test fails without the fix. Reading the change showed no new way to splice beyond the cost above.

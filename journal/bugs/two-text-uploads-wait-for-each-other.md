@@ -14,3 +14,6 @@ real boxes the same two took 6.4 and 8.8 s, both with gzip. With a length, at 1.
 
 **Cost.** Beside a slow upload that has passed 33 MB, a publish of over 1 MiB of text with no length again waits, and may go without variants, as in
 [import-loses-variants](import-loses-variants.md).
+
+**Attack.** An independent tester sent real boxes two and three texts of 40 MB at once, and two of 50 MB, and all got gzip; the test fails without the fix.
+**Two of 60 MB with no length still wait for each other:** they took about 36 s, and one had no gzip, in two runs of two. The code from before the fix that caused this bug does the same.
