@@ -192,3 +192,9 @@ had begun [the rationing](after-an-overload.md), and ran that test three times o
 
 So it fails without rationing too, and these are too few to tell the three apart. Nothing was changed. The capacity that the test measures ranged from 521 to
 1,058 reads a second, and the two failures whose figures were kept had the highest. The flood is eight times that figure.
+
+## After the bugs' fixes
+
+The whole suite was run once, at `da00ea83` with `-seed 43796 -parallel 16`, on twelve cores of a busy machine. Its judge found no violation in 3,761,885 reads and 60,535 writes,
+through 1,051 kills, 392 pauses, 193 cuts, 111 wiped disks and 44 old ones. **Three tests failed all the same:** two floods, for [their goodput](bugs/goodput-falls-in-a-flood.md), and
+[one of the strangers' 22 attacks](bugs/h2-unread-on-a-starved-box.md), by one read. The large storm and packet links were not run. A thousand fresh seeds of the simulation, from 9621000, passed at `305abfa8`.

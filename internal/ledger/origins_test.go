@@ -142,6 +142,18 @@ func TestABucketIsWithinItsQuotaAfterEachFetchThoughVariantsGoOnlyWithTheirVersi
 }
 
 func TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket(t *testing.T) {
+	crowdAtFullOrigins(t, 2, func(n *network, name object.Name) { n.Errorf("%s made way as soon as it was fetched", name) })
+}
+
+// This is expected to fail: see journal/bugs/origin-crowd-evicts-what-it-just-fetched.md.
+func TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders(t *testing.T) {
+	crowdAtFullOrigins(t, 8, func(n *network, name object.Name) {
+		n.Skipf("known bug: origin-crowd-evicts-what-it-just-fetched: %s made way at once", name)
+	})
+}
+
+// crowdAtFullOrigins has each of twelve buckets fetch some objects at once, when they have filled the room that they share.
+func crowdAtFullOrigins(t *testing.T, atOnce int, madeWay func(*network, object.Name)) {
 	const (
 		buckets    = 12
 		each       = 6 // which together fill the room that they share
@@ -167,14 +179,14 @@ func TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket(t *testing.T) 
 			}
 		}
 		var fetches sync.WaitGroup
-		for i := range 2 * buckets {
+		for i := range atOnce * buckets {
 			fetches.Go(func() { fetch(i%buckets, each+i) })
 		}
 		fetches.Wait()
-		for i := range 2 * buckets {
+		for i := range atOnce * buckets {
 			name := object.Name(fmt.Sprint("old", i%buckets, "/", each+i))
 			if rec, found := l.Newest(name); !found || rec.Deleted {
-				n.Errorf("%s made way as soon as it was fetched", name)
+				madeWay(n, name)
 			}
 		}
 	})

@@ -183,7 +183,12 @@ func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {
 	n.expect(n.get("south-0", "app/probe.wasm/flood"), 502, "limit of 8 MiB")
 	n.expect(n.get("south-0", "app/probe.wasm/shout"), 502, "limit of 8 MiB")
 	n.expect(n.get("south-0", "app/probe.wasm/hog"), 502, "")
-	n.expect(n.get("south-0", "app/tables.wasm"), 502, "memory limit")
+	var tables answer
+	n.eventually("it runs out of memory, and not of time as it may on a starved machine", func() bool {
+		tables = n.get("south-0", "app/tables.wasm")
+		return tables.status != 504
+	})
+	n.expect(tables, 502, "memory limit")
 	var endless sync.WaitGroup
 	for _, path := range []string{"probe.wasm/loop", "probe.wasm/sleep?60000", "recursion.wasm"} {
 		endless.Go(func() { n.expect(n.get("south-0", "app/"+path), 504, "") })

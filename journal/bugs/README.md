@@ -15,6 +15,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault | no | `TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach | no | `TestReadsGoRoundABrokenRelay` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room | in part | `TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
@@ -30,6 +31,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version is refused some listings for good | no | `TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne`, `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` |
+| [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file can go backwards | no | `TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestAnImportOfAnyWidthWaitsItsTurn` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
@@ -191,7 +193,6 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
-| [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
 | [origins-add-up-at-once](origins-add-up-at-once.md) | fetches that came at the same moment all saw the floor's room as free |
@@ -218,6 +219,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |
+| [runaway-test-flake](runaway-test-flake.md) | a test of a service's memory limit failed on a starved machine |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
 | [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
 | [s3-download-refused-after-a-finished-read](s3-download-refused-after-a-finished-read.md) | with no fault, a read that had ended well held back the next version's download |

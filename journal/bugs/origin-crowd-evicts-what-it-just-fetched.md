@@ -8,7 +8,11 @@
 
 **Fix.** Fetches on their way count only against room that is still free.
 
+**Open.** With objects of an eighth or a quarter of a quota, an independent tester still had 1 to 6 of 432 reads refused so, and a few broken off. That was not traced, and no fix has been tried.
+By reading, a bucket then has more fetches at once than its share holds, and nothing keeps an object until its first reader has it.
+
 **Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, which fails without the fix.
+`TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` is expected to fail.
 
 **Cost.** None.
 

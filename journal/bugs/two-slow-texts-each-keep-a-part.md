@@ -11,6 +11,8 @@ what has come. So each of two can be left with nearly half, and neither can fini
 
 **Open.** No fix has been tried, for want of time.
 
+An independent tester showed the same on real boxes, with two uploads of 60 MB that had no length. They took 36 s, and one was published with no gzip.
+
 **Test.** `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` in `internal/api/compress`, which is expected to fail.
 
 **Cost.** None, as nothing has changed.
