@@ -51,99 +51,101 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## The reviews of `903b918`, and their cases
 
-| bug | what went wrong |
-| --- | --- |
-| [abandoned-reads-queue](abandoned-reads-queue.md) | one rider sought and left, and the site's reads stalled for 40 s |
-| [admin-order-at-web-port](admin-order-at-web-port.md) | at the wrong port, `revoke` revoked nothing, and `certificate` published the private key |
-| [announcement-serial](announcement-serial.md) | two ways to lose an announcement for a whole cut |
-| [blind-holder](blind-holder.md) | a box that could not get the ledger was counted as a holder for ever |
-| [browser-mixes-releases](browser-mixes-releases.md) | a browser went backwards, and mixed two releases |
-| [claimed-disk-draws-the-floor](claimed-disk-draws-the-floor.md) | a stolen box drew most new versions, and its join token then took all three copies |
-| [cut-ignores-site-mate](cut-ignores-site-mate.md) | a cut-off box refused what its site-mate had whole |
-| [cut-other-variant](cut-other-variant.md) | a cut-off box that had an object whole, in gzip, refused it |
-| [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy |
-| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked |
-| [decode-memory-bomb](decode-memory-bomb.md) | 31 MB from a stolen box took a voter to 2.8 GB |
-| [deploy-repeated](deploy-repeated.md) | deploy said that nothing had changed while its release was live, and rollback then did nothing |
-| [drain-stops-ledger](drain-stops-ledger.md) | `drain` said "it can be switched off" of a box that the ledger needed |
-| [drained-box-cannot-be-revoked](drained-box-cannot-be-revoked.md) | a stolen box that left the roster could not be shut out |
-| [empty-bucket-flag-grants-all](empty-bucket-flag-grants-all.md) | an unset variable made a token for every bucket, and a publish unconditional |
-| [expiry-tears-a-release](expiry-tears-a-release.md) | setting an expiry deleted a fresh release's unchanged files |
-| [failed-remap-deletes-copies](failed-remap-deletes-copies.md) | one ignored error made every record look released |
-| [fallback-etag-backwards](fallback-etag-backwards.md) | a client that always sent its last ETag got a deleted page's first version |
-| [fallback-for-new-name](fallback-for-new-name.md) | a script that had just been published was answered with index.html, to be kept for a year |
-| [false-overload](false-overload.md) | an idle box took its own waiting for a flood |
-| [fast-clock-refuses-link](fast-clock-refuses-link.md) | a box that restarted in a cut with a fast clock refused good links |
-| [flap-memory](flap-memory.md) | outages of six hours ago made a repair take 13 minutes |
-| [full-disk-rot](full-disk-rot.md) | on a full disk, a copy that might be the last good one was deleted, and a useless one was kept |
-| [future-date-pins-origin-objects](future-date-pins-origin-objects.md) | what was fetched under a wrong date was never checked with its origin again |
-| [future-date-stops-the-ledger](future-date-stops-the-ledger.md) | voters that had heard a date in the future refused those that had not |
-| [gossip-pins-demand-copies](gossip-pins-demand-copies.md) | one false figure in gossip kept demand copies from making way for the floor |
-| [h2-burst-evicts-slow-riders](h2-burst-evicts-slow-riders.md) | one stranger's connection broke off every slow download |
-| [h2-unread-small-answers](h2-unread-small-answers.md) | HTTP/2 answers that nobody read were on nobody's account, some for ever |
-| [half-joined-box-stops-the-founder](half-joined-box-stops-the-founder.md) | a second trusted box that died while joining stopped the first at its next restart |
-| [handler-slots-stop-publishing](handler-slots-stop-publishing.md) | a stolen box took every handler's place by connecting again |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue |
-| [held-by-a-claim](held-by-a-claim.md) | a box that claimed a copy and sent nothing held a read, and cost it the older version |
-| [hung-disk](hung-disk.md) | a box whose disk hung was never replaced, and its readers hung too |
-| [idempotency-key-poison](idempotency-key-poison.md) | one header made every voter panic, at every start |
-| [large-catalogue-ends-snapshots](large-catalogue-ends-snapshots.md) | at about 4 GB no box could join or refill its disk |
-| [last-admin-race](last-admin-race.md) | two admins revoked each other, and left none |
-| [leader-disk-hangs](leader-disk-hangs.md) | one hung disk at the leader stopped the ledger |
-| [long-cut-never-heals](long-cut-never-heals.md) | an ordinary box that was cut off for two months needed a new join token |
-| [ls-hides-stale](ls-hides-stale.md) | `ls` gave an old listing as the truth |
-| [moved-voters-stuck](moved-voters-stuck.md) | two of three voters were renumbered together, and there was never a leader again |
-| [observer-token-locks-riders-out](observer-token-locks-riders-out.md) | refused writes with any token could not be evicted |
-| [old-credentials-never-rejoin](old-credentials-never-rejoin.md) | a voter rebuilt from old credentials and an empty disk was shut out |
-| [one-broken-link](one-broken-link.md) | two sites that could not reach each other had the same versions copied and deleted for ever |
-| [one-bucket-starves-services](one-bucket-starves-services.md) | one bucket's busy services kept every worker |
-| [open-uploads-take-all-disks](open-uploads-take-all-disks.md) | a bucket with a quota of 1 MB reserved 6 GB, and kept it after its token was revoked |
-| [open-uploads-take-memory](open-uploads-take-memory.md) | one presigned PUT, opened 900 times, took a box to 819 MB |
-| [origin-cut-short](origin-cut-short.md) | a third of an origin's file became a whole version |
-| [origin-endless-answer](origin-endless-answer.md) | one endless answer stopped a bucket's fetches and purges |
-| [origin-scan-blocks-new-keys](origin-scan-blocks-new-keys.md) | a scan at two boxes stopped an origin's new keys at all the others |
-| [padded-announcements-fill-disks](padded-announcements-fill-disks.md) | a stolen box filled every box's file system |
-| [partial-heal-is-slow](partial-heal-is-slow.md) | after a partial heal, the time to find a trusted box grew with the network |
-| [partial-instead-of-refusal](partial-instead-of-refusal.md) | a cut-off box said 200, and sent only the start |
-| [poisoned-snapshots](poisoned-snapshots.md) | a stolen box ended every snapshot, for good |
-| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers |
-| [recovered-box-leads-alone](recovered-box-leads-alone.md) | after a forced recovery, one old disk forked the ledger |
-| [recovery-deletes-saved](recovery-deletes-saved.md) | after a forced recovery, boxes destroyed intact copies of acknowledged versions |
-| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut |
-| [restored-voters-fork](restored-voters-fork.md) | voters that were all put back from a backup gave 15 version numbers twice |
-| [revoke-three-voters](revoke-three-voters.md) | an operator's orders could leave the ledger without a majority, for good |
-| [rm-erases-history](rm-erases-history.md) | releasing one version destroyed those that the rule was to keep |
-| [rollback-below-floor](rollback-below-floor.md) | a rollback was acknowledged with one copy of a file |
-| [rollbacks-outgrow-the-quota](rollbacks-outgrow-the-quota.md) | empty requests grew every box's catalogue without bound |
-| [s3-complete-twice](s3-complete-twice.md) | a retried multipart completion published again, over a later write |
-| [s3-copy-stale-source](s3-copy-stale-source.md) | an S3 copy published a stale source, and undid an acknowledged write |
-| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions |
-| [s3-signed-headers-bomb](s3-signed-headers-bomb.md) | one unsigned S3 request took 400 MB of a trusted box |
-| [service-404-on-full-disk](service-404-on-full-disk.md) | a box's full disk was taken for the module's fault, and remembered |
-| [service-load-pileup](service-load-pileup.md) | calls to ordinary .wasm files piled their bytes up in the box |
-| [service-long-path](service-long-path.md) | a guest could hand the box text of any length |
-| [silent-loss](silent-loss.md) | a version with no copy left was reported nowhere, and `revoke` could cause that unwarned |
-| [silent-source](silent-source.md) | a holder that answered probes and sent no bytes stayed the first choice |
-| [staged-twice](staged-twice.md) | the fault check's judge blamed a box for a refusal that was right |
-| [starved-one-way-cut](starved-one-way-cut.md) | a starved box behind a one-way cut refused what it held |
-| [suspended-serves-old-unmarked](suspended-serves-old-unmarked.md) | a suspended machine didn't know that it had been paused |
-| [thief-denies-old-versions](thief-denies-old-versions.md) | a stolen box made its site-mate refuse what it held |
-| [thief-fills-every-floor](thief-fills-every-floor.md) | one stolen box had every other fill its disk with floor copies |
-| [thief-vouches-for-freshness](thief-vouches-for-freshness.md) | a stolen box made its site-mate say 404 for new names |
-| [thin-link-worse-than-cut](thin-link-worse-than-cut.md) | on a thin link a box never caught up, and refused what it had served with no link |
-| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back |
-| [too-many-versions-back](too-many-versions-back.md) | a cut-off box refused the version that it held, since 1,030 had followed it |
-| [trusted-pair-stays-expired](trusted-pair-stays-expired.md) | trusted boxes shut each other out by their certificates' dates |
-| [two-ledgers-guide](two-ledgers-guide.md) | the recovery guide's cure destroyed versions that both ledgers had |
-| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version |
-| [two-old-disks-fork](two-old-disks-fork.md) | two voters that knew that their disks were old voted anyway |
-| [two-slow-uploads-block-text](two-slow-uploads-block-text.md) | two slow uploads made every other bucket's large text 503 |
-| [undated-after-an-ack](undated-after-an-ack.md) | a new leader acknowledged writes before it had logged the date |
-| [variants-outlive-refused-uploads](variants-outlive-refused-uploads.md) | refused uploads left 450 MB of variants, outside the quota |
-| [voters-at-new-addresses](voters-at-new-addresses.md) | voters that came back at new addresses never found each other |
-| [watch-deleted-name-in-cut](watch-deleted-name-in-cut.md) | a watch of a deleted name hung at a box that was cut off |
-| [write-follows-redirect](write-follows-redirect.md) | `put` and `rm` exited 0, having written nothing |
-| [wrong-clock-takes-expired-link](wrong-clock-takes-expired-link.md) | a box with a wrong clock served private bytes to an expired link |
+The cases were run at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
+
+| bug | what went wrong | its case |
+| --- | --- | --- |
+| [abandoned-reads-queue](abandoned-reads-queue.md) | one rider sought and left, and the site's reads stalled for 40 s | passes |
+| [admin-order-at-web-port](admin-order-at-web-port.md) | at the wrong port, `revoke` revoked nothing, and `certificate` published the private key | passes |
+| [announcement-serial](announcement-serial.md) | two ways to lose an announcement for a whole cut | no longer compiles; its two scenarios pass as tests |
+| [blind-holder](blind-holder.md) | a box that could not get the ledger was counted as a holder for ever | passes |
+| [browser-mixes-releases](browser-mixes-releases.md) | a browser went backwards, and mixed two releases | passes |
+| [claimed-disk-draws-the-floor](claimed-disk-draws-the-floor.md) | a stolen box drew most new versions, and its join token then took all three copies | passes |
+| [cut-ignores-site-mate](cut-ignores-site-mate.md) | a cut-off box refused what its site-mate had whole | passes |
+| [cut-other-variant](cut-other-variant.md) | a cut-off box that had an object whole, in gzip, refused it | passes |
+| [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy | passes, at the second try: its scenario did not arise in the first |
+| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked | passes |
+| [decode-memory-bomb](decode-memory-bomb.md) | 31 MB from a stolen box took a voter to 2.8 GB | passes |
+| [deploy-repeated](deploy-repeated.md) | deploy said that nothing had changed while its release was live, and rollback then did nothing | passes |
+| [drain-stops-ledger](drain-stops-ledger.md) | `drain` said "it can be switched off" of a box that the ledger needed | passes |
+| [drained-box-cannot-be-revoked](drained-box-cannot-be-revoked.md) | a stolen box that left the roster could not be shut out | passes |
+| [empty-bucket-flag-grants-all](empty-bucket-flag-grants-all.md) | an unset variable made a token for every bucket, and a publish unconditional | passes |
+| [expiry-tears-a-release](expiry-tears-a-release.md) | setting an expiry deleted a fresh release's unchanged files | passes |
+| [failed-remap-deletes-copies](failed-remap-deletes-copies.md) | one ignored error made every record look released | passes |
+| [fallback-etag-backwards](fallback-etag-backwards.md) | a client that always sent its last ETag got a deleted page's first version | passes |
+| [fallback-for-new-name](fallback-for-new-name.md) | a script that had just been published was answered with index.html, to be kept for a year | passes |
+| [false-overload](false-overload.md) | an idle box took its own waiting for a flood | passes |
+| [fast-clock-refuses-link](fast-clock-refuses-link.md) | a box that restarted in a cut with a fast clock refused good links | passes |
+| [flap-memory](flap-memory.md) | outages of six hours ago made a repair take 13 minutes | passes |
+| [full-disk-rot](full-disk-rot.md) | on a full disk, a copy that might be the last good one was deleted, and a useless one was kept | passes |
+| [future-date-pins-origin-objects](future-date-pins-origin-objects.md) | what was fetched under a wrong date was never checked with its origin again | passes |
+| [future-date-stops-the-ledger](future-date-stops-the-ledger.md) | voters that had heard a date in the future refused those that had not | passes |
+| [gossip-pins-demand-copies](gossip-pins-demand-copies.md) | one false figure in gossip kept demand copies from making way for the floor | passes |
+| [h2-burst-evicts-slow-riders](h2-burst-evicts-slow-riders.md) | one stranger's connection broke off every slow download | passes |
+| [h2-unread-small-answers](h2-unread-small-answers.md) | HTTP/2 answers that nobody read were on nobody's account, some for ever | passes |
+| [half-joined-box-stops-the-founder](half-joined-box-stops-the-founder.md) | a second trusted box that died while joining stopped the first at its next restart | passes |
+| [handler-slots-stop-publishing](handler-slots-stop-publishing.md) | a stolen box took every handler's place by connecting again | passes |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | passes |
+| [held-by-a-claim](held-by-a-claim.md) | a box that claimed a copy and sent nothing held a read, and cost it the older version | passes |
+| [hung-disk](hung-disk.md) | a box whose disk hung was never replaced, and its readers hung too | passes |
+| [idempotency-key-poison](idempotency-key-poison.md) | one header made every voter panic, at every start | passes |
+| [large-catalogue-ends-snapshots](large-catalogue-ends-snapshots.md) | at about 4 GB no box could join or refill its disk | passes |
+| [last-admin-race](last-admin-race.md) | two admins revoked each other, and left none | passes |
+| [leader-disk-hangs](leader-disk-hangs.md) | one hung disk at the leader stopped the ledger | passes |
+| [long-cut-never-heals](long-cut-never-heals.md) | an ordinary box that was cut off for two months needed a new join token | passes |
+| [ls-hides-stale](ls-hides-stale.md) | `ls` gave an old listing as the truth | passes |
+| [moved-voters-stuck](moved-voters-stuck.md) | two of three voters were renumbered together, and there was never a leader again | passes |
+| [observer-token-locks-riders-out](observer-token-locks-riders-out.md) | refused writes with any token could not be evicted | passes |
+| [old-credentials-never-rejoin](old-credentials-never-rejoin.md) | a voter rebuilt from old credentials and an empty disk was shut out | passes |
+| [one-broken-link](one-broken-link.md) | two sites that could not reach each other had the same versions copied and deleted for ever | passes |
+| [one-bucket-starves-services](one-bucket-starves-services.md) | one bucket's busy services kept every worker | passes |
+| [open-uploads-take-all-disks](open-uploads-take-all-disks.md) | a bucket with a quota of 1 MB reserved 6 GB, and kept it after its token was revoked | passes |
+| [open-uploads-take-memory](open-uploads-take-memory.md) | one presigned PUT, opened 900 times, took a box to 819 MB | passes |
+| [origin-cut-short](origin-cut-short.md) | a third of an origin's file became a whole version | passes |
+| [origin-endless-answer](origin-endless-answer.md) | one endless answer stopped a bucket's fetches and purges | passes |
+| [origin-scan-blocks-new-keys](origin-scan-blocks-new-keys.md) | a scan at two boxes stopped an origin's new keys at all the others | passes |
+| [padded-announcements-fill-disks](padded-announcements-fill-disks.md) | a stolen box filled every box's file system | passes |
+| [partial-heal-is-slow](partial-heal-is-slow.md) | after a partial heal, the time to find a trusted box grew with the network | passes |
+| [partial-instead-of-refusal](partial-instead-of-refusal.md) | a cut-off box said 200, and sent only the start | passes |
+| [poisoned-snapshots](poisoned-snapshots.md) | a stolen box ended every snapshot, for good | passes |
+| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | passes at its own width; not at 2,000 |
+| [recovered-box-leads-alone](recovered-box-leads-alone.md) | after a forced recovery, one old disk forked the ledger | passes |
+| [recovery-deletes-saved](recovery-deletes-saved.md) | after a forced recovery, boxes destroyed intact copies of acknowledged versions | passes |
+| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | **fails** |
+| [restored-voters-fork](restored-voters-fork.md) | voters that were all put back from a backup gave 15 version numbers twice | passes |
+| [revoke-three-voters](revoke-three-voters.md) | an operator's orders could leave the ledger without a majority, for good | passes |
+| [rm-erases-history](rm-erases-history.md) | releasing one version destroyed those that the rule was to keep | passes |
+| [rollback-below-floor](rollback-below-floor.md) | a rollback was acknowledged with one copy of a file | passes |
+| [rollbacks-outgrow-the-quota](rollbacks-outgrow-the-quota.md) | empty requests grew every box's catalogue without bound | passes |
+| [s3-complete-twice](s3-complete-twice.md) | a retried multipart completion published again, over a later write | passes |
+| [s3-copy-stale-source](s3-copy-stale-source.md) | an S3 copy published a stale source, and undid an acknowledged write | passes |
+| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | passes |
+| [s3-signed-headers-bomb](s3-signed-headers-bomb.md) | one unsigned S3 request took 400 MB of a trusted box | passes |
+| [service-404-on-full-disk](service-404-on-full-disk.md) | a box's full disk was taken for the module's fault, and remembered | passes |
+| [service-load-pileup](service-load-pileup.md) | calls to ordinary .wasm files piled their bytes up in the box | passes |
+| [service-long-path](service-long-path.md) | a guest could hand the box text of any length | passes |
+| [silent-loss](silent-loss.md) | a version with no copy left was reported nowhere, and `revoke` could cause that unwarned | passes |
+| [silent-source](silent-source.md) | a holder that answered probes and sent no bytes stayed the first choice | passes |
+| [staged-twice](staged-twice.md) | the fault check's judge blamed a box for a refusal that was right | passes |
+| [starved-one-way-cut](starved-one-way-cut.md) | a starved box behind a one-way cut refused what it held | passes |
+| [suspended-serves-old-unmarked](suspended-serves-old-unmarked.md) | a suspended machine didn't know that it had been paused | passes |
+| [thief-denies-old-versions](thief-denies-old-versions.md) | a stolen box made its site-mate refuse what it held | passes |
+| [thief-fills-every-floor](thief-fills-every-floor.md) | one stolen box had every other fill its disk with floor copies | passes |
+| [thief-vouches-for-freshness](thief-vouches-for-freshness.md) | a stolen box made its site-mate say 404 for new names | passes |
+| [thin-link-worse-than-cut](thin-link-worse-than-cut.md) | on a thin link a box never caught up, and refused what it had served with no link | passes |
+| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | **fails** |
+| [too-many-versions-back](too-many-versions-back.md) | a cut-off box refused the version that it held, since 1,030 had followed it | passes |
+| [trusted-pair-stays-expired](trusted-pair-stays-expired.md) | trusted boxes shut each other out by their certificates' dates | passes |
+| [two-ledgers-guide](two-ledgers-guide.md) | the recovery guide's cure destroyed versions that both ledgers had | passes with the guide's new cure; the case has the old one written into it |
+| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version | passes; only 2 of its 40 publishes are now acknowledged |
+| [two-old-disks-fork](two-old-disks-fork.md) | two voters that knew that their disks were old voted anyway | passes |
+| [two-slow-uploads-block-text](two-slow-uploads-block-text.md) | two slow uploads made every other bucket's large text 503 | passes |
+| [undated-after-an-ack](undated-after-an-ack.md) | a new leader acknowledged writes before it had logged the date | passes |
+| [variants-outlive-refused-uploads](variants-outlive-refused-uploads.md) | refused uploads left 450 MB of variants, outside the quota | passes |
+| [voters-at-new-addresses](voters-at-new-addresses.md) | voters that came back at new addresses never found each other | passes |
+| [watch-deleted-name-in-cut](watch-deleted-name-in-cut.md) | a watch of a deleted name hung at a box that was cut off | passes |
+| [write-follows-redirect](write-follows-redirect.md) | `put` and `rm` exited 0, having written nothing | passes |
+| [wrong-clock-takes-expired-link](wrong-clock-takes-expired-link.md) | a box with a wrong clock served private bytes to an expired link | passes |
 
 ## The others that are mended
 
