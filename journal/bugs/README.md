@@ -19,6 +19,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room | in part | `TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
+| [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | no | `TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` |
 | [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones | no | `TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestAFloodThatBeginsInAPauseCostsNoMore`, now and then |

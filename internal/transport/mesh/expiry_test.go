@@ -21,3 +21,17 @@ func TestAMemberWhoseCertificateHasRunOutIsLetInToRenewIt(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/future-date-refuses-a-new-site-mate.md.
+// To the box, whose date is far ahead, the newcomer's certificate is as old as this one.
+func TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		newcomer := w.certify("b", "north")
+		time.Sleep(2 * identity.Lifetime)
+		w.start(w.enrol("a", "north"), nil)
+		b := w.start(newcomer, nil)
+		if err := b.echo("a"); err != nil {
+			t.Skipf("known bug: future-date-refuses-a-new-site-mate: %v", err)
+		}
+	})
+}
