@@ -243,6 +243,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
+| [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
 | [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
 | [slow-module-keeps-a-compiler](slow-module-keeps-a-compiler.md) | two modules that were slow to fetch kept every other service from starting |
 | [slow-snapshots](slow-snapshots.md) | a snapshot stalled on a thin link, or at the will of its source |

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -164,6 +165,8 @@ func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
 }
 
 func TestAStartIsSharedAmongPacedLanesThoughOneHasRoomForIt(t *testing.T) {
+	// On more threads the writer may begin before the whole start is queued, and can share out only what it has.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	scenario(t, func(t *testing.T, w *world) {
 		w.window = 300_000
 		w.paced = true
