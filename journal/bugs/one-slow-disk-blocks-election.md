@@ -12,7 +12,7 @@ there is a leader. And a voter that has waited over 250 ms for its disk ignores 
 saving, and let a second fast voter depose the winner. Neither rule comes into play while saves take under 250 ms and votes arrive in time.
 
 **Test.** `TestVotersWithFastDisksWaitForASlowVoteThatTheyNeed` in `internal/ledger/voting`, with three voters and with five. It failed in 5 runs of 5
-without the fix. The case takes a write after 30 s.
+without the fix, but luck can pass it. `TestACandidateThatGotAVoteTooLateWaitsThatLongForTheNext` plays the other voters, and always fails without the candidate's wait. The case takes a write after 30 s.
 
 **Cost.** The first election is still lost, since that is how the candidate learns. If the slow voter dies during the second, the candidate stands
 again up to 30 s later, though it votes for others meanwhile. A pre-vote that is ignored is asked for again within 2.5 s.

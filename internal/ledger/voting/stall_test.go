@@ -12,6 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/frames"
@@ -34,6 +37,21 @@ type hangingVoter struct {
 
 // seatVoters runs some voters, with nothing between them but Raft, until the test ends.
 func seatVoters(t *testing.T, count int) []*hangingVoter {
+	voters := openVoters(t, count)
+	var running sync.WaitGroup
+	for _, v := range voters {
+		running.Go(func() { v.Run(t.Context()) })
+		running.Go(func() { v.Replica.Run(t.Context()) })
+	}
+	t.Cleanup(func() {
+		voters[0].world.Close()
+		running.Wait()
+	})
+	return voters
+}
+
+// openVoters gives some voters their seats, numbered from 1, and runs none of them.
+func openVoters(t *testing.T, count int) []*hangingVoter {
 	world := peertest.New(1)
 	var members []roster.Member
 	var entries []chain.Entry
@@ -73,14 +91,8 @@ func seatVoters(t *testing.T, count int) []*hangingVoter {
 		}
 		voters = append(voters, v)
 	}
-	var running sync.WaitGroup
-	for _, v := range voters {
-		running.Go(func() { v.Run(t.Context()) })
-		running.Go(func() { v.Replica.Run(t.Context()) })
-	}
 	t.Cleanup(func() {
 		world.Close()
-		running.Wait()
 		for _, v := range voters {
 			v.Close()
 			must(v.Replica.Close())
@@ -188,6 +200,55 @@ func TestVotersWithFastDisksWaitForASlowVoteThatTheyNeed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Luck can elect such a voter too, so here the test plays the other voters.
+func TestACandidateThatGotAVoteTooLateWaitsThatLongForTheNext(t *testing.T) {
+	const slowSave = 7 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		v := openVoters(t, 3)[0]
+		n, err := newNode(v.Voter, v.disk, logEnd{})
+		must(err)
+		state := func() raft.StateType { return n.raft.BasicStatus().RaftState }
+		hear := func(from uint64, kind raftpb.MessageType, term uint64) {
+			n.step(inboundMessage{message: raftpb.Message{Type: kind, From: from, To: n.disk.id, Term: term}})
+			must(n.drain())
+		}
+		stand := func() (term uint64) {
+			must(n.raft.Campaign())
+			term = n.raft.BasicStatus().Term + 1
+			hear(2, raftpb.MsgPreVoteResp, term)
+			hear(3, raftpb.MsgPreVoteResp, term)
+			if state() != raft.StateCandidate {
+				t.Fatalf("after the pre-votes it is %v", state())
+			}
+			return term
+		}
+		wait := func(d time.Duration) {
+			for range d / tickEvery {
+				time.Sleep(tickEvery)
+				must(n.tick())
+				must(n.drain())
+			}
+		}
+
+		term := stand()
+		wait(slowSave)
+		if state() == raft.StateCandidate {
+			t.Fatal("it waited with no sign that any vote is slow")
+		}
+		hear(2, raftpb.MsgVoteResp, term)
+
+		stand()
+		wait(slowSave)
+		if state() != raft.StateCandidate {
+			t.Fatal("it gave up again before the vote could come")
+		}
+		wait(hungAfter)
+		if state() == raft.StateCandidate {
+			t.Error("it waits for ever for a voter that has died")
+		}
+	})
 }
 
 func TestAHungDiskThatTheLedgerNeedsIsGivenUpInTheEnd(t *testing.T) {
