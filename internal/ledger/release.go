@@ -24,6 +24,10 @@ func (l *Ledger) CatchUp(ctx context.Context) error {
 // If request is not empty, and is that of one of the bucket's recent releases, nothing changes.
 // Unless replaces is zero, it must be the present release.
 func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error) {
+	// It is NotNow because an earlier try of the same request may yet commit.
+	if err := l.checkRoom(object.NotNow); err != nil && !l.catalog.Deployed(bucket, request) {
+		return 0, err
+	}
 	result, err := l.write(ctx, catalog.Command{
 		Op:      catalog.OpDeploy,
 		Key:     bucket,

@@ -20,7 +20,7 @@ const announceEvery = 500 * time.Millisecond
 // it may yet happen, whole and once. After any other refusal it never will.
 
 // Commit publishes a version whose bytes are staged under draft.Upload, and returns its record once that
-// is on three boxes in two sites. Repeating it with the same upload and ticket gives the same answer.
+// is on three boxes in two sites. Repeating it with the same upload and ticket, as an abort, gives the same answer.
 func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condition, t Ticket) (object.Record, error) {
 	draft.Version = 0
 	draft.Previous = 0
@@ -30,6 +30,9 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	isAbort := c.Absent && c.Present
 	if draft.Staged && !isAbort {
 		op = catalog.OpStage
+	}
+	if err := l.checkRoom(object.NoRoom); err != nil && !isAbort {
+		return object.Record{}, err
 	}
 	result, err := l.write(ctx, catalog.Command{Op: op, Until: t.Until, Record: draft, Condition: c})
 	if err != nil {
@@ -52,10 +55,6 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 
 // Delete records a deletion, whether or not the name has a version. Earlier versions stay.
 func (l *Ledger) Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error) {
-	// It needs no room on any floor, so nothing else would stop a run of them from taking the room that a release needs.
-	if l.config.Cramped != nil && l.config.Cramped() {
-		return object.Record{}, object.Refuse(object.NoRoom, "this box's file system is full, and a deletion frees nothing; release a version by its number, or use another box")
-	}
 	return l.Commit(ctx, object.Record{Name: name, Deleted: true}, c, Ticket{})
 }
 

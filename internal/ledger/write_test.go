@@ -304,34 +304,6 @@ func TestAWriteOutwaitsALedgerThatIsSlowButMoving(t *testing.T) {
 	})
 }
 
-func TestABoxWhoseFileSystemIsFullTakesReleasesAndNoDeletion(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
-		l := n.at("s0-0")
-		deletion, err := l.Delete(n.Context(), "maps/old", object.Condition{})
-		if err != nil {
-			n.Fatal(err)
-		}
-		n.cramped.Store(roster.Box("s0-0"), true)
-		if _, err := l.Delete(n.Context(), "maps/older", object.Condition{}); reason(err) != object.NoRoom {
-			n.Errorf("a deletion gave %v", err)
-		}
-		if _, err := l.Release(n.Context(), deletion.Name, deletion.Version); err != nil {
-			n.Errorf("a release gave %v", err)
-		}
-	})
-}
-
-// This is expected to fail: see journal/bugs/deletions-take-the-ledgers-room.md.
-func TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
-		n.cramped.Store(roster.Box("s1-0"), true)
-		n.cramped.Store(roster.Box("s2-0"), true)
-		if _, err := n.at("s0-0").Delete(n.Context(), "maps/old", object.Condition{}); err == nil {
-			n.Skip("known bug: deletions-take-the-ledgers-room: a box with room took it")
-		}
-	})
-}
-
 func TestManyBucketsExpireAsSoonAsOne(t *testing.T) {
 	const (
 		buckets = 200

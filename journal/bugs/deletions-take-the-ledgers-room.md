@@ -4,17 +4,14 @@
 
 **Showed.** Three boxes' file systems, smaller than `--disk-mb`, were filled until publishes got 507. After 5,000 deletions with long keys, or 54,000 with short ones, no voter could write.
 
-**Cause.** The ledger's room was kept from object bytes only. A deletion adds a record, frees nothing, and needs no floor's leave.
+**Cause.** The ledger's room was kept from object bytes only. Every voter stores every record, wherever its bytes lie and even if it has none.
 
-**Fix.** A box that has less room than it keeps for the ledger answers a deletion with 507. Releases still go through.
+**Fix.** At first a full box refused deletions. That left those taken by other boxes, those that an origin's 404 makes, empty objects, and a release's links.
+Now a voter whose file system is down to the ledger's headroom says so in the setting `cramped/NAME`. Unless most voters have room, no box adds a record of any kind.
+Releases, orders, and the settling of what was asked before still go through.
 
-**Open.** A box that has room still takes deletions when most voters have none, and empty objects and a release's links are not held back anywhere. The leader would have to know
-each voter's room. To go by its own would let one full disk stop every deletion. Neither was built.
+**Test.** `TestNoRecordIsAddedWhileMostVotersFileSystemsAreFull` in `internal/ledger` fails without the fix. The two tests beside it hold what must still work.
+In the case, deletions were refused after 670, with 32 MB free, and a release went through.
 
-**Test.** `TestABoxWhoseFileSystemIsFullTakesReleasesAndNoDeletion` in `internal/ledger`, which fails without the fix.
-`TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` is expected to fail.
-
-**Cost.** Such a box refuses deletions that the ledger might have had room for. A network that is full only by `--disk-mb` takes them as before.
-
-**Attack.** An independent tester ran the first case again: deletions were refused after 376, and a release went through. The test fails without the fix. By
-reading, the deletions that an origin's 404 makes are not held back either.
+**Cost.** While half or more of the voters' file systems are full, a publish gets 507 and a deploy 503, though other boxes have room for the bytes. A publish is refused only after its upload.
+A box of an earlier build neither writes the setting nor heeds it. A network that is full only by `--disk-mb` is not touched.

@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// Every voter stores every record, wherever its bytes lie and even if it has none. Once most voters can't write, nothing commits,
+// not even the release that would free their disks. So a voter that is down to the ledger's headroom says so in a setting,
+// and while most of them do, every box refuses to add a record. The headroom is then left for releases and orders.
+const (
+	// crampedPrefix and a voter's name are the setting that is there while its file system is full.
+	crampedPrefix = "cramped/"
+	// reviewRoomEvery bounds what a disk that hovers at the mark costs the ledger, and what is written before the others hear.
+	reviewRoomEvery = time.Second
+)
+
+// reportRoom keeps this box's setting true, until ctx ends.
+func (l *Ledger) reportRoom(ctx context.Context) {
+	if l.config.Cramped == nil || !l.config.Self.Trusted {
+		return
+	}
+	self := l.config.Self.Box
+	for sleep.Tick(ctx, reviewRoomEvery) {
+		_, seated := l.catalog.Summary().VoterSet.SeatOf(self)
+		cramped := seated && l.config.Cramped()
+		if cramped == l.saysCramped(self) {
+			continue
+		}
+		var value []byte
+		if cramped {
+			value = []byte("full")
+		}
+		_ = l.Set(ctx, crampedPrefix+string(self), value) // the next review tries again
+	}
+}
+
+func (l *Ledger) saysCramped(box roster.Box) bool {
+	_, said := l.Setting(crampedPrefix + string(box))
+	return said
+}
+
+// checkRoom refuses, for a reason, unless a majority of the voters have room for more records.
+func (l *Ledger) checkRoom(reason object.Reason) error {
+	voters := l.catalog.Summary().VoterSet.Voters()
+	cramped := slices.DeleteFunc(slices.Clone(voters), func(box roster.Box) bool { return !l.saysCramped(box) })
+	if len(cramped) == 0 || 2*len(cramped) < len(voters) {
+		return nil
+	}
+	return object.Refuse(reason, "the file systems of the voters %v are full, so the ledger takes no more records; "+
+		"release versions by their numbers, or make room on those boxes", cramped)
+}
