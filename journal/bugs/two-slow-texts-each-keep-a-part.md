@@ -9,10 +9,10 @@ up at 31 MB, so it would be published whole, but without variants. It has not be
 **Cause.** By reading: an upload with a length takes its memory all at once, outside the rule that only one goes on when half is gone. After 10 s it keeps only
 what has come. So each of two can be left with nearly half, and neither can finish.
 
-**Open.** No fix has been tried, for want of time.
+**Fix.** An upload with a length takes more memory only while all that it still lacks is free. So the last to have taken any can always finish, and the other
+follows it.
 
-An independent tester showed the same on real boxes, with two uploads of 60 MB that had no length. They took 36 s, and one was published with no gzip.
+**Test.** `TestTwoSlowUploadsWithALengthDoNotEachKeepAPart` in `internal/api/compress`, which fails without the fix.
 
-**Test.** `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` in `internal/api/compress`, which is expected to fail.
-
-**Cost.** None, as nothing has changed.
+**Cost.** None. An upload that has waited 30 s for a slower one, with no memory given back, still goes without variants, as the reference says.
+That may be what an independent tester saw on real boxes, with two uploads of 60 MB that had no length, which this doesn't change.

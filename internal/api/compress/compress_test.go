@@ -205,9 +205,11 @@ func TestTwoLargeUploadsDoNotWaitForEachOther(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart(t *testing.T) {
-	if whole := gatherTwo(t, true, 27); whole != 2 {
-		t.Skipf("known bug: two-slow-texts-each-keep-a-part: %d of 2 got memory for their whole body", whole)
+func TestTwoSlowUploadsWithALengthDoNotEachKeepAPart(t *testing.T) {
+	for _, seconds := range []int{12, 18, 27, 36} {
+		if whole := gatherTwo(t, true, seconds); whole != 2 {
+			t.Errorf("sent over %d s, %d of 2 got memory for their whole body", seconds, whole)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type hold struct {
 	memory *memory
 	// isFetch says that the body is an origin's.
 	isFetch bool
+	// wholeBytes is the memory that all of it needs, or zero if its length is not known.
+	wholeBytes int64
 	// waited is how long it has waited for memory.
 	waited time.Duration
 
@@ -43,7 +45,8 @@ func (h *hold) read(ctx context.Context, u api.Upload) error {
 	defer h.memory.gathered(h)
 	if u.Size > smallBytes {
 		// All at once, or a crowd of honest uploads would each get a part, and none the whole.
-		if !h.take(ctx, u.Size-smallBytes, false) {
+		h.wholeBytes = u.Size - smallBytes
+		if !h.take(ctx, h.wholeBytes, false) {
 			return nil
 		}
 		defer time.AfterFunc(promptTime, h.trim).Stop()

@@ -10,6 +10,9 @@ import (
 // Those that take it as their bytes come could each get a part and none the whole. So they stop when half is gone, and one goes on.
 // If that one comes to have half by itself, it may be a long while about the rest. Fetches then share what it leaves, by the same rule.
 // Other uploads do not: a fetch that runs short soon gives its part back, but an upload would wait for the large one, and that for it.
+//
+// Bodies whose length is known need none of that among themselves. One takes more only while all that it lacks is free,
+// so the last to have taken any can always finish.
 type memory struct {
 	totalBytes int64
 
@@ -30,7 +33,7 @@ func newMemory(bytes int64) *memory { return &memory{totalBytes: bytes, freeByte
 func (m *memory) tryTake(h *hold, heldBytes, bytes int64, piecemeal bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if bytes > m.freeBytes {
+	if max(bytes, h.wholeBytes-heldBytes) > m.freeBytes {
 		return false
 	}
 	switch {
@@ -41,16 +44,20 @@ func (m *memory) tryTake(h *hold, heldBytes, bytes int64, piecemeal bool) bool {
 		if m.lead == h {
 			m.lead = nil
 		}
-	case m.large != nil && m.large != h && !h.isFetch:
+	case h.yieldsTo(m.large) && !h.isFetch:
 		return false
 	case m.freeBytes-bytes < (m.totalBytes-m.largeBytes)/2:
-		if m.lead != nil && m.lead != h {
+		if h.yieldsTo(m.lead) {
 			return false
 		}
 		m.lead = h
 	}
 	m.freeBytes -= bytes
 	return true
+}
+
+func (h *hold) yieldsTo(other *hold) bool {
+	return other != nil && other != h && (h.wholeBytes == 0 || other.wholeBytes == 0)
 }
 
 // gathered says that h will take no more.
