@@ -8,6 +8,7 @@ import (
 // A Client is the sender of one request, as its port knows it. A port that is short of room evicts
 // the connections that hold most and do least, so handlers need no limits of their own against slow clients.
 type Client interface {
+	Parker
 	// Arrived is when the request began to arrive. For a connection's first, that is when it was accepted.
 	Arrived() time.Time
 	// Hold says that the handler keeps this much more memory until the request ends.
@@ -18,7 +19,12 @@ type Client interface {
 	Unvouch()
 	// Kept ends if the connection is evicted, but not if the client leaves.
 	Kept() context.Context
+	// Peer is the other end of the connection. Unlike the Client, it may be kept while the request is parked.
+	Peer() Peer
 }
+
+// A Peer shows a client's leaving while its body is unread, which the request's context does not.
+type Peer interface{ HungUp() bool }
 
 type clientKey struct{}
 
@@ -37,8 +43,13 @@ func ClientOf(ctx context.Context) Client {
 
 type unknownClient struct{}
 
-func (unknownClient) Arrived() time.Time    { return time.Now() }
-func (unknownClient) Hold(int)              {}
-func (unknownClient) Vouch()                {}
-func (unknownClient) Unvouch()              {}
-func (unknownClient) Kept() context.Context { return context.Background() }
+func (unknownClient) Arrived() time.Time                   { return time.Now() }
+func (unknownClient) Hold(int)                             {}
+func (unknownClient) Vouch()                               {}
+func (unknownClient) Unvouch()                             {}
+func (unknownClient) Kept() context.Context                { return context.Background() }
+func (c unknownClient) Peer() Peer                         { return c }
+func (unknownClient) HungUp() bool                         { return false }
+func (unknownClient) ParkedBytes() int                     { return 0 }
+func (unknownClient) Park(func(), ...Belonging)            { panic("this request can't be parked") }
+func (unknownClient) Parked() ([]Belonging, time.Duration) { return nil, 0 }

@@ -18,7 +18,7 @@ import (
 const (
 	maxWebConnections      = 12_000
 	maxWebBytes            = 80 << 20
-	maxS3Connections       = 2_000
+	maxS3Connections       = 3_500
 	maxS3Bytes             = 32 << 20
 	maxAdminConnections    = 256
 	maxAdminBytes          = 8 << 20

@@ -9,9 +9,11 @@ those. Only the first 17 take effect, so the name keeps an old body. None that w
 **Cause.** An earlier write makes way for a later one that is still unread, and may never be whole or may fail its condition. The box can't know that until it
 reads the body, and has no place in which to do so.
 
-**Open.** No fix has been tried, for want of time. The fix that caused it stays, because the old bug was worse: a burst in which every write was whole lost its
-newest. This one also needs the same token to give up its later writes, or have them refused.
+**Fix.** No write makes way for another any more, so the three rules that dropped them are gone. They were there because a waiting write took 48 KiB of its port.
+Now it is [parked](publish-flood.md), at 11 KiB, and waits for as long as its turn takes. One that has stalled is still overtaken, but only by a later one that has
+been saved. Before, one that was unread could do that too.
 
-**Test.** `TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest` in `internal/api/writes`, which is expected to fail.
+**Test.** `TestWritesThatAreGivenUpDropNoneOfTheirOwnTokens` in `internal/api/writes`. In its earlier form, with a fifth as many given up, it showed the bug.
+`TestAWriteWhoseBodyNeverComesOvertakesNoSlowOne` is for the stalled write.
 
-**Cost.** None, as nothing has changed.
+**Cost.** A line that is full now refuses its newest write, where it dropped its oldest: see [unanswered-writes-dropped](unanswered-writes-dropped.md).

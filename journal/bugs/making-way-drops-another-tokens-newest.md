@@ -9,11 +9,11 @@ were dropped, the newest too.
 its own token had most of its places.
 
 **Fix.** An unread write drops no waiting write of another token, in either way. On real boxes all 101 now take effect, and the last sent is the newest.
-[A token can still do this to itself.](given-up-writes-drop-their-tokens-newest.md)
+A token could [still do this to itself](given-up-writes-drop-their-tokens-newest.md), and since that was mended no write makes way at all.
 
 **Test.** `TestAnUnreadWriteDropsNoneOfAnotherTokens` in `internal/api/writes`, which fails without either half of the fix.
 
-**Cost.** A token with no place left gets 503 where it took another's place. A write may wait outside for over 90 s behind another token's line of its name.
+**Cost.** A token with no place left gets 503 where it took another's place.
 
 **Attack.** An independent tester ran the first script again, and all 101 writes took effect. So did 200 unanswered writes of two tokens in turn, with the last as the newest, and 150 bodiless
 writes of other tokens did not delay a whole one. The test fails without either half of the fix.

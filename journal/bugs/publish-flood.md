@@ -15,24 +15,24 @@ place. A transfer keeps 8 chunks of its own on their way, and all share 256 more
 those that wait would fill, so only 512 KiB of them may wait. `deploy` uses HTTP/1.1. A stream that gets 503 or 507 is read
 on while its client sends: curl took its reset for an error of the network, and did not retry.
 
-**Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder` and `TestStreamsThatWaitCannotFillTheirConnectionsWindow` in
+That line had about 930 places for a token, since a request in net/http takes 48 KiB. At 2,000 wide, two tries in three got 503.
+So an HTTP/1.1 upload that must wait is now *parked* (`httpd/server/park.go`). It is taken from net/http, keeps only its header, its
+socket and its place in line, at 11 KiB, and is put back as if it had just been sent. It also waits on past 2 minutes while its line moves.
+
+**Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
+`TestAnImportOfThousandsWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
 `internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in
-`internal/custody/publish`, which fail with the bounds taken out. The case prints "the box bore it": all 300 saved, at 138
-MB. With 2,000 small ones it stays at 134 MB, fails no read, resets nobody and saves 400 a second. But two tries in three
-get 503 and are repeated, so the case's own test that half of all tries are saved fails at that width.
+`internal/custody/publish`, which each fail with their part taken out. The tests of parking itself are in `internal/httpd/server`.
+The case prints "the box bore it" for 300 of 4 MB. With 2,000 small ones at once, all 22,096 tries were saved, at 142 MB. With
+3,400, all 17,815 were, at 158 MB. No read failed.
 
-**Cost.** An upload may wait 2 minutes. Beyond about 930 at once for a token, or 32 large ones over HTTP/2, it gets 503.
+**Cost.** An upload may wait for as long as those before it take, and so may take effect long after its client has given up. One
+that waits is parsed and authenticated twice. The S3 port may have 3,500 connections, where it had 2,000.
 
-**Open.** That last failure stays. A request in line takes about 48 KiB of the port, so a line that held any width would have
-no bound. Letting the rest wait unprotected would have them evicted, with a reset in place of a clear 503. Nothing is lost,
-and an import that retries finishes. `TestAnImportOfAnyWidthWaitsItsTurn` in `internal/httpd/intake` is expected to fail.
-
-Imports that try again after a second were run to their end. With 2,000 lanes, 6,000 files took 11 s and 5,256 refusals, at 129 MB. With 8,000 files at once it took
-18 s, 20,251 refusals and 743 resets, at 144 MB. Three cheaper ways to wait were reasoned about, and none was built:
-
-- *Unaccepted.* The kernel's queue is one line, so the riders would wait behind the import.
-- *Unread.* The box doesn't yet know the token, so one tenant's uploads would hold up another's. Under TLS, or on a kept connection, it can't tell an upload at all.
-- *Taken from net/http, and put back later.* That would hold about three times as many, which is still not any width, and each request would be written out and parsed twice.
+**Open.** No line holds any width, since each connection is a file and some memory. Beyond about 3,600 at once for a token (1,200
+through S3, fewer under TLS, 32 large ones over HTTP/2) an upload gets 503 with `Retry-After`. Nothing is lost, and an import that
+tries again finishes. `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` in `internal/httpd/intake` is expected to fail.
+Leaving the rest unaccepted would put the riders behind the import, since the kernel's queue is one line.
 
 **Attack.** An independent check held 34 uploads open on slow links, with others in line for 74 s, one of them after `Expect:
 100-continue`. All were saved, but it found [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md).

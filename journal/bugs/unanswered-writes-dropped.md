@@ -12,15 +12,20 @@ running.
 **Fix.** Patience is now only for a write that is still being read or saved. The end of a body is held back until 16 writes
 or fewer stand before it, so its ticket is taken near its turn.
 
-**Open.** Writes that keep coming faster than they commit must be dropped in the end: the client waits for nothing, so it
-can't be slowed, and the box's memory is finite. The oldest go, so that the newest is not refused: once a later one has
-waited 90 s, or 20 s if its token has three quarters of its places at the port, or at once if it has them all.
+At first the oldest were still dropped, once a later one had waited 90 s or the port was crowded. That
+[lost whole writes for ones that never came](given-up-writes-drop-their-tokens-newest.md). Now none is dropped: a write
+waits [parked](publish-flood.md), for as long as its turn takes.
 
-**Test.** `TestWholeWritesThatOnlyWaitTheirTurnAllTakeEffect` in `internal/api/writes`, which fails without the fix, and
-`TestKnownIssueALineThatIsTooLongDropsSupersededWrites` for what is left. The case prints "all took effect, in order" for
-300, for 900, and for 600 at 25 a second.
+**Open.** No fix is possible for writes that keep coming faster than they commit. The client waits for nothing, so it can't
+be slowed, and a box is finite. Once a token has about 4,000 waiting (1,600 at the S3 port; fewer under TLS, and in HTTP/2),
+its next is refused, and the client doesn't hear that. Those that were taken in all take effect, in order.
 
-**Cost.** Behind such a line, a name's newest write may take 90 s to show, where it took 20.
+**Test.** `TestWholeWritesThatOnlyWaitTheirTurnAllTakeEffect` and `TestWholeWritesAllTakeEffectHoweverLongTheirLine` in
+`internal/api/writes`, and `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` for what is left. The case prints
+"all took effect, in order" for 900.
+
+**Cost.** A name's newest write shows only when all before it have committed, which is over five minutes for the longest
+line. A burst that overfills the line loses its newest, where a shorter one used to lose its oldest.
 
 **Attack.** An independent tester sent real boxes 300 writes of 300 KB and 200 of 1.5 MB, and all took effect in order. But
 about 118 of 400 chunked writes were dropped after 20 s when a `DELETE` or a short `PUT` followed them, since a write that

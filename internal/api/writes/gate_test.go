@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/object"
 )
@@ -21,7 +22,7 @@ const (
 	encoder = "encoder" // the token that sends whole writes
 	chunked = -1
 	short   = 800
-	// A roomy port has places for about 2,900 uploads of one token, and a tight one for about 90.
+	// A roomy port has places for thousands of one token's uploads, and a tight one for about 380 that wait.
 	roomyBytes = 256 << 20
 	tightBytes = 8 << 20
 )
@@ -40,44 +41,54 @@ func newPort(bytes int64) *port {
 	return &port{door: intake.New(nil, 1<<30).Door(bytes), committed: map[object.Name][]int{}}
 }
 
-func (p *port) admit(token string, size int64, turn intake.Turn) (*intake.Pass, error) {
+func (p *port) admit(ctx context.Context, token string, size int64, turn intake.Turn) (*intake.Pass, error) {
 	u := intake.Upload{Token: token, Recheck: func() error { return nil }, Size: size, Turn: turn}
-	return p.door.Admit(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil), u)
+	return p.door.Admit(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPut, "/", nil), u)
 }
 
-// put sends a whole write and leaves. As with net/http, the leaving shows only once the body has been read.
-func (p *port) put(name object.Name, number int, size int64) {
-	const ticketTime = 30 * time.Second
-	client, leave := context.WithCancel(context.Background())
-	turn := p.queue.Join(client, name)
+// send begins a write, and has it do something once it is let in. As with net/http, its client's leaving ends its context only then.
+func (p *port) send(token string, name object.Name, size int64, hasLeft bool, letIn func(*Turn)) {
+	sender := apitest.Send(hasLeft)
 	p.writing.Go(func() {
-		defer turn.Done()
-		defer leave()
-		pass, err := p.admit(encoder, size, turn)
-		if err != nil {
-			return
-		}
-		defer pass.Leave()
-		leave()
-		io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"), pass.Crowded))
+		sender.Handle(func(ctx context.Context) {
+			ctx, leave := context.WithCancel(ctx)
+			defer leave()
+			turn := p.queue.Join(ctx, name)
+			defer turn.Done()
+			pass, err := p.admit(ctx, token, size, turn)
+			if err != nil {
+				return
+			}
+			defer pass.Leave()
+			if hasLeft {
+				leave()
+			}
+			letIn(turn)
+		})
+	})
+	time.Sleep(time.Millisecond)
+}
+
+// publish is what a whole write does once it is let in.
+func (p *port) publish(name object.Name, number int) func(*Turn) {
+	const ticketTime = 30 * time.Second
+	return func(turn *Turn) {
+		io.Copy(io.Discard, turn.Body(strings.NewReader("bytes")))
 		ticketed := time.Now()
 		if turn.Await() == nil && time.Since(ticketed) < ticketTime {
 			p.commit(name, number)
 		}
-	})
-	time.Sleep(time.Millisecond)
+	}
+}
+
+// put sends a whole write and leaves.
+func (p *port) put(name object.Name, number int, size int64) {
+	p.send(encoder, name, size, true, p.publish(name, number))
 }
 
 // giveUp begins a write whose body never comes.
 func (p *port) giveUp(token string, name object.Name) {
-	turn := p.queue.Join(context.Background(), name)
-	p.writing.Go(func() {
-		defer turn.Done()
-		if pass, err := p.admit(token, short, turn); err == nil {
-			pass.Leave()
-		}
-	})
-	time.Sleep(time.Millisecond)
+	p.send(token, name, short, true, func(*Turn) {})
 }
 
 // crowd takes all of a token's places but so many, for a minute.
@@ -88,7 +99,7 @@ func (p *port) crowd(token string, spare int) {
 	time.AfterFunc(time.Minute, func() { close(over) })
 	for !refused.Load() {
 		p.writing.Go(func() {
-			pass, err := p.admit(token, short, nil)
+			pass, err := p.admit(context.Background(), token, short, nil)
 			if err != nil {
 				refused.Store(true)
 				return
@@ -156,7 +167,7 @@ func TestAWriteThatOtherUploadsKeepAtTheGateIsNotTakenForStalled(t *testing.T) {
 		const fillingTheShare = 32
 		p := newPort(roomyBytes)
 		for range fillingTheShare {
-			pass, err := p.admit(encoder, chunked, nil)
+			pass, err := p.admit(t.Context(), encoder, chunked, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -183,14 +194,19 @@ func TestALongLineHoldsUpNoOtherName(t *testing.T) {
 	})
 }
 
-func TestABurstThatOverfillsThePortKeepsItsNewest(t *testing.T) {
+func TestABurstOfMoreWritesThanThePortCouldHoldOpenAllTakeEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPort(tightBytes)
 		p.burst(200, short)
-		p.writing.Wait()
-		if got := p.committed["b/k"]; !slices.IsSorted(got) || !slices.Contains(got, 199) {
-			t.Errorf("these took effect: %v", got)
-		}
+		p.expectAllInOrder(t, 200)
+	})
+}
+
+func TestALineThatTakesManyMinutesLosesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		p.burst(1000, short)
+		p.expectAllInOrder(t, 1000)
 	})
 }
 
@@ -211,44 +227,87 @@ func TestAnUnreadWriteDropsNoneOfAnotherTokens(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest(t *testing.T) {
-	const count = 50
-	var committed []int
-	synctest.Test(t, func(*testing.T) {
+func TestWritesThatAreGivenUpDropNoneOfTheirOwnTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 50
 		p := newPort(tightBytes)
 		p.burst(count, short)
-		for range 200 {
+		for range 1000 {
 			p.giveUp(encoder, "b/k")
 		}
-		p.writing.Wait()
-		committed = p.committed["b/k"]
+		p.expectAllInOrder(t, count)
 	})
-	if !slices.Contains(committed, count-1) {
-		t.Skipf("known bug: given-up-writes-drop-their-tokens-newest: %d of %d took effect, and not the last", len(committed), count)
-	}
+}
+
+func TestAWriteWhoseBodyNeverComesOvertakesNoSlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		p.send(encoder, "b/k", short, true, func(turn *Turn) {
+			time.Sleep(2 * patience)
+			p.publish("b/k", 0)(turn)
+		})
+		for range 2 * savedAhead {
+			p.send(encoder, "b/k", short, true, func(*Turn) { time.Sleep(time.Minute) })
+		}
+		p.expectAllInOrder(t, 1)
+	})
+}
+
+func TestAClientThatWaitsForItsLastAnswerStillWritesLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 100
+		p := newPort(roomyBytes)
+		p.burst(count, short)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", count))
+		p.expectAllInOrder(t, count+1)
+	})
 }
 
 func TestRivalsWhoWaitForTheirAnswersAreNotKeptOutside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Queue
-		began := time.Now()
 		for range 3 * savedAhead {
-			if err := q.Join(t.Context(), "b/k").Approach(encoder, nil); err != nil || time.Since(began) > 0 {
-				t.Fatalf("a rival waited %v, and got %v", time.Since(began), err)
+			turn := q.Join(t.Context(), "b/k")
+			turn.WaitUnread()
+			if turn.Behind() != nil {
+				t.Fatal("a rival has to wait")
 			}
 		}
 	})
 }
 
-func TestKnownIssueABurstThatOverfillsThePortDropsSupersededWrites(t *testing.T) {
+func TestRivalsWhoWaitedBehindABurstOweEachOtherNoOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rivals = 4 * savedAhead
+		p := newPort(roomyBytes)
+		p.burst(2*savedAhead, short)
+		var letIn atomic.Int32
+		for range rivals {
+			p.send(encoder, "b/k", short, false, func(*Turn) {
+				letIn.Add(1)
+				<-t.Context().Done()
+			})
+		}
+		time.Sleep(patience / 2)
+		if letIn.Load() != rivals {
+			t.Errorf("with the burst over, %d of %d rivals have been let in", letIn.Load(), rivals)
+		}
+	})
+}
+
+func TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard(t *testing.T) {
+	const count = 1000
 	var committed []int
 	synctest.Test(t, func(*testing.T) {
 		p := newPort(tightBytes)
-		p.burst(200, short)
+		p.burst(count, short)
 		p.writing.Wait()
 		committed = p.committed["b/k"]
 	})
-	if len(committed) < 200 {
-		t.Skipf("known bug: unanswered-writes-dropped: %d of 200 took effect", len(committed))
+	if !slices.IsSorted(committed) {
+		t.Errorf("out of order: %v", committed)
+	}
+	if len(committed) < count {
+		t.Skipf("known bug: unanswered-writes-dropped: %d of %d took effect", len(committed), count)
 	}
 }

@@ -5,7 +5,8 @@
 // writes of a name commit in the order of their arrival if the client of either has left. Rivals who
 // both wait for an answer are promised no order, and don't hold each other up.
 //
-// A long line waits outside the gate that shares out the port's memory, and so holds up no other name (gate.go).
+// No write is dropped to make room: a long line waits unread, outside the gate that shares out the port's memory, and so
+// holds up no other name. Only one that has stalled is ever overtaken, and only by a later one that has been saved.
 //
 // Nor does an encoder wait for a segment's answer before it sends the playlist that lists it. The playlist is
 // smaller and would be saved first, and a player skips a segment that is 404. So it waits for its folder's earlier writes.
@@ -29,10 +30,7 @@ const (
 	settleTime = 100 * time.Millisecond
 	// patience is how long an earlier write that is still working may hold up a later one. It is half of what a staged upload is given to commit.
 	patience = 20 * time.Second
-	// longestLine is how long after its arrival a write waits for whole ones. A line that grows for ever must drop some, and
-	// those must not be the newest. So this is within the two minutes after which a port refuses an upload that it has yet to read.
-	longestLine = 90 * time.Second
-	// recheckEvery is how soon a write in line notices that its port has become crowded. It then waits only for patience.
+	// recheckEvery is how soon a write in line notices that an earlier one has stalled.
 	recheckEvery = time.Second
 	// savedAhead is how many writes may stand before one that is being saved. That keeps the commits busy, and leaves each over a second.
 	savedAhead = 16
@@ -46,44 +44,43 @@ type Queue struct {
 	byName map[object.Name][]*Turn // in order of arrival
 }
 
-// A Turn is one write's place.
+// A Turn is one write's place. It is kept while its request is parked.
 type Turn struct {
 	queue   *Queue
 	name    object.Name
-	client  context.Context // ends when the client leaves
+	peer    api.Peer
 	arrived time.Time
 	gone    chan struct{} // closed when it has ended
-	done    chan struct{} // closed when it has also given up all that it held
-	crowded func() bool   // nil for a write with no body
 	// Under the queue's lock.
+	client      context.Context // ends when the client leaves; nil while the request is parked
+	left        bool
+	looked      time.Time // when peer was last asked
 	state       state
-	token       string    // set when it approaches the gate
-	firstWaited time.Time // when it first looked at the line
-	resumed     time.Time // when it last stopped waiting
-	// presumedLeft is set from when it waits outside until it is saved. A client's leaving shows only after its body.
-	presumedLeft bool
+	changed     chan struct{} // closed when the state next changes; made only if somebody waits for that
+	firstWaited time.Time     // when it first looked at the line, since it was let in
+	resumed     time.Time     // when it last stopped waiting
 }
 
 type state uint8
 
 const (
 	working    state = iota // its bytes are being read or saved
-	outside                 // it is unread, and waits for earlier writes
-	entering                // it is near enough to its turn to go to the gate
-	atGate                  // it is unread, and waits for the port's memory or disk
+	unread                  // the box has yet to let it in
 	inLine                  // it is whole, and waits only for earlier writes
 	committing              // it has had its turn
 	ended                   // it is done, or has been overtaken
 )
 
-// waitsUnread reports whether it is the box, and not the client, that keeps a write's body from being read.
-func (s state) waitsUnread() bool { return s == outside || s == atGate }
-
-// Join gives a place to the request whose context is client. Call Done when the write has ended.
+// Join gives a place to the request whose context is client, or the one that it had before it was parked. Call Done when the write has ended.
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
-	t := &Turn{queue: q, name: name, client: client, arrived: api.ClientOf(client).Arrived(), gone: make(chan struct{}), done: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if t, ok := api.Reclaim[*Turn](client); ok && t.name == name {
+		t.client = client
+		return t
+	}
+	from := api.ClientOf(client)
+	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), gone: make(chan struct{}), client: client}
 	if q.byName == nil {
 		q.byName = map[object.Name][]*Turn{}
 	}
@@ -93,12 +90,31 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	return t
 }
 
-// Body holds back the end of a write's body until its turn is near. The time that a version has in which to commit
-// runs from there, and would otherwise be spent in line. crowded reports whether the port will soon refuse the client's next write.
-func (t *Turn) Body(from io.Reader, crowded func() bool) io.Reader {
-	t.crowded = crowded
-	return body{turn: t, from: from}
+// WaitUnread says that it is the box that keeps the write waiting, until LetIn, so that it isn't taken for stalled.
+func (t *Turn) WaitUnread() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.becomeLocked(unread)
 }
+
+// Behind is nil once the write is near enough to its turn to be given memory. Otherwise ask again when it is closed, or in a second.
+func (t *Turn) Behind() <-chan struct{} {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return t.obstacleLocked(savedAhead, time.Now()).nextChangeLocked()
+}
+
+// LetIn says that the write's body may be read.
+func (t *Turn) LetIn() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.becomeLocked(working)
+	t.firstWaited = time.Time{} // its patience with a slow write runs from when it is whole itself
+}
+
+// Body holds back the end of a write's body until its turn is near. The time that a version has in which to commit
+// runs from there, and would otherwise be spent in line.
+func (t *Turn) Body(from io.Reader) io.Reader { return body{turn: t, from: from} }
 
 type body struct {
 	turn *Turn
@@ -124,7 +140,10 @@ func (t *Turn) Await() error {
 }
 
 func (t *Turn) settle() {
-	if t.client.Err() != nil {
+	t.queue.mu.Lock()
+	left := t.hasLeftLocked(time.Now())
+	t.queue.mu.Unlock()
+	if left {
 		time.Sleep(settleTime - time.Since(t.arrived))
 	}
 }
@@ -132,14 +151,13 @@ func (t *Turn) settle() {
 // wait returns, with t in its next state, once no more than so many writes must go before it.
 func (t *Turn) wait(ahead int, next state) error {
 	for {
-		earlier, until, err := t.advance(ahead, next, time.Now())
-		if earlier == nil {
+		change, err := t.advance(ahead, next)
+		if change == nil {
 			return err
 		}
 		select {
-		case <-earlier.gone:
-		case <-t.gone:
-		case <-time.After(time.Until(until)):
+		case <-change:
+		case <-time.After(recheckEvery):
 		}
 	}
 }
@@ -163,98 +181,106 @@ func (t *Turn) awaitSegments() {
 	}
 }
 
-// advance puts t in its next state, or else gives a write to wait for, and when to look again in any case.
-func (t *Turn) advance(ahead int, next state, now time.Time) (waitFor *Turn, until time.Time, err error) {
-	crowded := t.crowded != nil && t.crowded()
+// advance puts t in its next state, or else gives something to wait for.
+func (t *Turn) advance(ahead int, next state) (change <-chan struct{}, err error) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	if t.state == ended {
-		return nil, now, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
+		return nil, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
+	}
+	obstacle := t.obstacleLocked(ahead, time.Now())
+	if obstacle != nil {
+		next = inLine
+	}
+	t.becomeLocked(next)
+	return obstacle.nextChangeLocked(), nil
+}
+
+// obstacleLocked gives an earlier write to wait for, unless no more than so many must go before t, and all of those have been let in.
+// One that is unread may stay so for longer than t, once saved, has in which to commit, and may need the memory that t would take.
+func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
+	if t.state == ended {
+		return nil
 	}
 	if t.firstWaited.IsZero() {
 		t.firstWaited = now
 	}
-	if next == committing {
-		t.presumedLeft = false
-	}
-	until = now.Add(recheckEvery)
-	var before []*Turn
+	isToCommit := ahead == 0
 	turns := t.queue.byName[t.name]
-	for _, earlier := range turns[:slices.Index(turns, t)] {
-		bothWait := t.client.Err() == nil && earlier.client.Err() == nil && !earlier.presumedLeft
-		if earlier.state == ended || bothWait {
-			continue // no order is owed
+	for _, earlier := range slices.Backward(turns[:slices.Index(turns, t)]) {
+		isOwedOrder := earlier.state != ended && (t.hasLeftLocked(now) || earlier.hasLeftLocked(now))
+		hasStalled := earlier.state == working && min(now.Sub(earlier.resumed), now.Sub(t.firstWaited)) >= patience
+		switch {
+		case !isOwedOrder:
+		case hasStalled && isToCommit:
+			earlier.becomeLocked(ended)
+		case hasStalled: // it may yet finish, and t may not
+		case ahead == 0 || earlier.state == unread:
+			return earlier
+		default:
+			ahead--
 		}
-		at, may := t.overtakes(earlier, next, crowded)
-		if may && !now.Before(at) {
-			earlier.endLocked()
-			continue
-		}
-		if may && at.Before(until) {
-			until = at
-		}
-		before = append(before, earlier)
-	}
-	waitFor = obstacle(before, ahead, next)
-	switch {
-	case waitFor == nil:
-		t.resumeLocked(next, now)
-	case next == entering:
-		t.state = outside
-		t.presumedLeft = true
-	default:
-		t.state = inLine
-	}
-	return waitFor, until, nil
-}
-
-// obstacle picks, from the writes that go before one, which to wait for on the way to its next state, if any.
-func obstacle(before []*Turn, ahead int, next state) *Turn {
-	if len(before) > ahead {
-		return before[len(before)-1-ahead]
-	}
-	// One that is kept unread may be so for longer than a saved write has in which to commit.
-	unread := slices.IndexFunc(before, func(earlier *Turn) bool { return earlier.state.waitsUnread() })
-	if unread >= 0 && next != entering {
-		return before[unread]
 	}
 	return nil
 }
 
-func (t *Turn) resumeLocked(next state, now time.Time) {
-	if t.state == inLine || t.state.waitsUnread() {
-		t.resumed = now
+// hasLeftLocked reports whether the write's client has gone without its answer.
+func (t *Turn) hasLeftLocked(now time.Time) bool {
+	t.left = t.left || t.client != nil && t.client.Err() != nil
+	if !t.left && t.state == unread && now.Sub(t.looked) >= settleTime { // it is a system call, and thousands may ask
+		t.looked = now
+		t.left = t.peer.HungUp()
+	}
+	return t.left
+}
+
+// nextChangeLocked gives nil for a nil Turn.
+func (t *Turn) nextChangeLocked() <-chan struct{} {
+	if t == nil {
+		return nil
+	}
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	return t.changed
+}
+
+func (t *Turn) becomeLocked(next state) {
+	if t.state == ended || t.state == next {
+		return
+	}
+	if t.state == unread || t.state == inLine {
+		t.resumed = time.Now()
 	}
 	t.state = next
-}
-
-// overtakes says when t, on the way to its next state, may go ahead of an earlier write, if that stays as it is.
-func (t *Turn) overtakes(earlier *Turn, next state, crowded bool) (at time.Time, may bool) {
-	onlyWaits := earlier.state == inLine || earlier.state.waitsUnread()
-	switch {
-	case earlier.state == committing: // which is bounded, and can't be called back
-		return at, false
-	case onlyWaits && next == entering && earlier.token != t.token: // t's body may never come
-		return at, false
-	case onlyWaits && crowded:
-		return t.arrived.Add(patience), true
-	case onlyWaits:
-		return t.arrived.Add(longestLine), true
-	case earlier.resumed.After(t.firstWaited):
-		return earlier.resumed.Add(patience), true
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
 	}
-	return t.firstWaited.Add(patience), true
-}
-
-func (t *Turn) endLocked() {
-	if t.state != ended {
-		t.state = ended
+	if next == ended {
 		close(t.gone)
 	}
 }
 
-// Done gives the place up.
+// Done gives the place up, unless the request is being parked.
 func (t *Turn) Done() {
+	t.queue.mu.Lock()
+	isParked := t.client == nil
+	t.queue.mu.Unlock()
+	if !isParked {
+		t.Abandon()
+	}
+}
+
+// Stow implements api.Belonging.
+func (t *Turn) Stow() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.client = nil
+}
+
+// Abandon implements api.Belonging.
+func (t *Turn) Abandon() {
 	q := t.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -262,6 +288,5 @@ func (t *Turn) Done() {
 	if len(q.byName[t.name]) == 0 {
 		delete(q.byName, t.name)
 	}
-	t.endLocked()
-	close(t.done)
+	t.becomeLocked(ended)
 }

@@ -99,7 +99,7 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 
 // burst sends whole writes of a name, waiting for none, to a ledger that takes commitTime over each. It gives those that
 // took effect, in that order. A write that is saved too long before its commit fails, as it does when its ticket ends.
-func burst(count int, commitTime time.Duration, crowded bool) (committed []int) {
+func burst(count int, commitTime time.Duration) (committed []int) {
 	const saveTime = 100 * time.Millisecond
 	const ticketTime = 30 * time.Second
 	var q Queue
@@ -109,7 +109,7 @@ func burst(count int, commitTime time.Duration, crowded bool) (committed []int) 
 		turn := q.Join(gone(), "b/k")
 		writing.Go(func() {
 			defer turn.Done()
-			io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"), func() bool { return crowded }))
+			io.Copy(io.Discard, turn.Body(strings.NewReader("bytes")))
 			ticketed := time.Now()
 			time.Sleep(saveTime)
 			if turn.Await() != nil || time.Since(ticketed) > ticketTime {
@@ -128,36 +128,18 @@ func burst(count int, commitTime time.Duration, crowded bool) (committed []int) 
 
 func TestWholeWritesThatOnlyWaitTheirTurnAllTakeEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if committed := burst(160, time.Second/2, false); len(committed) != 160 || !slices.IsSorted(committed) {
+		if committed := burst(160, time.Second/2); len(committed) != 160 || !slices.IsSorted(committed) {
 			t.Errorf("%d of 160 took effect: %v", len(committed), committed)
 		}
 	})
 }
 
-func TestALineThatIsTooLongKeepsItsOrderAndItsNewest(t *testing.T) {
+func TestWholeWritesAllTakeEffectHoweverLongTheirLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		committed := burst(200, time.Second, false)
-		if !slices.IsSorted(committed) || !slices.Contains(committed, 199) {
-			t.Errorf("these took effect: %v", committed)
+		if committed := burst(200, time.Second); len(committed) != 200 || !slices.IsSorted(committed) {
+			t.Errorf("%d of 200 took effect: %v", len(committed), committed)
 		}
 	})
-}
-
-func TestACrowdedPortIsRidOfTheOldestWritesBeforeItRefusesTheNewest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		committed := burst(160, time.Second/2, true)
-		if len(committed) > 80 || !slices.IsSorted(committed) || !slices.Contains(committed, 159) {
-			t.Errorf("these took effect: %v", committed)
-		}
-	})
-}
-
-func TestKnownIssueALineThatIsTooLongDropsSupersededWrites(t *testing.T) {
-	var committed []int
-	synctest.Test(t, func(*testing.T) { committed = burst(200, time.Second, false) })
-	if len(committed) < 200 {
-		t.Skipf("known bug: unanswered-writes-dropped: %d of 200 took effect", len(committed))
-	}
 }
 
 func TestAStalledWriteCostsNoneOfThoseBehindIt(t *testing.T) {
@@ -170,7 +152,7 @@ func TestAStalledWriteCostsNoneOfThoseBehindIt(t *testing.T) {
 			turn := q.Join(gone(), "b/k")
 			writing.Go(func() {
 				defer turn.Done()
-				io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"), nil))
+				io.Copy(io.Discard, turn.Body(strings.NewReader("bytes")))
 				time.Sleep(time.Second)
 				if err := turn.Await(); err != nil {
 					t.Errorf("write %d: %v", i, err)

@@ -193,8 +193,9 @@ func (c *call) authenticate(public bool) error {
 		}
 		return err
 	}
-	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now())
-	if err == nil && claim.HasExpired(c.Catalog.Latest()) {
+	_, away := api.ClientOf(c.ctx).Parked() // a signature doesn't run out while the box keeps its request waiting
+	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now().Add(-away))
+	if err == nil && claim.HasExpired(c.Catalog.Latest().Add(-away)) {
 		return api.ErrUndated
 	}
 	if err == nil {
@@ -222,7 +223,9 @@ func (c *call) bearer() string {
 // admit returns when the request may begin to move bytes. u has only what is known of those.
 func (c *call) admit(u intake.Upload) (err error) {
 	u.Token = c.grant.ID
-	u.Recheck = func() error { return c.Keyring.Recheck(c.grant) }
+	keyring := c.Keyring
+	grant := c.grant
+	u.Recheck = func() error { return keyring.Recheck(grant) }
 	if c.turn != nil {
 		u.Turn = c.turn
 	}

@@ -84,7 +84,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 		return rec, reply.TooLarge()
 	}
 	upload.Name = c.name
-	upload.Body = c.turn.Body(upload.Body, c.pass.Crowded)
+	upload.Body = c.turn.Body(upload.Body)
 	upload.Permit = c.permit
 	own := upload.Condition.OneOf
 	upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match"))

@@ -135,7 +135,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	}
 	defer pass.Leave()
 	u.Size = r.ContentLength
-	u.Body = turn.Body(pass.Body(reply.Upload(w, r, object.MaxBytes)), pass.Crowded)
+	u.Body = turn.Body(pass.Body(reply.Upload(w, r, object.MaxBytes)))
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 

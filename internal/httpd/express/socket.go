@@ -33,6 +33,8 @@ type Socket struct {
 	Slot *connlimit.Slot
 	// HiddenTLS is set in HTTP/2, where net/http takes the connection for a plain one.
 	HiddenTLS *tls.ConnectionState
+	// Returning is the port's own note about a request that has been put back, until that reaches its handler.
+	Returning any
 
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration

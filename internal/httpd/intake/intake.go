@@ -2,7 +2,8 @@
 //
 // The ledger judges a write at its commit, and the client chooses when that is. Until then the upload holds a connection that
 // is never evicted, memory here, and its declared length on three disks. So each of those is shared out by token, and a bucket's
-// open uploads must fit its quota (rules.go). Whoever is over waits with the body in its socket, or gets 503 if the line is full.
+// open uploads must fit its quota (rules.go). Whoever is over waits with the body in its socket, parked if its port can do
+// that, or gets 503 if the line is full (wait.go).
 // An upload that has been let in must keep moving, and ends with its token (pass.go).
 package intake
 
@@ -18,15 +19,12 @@ import (
 )
 
 const (
-	// maxWait is the longest in line. A write should not take effect long after its client has given up.
+	// maxWait is the longest at the gate while none of a token's earlier uploads is let in.
 	maxWait = 2 * time.Minute
 	// recheckEvery is how soon an open upload feels a revocation.
 	recheckEvery = time.Second
 	// confirmTime is allowed for hearing the latest of a quota. It outlasts an election.
 	confirmTime = 4 * time.Second
-
-	// mostMakingWay is how many writes may be dropped for one. The place of the first may go to another that has just come.
-	mostMakingWay = 4
 
 	// Open uploads may take three quarters of their port, and declare a quarter of a disk.
 	portQuarters = 3
@@ -49,9 +47,10 @@ type Ledger interface {
 
 // A Turn is an upload's place among the writes of its name: a *writes.Turn.
 type Turn interface {
-	MakeWay(token string) bool
-	Approach(token string, crowded func() bool) error
-	WaitAtGate() (over func())
+	api.Belonging
+	WaitUnread()
+	Behind() <-chan struct{}
+	LetIn()
 }
 
 // A Gate admits one box's uploads.
@@ -83,7 +82,7 @@ func (g *Gate) Door(portBytes int64) *Door {
 // An Upload is a request that has shown a right to write, and whose body is unread.
 type Upload struct {
 	Token string
-	// Recheck refuses once the token is revoked.
+	// Recheck refuses once the token is revoked. It must not refer to the request, which may be parked.
 	Recheck func() error
 	// Bucket is set if the body is to be kept there. Otherwise it takes only memory.
 	Bucket string
@@ -98,20 +97,30 @@ type Upload struct {
 }
 
 // Admit returns when an upload's body may be read. From when it has a place in line, its connection is not evicted.
+// One that must wait may be parked: see api.Parker for what that asks of the caller.
 func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, error) {
+	client := api.ClientOf(r.Context())
 	if d == nil {
-		api.ClientOf(r.Context()).Vouch()
+		client.Vouch()
 		return nil, nil
 	}
-	p := &Pass{door: d, upload: u, control: http.NewResponseController(w), placeBytes: placeFor(r)}
-	if !d.findPlace(p) {
-		return nil, errBusy("has too many uploads open")
+	p, wasParked := api.Reclaim[*Pass](r.Context())
+	if !wasParked {
+		p = d.newPass(r, u)
+		p.enter(client)
 	}
-	api.ClientOf(r.Context()).Vouch()
-	if err := p.awaitTurn(r); err != nil {
-		d.leave(p)
-		return nil, err
+	client.Vouch()
+	if p.upload.Bucket != u.Bucket {
+		p.refusal = errBusy("has just heard that the host name stands for another bucket")
 	}
+	if p.refusal != nil {
+		p.Leave()
+		return nil, p.refusal
+	}
+	if u.Turn != nil {
+		u.Turn.LetIn()
+	}
+	p.control = http.NewResponseController(w)
 	return p, nil
 }
 
@@ -126,104 +135,6 @@ func placeFor(r *http.Request) int64 {
 		}
 	}
 	return int64(bytes)
-}
-
-// findPlace takes a free place, or else that of an older write of the same token, which the upload is to replace.
-func (d *Door) findPlace(p *Pass) bool {
-	turn := p.upload.Turn
-	for dropped := 0; !d.takePlace(p); dropped++ {
-		if turn == nil || dropped == mostMakingWay || !turn.MakeWay(p.upload.Token) {
-			return false
-		}
-	}
-	return true
-}
-
-func (d *Door) takePlace(p *Pass) bool {
-	d.gate.mu.Lock()
-	defer d.gate.mu.Unlock()
-	if !d.places.allows(p.upload.Token, p.placeBytes) {
-		return false
-	}
-	d.places.add(p.upload.Token, p.placeBytes)
-	return true
-}
-
-func (d *Door) leave(p *Pass) {
-	d.gate.mu.Lock()
-	defer d.gate.mu.Unlock()
-	d.places.add(p.upload.Token, -p.placeBytes)
-	if p.claim != nil {
-		d.gate.books.leave(p.claim)
-	}
-}
-
-// awaitTurn doesn't end with the request's context: a client may send a whole request, and leave.
-func (p *Pass) awaitTurn(r *http.Request) error {
-	u := p.upload
-	if u.Turn != nil && r.ProtoMajor == 1 { // an HTTP/2 stream would keep its connection's window from those ahead of it
-		if err := u.Turn.Approach(u.Token, p.Crowded); err != nil {
-			return err
-		}
-	}
-	c := &claim{token: u.Token, bucket: u.Bucket, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
-	if u.Bucket != "" && u.Size >= 0 && u.Size+u.PartsBytes > smallBytes {
-		var err error
-		c.diskBytes = u.Size
-		c.quotaBytes, err = p.door.gate.quotaFor(u, u.Size)
-		if err != nil {
-			return err
-		}
-	}
-	p.claim = c
-	unread, mayWait := p.door.join(c, r)
-	if !mayWait {
-		return errBusy("has too many uploads open on this connection")
-	}
-	defer p.door.stopWaiting(r, unread)
-	if c.isAdmitted() {
-		return nil
-	}
-	if u.Turn != nil {
-		over := u.Turn.WaitAtGate()
-		defer over()
-	}
-	recheck := time.NewTicker(recheckEvery)
-	defer recheck.Stop()
-	expiry := time.After(maxWait)
-	for {
-		select {
-		case <-c.admitted:
-			return nil
-		case <-expiry:
-			return errBusy("has too many uploads ahead of this one")
-		case <-recheck.C:
-			if err := u.Recheck(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// join puts a claim in line. unread is what it may then keep of its connection's window.
-func (d *Door) join(c *claim, r *http.Request) (unread int64, mayWait bool) {
-	d.gate.mu.Lock()
-	defer d.gate.mu.Unlock()
-	d.gate.books.join(c)
-	if c.isAdmitted() || r.ProtoMajor == 1 {
-		return 0, true
-	}
-	if r.ContentLength < 0 || r.ContentLength > unreadBytes-d.unread[r.RemoteAddr] {
-		return 0, false
-	}
-	addTo(d.unread, r.RemoteAddr, r.ContentLength)
-	return r.ContentLength, true
-}
-
-func (d *Door) stopWaiting(r *http.Request, unread int64) {
-	d.gate.mu.Lock()
-	defer d.gate.mu.Unlock()
-	addTo(d.unread, r.RemoteAddr, -unread)
 }
 
 // quotaFor returns what is left of the bucket's quota, or refuses if that is less than size.

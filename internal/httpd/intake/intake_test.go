@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -28,6 +29,8 @@ type rig struct {
 	quotaBytes, usedBytes, unheardBytes int64
 	revoked                             atomic.Bool
 	uploads                             []*upload
+	// parks is set for a port that can park a request.
+	parks bool
 }
 
 func scenario(t *testing.T, play func(r *rig)) {
@@ -94,9 +97,8 @@ func (r *rig) open(token, bucket string, size int64, changes ...func(*http.Reque
 		}
 		return nil
 	}
-	go func() {
-		defer body.Close()
-		pass, err := r.door.Admit(u, request, Upload{Token: token, Recheck: recheck, Bucket: bucket, Size: size})
+	handle := func(ctx context.Context) {
+		pass, err := r.door.Admit(u, request.WithContext(ctx), Upload{Token: token, Recheck: recheck, Bucket: bucket, Size: size})
 		if err == nil {
 			u.admitted = true
 			_, err = io.Copy(io.Discard, pass.Body(body))
@@ -105,7 +107,13 @@ func (r *rig) open(token, bucket string, size int64, changes ...func(*http.Reque
 		if err != nil {
 			u.refusal = object.AsRefusal(err).Reason
 		}
-	}()
+		body.Close()
+	}
+	if r.parks {
+		go apitest.Send(false).Handle(handle)
+	} else {
+		go handle(context.Background())
+	}
 	synctest.Wait()
 	return u
 }
@@ -255,17 +263,77 @@ func TestATokensShortUploadsDoNotWaitForItsLongOnes(t *testing.T) {
 	})
 }
 
-func TestAnImportOfAnyWidthWaitsItsTurn(t *testing.T) {
+func TestAnImportOfThousandsWaitsItsTurn(t *testing.T) {
+	scenario(t, func(r *rig) {
+		r.parks = true
+		r.door = r.door.gate.Door(80 << 20) // the HTTP port's
+		for range 3000 {
+			r.open("importer", "menus", 20_000)
+		}
+		r.expect(r.open("caterer", "menus", 20_000), true, 0)
+		for _, u := range r.uploads {
+			r.expect(u, true, 0)
+			u.finish()
+		}
+	})
+}
+
+func TestParkedUploadsLeaveRoomForAnotherTokenAndToBeRead(t *testing.T) {
+	scenario(t, func(r *rig) {
+		r.parks = true
+		for r.open("leaked", "photos", 1000).refusal == 0 {
+		}
+		line := r.uploads[:len(r.uploads)-1]
+		r.expect(r.open("caterer", "menus", 1000), true, 0)
+		for _, u := range line {
+			r.expect(u, true, 0)
+			u.finish()
+			if r.door.places.free < 0 {
+				t.Fatalf("the port is overdrawn by %d bytes", -r.door.places.free)
+			}
+		}
+	})
+}
+
+func TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves(t *testing.T) {
+	scenario(t, func(r *rig) {
+		for range 8 {
+			r.open("importer", "films", object.MaxBytes) // which are let in one at a time
+		}
+		for _, u := range r.uploads {
+			r.expect(u, true, 0)
+			time.Sleep(stepTime / 2)
+			u.finish()
+		}
+	})
+}
+
+func TestARevocationEndsParkedUploads(t *testing.T) {
+	scenario(t, func(r *rig) {
+		r.parks = true
+		r.quotaBytes = clipBytes
+		r.open("kiosk", "kiosk", clipBytes)
+		waiting := r.open("leaked", "kiosk", clipBytes)
+		r.revoked.Store(true)
+		time.Sleep(2 * recheckEvery)
+		synctest.Wait()
+		if waiting.refusal != object.Unauthenticated {
+			t.Errorf("it got %d", waiting.refusal)
+		}
+	})
+}
+
+func TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain(t *testing.T) {
 	const width = 2000
 	var refused int64
 	scenario(t, func(r *rig) {
-		r.door = r.door.gate.Door(80 << 20) // the HTTP port's
+		r.parks = true
 		for range width {
 			r.open("importer", "menus", 20_000)
 		}
 		_, _, refused = r.count()
 	})
 	if refused > 0 {
-		t.Skipf("known bug: publish-flood: %d of %d small uploads at once get 503, and must be sent again", refused, width)
+		t.Skipf("known bug: publish-flood: at the S3 port, %d of %d small uploads at once get 503, and must be sent again", refused, width)
 	}
 }

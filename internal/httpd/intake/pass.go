@@ -18,11 +18,10 @@ const (
 
 // A Pass is an upload that has been let in. A nil Pass bounds nothing.
 type Pass struct {
-	door       *Door
-	upload     Upload
-	control    *http.ResponseController
-	placeBytes int64
-	claim      *claim
+	door   *Door
+	upload Upload
+	entry
+	control *http.ResponseController
 
 	mu    sync.Mutex
 	watch *time.Timer
@@ -46,17 +45,6 @@ func (p *Pass) Body(from io.Reader) io.Reader {
 	return body{pass: p, from: from}
 }
 
-// Crowded reports whether the upload's token has over three quarters of the places that it may have at the port.
-func (p *Pass) Crowded() bool {
-	if p == nil {
-		return false
-	}
-	p.door.gate.mu.Lock()
-	defer p.door.gate.mu.Unlock()
-	places := &p.door.places
-	return !places.allows(p.upload.Token, places.byToken[p.upload.Token]/3)
-}
-
 // Leave gives up all that the upload holds. Call it before the handler returns.
 func (p *Pass) Leave() {
 	if p == nil {
@@ -68,7 +56,7 @@ func (p *Pass) Leave() {
 		p.watch = nil
 	}
 	p.mu.Unlock()
-	p.door.leave(p)
+	p.leaveGate()
 }
 
 // check stops an upload that is revoked or too slow, though its client sends nothing more.

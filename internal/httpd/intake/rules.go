@@ -47,15 +47,47 @@ func addTo(sums map[string]int64, key string, more int64) {
 	}
 }
 
+// A place is some of a port's memory, out of one share of that. The zero place takes none.
+type place struct {
+	pool  *pool
+	share string
+	bytes int64
+}
+
+func (p place) isFree() bool { return p.bytes == 0 || p.pool.allows(p.share, p.bytes) }
+
+func (p place) take() {
+	if p.bytes > 0 {
+		p.pool.add(p.share, p.bytes)
+	}
+}
+
+func (p place) give() {
+	if p.bytes > 0 {
+		p.pool.add(p.share, -p.bytes)
+	}
+}
+
 // A claim is what one upload needs while it is being read.
 type claim struct {
 	token, bucket          string
+	place                  place
 	memoryBytes, diskBytes int64
 	// quotaBytes is what was left of the bucket's quota when the upload came.
 	quotaBytes int64
 	// admitted is closed once the claim is met.
 	admitted chan struct{}
+	// hasMovedUp is set whenever an earlier claim of its token is met.
+	hasMovedUp bool
 }
+
+// waitsBehind reports whether c must wait for whatever an earlier claim does.
+func (c *claim) waitsBehind(earlier *claim) bool {
+	sameDisk := c.bucket == earlier.bucket && (c.diskBytes > 0) == (earlier.diskBytes > 0)
+	return sameDisk && c.token == earlier.token && c.isShort() == earlier.isShort() && c.place.pool == earlier.place.pool
+}
+
+func (c *claim) isShort() bool { return c.memoryBytes < memoryFor(-1) }
 
 func (c *claim) isAdmitted() bool {
 	select {
@@ -69,7 +101,7 @@ func (c *claim) isAdmitted() bool {
 // memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
 // own, or a playlist would wait for as long as the token's long uploads took over their slow links.
 func (c *claim) memoryShare() string {
-	if c.memoryBytes < memoryFor(-1) {
+	if c.isShort() {
 		return c.token + " short"
 	}
 	return c.token
@@ -100,15 +132,15 @@ func (b *books) join(c *claim) {
 	b.advance()
 }
 
-// leave ends a claim, whether it was met or not.
+// leave ends a claim, whether it was met or not. Call advance next.
 func (b *books) leave(c *claim) {
 	if i := slices.Index(b.waiting, c); i >= 0 {
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	} else {
 		b.memory.add(c.memoryShare(), -c.memoryBytes)
 		b.addDisk(c, -c.diskBytes)
+		c.place.give()
 	}
-	b.advance()
 }
 
 // grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads still fit the quota.
@@ -125,30 +157,55 @@ func (b *books) addDisk(c *claim, more int64) {
 
 // advance admits whoever can be. Nobody passes an earlier upload that waits for the same thing, or a large one would never have its turn.
 func (b *books) advance() {
-	type shortage struct{ of, whose string }
-	short := map[shortage]bool{}
-	lacks := func(s shortage, enough bool) bool {
-		if !enough {
-			short[s] = true
-		}
-		return short[s]
-	}
+	short := shortages{}
+	var stuck *claim
+	var moving []string // tokens
 	b.waiting = slices.DeleteFunc(b.waiting, func(c *claim) bool {
-		if c.diskBytes > 0 {
-			isFirst := b.disk.byToken[c.token] == 0 // and then may be of any size
-			if lacks(shortage{"quota", c.bucket}, b.byBucket[c.bucket]+c.diskBytes <= c.quotaBytes) {
-				return false
-			}
-			if lacks(shortage{"disk", c.token}, isFirst || b.disk.allows(c.token, c.diskBytes)) {
-				return false
-			}
-		}
-		if lacks(shortage{"memory", c.memoryShare()}, b.memory.allows(c.memoryShare(), c.memoryBytes)) {
+		isMoving := slices.Contains(moving, c.token)
+		if stuck != nil && c.waitsBehind(stuck) || !b.canMeet(c, short) { // the first spares a long line the reckoning
+			stuck = c
+			c.hasMovedUp = c.hasMovedUp || isMoving
 			return false
+		}
+		if !isMoving {
+			moving = append(moving, c.token)
 		}
 		b.memory.add(c.memoryShare(), c.memoryBytes)
 		b.addDisk(c, c.diskBytes)
+		c.place.take()
 		close(c.admitted)
 		return true
 	})
+}
+
+// shortages are the things that earlier claims wait for.
+type shortages map[shortage]bool
+
+type shortage struct {
+	of    any
+	whose string
+}
+
+// lacks notes a shortage unless there is enough, and reports whether there is one.
+func (s shortages) lacks(of any, whose string, enough bool) bool {
+	if !enough {
+		s[shortage{of, whose}] = true
+	}
+	return s[shortage{of, whose}]
+}
+
+func (b *books) canMeet(c *claim, short shortages) bool {
+	if c.diskBytes > 0 {
+		isFirst := b.disk.byToken[c.token] == 0 // and then may be of any size
+		if short.lacks("quota", c.bucket, b.byBucket[c.bucket]+c.diskBytes <= c.quotaBytes) {
+			return false
+		}
+		if short.lacks("disk", c.token, isFirst || b.disk.allows(c.token, c.diskBytes)) {
+			return false
+		}
+	}
+	if short.lacks("memory", c.memoryShare(), b.memory.allows(c.memoryShare(), c.memoryBytes)) {
+		return false
+	}
+	return !short.lacks(c.place.pool, c.place.share, c.place.isFree())
 }

@@ -46,7 +46,10 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 		if x.socket.Slot.Begin() {
 			x.arrived = x.socket.Slot.Accepted
 		}
+		x.port = s
+		x.request = r
 		defer x.end()
+		x.takeBack()
 		bytes := requestBytes + headerBytes(r)
 		if r.ProtoMajor == 2 {
 			r.TLS = x.socket.HiddenTLS
@@ -115,6 +118,8 @@ func (b body) Read(p []byte) (int, error) {
 // An exchange is one request's api.Client and http.ResponseWriter. Only the handler's own goroutine may change it.
 type exchange struct {
 	http.ResponseWriter
+	port          *Server
+	request       *http.Request // as it came
 	socket        *express.Socket
 	arrived       time.Time
 	stallTimeout  time.Duration
@@ -123,10 +128,13 @@ type exchange struct {
 	status        int
 	bodyBytes     int64
 	takesInterims bool // HTTP/1.0 has none
+	// parking is set if the handler has parked the request, and returned if an earlier one had.
+	parking, returned *parked
 }
 
 func (x *exchange) Arrived() time.Time    { return x.arrived }
 func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
+func (x *exchange) Peer() api.Peer        { return x.socket }
 
 func (x *exchange) Hold(bytes int) {
 	x.held += bytes
@@ -199,6 +207,12 @@ func (x *exchange) end() {
 	x.socket.Slot.Hold(-x.held)
 	x.Unvouch()
 	x.socket.Slot.End()
+	if x.returned != nil {
+		x.returned.abandon()
+	}
+	if x.parking != nil {
+		go x.port.keep(x.parking)
+	}
 }
 
 // Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.

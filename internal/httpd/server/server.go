@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
@@ -52,6 +53,9 @@ type Server struct {
 	limiter  *connlimit.Limiter
 	// answerTimeout is how long a client may take over each piece of an answer.
 	answerTimeout time.Duration
+	toHTTP        *handoffListener
+	// parked counts the requests that are.
+	parked atomic.Int32
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
@@ -67,6 +71,7 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
 	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits), answerTimeout: reply.StallTimeout}
+	s.toHTTP = newHandoffListener(listener)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(secure != nil) // package express sees to TLS
@@ -109,18 +114,17 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	fastPath := &express.FastPath{TLS: s.secure, HandshakeTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: s.answerTimeout}
 	fastPath.Handler, _ = h.(express.Handler)
 	fastPath.Answered = s.Record.fastPath
-	toHTTP := newHandoffListener(s.listener)
 	failed := make(chan error, 2)
-	go func() { failed <- s.http.Serve(toHTTP) }()
+	go func() { failed <- s.http.Serve(s.toHTTP) }()
 	newcomers := make(chan pendingConn, s.limiter.FreeSlots())
 	go func() { failed <- s.accept(newcomers) }()
-	go s.admit(newcomers, silent, fastPath, toHTTP)
+	go s.admit(newcomers, silent, fastPath)
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
 	}
 	fastPath.Stop()
-	toHTTP.Close()
+	s.toHTTP.Close()
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	s.http.Shutdown(drain)
@@ -159,7 +163,7 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 }
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
-func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath, toHTTP *handoffListener) {
+func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath) {
 	waiting := newQueue(s.limiter, newcomers, silent)
 	defer waiting.close()
 	for begun := 1; ; begun++ {
@@ -173,7 +177,7 @@ func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *ex
 		}
 		n.slot.WaitsForBox(true) // its first bytes are here, and the box has yet to read them
 		n.slot.Hold(express.ConnectionBytes - silentBytes)
-		go s.begin(n, fastPath, toHTTP)
+		go s.begin(n, fastPath)
 		if s.limiter.Churning() {
 			time.Sleep(floodPause)
 		} else if begun%beginBatch == 0 {
@@ -182,12 +186,12 @@ func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *ex
 	}
 }
 
-func (s *Server) begin(n pendingConn, fastPath *express.FastPath, toHTTP *handoffListener) {
+func (s *Server) begin(n pendingConn, fastPath *express.FastPath) {
 	rest, err := fastPath.Serve(n.tcp, n.slot)
 	if err != nil {
 		s.log.Error("a read panicked", "client", n.tcp.RemoteAddr(), "err", err)
 	}
-	if rest == nil || !toHTTP.pass(rest) {
+	if rest == nil || !s.toHTTP.pass(rest) {
 		n.slot.Close()
 	}
 }

@@ -1,0 +1,75 @@
+package apitest
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+)
+
+// parkedBytes is about what a real port reckons for a plain request.
+const parkedBytes = 11 << 10
+
+// A Sender is the client of one request at a port that parks requests.
+type Sender struct {
+	api.Client
+	hasLeft bool
+	arrived time.Time
+	wait    func()
+	kept    []api.Belonging
+}
+
+// Send begins a request. As at a real port, a client that hasLeft shows only to one who looks at its Peer.
+func Send(hasLeft bool) *Sender {
+	return &Sender{Client: api.ClientOf(context.Background()), hasLeft: hasLeft, arrived: time.Now()}
+}
+
+// Handle runs the request's handler, and runs it again if it parks the request.
+func (s *Sender) Handle(handler func(context.Context)) {
+	s.try(handler)
+	if s.wait == nil {
+		return
+	}
+	s.wait()
+	s.try(handler)
+	for _, belonging := range s.kept {
+		belonging.Abandon()
+	}
+}
+
+func (s *Sender) try(handler func(context.Context)) {
+	ctx, cancel := context.WithCancel(api.WithClient(context.Background(), s))
+	defer cancel()
+	defer func() {
+		if fault := recover(); fault != nil && fault != http.ErrAbortHandler {
+			panic(fault)
+		}
+	}()
+	handler(ctx)
+}
+
+// Park implements api.Parker.
+func (s *Sender) Park(wait func(), keep ...api.Belonging) {
+	s.wait = wait
+	s.kept = keep
+	for _, belonging := range keep {
+		belonging.Stow()
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// Parked implements api.Parker.
+func (s *Sender) Parked() ([]api.Belonging, time.Duration) { return s.kept, time.Since(s.arrived) }
+
+// ParkedBytes implements api.Parker.
+func (*Sender) ParkedBytes() int { return parkedBytes }
+
+// Arrived implements api.Client.
+func (s *Sender) Arrived() time.Time { return s.arrived }
+
+// Peer implements api.Client.
+func (s *Sender) Peer() api.Peer { return s }
+
+// HungUp implements api.Peer.
+func (s *Sender) HungUp() bool { return s.hasLeft }
