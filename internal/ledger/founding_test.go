@@ -9,6 +9,7 @@ func TestTwoRecoveriesIntoOneEpochAreToldApart(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
 		before := n.publish(n.all[0], "maps/a")
 		n.seen(5*time.Second, before, n.all)
+		_, shared := n.at(n.all[0]).Tenure(before.Version)
 		n.kill(n.all...)
 		n.history = nil // the fork is meant
 		ids := map[uint64]bool{}
@@ -16,15 +17,19 @@ func TestTwoRecoveriesIntoOneEpochAreToldApart(t *testing.T) {
 			n.recoverOn(box)
 			n.start(box)
 			n.within(10*time.Second, "the epoch is opened", n.at(box).Recovered)
-			if _, id := n.at(box).Founding(before.Version); id != 0 {
-				n.Errorf("the first epoch was begun by recovery %d", id)
+			if _, id := n.at(box).Tenure(before.Version); id != shared {
+				n.Errorf("what both have kept was of tenure %d, and is now of %d", shared, id)
 			}
-			_, id := n.at(box).Founding(n.at(box).Position())
+			opening := n.at(box).Opening(n.at(box).Position())
+			if _, id := n.at(box).Tenure(opening - 1); id != 0 {
+				n.Errorf("a position that was given up is of tenure %d", id)
+			}
+			_, id := n.at(box).Tenure(opening)
 			ids[id] = true
 			n.kill(box)
 			n.history = nil
 		}
-		if len(ids) != 2 || ids[0] {
+		if len(ids) != 2 || ids[0] || shared == 0 {
 			n.Errorf("their ids are %v", ids)
 		}
 	})

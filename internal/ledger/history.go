@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -32,13 +31,16 @@ func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenU
 // Recovered reports whether there has been a forced recovery. It is as cheap.
 func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
 
-// Founding gives the first position of another's epoch, and the id of the tenure that a forced recovery began there. That is zero if this history has none.
-func (l *Ledger) Founding(position object.Version) (opening object.Version, id uint64) {
-	opening = chain.Opening(chain.Epoch(position))
-	if !slices.ContainsFunc(l.catalog.Summary().Gaps, func(g catalog.Gap) bool { return g.Before == opening }) {
-		return opening, 0
-	}
-	return opening, l.PlaceOf(opening).Tenure
+// Tenure gives the first position and the id of the tenure that has a position that this box has reached.
+// The id is zero if the position was given up, or its tenure not recorded. It is as cheap.
+func (l *Ledger) Tenure(position object.Version) (from object.Version, id uint64) {
+	t := l.catalog.TenureOf(position)
+	return t.From, t.ID
+}
+
+// Opening is the first position of another's epoch.
+func (*Ledger) Opening(position object.Version) object.Version {
+	return chain.Opening(chain.Epoch(position))
 }
 
 // Shares reports whether a box that is at some place follows this box's history. It waits only

@@ -146,8 +146,8 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 		if f.listed > maxListed {
 			return guest.FileAnswer{Failed: true}
 		}
-		if len(page) == 0 && lost.MayBeIn(prefix) {
-			f.refusal = object.Refuse(object.NotNow, "the service lists %s, where this client may have seen a version that was given up when the ledger was recovered", prefix)
+		if len(page) == 0 && lost.MayHideEntries() {
+			f.refusal = object.Refuse(object.NotNow, "the service lists %s, where this client may have seen a version that was given up when the ledger was recovered; it must read that name once it is published again, or forget its cookies", prefix)
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 {
@@ -158,9 +158,11 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 				continue
 			}
 			after = string(record.Name)
-			f.noteRecord(&record)
 			lost = lost.After(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
+			if !dir || record.Deleted || entry == "" { // of any other, the client is shown only the subfolder
+				f.noteRecord(&record)
+			}
 			if dir {
 				lost = lost.AfterSubfolder(prefix+entry+"/", &record)
 			}

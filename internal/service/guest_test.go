@@ -142,11 +142,14 @@ func TestNorDoesItWhenARecoveryHasGivenAVersionUp(t *testing.T) {
 	n.giveUp(summer)
 	n.expect(n.get("north-0", read, "Cookie", cookie), 503, "times/rail")
 	n.expect(n.get("north-0", list, "Cookie", cookie), 503, "given up")
-	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/maps", "Cookie", cookie), 200, "[- rail]")
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/maps/rail", "Cookie", cookie), 200, "lines")
 
 	n.publish("app/times/rail", []byte("summer"))
-	n.expect(n.get("north-0", read, "Cookie", cookie), 200, "summer")
+	again := n.get("north-0", read, "Cookie", cookie)
+	n.expect(again, 200, "summer")
 	n.expect(n.get("north-0", list, "Cookie", cookie), 200, "[- rail]")
+	cookie, _, _ = strings.Cut(again.header.Get("Set-Cookie"), ";")
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/maps", "Cookie", cookie), 200, "[- rail]")
 }
 
 func TestAListingDoesNotLoseASubfolderToARecovery(t *testing.T) {
@@ -163,17 +166,14 @@ func TestAListingDoesNotLoseASubfolderToARecovery(t *testing.T) {
 	n.expect(n.get("north-0", list, "Cookie", cookie), 200, "bus")
 }
 
-// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
-func TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt(t *testing.T) {
+func TestNorOneThatItsClientKnowsOnlyByANameBelowIt(t *testing.T) {
 	n := probing(t)
 	n.publish("app/times/rail", []byte("winter"))
 	night := n.publish("app/times/bus/7", []byte("hourly"))
 	cookie, _, _ := strings.Cut(n.get("north-0", "app/probe.wasm/cat?/objects/times/bus/7").header.Get("Set-Cookie"), ";")
 
 	n.giveUp(night)
-	if a := n.get("north-0", "app/probe.wasm/ls?/objects/times", "Cookie", cookie); a.status == 200 {
-		t.Skipf("known bug: new-epoch-hides-a-lost-version: the listing is %s", a.body)
-	}
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/times", "Cookie", cookie), 503, "given up")
 }
 
 func TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy(t *testing.T) {

@@ -76,6 +76,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
 	jar.SentBy(r.UserAgent())
+	if jar.IsCutShort() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
+		s.setCookies(w, name, &jar)
+		return session.ErrCutShort
+	}
 	c := call{Name: name, Seen: jar.Seen(), Lost: jar.Lost(name)}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {

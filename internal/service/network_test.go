@@ -142,7 +142,9 @@ func (view) Bucket(string) object.Bucket { return object.Bucket{} }
 
 func (view) Recovered() bool { return true }
 
-func (view) Founding(object.Version) (object.Version, uint64) { return 1, 0 }
+func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }
+
+func (view) Opening(object.Version) object.Version { return 1 }
 
 func (v view) GivenUp(version object.Version) bool {
 	v.mu.Lock()

@@ -8,6 +8,8 @@
 
 **Fix.** No behaviour tells the two apart, so a receipt is given and believed only if the `User-Agent` is curl's. Every other client is treated as it was before that fix.
 
+The receipt has since given way to [a fix that also serves `curl -Z`](parallel-curl-goes-backwards.md), which the same test holds to.
+
 **Test.** `TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts` in `internal/auth/session`, which fails without the fix. It replaces one that
 demanded only that a browser recover from the mistake, and ends with the same browsing.
 

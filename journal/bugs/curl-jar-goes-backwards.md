@@ -9,6 +9,8 @@ That was the one that has everything, and the box then overwrote it with less.
 
 **Fix.** A jar with over 3 KB of small cookies also gets a spare of the whole, under the longest name. One that sends the spare without the whole is leaving cookies out, and gets no more small ones.
 
+The spare has since given way to [a fix that also serves `curl -Z`](parallel-curl-goes-backwards.md), which the same test holds to.
+
 **Test.** `TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing` in `internal/auth/session`, which fails without the fix. After 600 reads real curl had 88 cookies, and went backwards on none.
 
 **Cost.** Such a curl comes to send 8 KB with each request, and is then safe only one request at a time. A browser that has had some 30 requests in flight keeps one more cookie, of up to 900 bytes. Earlier builds ignore the spare.

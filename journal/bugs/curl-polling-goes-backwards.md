@@ -10,6 +10,8 @@ The box went on giving small cookies, and overwrote both with less.
 **Fix.** Such a jar is now found out before either limit. A merge in a jar of 48 small cookies or more also sets a receipt, which names those that it ended. A client that sends the receipt with all of
 them gets no more. [Only curl is given receipts.](chromium-taken-for-curl.md)
 
+The receipt has since given way to [a fix that also serves `curl -Z`](parallel-curl-goes-backwards.md), which the same test holds to.
+
 **Test.** `TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends` in `internal/auth/session`, which fails without the fix.
 The check's script passes with 3 names and with 8. Real curl (7.88.1), after 500 reads of 1 to 400 names, had at most 63 cookies, and had forgotten nothing.
 

@@ -1,14 +1,15 @@
-# lost-cookie-never-ends: a client that saw a given-up version is refused some listings for good
+# lost-cookie-never-ends: a client that saw a given-up version was refused some listings for good
 
 **Found by** an independent check of the fix for [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md).
 
 **Showed.** In a test, a client lost one version to a forced recovery, and then read a newer one of that name. Services could still not list, for it, an unrelated folder with the same hash, as one in 64 has.
 
-**Cause.** Nothing takes a position out of the cookie of what was lost. It lasts its year.
+**Cause.** Nothing took a position out of the cookie of what was lost. It lasted its year.
 
-**Open.** The cookie has 24 bits of a name's hash, 6 of them its folder's. To drop a position when a newer version comes under the same hash would sometimes drop another name's: one read in 262,144 in the same folder.
-That client could then go backwards, so the refusal stays. Longer hashes would need a new format for every cookie, which was not tried. Forgetting the cookie ends it.
+**Fix.** When the client is shown a later version of the name, the position is marked as settled. It can't be dropped, since another name with the same 24 bits of hash may be the one that was lost.
+So it still bounds reads of those names, but holds back no listing.
 
-**Test.** `TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` in `internal/auth/session`, which is expected to fail.
+**Test.** `TestAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` in `internal/auth/session`, which fails without the fix. The test after it fails if the position is dropped.
 
-**Cost.** None.
+**Cost.** A box of an earlier build takes a settled position for a dropped one. Positions that had been folded, as when more than about 60 names were lost, name nothing and are never settled.
+Nor is a name that comes back only in a release.

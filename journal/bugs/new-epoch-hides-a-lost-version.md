@@ -16,20 +16,26 @@ Three ways round that were left, and were mended later:
   A box of another treats all that the client has seen of that epoch as given up.
 - A listing lacked a subfolder that had only given-up names. A listing now notes each subfolder that it shows, so the next is refused while that is missing.
 
-**Open.** Three narrower ones.
+Three narrower ones were mended after those:
 
-- A client that keeps only one cookie is not told of the recovery's name, and passes between two ledgers of one epoch. Nor is any client told of a fork with no recovery, as when all voters are put back
-  from a backup. The first would fit after the dot, but then earlier builds could read no such client's cookie after a recovery. The second needs a cookie for every election. Neither was built.
-- By reading, a client with requests in flight to both ledgers at once may have the recovery's cookie ended before its last answer from that ledger comes.
-- A listing lacks a subfolder that its client knows only from reading a name below it. A cookie has a hash of the name's own folder, and none of those above. So the only safe rule refuses that
-  client every listing, and every file that a service looks for in vain, in any bucket, [for good](lost-cookie-never-ends.md). The name itself is refused.
+- A client that keeps only one cookie was not told of the recovery's name, and no client was told of a fork with no recovery, as when all voters are put back from a backup.
+- A client with requests in flight to both ledgers could have the recovery's cookie ended before its last answer from that ledger came.
 
-**Test.** `lost_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp` and `TestAListingDoesNotLoseASubfolderToARecovery` in `internal/service`, and
+  One change mends both. The recovery's cookie is gone, and every cookie names the tenure of its own highest position. That is spelt as two more names, so earlier builds can read it.
+  A box that has another tenure there treats what that cookie has seen of the epoch as given up.
+- A listing lacked a subfolder that its client knew only from reading a name below it. A cookie has no hash of the folders above a name's own. So a client that has lost a name is now refused every listing
+  that does not account for it, and every file that a service looks for in vain, [until it has seen that name again](lost-cookie-never-ends.md).
+
+**Limits.** A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. A box that has not reached a cookie's tenure, or is still in it, can't tell: it has no sign
+that there is another ledger. A version that was lent to a box, ahead of its ledger, has no tenure.
+
+**Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp`, `TestAListingDoesNotLoseASubfolderToARecovery` and `TestNorOneThatItsClientKnowsOnlyByANameBelowIt` in `internal/service`, and
 `TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;
-the later three were tried only in these tests. `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne` and `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` are expected to fail.
+the later six were tried only in these tests.
 
-**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. After a recovery every client has one more of about 50 bytes, and every read scans its cookies.
-A cookie with a dot may have 1,800 bytes, and a box of an earlier build takes it for damaged, and so for empty. Each subfolder that a service lists takes a name's room in the cookie.
+**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 10 to 22 bytes longer, or lists two names fewer, and every read scans them.
+A cookie with a dot may have 1,800 bytes, and a box of the first release takes it for damaged, and so for empty. No box of an earlier build tells two ledgers apart by these cookies. Each subfolder that a service lists takes a name's room.
+Services that list, in any bucket, give 503 to a client that has lost a name which is never published again, until it forgets its cookies. So they do to one that has seen another ledger.
 
 **Attack.** An independent tester ran four kinds of jar, two of which keep one cookie, through real recoveries, and each was refused a lost page,
 deletion and release after reading 400 other names. But at a site with a fallback a given-up page got the fallback, once the client had read on or the

@@ -17,19 +17,16 @@ import (
 // Beside the parts there is the whole, under a fixed name, which every answer with news overwrites. It is all that
 // a client needs if it sends one request at a time, so it serves those that keep only one cookie, and older boxes.
 //
-// Some jars bring back the parts that were ended, as curl does from its file. When they have too many, they leave out the cookies
-// with the shortest names, and so the whole. So a jar with many parts is given a spare of the whole, under the longest name.
-// Past 150 cookies curl may leave out any, so it must be found out before that. Its jar, once crowded, is given a receipt for the parts
-// that a merge has ended. One that sends the receipt, and all of those parts too, is given no more.
+// curl's jar is held to the same rules. It only needs its parts ended in another way, and kept fewer: see curl.go.
 
 const (
 	// CookiePrefix begins the name of every network's cookies.
 	CookiePrefix = "tidewater-"
-	// lasting keeps a cookie for a year, on every path, and away from scripts. ending takes it away.
-	lasting = "; Path=/; Max-Age=31536000; HttpOnly"
-	ending  = "; Path=/; Max-Age=0"
+	// yearSeconds is how long a cookie lasts.
+	yearSeconds = "31536000"
 	// ended is the value of a cookie that is taken away. A jar that ignores lifetimes may ignore an empty value too, and keep the old one.
-	ended = "ended"
+	ended  = "ended"
+	ending = "=" + ended + "; Path=/; Max-Age=0"
 	// expendable has a browser that is short of room drop a small part before a union, or the site's own cookies.
 	expendable = "; Priority=Low"
 
@@ -41,37 +38,27 @@ const (
 	mergeShare = 4
 	// crowdedBytes of parts are a quarter of what a request's headers may have. Beyond that, long unions are folded.
 	crowdedBytes = 8 << 10
-	// spareBytes of parts are more than a calm client has, and under half of what curl sends: 150 cookies, or 8 KB.
-	spareBytes = 3 << 10
-	// spareSuffix makes a longer name than any part's. Older boxes leave it alone.
-	spareSuffix = ".spare-of-the-whole"
-	// receiptParts are more than a calm client has, and leave curl 100 cookies short of its limit.
-	receiptParts = 3 * groupParts
-	// receiptSuffix is no part's either.
-	receiptSuffix = ".receipt"
 )
+
+// formerSuffixes end the names of cookies that earlier builds set. They are read as parts, and so are merged away.
+var formerSuffixes = []string{".spare-of-the-whole", ".receipt"}
 
 // A Jar is the cookies that came with one request.
 type Jar struct {
 	// Shown is what the answer is about to show the client.
 	Shown Versions
 
-	network Network
-	whole   Versions
-	parts   []part
-	// lost has the positions of all the cookies that were given up, and lostAsSent is the cookie that keeps them.
+	network   Network
+	whole     Versions
+	sentWhole bool
+	parts     []part
+	// lost has the positions of all the cookies that this ledger lacks, and lostAsSent is the cookie that keeps them.
 	// lostInWhole is what came after the whole, in its place.
 	lost, lostAsSent, lostInWhole Versions
-	// foundings are the recoveries whose epochs the client has seen, and rivals those of them that are another ledger's.
-	foundings, rivals []founding
-	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound.
+	foundings                     []founding
+	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound, so it gets none.
 	keepsEnded bool
-	// sentWhole and sentSpare say which of the two came. whole is their union.
-	sentWhole, sentSpare bool
-	// receipt is the suffixes of the parts that a merge has ended, run together. revivesEnded is set if they all came with it.
-	receipt      string
-	revivesEnded bool
-	isCurl       bool
+	curl       curlJar
 }
 
 type part struct {
@@ -84,61 +71,40 @@ func (n Network) ParseCookies(headers ...string) Jar {
 	j := Jar{network: n}
 	for _, header := range headers {
 		for cookie := range strings.SplitSeq(header, ";") {
-			name, value, _ := strings.Cut(strings.TrimSpace(cookie), "=")
-			mark, prefixed := strings.CutPrefix(name, CookiePrefix)
-			suffix, marked := strings.CutPrefix(mark, n.mark)
-			value, lost, _ := strings.Cut(value, lostSeparator)
-			switch {
-			case !prefixed || !marked || max(len(value), len(lost)) > maxBytes || !utf8.ValidString(value) || !utf8.ValidString(lost):
-			case suffix == "":
-				j.sentWhole = true
-				j.takeWhole(Versions(value), Versions(lost))
-			case suffix == spareSuffix:
-				j.sentSpare = true
-				j.takeWhole(Versions(value), Versions(lost))
-			case suffix == lostSuffix:
-				j.lostAsSent = Versions(value)
-			case value == ended:
-				j.keepsEnded = true
-			case suffix == receiptSuffix:
-				j.receipt = value
-			case isPartSuffix(suffix):
-				j.parts = append(j.parts, part{name: name, value: Versions(value)})
-			case strings.HasPrefix(suffix, epochSuffix) && len(j.foundings) < maxFoundings:
-				if f, ok := parseFounding(suffix[len(epochSuffix):], value); ok {
-					j.foundings = append(j.foundings, f)
-				}
-			}
+			j.take(strings.TrimSpace(cookie))
 		}
 	}
 	j.gatherLost()
 	return j
 }
 
-// SentBy takes the request's User-Agent. Only curl is given receipts, since late answers can bring all of one's parts back to any busy jar.
-func (j *Jar) SentBy(userAgent string) {
-	j.isCurl = strings.HasPrefix(userAgent, "curl/")
-	j.revivesEnded = j.isCurl && j.hasAllOfReceipt()
-}
-
-// hasAllOfReceipt asks for all, since a late answer may bring one or two parts back to any jar.
-func (j *Jar) hasAllOfReceipt() bool {
-	numbers, ok := strings.CutPrefix(j.receipt, "-")
-	if !ok {
-		return false
+func (j *Jar) take(cookie string) {
+	j.curl.cookies++
+	name, value, _ := strings.Cut(cookie, "=")
+	mark, prefixed := strings.CutPrefix(name, CookiePrefix)
+	suffix, marked := strings.CutPrefix(mark, j.network.mark)
+	value, lost, _ := strings.Cut(value, lostSeparator)
+	switch {
+	case !prefixed || !marked || max(len(value), len(lost)) > maxBytes || !utf8.ValidString(value) || !utf8.ValidString(lost):
+	case suffix == "":
+		j.sentWhole = true
+		j.whole = joined(j.whole, Versions(value))
+		j.lostInWhole = joined(j.lostInWhole, Versions(lost))
+	case suffix == lostSuffix:
+		j.lostAsSent = Versions(value)
+	case suffix == curlSuffix:
+		j.curl.isFoundOut = true
+	case value == ended:
+		j.keepsEnded = true
+	case strings.HasPrefix(suffix, epochSuffix):
+		j.takeFounding(suffix[len(epochSuffix):], value)
+	case !isPartSuffix(suffix):
+	case strings.HasPrefix(value, emptied):
+		j.curl.takeEmptied(name, value[len(emptied):])
+	default:
+		j.parts = append(j.parts, part{name: name, value: Versions(value).spread()})
+		j.lostInWhole = joined(j.lostInWhole, Versions(lost))
 	}
-	for number := range strings.SplitSeq(numbers, "-") {
-		name := CookiePrefix + j.network.mark + "-" + number
-		if !slices.ContainsFunc(j.parts, func(p part) bool { return p.name == name }) {
-			return false
-		}
-	}
-	return true
-}
-
-func (j *Jar) takeWhole(seen, lost Versions) {
-	j.whole = joined(j.whole, seen)
-	j.lostInWhole = joined(j.lostInWhole, lost)
 }
 
 // joined is the union of two values, at no cost if either is empty or they are the same.
@@ -148,9 +114,6 @@ func joined(a, b Versions) Versions {
 	}
 	return union(a, b)
 }
-
-// takesNoParts reports whether more parts would only pile up: the client sends back those that were ended, or has begun to leave cookies out.
-func (j *Jar) takesNoParts() bool { return j.keepsEnded || j.sentSpare && !j.sentWhole }
 
 // Bound is Versions.Bound for all that the client has seen, and is being shown.
 func (j *Jar) Bound(q *api.Query) {
@@ -167,59 +130,81 @@ func (j *Jar) Seen() Versions {
 	if j.whole == "" && len(j.parts) == 0 {
 		return j.Shown
 	}
-	return union(append(valuesOf(j.parts), j.whole, j.Shown)...)
+	return union(append(j.values(), j.Shown)...)
 }
+
+// values are those of the whole and the parts.
+func (j *Jar) values() []Versions { return append(valuesOf(j.parts), j.whole) }
 
 // SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
 func (j *Jar) SetCookies() []string {
-	headers := j.setSeen()
-	if len(headers) == 0 {
+	lost := j.lost.settledBy(j.Shown)
+	news := j.news()
+	headers, ends := j.setParts(news)
+	if lost != "" && lost != j.lostAsSent {
+		headers = append(headers, j.set(j.name(lostSuffix), lost))
+	}
+	if news == "" && len(headers) == 0 {
 		return nil
 	}
-	if j.sentSpare || j.partsBytes() > spareBytes {
-		headers = slices.Insert(headers, 1, j.set(CookiePrefix+j.network.mark+spareSuffix, j.seenAndLost()))
+	whole := j.set(j.name(""), j.newWhole(lost))
+	headers = slices.Insert(headers, 0, whole)
+	headers = append(headers, j.endRivalFoundings()...)
+	switch {
+	case len(j.parts) == 0 && len(headers) > 1:
+		return append(headers, whole) // a client may keep only an answer's first cookie, or its last
+	case j.isCurl():
+		return j.endForCurl(headers, ends)
 	}
-	headers = slices.Insert(headers, 1, j.setFoundings()...)
-	if j.lost == "" || j.lost == j.lostAsSent {
-		return headers
+	for _, name := range ends {
+		headers = append(headers, name+ending)
 	}
-	return slices.Insert(headers, 1, j.set(CookiePrefix+j.network.mark+lostSuffix, j.lost))
+	return headers
 }
 
 // newWhole also carries what was lost, for a client that has sent no other cookie. A box that has yet to hear of the recovery passes that on.
-func (j *Jar) newWhole() Versions {
-	if len(j.parts) > 0 {
-		return j.Seen()
+func (j *Jar) newWhole(lost Versions) Versions {
+	whole := j.Seen().withMarks(j.marksFor(j.Shown.Highest(), j.values()...))
+	if lost == "" || len(j.parts) > 0 {
+		return whole
 	}
-	return j.seenAndLost()
+	return whole + lostSeparator + lost
 }
 
-func (j *Jar) seenAndLost() Versions {
-	lost := cmp.Or(j.lost, j.lostInWhole)
-	if lost == "" {
-		return j.Seen()
+// setParts gives the headers that set parts, and the names of the parts that those replace.
+func (j *Jar) setParts(news Versions) (headers, ends []string) {
+	if j.keepsEnded {
+		return nil, nil
 	}
-	return j.Seen() + lostSeparator + lost
+	if j.isCurlCrowded() {
+		return j.makeRoom()
+	}
+	if news != "" {
+		marked := news.withMarks(j.marksFor(news.Highest()))
+		headers = append(headers, j.set(j.nameOf(marked), marked)+expendable)
+	}
+	group := j.groupToMerge(news)
+	if group == nil {
+		return headers, nil
+	}
+	merged := union(valuesOf(group)...)
+	isShortOfRoom := j.partsBytes() > crowdedBytes || j.isCurl() && len(j.parts) > groupParts && news != ""
+	if isShortOfRoom && len(merged) > maxBytes/2 {
+		merged = merged.folded()
+	}
+	header, ends := j.replace(group, merged.withMarks(j.marksFor(0, valuesOf(group)...)))
+	return append(headers, header), ends
 }
 
-func (j *Jar) setSeen() []string {
-	if j.revivesEnded {
-		// A jar that was mistaken for such a one is rid of the receipt. curl revives that too, unless it is ended by the last header.
-		return []string{j.endReceipt(), j.set(CookiePrefix+j.network.mark, j.newWhole())}
+// replace sets a part whose value covers a group's, and gives the names to end.
+func (j *Jar) replace(group []part, value Versions) (header string, ends []string) {
+	name := j.nameOf(value)
+	for _, p := range group {
+		if p.name != name {
+			ends = append(ends, p.name)
+		}
 	}
-	news := j.news()
-	if news == "" {
-		return j.merge(news)
-	}
-	whole := j.set(CookiePrefix+j.network.mark, j.newWhole())
-	if j.takesNoParts() {
-		return []string{whole}
-	}
-	newPart := j.set(j.nameOf(news), news) + expendable
-	if len(j.parts) == 0 {
-		return []string{whole, newPart, whole} // a client may keep only an answer's first cookie, or its last
-	}
-	return append([]string{whole, newPart}, j.merge(news)...)
+	return j.set(name, value), ends
 }
 
 // news is what no part covers of what is shown. That the whole covers it is not enough, since an answer in flight may overwrite that.
@@ -241,48 +226,16 @@ func (j *Jar) news() Versions {
 	return news.join()
 }
 
-// merge replaces a group of parts by their union, if it is this answer's turn. Answers with different news pick different groups.
-func (j *Jar) merge(news Versions) []string {
-	size := groupParts
-	if j.sentSpare && len(j.parts) == groupParts-1 {
-		size-- // the spare takes a part's place among a calm client's cookies
-	}
-	groups := uint64(len(j.parts) / size)
-	if groups == 0 || j.takesNoParts() {
-		return nil
-	}
+// groupToMerge is nil unless it is this answer's turn. Answers with different news pick different groups.
+func (j *Jar) groupToMerge(news Versions) []part {
+	groups := uint64(len(j.parts) / groupParts)
 	lot := hash(string(news)) >> 32
 	isBusy := len(j.parts) > groupParts && news != ""
-	if isBusy && lot%mergeShare != 0 {
+	if groups == 0 || isBusy && lot%mergeShare != 0 {
 		return nil
 	}
-	group := j.parts[lot/mergeShare%groups*groupParts:][:size]
-	merged := union(valuesOf(group)...)
-	if j.partsBytes() > crowdedBytes && len(merged) > maxBytes/2 {
-		merged = merged.folded()
-	}
-	name := j.nameOf(merged)
-	headers := []string{j.set(name, merged)}
-	var receipt string
-	for _, p := range group {
-		if p.name != name {
-			headers = append(headers, p.name+"="+ended+ending)
-			receipt += strings.TrimPrefix(p.name, CookiePrefix+j.network.mark)
-		}
-	}
-	// The receipt comes last, so that a browser which takes the headers one by one never has it with its parts.
-	switch {
-	case j.isCurl && len(j.parts) >= receiptParts:
-		headers = append(headers, j.set(j.receiptName(), Versions(receipt))+expendable)
-	case j.receipt != "":
-		headers = append(headers, j.endReceipt())
-	}
-	return headers
+	return j.parts[lot/mergeShare%groups*groupParts:][:groupParts]
 }
-
-func (j *Jar) receiptName() string { return CookiePrefix + j.network.mark + receiptSuffix }
-
-func (j *Jar) endReceipt() string { return j.receiptName() + "=" + ended + ending }
 
 func (j *Jar) partsBytes() (bytes int) {
 	for _, p := range j.parts {
@@ -301,20 +254,28 @@ func valuesOf(parts []part) (values []Versions) {
 // suffixBase spells the hash in a part's name with digits and lower-case letters.
 const suffixBase = 36
 
+func (j *Jar) name(suffix string) string { return CookiePrefix + j.network.mark + suffix }
+
 func (j *Jar) nameOf(value Versions) string {
-	return CookiePrefix + j.network.mark + "-" + strconv.FormatUint(hash(string(value)), suffixBase)
+	return j.name("-" + strconv.FormatUint(hash(string(value)), suffixBase))
 }
 
 // isPartSuffix matters because a part's name is sent back in a header.
 func isPartSuffix(suffix string) bool {
 	number, ok := strings.CutPrefix(suffix, "-")
 	_, err := strconv.ParseUint(number, suffixBase, 64)
-	return ok && err == nil
+	return ok && err == nil || slices.Contains(formerSuffixes, suffix)
 }
 
 func (j *Jar) set(name string, value Versions) string {
+	return j.setFor(yearSeconds, name, string(value))
+}
+
+// setFor keeps a cookie on every path, and away from scripts.
+func (j *Jar) setFor(seconds, name, value string) string {
+	secure := ""
 	if j.network.HTTPS {
-		return name + "=" + string(value) + lasting + "; Secure"
+		secure = "; Secure"
 	}
-	return name + "=" + string(value) + lasting
+	return name + "=" + value + "; Path=/; Max-Age=" + seconds + "; HttpOnly" + secure
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,21 +20,31 @@ type client struct {
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
 	keepsEnded, keepsOne bool
 	saw                  map[object.Name]object.Version
-	// isCurl has no cookie ended but by an answer's last header, and sends those with the longest names, as far as 150 of them or 8 KB.
+	// isCurl has no cookie ended but by the last header of a run, and sends those with the longest names, as far as 150 of them or 8 KB.
 	isCurl bool
-	// history is the ledger of the boxes that it asks, if that has been recovered.
+	// agent replaces its User-Agent.
+	agent string
+	// history is the ledger of the boxes that it asks.
 	history History
+	// now counts its requests, and expires is when those cookies go that last a second. refused counts the requests that were cut short.
+	now, refused int
+	expires      map[string]int
+	// lastHeader is the last Set-Cookie that it had.
+	lastHeader string
 }
+
+// requestsInASecond is more than a curl makes that is started for each.
+const requestsInASecond = 300
 
 func (c *client) jar() Jar {
 	n := network
 	n.History = c.history
-	jar := n.ParseCookies(c.header())
 	agent := "Mozilla/5.0"
 	if c.isCurl {
 		agent = "curl/7.88.1"
 	}
-	jar.SentBy(agent)
+	jar := n.ParseCookies(c.header())
+	jar.SentBy(cmp.Or(c.agent, agent))
 	return jar
 }
 
@@ -41,33 +52,64 @@ func (c *client) header() string {
 	if !c.isCurl {
 		return strings.Join(c.cookies, "; ")
 	}
-	sent := slices.Clone(c.cookies)
+	sent := slices.Clone(c.cookies[:min(len(c.cookies), 150)])
 	slices.SortStableFunc(sent, func(a, b string) int { return strings.Index(b, "=") - strings.Index(a, "=") })
-	for len(sent) > 150 || len(strings.Join(sent, "; ")) > 8000 {
+	for len(strings.Join(sent, "; ")) > 8000 {
 		sent = sent[:len(sent)-1]
 	}
 	return strings.Join(sent, "; ")
 }
 
-// ask sends a request, and returns the function that brings its answer.
+// wait lets so many requests' time go by.
+func (c *client) wait(requests int) {
+	c.now += requests
+	for name, expiry := range c.expires {
+		if expiry <= c.now {
+			c.forget(name)
+		}
+	}
+}
+
+func (c *client) forget(name string) {
+	delete(c.expires, name)
+	c.cookies = slices.DeleteFunc(c.cookies, func(kept string) bool { return strings.HasPrefix(kept, name+"=") })
+}
+
+// ask sends a request, and returns the function that brings its answer and ends the run.
 func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
+	amidOthers := c.askAmidOthers(name, version)
+	return func() {
+		amidOthers()
+		name, _, _ := strings.Cut(c.lastHeader, "=")
+		if c.isCurl && strings.Contains(c.lastHeader, "Max-Age=0") {
+			c.forget(name)
+		}
+	}
+}
+
+func (c *client) askAmidOthers(name object.Name, version object.Version) (arrive func()) {
+	c.wait(1)
 	jar := c.jar()
+	if jar.IsCutShort() {
+		c.refused++
+		version = 0
+	}
 	jar.Shown.Note(name, version)
 	headers := jar.SetCookies()
 	if c.heeds != nil && len(headers) > 0 {
 		headers = c.heeds(headers)
+	}
+	if c.isCurl {
+		headers = headers[:min(len(headers), 50)]
 	}
 	return func() {
 		if c.saw == nil {
 			c.saw = map[object.Name]object.Version{}
 		}
 		c.saw[name] = max(c.saw[name], version)
+		c.lastHeader = ""
 		for _, header := range headers {
 			c.take(header)
-		}
-		if last := len(headers) - 1; c.isCurl && last >= 0 && strings.Contains(headers[last], "Max-Age=0") {
-			name, _, _ := strings.Cut(headers[last], "=")
-			c.cookies = slices.DeleteFunc(c.cookies, func(kept string) bool { return strings.HasPrefix(kept, name+"=") })
 		}
 	}
 }
@@ -75,6 +117,15 @@ func (c *client) ask(name object.Name, version object.Version) (arrive func()) {
 func (c *client) take(header string) {
 	cookie, _, _ := strings.Cut(header, ";")
 	name, _, _ := strings.Cut(cookie, "=")
+	c.lastHeader = header
+	if c.expires == nil {
+		c.expires = map[string]int{}
+	}
+	if strings.Contains(header, "Max-Age=1;") && !c.keepsEnded {
+		c.expires[name] = c.now + requestsInASecond
+	} else if !strings.Contains(header, "Max-Age=0") {
+		delete(c.expires, name)
+	}
 	isIt := func(kept string) bool { return c.keepsOne || strings.HasPrefix(kept, name+"=") }
 	switch at := slices.IndexFunc(c.cookies, isIt); {
 	case strings.Contains(header, "Max-Age=0") && c.isCurl:
@@ -145,6 +196,7 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 		"heeds the last":           {heeds: last},
 		"keeps the latest":         {keepsOne: true},
 		"keeps cookies that ended": {keepsEnded: true},
+		"and hands them to curl":   {keepsEnded: true, agent: "curl/7.88.1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if longest := c.browse(t, rand.New(rand.NewPCG(1, 0)), 1, 500); longest > 2000 {
@@ -154,59 +206,13 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 	}
 }
 
-func TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing(t *testing.T) {
-	c := &client{isCurl: true}
-	c.browse(t, rand.New(rand.NewPCG(1, 0)), 1, 1000)
-	if kept := len(strings.Join(c.cookies, "; ")); kept > 12<<10 {
-		t.Errorf("its file has grown to %d bytes", kept)
-	}
-}
-
-func TestAJarThatBringsEndedPartsBackNeverHasMoreCookiesThanCurlSends(t *testing.T) {
-	const sentCookies = 150 // beyond that, curl leaves some out whatever their names
-	for names := 1; names <= 20; names++ {
-		c := &client{isCurl: true}
-		for i := range 400 {
-			c.ask(object.Name(fmt.Sprint("b/", i%names)), object.Version(1+i))()
-		}
-		if len(c.cookies) > sentCookies/2 {
-			t.Errorf("following %d names, it has come to %d cookies", names, len(c.cookies))
-		}
-		for name, saw := range c.saw {
-			if c.bound(name) < saw {
-				t.Errorf("following %d names, it may be given an older version of %s", names, name)
-			}
-		}
-	}
-}
-
-// This is expected to fail: see journal/bugs/parallel-curl-goes-backwards.md.
-func TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight(t *testing.T) {
-	c := &client{isCurl: true}
-	for i := range 300 {
-		c.ask(object.Name(fmt.Sprint("live/", i%3)), object.Version(1+i))()
-	}
-	var flying []func()
-	for i := range 12 {
-		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1000+i)))
-	}
-	for _, arrive := range flying {
-		arrive()
-	}
-	for name, saw := range c.saw {
-		if c.bound(name) < saw {
-			t.Skipf("known bug: parallel-curl-goes-backwards: it may be given an older version of %s", name)
-		}
-	}
-}
-
 func TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts(t *testing.T) {
-	c := &client{isCurl: true} // which leaves it the same cookies
+	c := &client{isCurl: true, agent: "Mozilla/5.0"} // which leaves it the same cookies
 	for i := range 100 {
 		c.ask(object.Name(fmt.Sprint("b/", i%3)), object.Version(1+i))()
 	}
-	if jar := c.jar(); !jar.hasAllOfReceipt() {
-		t.Fatal("not all of its parts have come back")
+	if len(c.cookies) < 3*groupParts {
+		t.Fatal("its parts have not come back")
 	}
 	c.isCurl = false
 	var flying []func()
@@ -232,6 +238,23 @@ func TestTheOneCookieOfAnOlderBoxIsHonouredAndKeptUp(t *testing.T) {
 	c.cookies = c.cookies[:1] // which is all that an older box reads
 	if c.bound("b/menu") != 7 || c.bound("b/map") != 9 {
 		t.Errorf("its cookie is %s", c.header())
+	}
+}
+
+func TestTheSpareAndTheReceiptOfAnOlderBoxAreHonouredAndThenMergedAway(t *testing.T) {
+	var spare Versions
+	spare.Note("b/menu", 7)
+	name := CookiePrefix + network.mark
+	c := &client{isCurl: true, cookies: []string{name + ".spare-of-the-whole=" + string(spare), name + ".receipt=-1x-2y", name + "=0-"}}
+	for i := range 100 {
+		if c.bound("b/menu") != 7 {
+			t.Fatalf("its cookies are %s", c.header())
+		}
+		c.ask("b/map", object.Version(9+i))()
+	}
+	c.wait(requestsInASecond)
+	if strings.Contains(c.header(), name+".") {
+		t.Errorf("its cookies are %s", c.header())
 	}
 }
 
@@ -289,4 +312,18 @@ func TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing(t *testing.T)
 			t.Skipf("known bug: browser-drops-cookies: it may be given an older version of %s", name)
 		}
 	}
+}
+
+func FuzzAnyCookies(f *testing.F) {
+	f.Add("0-****5~abc7!abc2", "0-+bcd5.0-abcd4")
+	f.Add("A-"+strings.Repeat("****zzzzzzzzzzz", 59), "0-"+strings.Repeat("~abcz", 179))
+	f.Fuzz(func(t *testing.T, part, whole string) {
+		name := CookiePrefix + network.mark
+		for _, history := range []History{nil, ledger{position: 50}, rival{}} {
+			c := &client{history: history, cookies: []string{name + "-1=" + part, name + "=" + whole}}
+			c.ask("b/k", 40)()
+			c.cookies = c.cookies[:1]
+			c.ask("b/k", 41)()
+		}
+	})
 }

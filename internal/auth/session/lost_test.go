@@ -20,19 +20,20 @@ func (recovered) GivenUp(v object.Version) bool { return 1000 <= v && v < newEpo
 
 func (r recovered) Bucket(string) object.Bucket { return object.Bucket{Release: object.Version(r)} }
 
-func (recovered) Founding(v object.Version) (opening object.Version, id uint64) {
-	if v < newEpoch {
-		return 1, 0
+func (recovered) Position() object.Version { return 3 * newEpoch }
+
+func (r recovered) Tenure(v object.Version) (from object.Version, id uint64) {
+	if r.GivenUp(v) {
+		return 0, 0
 	}
-	return newEpoch, 1
+	return r.Opening(v), hash(fmt.Sprint(r.Opening(v)))
 }
 
-// A rival is another recovery from the same backup, which began the same epoch.
-type rival struct{ recovered }
-
-func (r rival) Founding(v object.Version) (opening object.Version, id uint64) {
-	opening, id = r.recovered.Founding(v)
-	return opening, 2 * id
+func (recovered) Opening(v object.Version) object.Version {
+	if v < newEpoch {
+		return 1
+	}
+	return newEpoch
 }
 
 // roam reads many names of the new epoch, one at a time, so that all that the client saw before is folded and covered.
@@ -50,13 +51,18 @@ func (c *client) isHeldTo(name object.Name, givenUp object.Version) bool {
 	return slices.Contains([]object.Version{q.MinVersion, q.MinPosition}, givenUp)
 }
 
-func TestNothingOfANewEpochHidesAVersionThatWasGivenUp(t *testing.T) {
-	for kind, c := range map[string]*client{
+func everyKindOfJar() map[string]*client {
+	return map[string]*client{
 		"a browser":                         {},
+		"curl":                              {isCurl: true},
 		"one that keeps cookies that ended": {keepsEnded: true},
 		"one that keeps the latest cookie":  {keepsOne: true},
 		"one that heeds the first":          {heeds: func(headers []string) []string { return headers[:1] }},
-	} {
+	}
+}
+
+func TestNothingOfANewEpochHidesAVersionThatWasGivenUp(t *testing.T) {
+	for kind, c := range everyKindOfJar() {
 		c.ask("app/kept", 900)()
 		c.ask("app/lost", 1500)()
 		c.history = recovered(newEpoch + 5)
@@ -85,7 +91,7 @@ func TestAReleaseThatWasGivenUpHoldsItsBucketBackUntilTheNext(t *testing.T) {
 	}
 	c.history = recovered(newEpoch + 2000)
 	jar := c.jar()
-	if c.isHeldTo("app/index.html", 1500) || jar.Lost("app/index.html").MayBeIn("app/") {
+	if c.isHeldTo("app/index.html", 1500) || jar.Lost("app/index.html").MayHideEntries() {
 		t.Error("it is refused the files that the next release leaves unchanged")
 	}
 }
@@ -120,27 +126,6 @@ func TestABoxThatHasYetToHearOfARecoveryKeepsWhatAOneCookieClientHasLost(t *test
 	}
 }
 
-// The rival has given that position to another name.
-func TestACookieOfOneLedgerDoesNotPassForAnothersOfTheSameEpoch(t *testing.T) {
-	const saw = newEpoch + 7
-	for kind, c := range map[string]*client{"a browser": {}, "one that keeps cookies that ended": {keepsEnded: true}} {
-		c.history = recovered(0)
-		c.ask("app/kept", 900)()
-		c.ask("app/map", saw)()
-		if got := c.minVersion("app/map"); got != 0 {
-			t.Errorf("%s has lost version %d in its own ledger", kind, got)
-		}
-		c.history = rival{}
-		if got := c.minVersion("app/map"); got != saw {
-			t.Errorf("%s would be given version %d", kind, got)
-		}
-		c.roam()
-		if c.minVersion("app/map") != saw || c.minVersion("app/kept") != 0 {
-			t.Errorf("%s, having read on, asks for versions %d and %d", kind, c.minVersion("app/map"), c.minVersion("app/kept"))
-		}
-	}
-}
-
 func (c *client) minVersion(name object.Name) object.Version {
 	jar := c.jar()
 	q := api.Query{Name: name}
@@ -151,28 +136,34 @@ func (c *client) minVersion(name object.Name) object.Version {
 	return q.MinVersion
 }
 
-// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
-func TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne(t *testing.T) {
-	c := &client{keepsOne: true, history: recovered(0)}
-	c.ask("app/map", newEpoch+7)()
-	c.history = rival{}
-	if c.minVersion("app/map") == 0 {
-		t.Skip("known bug: new-epoch-hides-a-lost-version: any box that has passed that position may give an older version")
+func TestAClientThatHasSeenALostNameAgainIsRefusedNothingForIt(t *testing.T) {
+	for kind, c := range everyKindOfJar() {
+		c.ask("app/times/rail", 1500)()
+		c.history = recovered(0)
+		c.ask("app/times/bus", newEpoch+1)()
+		if jar := c.jar(); !jar.Lost("news/").MayHideEntries() {
+			t.Errorf("%s may be given a listing that lacks the name", kind)
+		}
+		c.ask("app/times/rail", newEpoch+2)()
+		c.roam()
+		if jar := c.jar(); jar.Lost("news/").MayHideEntries() {
+			t.Errorf("no service may list a folder for %s", kind)
+		}
 	}
 }
 
-// This is expected to fail: see journal/bugs/lost-cookie-never-ends.md.
-func TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt(t *testing.T) {
-	c := new(client)
-	c.ask("app/times/rail", 1500)()
+func TestANewVersionUnderTheSameKeyDoesNotHideTheOneThatWasLost(t *testing.T) {
+	const lost = "app/times/rail"
+	namesake := object.Name("app/times/0")
+	for i := 1; keyOf(namesake) != keyOf(lost); i++ {
+		namesake = object.Name(fmt.Sprint("app/times/", i))
+	}
+	c := &client{keepsOne: true}
+	c.ask(lost, 1500)()
 	c.history = recovered(0)
-	c.ask("app/times/rail", newEpoch+1)()
-
-	jar := c.jar()
-	for i := range 1000 {
-		folder := fmt.Sprintf("news/%d/", i)
-		if jar.Lost(object.Name(folder)).MayBeIn(folder) {
-			t.Skipf("known bug: lost-cookie-never-ends: no service may list %s for it", folder)
-		}
+	c.ask(namesake, newEpoch+1)()
+	c.roam()
+	if !c.isHeldTo(lost, 1500) {
+		t.Errorf("%s has hidden it", namesake)
 	}
 }

@@ -96,7 +96,7 @@ func (v *Versions) Note(name object.Name, version object.Version) bool {
 	return true
 }
 
-// union gives every name a position at or above that of each of the others. It is the same for the same arguments, on every box.
+// union gives every name a position at or above that of each of the others. It is the same for the same arguments, on every box, and has no marks.
 func union(all ...Versions) Versions {
 	t := table{width: 1}
 	for _, v := range all {
@@ -145,7 +145,7 @@ func (v Versions) split() table {
 
 // join undoes split, and folds what doesn't fit.
 func (t table) join() Versions {
-	for headDigits+len(t.cells)+len(t.pairs) > maxBytes {
+	for t.bytes() > maxBytes {
 		t = t.foldLowest()
 	}
 	width := digits[t.width:][:1]
@@ -190,9 +190,11 @@ func (t table) withCellsOf(other table) table {
 	return t
 }
 
+// eachPair leaves out the marks.
 func (t table) eachPair(yield func(key string, version object.Version) bool) {
 	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		if !yield(t.pairs[i:][:keyDigits], number(t.versionAt(i))) {
+		key := t.pairs[i:][:keyDigits]
+		if !isMarkKey(key) && !yield(key, number(t.versionAt(i))) {
 			return
 		}
 	}
@@ -209,6 +211,8 @@ func (t table) holding(version object.Version) (table, string) {
 	}
 	return t, string(text[:t.width])
 }
+
+func (t table) bytes() int { return headDigits + len(t.cells) + len(t.pairs) }
 
 func (t table) pairWidth() int { return keyDigits + t.width }
 
@@ -234,10 +238,15 @@ func (t table) position(key string) (position object.Version) {
 		at := t.cellsOf(key)
 		position = number(min(t.cells[at[0]:][:t.width], t.cells[at[1]:][:t.width]))
 	}
+	return max(position, t.pairAt(key))
+}
+
+// pairAt is the version in a key's pair, or zero.
+func (t table) pairAt(key string) object.Version {
 	if i := t.find(key); i >= 0 {
-		position = max(position, number(t.versionAt(i)))
+		return number(t.versionAt(i))
 	}
-	return position
+	return 0
 }
 
 // foldLowest moves the pair with the lowest version into the cells.

@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -169,6 +170,9 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 
 // sendMissing answers a failed read with the origin's redirect or the site's 404 page, if it has one. Otherwise it returns err.
 func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, l *lookup, err error) error {
+	if errors.Is(err, session.ErrCutShort) {
+		l.setCookies(add)
+	}
 	refusal := object.AsRefusal(err)
 	if refusal.Reason != object.NotFound && refusal.Redirect == nil {
 		return err
@@ -346,6 +350,8 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	l.query.Interim, _ = w.(api.Interim)
 	reply.Speculative(w, &l.query, position)
 	switch {
+	case l.jar.IsCutShort() && l.query.Version == 0 && !fe.cfg.Catalog.Bucket(l.query.Name.Bucket()).NoCookie:
+		err = session.ErrCutShort
 	case a.redirect != nil:
 		l.answer.Stale, err = fe.awaitRules(ctx, l.query, &l.jar)
 	case a.fallback == "" || l.query.Version != 0:

@@ -236,3 +236,17 @@ func TestAnswersInFlightTogetherDoNotEraseEachOthersCookies(t *testing.T) {
 	browser.get("/b/score").want(503)
 	browser.get("/b/photo").want(200)
 }
+
+func TestARequestThatLeavesCookiesOutIsRefusedAndTheNextIsHeldToThem(t *testing.T) {
+	r := newRig(t, apitest.New())
+	r.publish("/b/score", "0:0")
+	behind := newRig(t, r.box.CutOff())
+	r.publish("/b/score", "1:0")
+	part := r.get("/b/score").want(200).Cookies()[1]
+
+	refusal := r.get("/b/score", "Cookie: "+part.Name+"="+part.Value).want(503)
+	curl := r.withCookies(&behind)
+	curl.client.Jar.SetCookies(refusal.Request.URL, refusal.Cookies())
+	behind.get("/b/score").want(503)
+	curl.get("/b/score").want(200)
+}

@@ -127,7 +127,11 @@ func (allGivenUp) Recovered() bool { return true }
 
 func (allGivenUp) GivenUp(v object.Version) bool { return v != 0 }
 
-func (allGivenUp) Founding(object.Version) (object.Version, uint64) { return 1, 0 }
+func (allGivenUp) Position() object.Version { return 0 }
+
+func (allGivenUp) Tenure(object.Version) (object.Version, uint64) { return 0, 0 }
+
+func (allGivenUp) Opening(object.Version) object.Version { return 1 }
 
 func (allGivenUp) Bucket(string) object.Bucket { return object.Bucket{} }
 

@@ -104,6 +104,8 @@ type Catalog struct {
 	buckets  atomic.Pointer[bucketIndex]
 	newest   *newestCache
 	versions versionCache
+	// past mirrors the tenures that have ended, and is read again when it is first needed after another has.
+	past atomic.Pointer[pastTenures]
 }
 
 // Open opens or creates the catalogue in a file.
@@ -120,6 +122,7 @@ func Open(path string) (*Catalog, error) {
 func (c *Catalog) load(v *tables.View) {
 	c.newest.clear()
 	c.versions.clear()
+	c.past.Store(nil)
 	c.loadMembers(v)
 	c.buckets.Store(indexBuckets(v))
 	s, _ := get[Summary](v, summary, "")

@@ -104,6 +104,44 @@ func (c *Catalog) tenureAt(v *tables.View, position object.Version) Tenure {
 	return t
 }
 
+// pastTenures are all those before one, in order, and the last position of each.
+type pastTenures struct {
+	before  uint64
+	tenures []Tenure
+	lasts   []object.Version
+}
+
+// TenureOf is the tenure of a position that the catalogue has reached, or the zero one. It is cheap enough for every read.
+func (c *Catalog) TenureOf(position object.Version) Tenure {
+	current := c.summary.Load().Tenure
+	if position >= current.From {
+		return current
+	}
+	past := c.past.Load()
+	if past == nil || past.before != current.ID {
+		past = c.loadPast()
+	}
+	i, _ := slices.BinarySearch(past.lasts, position)
+	if i == len(past.lasts) || position < past.tenures[i].From {
+		return Tenure{}
+	}
+	return past.tenures[i]
+}
+
+func (c *Catalog) loadPast() *pastTenures {
+	past := new(pastTenures)
+	c.store.View(func(v *tables.View) {
+		past.before = c.summary.Load().Tenure.ID
+		v.Ascend(tenures, "", func(key string, value []byte) bool {
+			past.tenures = append(past.tenures, decode[Tenure](value))
+			past.lasts = append(past.lasts, object.Version(binary.BigEndian.Uint64([]byte(key))))
+			return true
+		})
+		c.past.Store(past)
+	})
+	return past
+}
+
 // Relate says whether a place is in the catalogue's history.
 func (c *Catalog) Relate(p Place) (r Relation) {
 	c.store.View(func(v *tables.View) { r = c.relate(v, p) })
