@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// listPage is how many records are taken from the catalogue at a time.
+	// listPage is the most records that are taken from the catalogue at a time.
 	listPage = 256
 	// maxListed bounds the records that one call may look through, deletions included.
 	// This work is done in the box's own process, and so competes with reads.
@@ -140,10 +140,12 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	var entries []string
 	after := ""
 	lost := f.lost
+	pageRecords := 1
 	for len(entries) < limit {
-		page := f.services.Catalog.List(prefix, after, min(limit, listPage))
+		page := f.services.Catalog.List(prefix, after, pageRecords)
 		f.listed += len(page)
 		if f.listed > maxListed {
+			f.refusal = object.Refuse(object.ServiceFailed, "the service passed its limit of %d names looked through in listings of /objects", maxListed)
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 && lost.MayHideEntries() {
@@ -153,10 +155,12 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 		if len(page) == 0 {
 			break
 		}
+		pageRecords = 0
 		for _, record := range page {
 			if string(record.Name) <= after {
 				continue
 			}
+			pageRecords = min(pageRecords+2, listPage) // twice what is used, so that little is taken from a subfolder only to be skipped
 			after = string(record.Name)
 			lost = lost.After(&record)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")

@@ -69,7 +69,7 @@ type result struct {
 	Stdout []byte        `cbor:"1,keyasint,omitempty"`
 	Reason object.Reason `cbor:"2,keyasint,omitempty"`
 	Detail string        `cbor:"3,keyasint,omitempty"`
-	// Version is the one that ran. Zero promises that nothing did.
+	// Version is the one that ran, or that turned out to be no service. Zero promises that nothing ran.
 	Version object.Version   `cbor:"4,keyasint,omitempty"`
 	Stale   bool             `cbor:"5,keyasint,omitempty"`
 	Seen    session.Versions `cbor:"6,keyasint,omitzero"`

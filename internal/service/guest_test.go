@@ -230,6 +230,26 @@ func TestAModuleThatIsNoCommandIsNoService(t *testing.T) {
 	}
 }
 
+func TestAClientThatHasSeenANewModuleFailIsNotGivenTheOldOne(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0", "south-0")
+	n.publish("app/greeter.wasm", greeter(t, "Hello"))
+	n.world.IsolateSites("south")
+	n.start("south-0", "app/greeter.wasm")
+	n.freeze("south-0")
+	broken := fmt.Sprint(n.publish("app/greeter.wasm", []byte("not a service")))
+
+	var failed answer
+	n.eventually("the new version is tried", func() bool {
+		failed = n.get("north-0", "app/greeter.wasm")
+		return failed.status == 404
+	})
+	cookie, _, _ := strings.Cut(failed.header.Get("Set-Cookie"), ";")
+	n.expect(n.get("south-0", "app/greeter.wasm", "Cookie", cookie), 503, "behind")
+	if got := failed.header.Get("Tidewater-Version"); got != broken {
+		t.Errorf("the refusal is of version %q, and not %s", got, broken)
+	}
+}
+
 func TestAGuestCannotHandTheBoxAPathOfAnyLength(t *testing.T) {
 	n := probing(t)
 	n.expect(n.get("north-0", "app/probe.wasm/long?2000"), 200, "No such file")

@@ -78,10 +78,10 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	}
 	defer s.leave(h)
 	v, stale, err := s.versionFor(ctx, h, c)
-	if err != nil {
-		return r.refused(err)
-	}
 	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen, lost: c.Lost}
+	if err != nil {
+		return files.noService(c.Name, v, stale, err)
+	}
 	files.noteRecord(&v.record)
 	run := guest.Run{Env: variables(c.Env), Stdin: c.Stdin}
 	outcome, err := v.program.Run(ctx, run, files.answer)
@@ -114,6 +114,21 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	}
 	s.logLocked(h, r, outcome.Stderr)
 	return r
+}
+
+// noService is the result of a call that has no version to run. If that is because the newest is a deletion,
+// or v is no service, then the client has seen that version, and must not be taken back from it.
+func (f *files) noService(name object.Name, v *version, stale bool, err error) result {
+	refusal := object.AsRefusal(err)
+	if refusal.Reason == object.NotNow {
+		return result{}.refused(err)
+	}
+	record := object.Record{Name: name, Version: refusal.Version}
+	if v != nil {
+		record = v.record
+	}
+	f.noteRecord(&record)
+	return result{Version: record.Version, Stale: stale || refusal.Stale, Seen: f.seen, Shown: f.shown, AsOf: f.newest}.refused(err)
 }
 
 // versionFor chooses the version that a call runs, and waits until it can.
