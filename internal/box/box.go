@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
@@ -27,6 +28,7 @@ import (
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/read/origin"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -62,6 +64,8 @@ type box struct {
 	volume      *volume
 	census      *census.Census
 	publisher   *publish.Publisher
+	compressor  api.Publisher // is the publisher, with compressed variants
+	origins     *origin.Reader
 	services    *service.Services
 	directory   *steer.Directory
 
@@ -158,6 +162,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireCustody,
 		b.wireAccess,
 		b.wireRecords,
+		b.wireOrigins,
 		b.wireServices,
 		b.wireOverview,
 		b.wireSteering,

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path/filepath"
 
-	"harborline.example/tidewater/internal/api/compress"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
@@ -18,7 +17,6 @@ import (
 	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/observe/console"
 	"harborline.example/tidewater/internal/observe/metrics"
-	"harborline.example/tidewater/internal/read/origin"
 )
 
 // wireAccess makes what all the frontends share.
@@ -66,20 +64,11 @@ func (b *box) wireFrontends() error {
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
-	publisher := compress.Publisher(b.publisher, b.ledger)
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
-	origins := origin.New(origin.Config{
-		Net:       b.mesh,
-		Ledger:    b.ledger,
-		Next:      b.delivery.Reader,
-		Publisher: publisher,
-		Census:    b.census,
-		Log:       b.log,
-	})
-	reader := b.gate.Guard(origins, b.services.IsModule)
+	reader := b.gate.Guard(b.origins, b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
-		Publisher: publisher,
+		Publisher: b.compressor,
 		Uploads:   uploads.Door(maxWebBytes),
 		Releaser:  b.ledger,
 		Purger:    b.ledger,
@@ -103,7 +92,7 @@ func (b *box) wireFrontends() error {
 	}
 	b.serve("S3 frontend", b.ports.s3, s3.New(s3.Config{
 		Reader:    reader,
-		Publisher: publisher,
+		Publisher: b.compressor,
 		Catalog:   b.ledger,
 		Settings:  b.ledger,
 		Buckets:   b.ledger,

@@ -20,7 +20,7 @@ func (b *box) wireServices() error {
 	}
 	b.services = service.New(service.Config{
 		Net:       b.mesh,
-		Reader:    b.delivery.Reader,
+		Reader:    b.origins.Fetched(),
 		Catalog:   b.ledger,
 		Keyring:   b.keyring,
 		Gate:      b.gate,

@@ -136,6 +136,21 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err 
 	return answer, err
 }
 
+// Fetched is a reader that has nothing fetched for the first time, but keeps up to date what has been. It is for
+// services, which look for many names in vain, and can do nothing with a redirect.
+func (r *Reader) Fetched() api.Reader { return fetched{r} }
+
+type fetched struct{ all *Reader }
+
+func (f fetched) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if f.all.backs(&q) {
+		if rec, known := f.all.cfg.Ledger.Newest(q.Name); known && !rec.Deleted {
+			return f.all.openBacked(ctx, q)
+		}
+	}
+	return f.all.cfg.Next.Open(ctx, q)
+}
+
 func (r *Reader) backs(q *api.Query) bool {
 	return q.Version == 0 && r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin != ""
 }

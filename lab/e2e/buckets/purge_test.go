@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/service/servicetest"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -65,6 +66,16 @@ func TestAPurge(t *testing.T) {
 		old.set("maps/same", []byte("third"))
 		n.command("purge", "old/maps/same")
 		n.everywhere(t, "old/maps/same", "third")
+	})
+	t.Run("is seen by a service, though nobody reads the name itself", func(t *testing.T) {
+		old.set("fares", []byte("2.00"))
+		n.everywhere(t, "old/fares", "2.00")
+		trusted.Publish("old/probe.wasm", servicetest.Probe(t))
+		old.set("fares", []byte("3.00"))
+		n.command("purge", "old/fares")
+		harness.Within(t, time.Minute, "the service reads the new fare", func() error {
+			return says(ordinary.Get("-/run/old/probe.wasm/cat?/objects/fares"), []byte("3.00"))
+		})
 	})
 	t.Run("brings back the origin's object after rm, and leaves a publisher's alone", func(t *testing.T) {
 		old.set("ours/kept", []byte("theirs"))
