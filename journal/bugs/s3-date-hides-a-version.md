@@ -12,13 +12,20 @@ may have the same date, or an earlier one.
 those has, or has passed. `If-Unmodified-Since` fails for such a date, unless it is the newest's own. The ledger's dates are
 left alone, since boxes of two releases must apply an entry alike.
 
-**Open.** `If-Unmodified-Since` passes for either of two versions of one second. The two requests are the same, so one could
-be refused only by refusing every such read of the newer. An earlier version that has been released has no date to look at.
+Two ways were left, and were mended later. `If-Unmodified-Since` passed for either of two versions of one second, and an
+earlier version that had been released had no date to look at. The two requests are the same, so now neither condition takes
+a version's own date for proof if an earlier one has it too, or if the version before has been released.
 
-**Test.** `TestAnEarlierVersionsDateDoesNotPassForTheNewests` in `internal/frontend/s3`, which fails without the fix, and
-`TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart`.
+A `Last-Modified` that is moved on a second for each such version was considered. It would move back when those are
+released, to a date that one of them had shown.
 
-**Cost.** A version that shares its second with an earlier one is sent again to a client that revalidates by that date alone.
+**Limits.** A released version's date is taken to be no later than the newest's. A commit that came late can make that untrue.
+
+**Test.** `TestAnEarlierVersionsDateDoesNotPassForTheNewests` and `TestNorDoesThatOfAVersionThatHasBeenReleased` in
+`internal/frontend/s3`, which fail without the fixes.
+
+**Cost.** Such a version is sent again to a client that revalidates by its date alone, and gives 412 to one that sends that
+date in `If-Unmodified-Since`. In a bucket that keeps one version, that is every name that has been overwritten. The `ETag` serves both.
 
 **Attack.** An independent tester revalidated by date on real boxes after 36 quick overwrites: at any of three boxes, across
 a deletion, and in a bucket that keeps one version. None got a 304.

@@ -16,16 +16,21 @@ type dates struct {
 	own time.Time
 	// others is the latest date among the versions before it.
 	others time.Time
+	// isShared is set if one of those has its date too, or may have had: a version that is released leaves none.
+	isShared bool
 }
 
 // unchangedSince is for If-Modified-Since. In doubt it is false, which costs only a transfer.
 func (d dates) unchangedSince(date time.Time) bool {
-	return !d.own.After(date) && d.others.Before(date)
+	return !d.own.After(date) && d.others.Before(date) && !(d.isShared && date.Equal(d.own))
 }
 
-// changedSince is for If-Unmodified-Since. A version passes by its own date, or it could never be read that way.
+// changedSince is for If-Unmodified-Since. A version passes by its own date only if no other's client could send the same.
 func (d dates) changedSince(date time.Time) bool {
-	return !date.Equal(d.own) && !d.unchangedSince(date)
+	if date.Equal(d.own) {
+		return d.isShared
+	}
+	return !d.unchangedSince(date)
 }
 
 // datesOf gives one answer throughout a call, which chooses its bytes and its status at different moments.
@@ -37,11 +42,17 @@ func (c *call) datesOf(rec *object.Record) dates {
 	version := rec.Version
 	for range datedBack {
 		earlier, ok := c.Catalog.Before(rec.Name, version)
+		if version == rec.Version && earlier.Version < rec.Previous {
+			d.isShared = true
+		}
 		if !ok {
 			break
 		}
-		if date := published(&earlier); !earlier.Deleted && date.After(d.others) {
-			d.others = date
+		if date := published(&earlier); !earlier.Deleted {
+			d.isShared = d.isShared || date.Equal(d.own)
+			if date.After(d.others) {
+				d.others = date
+			}
 		}
 		version = earlier.Version
 	}

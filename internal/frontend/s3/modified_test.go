@@ -33,11 +33,14 @@ func (d redated) Before(name object.Name, v object.Version) (object.Record, bool
 }
 
 // statusByDate publishes a version of each date in turn, and reads the name with a condition.
-func statusByDate(t *testing.T, dates []int, header string, since int64) int {
+func statusByDate(t *testing.T, dates []int, header string, since int64, changes ...func(*s3.Config)) int {
 	r := newRig(t, func(cfg *s3.Config) {
 		box := redated{cfg.Reader.(*apitest.Box)}
 		cfg.Reader = box
 		cfg.Catalog = box
+		for _, change := range changes {
+			change(cfg)
+		}
 	})
 	for _, date := range dates {
 		r.put("fares", string(make([]byte, date)))
@@ -63,6 +66,7 @@ func TestAnEarlierVersionsDateDoesNotPassForTheNewests(t *testing.T) {
 		"two commits came late":                   {dates: []int{5, 1, 2}, header: ifModified, date: 5, want: http.StatusOK},
 		"a date after them all":                   {dates: []int{5, 2}, header: ifModified, date: 6, want: http.StatusNotModified},
 		"a download began before a late commit":   {dates: []int{5, 2}, header: ifUnmodified, date: 5, want: http.StatusPreconditionFailed},
+		"a download began in the same second":     {dates: []int{2, 5, 2}, header: ifUnmodified, date: 2, want: http.StatusPreconditionFailed},
 		"a download began after it":               {dates: []int{5, 2}, header: ifUnmodified, date: 2, want: http.StatusOK},
 	} {
 		if got := statusByDate(t, c.dates, c.header, c.date); got != c.want {
@@ -71,8 +75,28 @@ func TestAnEarlierVersionsDateDoesNotPassForTheNewests(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart(t *testing.T) {
-	if statusByDate(t, []int{2, 2}, "If-Unmodified-Since", 2) == http.StatusOK {
-		t.Skip("known bug: s3-date-hides-a-version: a download that began with the first of them is given the second")
+// A keepsOne is a box that has released all but the newest version of each name.
+type keepsOne struct{ redated }
+
+func (keepsOne) Before(object.Name, object.Version) (object.Record, bool) {
+	return object.Record{}, false
+}
+
+func TestNorDoesThatOfAVersionThatHasBeenReleased(t *testing.T) {
+	releasing := func(cfg *s3.Config) { cfg.Catalog = keepsOne{cfg.Catalog.(redated)} }
+	for scenario, c := range map[string]struct {
+		dates  []int
+		header string
+		date   int64
+		want   int
+	}{
+		"a revalidation":          {dates: []int{2, 2}, header: "If-Modified-Since", date: 2, want: http.StatusOK},
+		"a download":              {dates: []int{2, 2}, header: "If-Unmodified-Since", date: 2, want: http.StatusPreconditionFailed},
+		"a later date":            {dates: []int{2, 2}, header: "If-Modified-Since", date: 3, want: http.StatusNotModified},
+		"there never was another": {dates: []int{2}, header: "If-Modified-Since", date: 2, want: http.StatusNotModified},
+	} {
+		if got := statusByDate(t, c.dates, c.header, c.date, releasing); got != c.want {
+			t.Errorf("%s: got %d, want %d", scenario, got, c.want)
+		}
 	}
 }
