@@ -23,6 +23,10 @@ const (
 	headerVersion    = "Tidewater-Version"
 	headerMinVersion = "Tidewater-Min-Version"
 	headerStale      = "Tidewater-Stale"
+	// headerDeletion is on a site's fallback if it stands in for a deletion that is newer than itself.
+	headerDeletion = "Tidewater-Deletion"
+	// headerPosition is on a listing, which has every version up to that.
+	headerPosition = "Tidewater-Position"
 	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
 	headerBucket = "Tidewater-Bucket"
 )
@@ -52,6 +56,8 @@ type Client struct {
 
 	mu   sync.Mutex
 	seen map[string]uint64
+	// highest is the highest of those.
+	highest uint64
 }
 
 // New makes a Client. It contacts nobody.
@@ -109,8 +115,24 @@ func (c *Client) Remember(name string, version uint64) bool {
 	defer c.mu.Unlock()
 	if version > c.seen[name] {
 		c.seen[name] = version
+		c.highest = max(c.highest, version)
 	}
 	return version == c.seen[name]
+}
+
+// seenBeyond gives the names of which the Client has seen a version above a position.
+func (c *Client) seenBeyond(position uint64) (names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.highest <= position {
+		return nil
+	}
+	for name, version := range c.seen {
+		if version > position {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func newRequest(ctx context.Context, method string, box *url.URL, path string, query url.Values, body io.Reader) (*http.Request, error) {

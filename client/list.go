@@ -7,22 +7,34 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-var errBehind = errors.New("the box lists an older version of a name than this client has seen")
+var errBehind = errors.New("the box has yet to hear of a version that this client has seen")
 
 // List yields the newest version of each name that begins with prefix, in order of name.
 // Deleted names, and buckets that the token does not cover, are left out. What is yielded counts as seen.
 // If only boxes that are out of touch answer, what they have is yielded as Stale, and then ErrStale.
 // No version is yielded that is older than one seen before its page came: a stale listing leaves that name out.
+// Nor does any other lack a name only because its box has yet to hear of what the Client has seen.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/list/"+prefix, c.keepFromGoingBack)
+	return c.pages(ctx, "-/list/"+prefix, func(p *page) error {
+		if c.mayLack(p, func(name string) bool { return strings.HasPrefix(name, prefix) && p.spans(name) }) {
+			return errBehind
+		}
+		return c.keepFromGoingBack(p)
+	})
 }
 
 // Versions yields a name's unreleased versions and deletions, newest first. It too may end with ErrStale.
 func (c *Client) Versions(ctx context.Context, name string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/versions/"+name, func(*page) error { return nil })
+	return c.pages(ctx, "-/versions/"+name, func(p *page) error {
+		if c.mayLack(p, func(listed string) bool { return listed == name && p.after == "" }) {
+			return errBehind
+		}
+		return nil
+	})
 }
 
 type page struct {
@@ -31,6 +43,25 @@ type page struct {
 	stale   bool
 	// site is the bucket that the box's URL stands for, if that is a site's host name.
 	site string
+	// after is where it began, and position is its box's in the ledger. A box of an earlier build doesn't say.
+	after    string
+	position uint64
+}
+
+func (p page) spans(name string) bool { return name > p.after && (p.Next == "" || name <= p.Next) }
+
+// mayLack reports whether a page that is not marked stale may lack a version that the Client has seen, of a name that belongs on it.
+// That a name is not listed shows nothing by itself, since it may have been deleted.
+func (c *Client) mayLack(p *page, belongs func(name string) bool) bool {
+	if p.stale || p.position == 0 {
+		return false
+	}
+	return slices.ContainsFunc(c.seenBeyond(p.position), func(name string) bool {
+		if p.site != "" {
+			name = p.site + "/" + name
+		}
+		return belongs(name)
+	})
 }
 
 // readAs is the name by which a listed object is read, if it can be, at the URL that gave the page.
@@ -102,6 +133,8 @@ func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*pag
 		}
 		p.stale = isStale(resp)
 		p.site = resp.Header.Get(headerBucket)
+		p.after = after
+		p.position, _ = strconv.ParseUint(resp.Header.Get(headerPosition), 10, 64)
 		if err := vet(&p); err != nil {
 			return err
 		}

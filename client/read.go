@@ -186,7 +186,8 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 
 // isRemainder reports whether an answer is exactly what the read still lacks, of the version that it began.
 func (r *read) isRemainder(resp *http.Response) bool {
-	return resp.StatusCode == http.StatusPartialContent && versionOf(resp) == r.info.Version && resp.ContentLength == r.info.Bytes-r.doneBytes
+	isSame := versionOf(resp) == r.info.Version && resp.Header.Get("Etag") == r.info.ETag // all the names of a release have one number
+	return resp.StatusCode == http.StatusPartialContent && isSame && resp.ContentLength == r.info.Bytes-r.doneBytes
 }
 
 // isWholeVersion reports whether an answer is all of a numbered version, with a length by which a cut would show.

@@ -34,7 +34,19 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 	if err == nil && stale {
 		resp.Header.Set(headerStale, "1") // the name may lead elsewhere by now
 	}
+	if err == nil && resp.Header.Get(headerDeletion) != "" {
+		takeForDeletion(resp)
+	}
 	return resp, name, err
+}
+
+// takeForDeletion makes a 404 of a site's fallback. Its own number can't be told from that of the file that it stands in for.
+func takeForDeletion(resp *http.Response) {
+	resp.Body.Close()
+	resp.Body = http.NoBody
+	resp.StatusCode = http.StatusNotFound
+	resp.Status = "404 Not Found"
+	resp.Header.Set(headerVersion, resp.Header.Get(headerDeletion))
 }
 
 // nameAfterRedirect is the name that a read of from is of, once a box has sent it on. Beyond the network, that is a URL.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -148,5 +150,68 @@ func TestAReadIsStaleIfARedirectOnItsWayWas(t *testing.T) {
 	}))
 	if _, info, err := rider.Get(t.Context(), "o/latest", ReadOptions{}); !info.Stale {
 		t.Errorf("got %+v and %v", info, err)
+	}
+}
+
+func TestAListingDoesNotLackANameOnlyBecauseItsBoxIsBehind(t *testing.T) {
+	at := func(position, objects string) string {
+		return serving(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(headerPosition, position)
+			fmt.Fprintf(w, `{"objects": [%s]}`, objects)
+		})
+	}
+	const other = `{"name": "b/other", "version": 2}`
+	behind := at("2", other)
+	for scenario, c := range map[string]struct {
+		boxes      []string
+		seen, want string
+		wantErr    error
+	}{
+		"another box has it":      {boxes: []string{behind, at("3", `{"name": "b/k", "version": 3}, `+other)}, seen: "b/k", want: "[3 2]"},
+		"the only box is behind":  {boxes: []string{behind}, seen: "b/k", want: "[]", wantErr: errBehind},
+		"it has been deleted":     {boxes: []string{at("4", other)}, seen: "b/k", want: "[2]"},
+		"it is of another prefix": {boxes: []string{behind}, seen: "c/k", want: "[2]"},
+	} {
+		rider := patientClientOf(t, c.boxes...)
+		rider.Remember(c.seen, 3)
+		var got []uint64
+		var gotErr error
+		for info, err := range rider.List(t.Context(), "b/") {
+			gotErr = err
+			if err == nil {
+				got = append(got, info.Version)
+			}
+		}
+		if fmt.Sprint(got) != c.want || !errors.Is(gotErr, c.wantErr) {
+			t.Errorf("%s: got %v and %v", scenario, got, gotErr)
+		}
+	}
+}
+
+func TestAFallbackThatStandsInForADeletionIsTakenForThat(t *testing.T) {
+	rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(headerDeletion, "31")
+		holding(map[string]uint64{"/tiles/7": 30})(w, r)
+	}))
+	if _, _, err := rider.Get(t.Context(), "tiles/7", ReadOptions{}); !errors.Is(err, ErrNotFound) || rider.Seen("tiles/7") != 31 {
+		t.Errorf("got %v, and it has seen version %d", err, rider.Seen("tiles/7"))
+	}
+}
+
+func TestAReadIsNotResumedFromAnotherFileOfItsRelease(t *testing.T) {
+	var broken atomic.Bool
+	rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(headerVersion, "30")
+		if broken.CompareAndSwap(false, true) {
+			w.Header().Set("Etag", `"30-tile"`)
+			w.Header().Set("Content-Length", "5")
+			fmt.Fprint(w, "ti")
+			return
+		}
+		w.Header().Set("Etag", `"30-blank"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("blank"))
+	}))
+	if got, _, err := rider.Get(t.Context(), "tiles/7", ReadOptions{}); string(got) != "blank" {
+		t.Errorf("got %q and %v", got, err)
 	}
 }

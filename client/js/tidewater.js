@@ -15,6 +15,8 @@ const WAIT_S = 4; // for which a box holds a watch; also how long one that hangs
 const LEAST_LOOK_MS = 1000; // between a watch's looks that bring nothing new
 const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
+const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
+const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
 export class Refusal extends Error {
@@ -121,7 +123,7 @@ export class Tidewater {
     const headers = { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` };
     try {
       const { response } = await fetchWhole(box + path, { method: "HEAD", cache: "no-store", headers }, WAIT_S * 1000 + this.#patienceMs, signal);
-      const isNewer = nameOf(response, box, name) === name && Number(response.headers.get("Tidewater-Version")) >= wanted;
+      const isNewer = nameOf({ response, redirected: response.redirected }, box, name) === name && Number(response.headers.get("Tidewater-Version")) >= wanted;
       if (isNewer) this.#favoured = box;
       return isNewer;
     } catch {
@@ -148,8 +150,8 @@ export class Tidewater {
         signal?.throwIfAborted();
         let judge;
         try {
-          const { response, bytes } = await fetchWhole(box + path, { ...request, ...insistence }, this.#patienceMs << round, signal);
-          judge = () => this.#judge(nameOf(response, box, name), version, response, bytes);
+          const answer = await fetchFollowing(box + path, { ...request, ...insistence }, this.#patienceMs << round, signal);
+          judge = () => this.#judge(nameOf(answer, box, name), version, answer);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
           this.#favoured = box;
@@ -179,10 +181,12 @@ export class Tidewater {
     return Number(this.#seen.get(name) ?? 0);
   }
 
-  #judge(name, exact, response, bytes) {
+  #judge(name, exact, { response, bytes, staleOnTheWay }) {
     const text = () => new TextDecoder().decode(bytes);
-    const version = Number(response.headers.get("Tidewater-Version")); // a deletion's, in a 404
-    const stale = response.headers.has("Tidewater-Stale");
+    // A site's fallback may have the number of the file that it stands in for, so then the deletion is the answer.
+    const deletion = response.headers.get("Tidewater-Deletion");
+    const version = Number(deletion ?? response.headers.get("Tidewater-Version")); // a deletion's, in a 404
+    const stale = Boolean(staleOnTheWay) || isStale(response);
     if (response.ok && !(response.status === 200 && version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
     if (response.ok && exact && version !== Number(exact)) {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
@@ -191,6 +195,7 @@ export class Tidewater {
       if (!exact && version < this.#newest(name)) throw new Behind(name, version);
       if (version > this.#newest(name)) this.#seen.set(name, version);
     }
+    if (deletion) throw new Refusal(404, `${name} was deleted`, stale);
     if (!response.ok) {
       const problem = bytes.length > 0 && response.headers.get("Content-Type") === "application/problem+json";
       throw new Refusal(response.status, problem ? JSON.parse(text()).detail : `the answer was ${response.status}`, stale);
@@ -215,8 +220,8 @@ function pathOf(name, { version, signature }) {
 }
 
 /** The name that an answer is of. After a redirect, as from a bucket's origin, that is another, with versions of its own. */
-function nameOf(response, box, asked) {
-  if (!response.redirected) return asked;
+function nameOf({ response, redirected }, box, asked) {
+  if (!redirected) return asked;
   const base = new URL(`${box}/`, globalThis.location?.href);
   const to = new URL(response.url);
   const path = decodeURIComponent(to.pathname);
@@ -238,7 +243,38 @@ function shuffleSites(boxes) {
   return [...sites.values()];
 }
 
-/** Fetches a whole body, and gives up on a box that is silent for patienceMs. */
+function isStale(response) {
+  return response.headers.has("Tidewater-Stale");
+}
+
+/** fetch hides a redirect's headers, and so its stale mark. So a read that was redirected is made again, a step at a time. */
+async function fetchFollowing(url, request, patienceMs, signal) {
+  const direct = await fetchCurrent(url, { ...request, onlyDirect: true }, patienceMs, signal);
+  if (!direct.response.redirected) return direct;
+  let staleOnTheWay = false;
+  for (let step = 0; step <= MAX_REDIRECTS; step++) {
+    const to = new URL(url, globalThis.location?.href);
+    if (!to.search.includes(MANUAL)) to.search += to.search ? `&${MANUAL}` : MANUAL;
+    const answer = await fetchCurrent(to.href, request, patienceMs, signal);
+    if (answer.response.status !== 300) return { ...answer, staleOnTheWay, redirected: step > 0 || answer.response.redirected };
+    staleOnTheWay ||= isStale(answer.response);
+    url = new URL(answer.response.headers.get("Location"), answer.response.url);
+    request = { ...request, headers: {} }; // a least version is only for the name's own
+  }
+  throw new Error(`${url} is too many redirects away`);
+}
+
+/** A browser's cache keeps a stale mark with its copy, and no 304 takes that away. So a mark is checked with the box. */
+async function fetchCurrent(url, request, patienceMs, signal) {
+  const answer = await fetchWhole(url, request, patienceMs, signal);
+  const mayBeKept = globalThis.location && request.cache !== "no-store" && answer.response.ok;
+  if (!mayBeKept || !isStale(answer.response)) return answer;
+  const now = await fetchWhole(url, { ...request, method: "HEAD", cache: "no-store" }, patienceMs, signal).catch(() => answer);
+  if (now.response.status >= 500 || isStale(now.response)) return answer;
+  return fetchWhole(url, { ...request, cache: "reload" }, patienceMs, signal);
+}
+
+/** Fetches a whole body, but no redirect's target if the request is onlyDirect. It gives up on a box that is silent for patienceMs. */
 async function fetchWhole(url, request, patienceMs, signal) {
   const attempt = new AbortController();
   const abort = () => attempt.abort(new Error("the box stopped answering"));
@@ -252,6 +288,10 @@ async function fetchWhole(url, request, patienceMs, signal) {
     alive();
     const response = await fetch(url, { ...request, credentials: "omit", signal: attempt.signal });
     if (request.method === "HEAD") return { response, bytes: new Uint8Array() };
+    if (response.redirected && request.onlyDirect) {
+      await response.body.cancel();
+      return { response, bytes: new Uint8Array() };
+    }
     const chunks = [];
     for (const reader = response.body.getReader(); ; ) {
       alive();

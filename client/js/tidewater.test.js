@@ -19,6 +19,8 @@ async function box(t, ...scripts) {
 const serve = (version) => (response) => response.writeHead(200, { "Tidewater-Version": version }).end(`v${version}`);
 const refuse = (status, headers) => (response) =>
   response.writeHead(status, { "Content-Type": "application/problem+json", ...headers }).end('{"detail":"no"}');
+const redirect = (location, headers) => (response) =>
+  response.writeHead(response.req.url.includes("tidewater-redirect=manual") ? 300 : 302, { Location: location, ...headers }).end();
 const patient = { patienceMs: 30_000, discover: false };
 
 test("a slow answer that a newer one has overtaken is read again", async (t) => {
@@ -119,10 +121,18 @@ test("a stale deletion stands only if no box knows better", async (t) => {
 });
 
 test("a redirect may go back to an older target, but a target never goes backwards", async (t) => {
-  const to = (location) => (response) => response.writeHead(302, { Location: location }).end();
-  const only = await box(t, to("/o/v2"), serve(26), to("/o/v1"), serve(24), serve(25), serve(26));
+  const [v1, v2] = [[24], [26, 25, 26]];
+  let latest = "/o/v2";
+  const only = await box(t, (response) => {
+    const { pathname, search } = new URL(response.req.url, only.url);
+    if (pathname === "/o/latest") return redirect(latest)(response);
+    const versions = pathname === "/o/v1" ? v1 : v2;
+    const isHandedOut = search !== "" || latest === "/o/v1" && pathname === "/o/v2";
+    serve(isHandedOut ? versions.shift() : versions[0])(response);
+  });
   const tidewater = new Tidewater([only.url], patient);
   assert.equal((await tidewater.get("o/latest")).version, 26);
+  latest = "/o/v1";
   assert.equal((await tidewater.get("o/latest")).version, 24);
   assert.equal((await tidewater.get("o/v2")).version, 26);
 });
@@ -143,4 +153,32 @@ test("a watch of a name that exists leaves a box that is out of touch", async (t
   const watch = new Tidewater([cutOff.url, inTouch.url], patient).watch("b/k", { signal: AbortSignal.timeout(30_000) });
   assert.equal((await watch.next()).value.version, 5);
   assert.equal((await watch.next()).value.version, 6);
+});
+
+test("a read is stale if a redirect on its way was", async (t) => {
+  const routes = { "/o/latest": redirect("/o/next", { "Tidewater-Stale": 1 }), "/o/next": redirect("/o/v1"), "/o/v1": serve(24) };
+  const only = await box(t, (response) => routes[response.req.url.split("?")[0]](response));
+  const tidewater = new Tidewater([only.url], patient);
+  const { version, stale } = await tidewater.get("o/latest");
+  assert.deepEqual([version, stale], [24, true]);
+  assert.equal((await tidewater.get("o/next")).stale, false);
+});
+
+test("a stale mark that only a browser's cache still has is not passed on", async (t) => {
+  const fromCache = (response) => response.writeHead(200, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }).end("v5");
+  const only = await box(t, fromCache, fromCache, fromCache, serve(5));
+  globalThis.location = new URL(only.url);
+  t.after(() => delete globalThis.location);
+  const tidewater = new Tidewater([only.url], patient);
+  assert.equal((await tidewater.get("b/k")).stale, true);
+  assert.equal((await tidewater.get("b/k")).stale, false);
+});
+
+test("a fallback that stands in for a deletion is taken for that", async (t) => {
+  const fallback = (response) => response.writeHead(200, { "Tidewater-Version": 30, "Tidewater-Deletion": 31 }).end("blank");
+  const only = await box(t, serve(30), fallback, serve(30), fallback);
+  const tidewater = new Tidewater([only.url], patient);
+  await tidewater.get("tiles/7");
+  await assert.rejects(tidewater.get("tiles/7"), { status: 404 });
+  await assert.rejects(tidewater.get("tiles/7"), { status: 404 });
 });

@@ -2,6 +2,7 @@ package web
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -102,6 +103,16 @@ func (a *ask) span() func(object.Record) object.Span {
 		_, span := conditional.decide(&rec)
 		return span
 	}
+}
+
+// manualRedirect is in the query of a script that wants a redirect's headers. A browser shows it only those of one that it doesn't follow.
+const manualRedirect = "tidewater-redirect=manual"
+
+func (a *ask) redirectStatus(status int) int {
+	if slices.Contains(strings.Split(a.rawQuery, "&"), manualRedirect) {
+		return http.StatusMultipleChoices
+	}
+	return status
 }
 
 // maxPatience bounds how long a client can have a box hold its read.

@@ -129,6 +129,17 @@ func TestAClientThatWantsNothingAsOldAsTheFallbackIsToldOfTheDeletion(t *testing
 	r.get("/offer.html", atSite, asBrowser, seen).want(200).wantBody("new home")
 }
 
+func TestAFallbacksNumberDoesNotHideThePagesDeletion(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/offer.html", "withdrawn")
+	deletion := r.asAdmin("DELETE", "/app/offer.html", "").want(204)
+
+	fallback := r.get("/offer.html", atSite).want(200, "Tidewater-Deletion: "+deletion.version())
+	// In a release, that would have been the page's number too.
+	r.get("/offer.html", atSite, "Tidewater-Min-Version: "+fallback.version()).want(404, "Tidewater-Version: "+deletion.version())
+	r.get("/cart", atSite, "Tidewater-Min-Version: "+fallback.version()).want(200, "Tidewater-Deletion: ")
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")

@@ -18,6 +18,9 @@ import (
 // pageRecords bounds the work for one request of a listing.
 const pageRecords = 1000
 
+// headerPosition tells a client that has seen a later version of a name that the listing may lack it.
+const headerPosition = "Tidewater-Position"
+
 // An entry is a record as clients see it.
 type entry struct {
 	Name        object.Name    `json:"name"`
@@ -71,6 +74,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	}
 	check := func(bucket string) error { return fe.mayList(grant, r.Host, bucket) }
 	p := page{Objects: []entry{}}
+	position := fe.cfg.Catalog.Position() // first, so that the page has everything up to it
 	if kind == "versions" {
 		err = fe.listVersions(&p, subject, r.URL.Query())
 	} else {
@@ -85,6 +89,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 		w.Header().Set(reply.HeaderStale, "1")
 	}
 	if err == nil {
+		w.Header().Set(headerPosition, reply.Decimal(position))
 		reply.JSON(w, http.StatusOK, p)
 	}
 	return err

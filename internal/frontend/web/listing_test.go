@@ -46,6 +46,9 @@ func TestAListingIsTheSameWhereverItResumesInAHiddenBucket(t *testing.T) {
 			request.Header.Set("Authorization", "Bearer "+keys.Token)
 			answer := httptest.NewRecorder()
 			frontend.ServeHTTP(answer, request)
+			if got := answer.Header().Get("Tidewater-Position"); got != fmt.Sprint(box.Position()) {
+				t.Errorf("%s is as of position %q", path, got)
+			}
 			page := answer.Body.String()
 			listed := strings.Count(page, `"name"`)
 			if listed != 1000 || strings.Contains(page, "paid") || strings.Count(page, "posters/0999") != 2 {

@@ -60,5 +60,5 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 	add("Location", location)
 	add("Cache-Control", "private, no-cache")
 	add("Content-Length", "0")
-	w.WriteHeader(to.Status)
+	w.WriteHeader(a.redirectStatus(to.Status))
 }

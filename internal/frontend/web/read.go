@@ -208,6 +208,10 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		add("Vary", varies)
 	}
 
+	if a.deletion > rec.Version && fe.isDeleted(l.query.Name) {
+		add(reply.HeaderDeletion, reply.Decimal(a.deletion)) // which a client that goes by numbers could not tell from the fallback's
+	}
+
 	status, span := a.decide(rec)
 	switch status {
 	case http.StatusOK:

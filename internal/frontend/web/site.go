@@ -85,7 +85,7 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 	jar.BoundByAddress(&q, a.fallback, asked)
 	jar.BoundByAddress(&q, a.fallback, a.tagged())
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
-	if deletion, ok := fe.isRoute(q); ok && !fe.isFallbackTooOld(a, deletion) {
+	if deletion, ok := fe.isRoute(q); ok && !fe.isFallbackTooOld(a, q.Name, deletion) {
 		answer, err = fe.openFallback(ctx, a, q, jar, deletion)
 		if err == nil && !answer.Stale {
 			answer.Stale = !fe.confirmAbsent(ctx, q)
@@ -102,7 +102,7 @@ func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar
 		return answer, err
 	}
 	absence := object.AsRefusal(err)
-	if fe.isFallbackTooOld(a, absence.Version) {
+	if fe.isFallbackTooOld(a, q.Name, absence.Version) {
 		return answer, err
 	}
 	answer, err = fe.openFallback(ctx, a, q, jar, absence.Version)
@@ -130,14 +130,20 @@ func (fe *Frontend) isRoute(q api.Query) (deletion object.Version, ok bool) {
 }
 
 // isFallbackTooOld reports whether a client has asked for a least version that its page's deletion has, and the fallback lacks.
-// No retry would help, so it gets the deletion.
-func (fe *Frontend) isFallbackTooOld(a *ask, deletion object.Version) bool {
+// No retry would help, so it gets the deletion. So does one that may have seen the page under the fallback's number, as in one release.
+func (fe *Frontend) isFallbackTooOld(a *ask, page object.Name, deletion object.Version) bool {
 	least, _ := reply.MinVersion(a.minVersion)
 	if least == 0 || least > deletion {
 		return false
 	}
 	fallback, _ := fe.cfg.Catalog.Newest(a.fallback)
-	return fallback.Version < least
+	return fallback.Version < least || fallback.Version == least && fe.isDeleted(page)
+}
+
+// isDeleted tells a deletion from the version that is given for every name that has no record.
+func (fe *Frontend) isDeleted(name object.Name) bool {
+	newest, _ := fe.cfg.Catalog.Newest(name)
+	return newest.Deleted
 }
 
 // confirmAbsent makes as sure that a name doesn't exist as a 404 does. It may have been published a moment ago.

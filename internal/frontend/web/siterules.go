@@ -111,7 +111,7 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, stale
 	}
 	add("Content-Length", "0")
 	addHeaders(add, withoutFileHeaders(a.headers))
-	w.WriteHeader(to.Status)
+	w.WriteHeader(a.redirectStatus(to.Status))
 }
 
 // openNotFoundPage opens the page that goes with a 404, if the reader is a browser and the page can be had.

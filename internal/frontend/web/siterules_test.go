@@ -191,3 +191,8 @@ func BenchmarkSiteRead(b *testing.B) {
 		})
 	}
 }
+
+func TestAScriptMayAskForARedirectThatIsNotFollowed(t *testing.T) {
+	r := newRuledSite(t, "", "/a /b?c 302")
+	r.get("/a?tidewater-redirect=manual", atSite).want(300, "Location: /b?c")
+}

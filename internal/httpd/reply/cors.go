@@ -10,7 +10,7 @@ import (
 )
 
 // ownHeaders are exposed by every rule, since the JavaScript client needs them.
-const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + ",Content-Encoding"
+const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + ",Content-Encoding,Location"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"

@@ -15,6 +15,7 @@ const (
 	HeaderMinVersion = "Tidewater-Min-Version"
 	HeaderSource     = "Tidewater-Source"
 	HeaderStale      = "Tidewater-Stale"
+	HeaderDeletion   = "Tidewater-Deletion"
 )
 
 // Status is the HTTP status for a reason.
