@@ -48,7 +48,8 @@ func (c *call) datesOf(rec *object.Record) dates {
 		if !ok {
 			break
 		}
-		if date := published(&earlier); !earlier.Deleted {
+		date := published(&earlier)
+		if !earlier.Deleted {
 			d.isShared = d.isShared || date.Equal(d.own)
 			if date.After(d.others) {
 				d.others = date
