@@ -66,6 +66,30 @@ func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
 func TestAnUploadThatWasUnderWayWhenEveryBoxWasBackedUpIsSetAside(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
+	underWay := stopWithAnUploadUnderWay(t, n)
+	putCredentialsBack(t, n)
+	expectMoved(t, n, underWay, "set-aside")
+}
+
+func TestAnUploadThatWasUnderWayWhenEveryDiskWasImagedIsKeptInDoubt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	underWay := stopWithAnUploadUnderWay(t, n)
+	for name := range n.configs {
+		n.launch(name)
+	}
+	inDoubt := expectMoved(t, n, underWay, "in-doubt")
+	n.eventually("it says so", func() bool { return n.shows("quay-1", "floor_in_doubt 1") })
+
+	for _, stop := range n.stops {
+		stop()
+	}
+	putCredentialsBack(t, n) // the operator gives the sign after all
+	expectMoved(t, n, inDoubt, "set-aside")
+}
+
+// stopWithAnUploadUnderWay leaves the boxes as a backup would that had an upload's bytes and not its commit, and returns its file.
+func stopWithAnUploadUnderWay(t *testing.T, n *network) string {
 	n.publish("depot-1", "maps/a", []byte("an earlier version"))
 	for _, stop := range n.stops {
 		stop()
@@ -81,7 +105,10 @@ func TestAnUploadThatWasUnderWayWhenEveryBoxWasBackedUpIsSetAside(t *testing.T) 
 	if err := os.WriteFile(underWay, []byte("acknowledged after the backup"), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return underWay
+}
 
+func putCredentialsBack(t *testing.T, n *network) {
 	for name, cfg := range n.configs {
 		dir := cfg.CredentialsDir
 		if err := errors.Join(os.Rename(dir, dir+".backup"), os.CopyFS(dir, os.DirFS(dir+".backup"))); err != nil {
@@ -89,13 +116,19 @@ func TestAnUploadThatWasUnderWayWhenEveryBoxWasBackedUpIsSetAside(t *testing.T) 
 		}
 		n.launch(name)
 	}
+}
 
+// expectMoved waits for a file of quay-1's to go, and returns its place in another folder.
+func expectMoved(t *testing.T, n *network, path, folder string) string {
+	t.Helper()
 	n.eventually("they lead again", func() bool { return n.status("quay-1").Fresh })
 	n.eventually("its ticket has ended", func() bool {
-		_, err := os.Stat(underWay)
+		_, err := os.Stat(path)
 		return err != nil
 	})
-	if aside, _ := filepath.Glob(filepath.Join(data, "set-aside", filepath.Base(underWay)+"*")); len(aside) == 0 {
-		t.Error("it was deleted")
+	moved := filepath.Join(n.configs["quay-1"].DataDir, folder, filepath.Base(path))
+	if _, err := os.Stat(moved); err != nil {
+		t.Fatalf("it was deleted: %v", err)
 	}
+	return moved
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // shareWait is how long a box that is behind another waits for the entries that show whether their histories are one.
 const shareWait = time.Second
+
+// usualDoubt leaves an operator who has restored the voters time to miss a version, and a holiday besides.
+const usualDoubt = 30 * 24 * time.Hour
 
 // A Place is a position in one history.
 type Place = catalog.Place
@@ -87,6 +91,7 @@ const (
 	Committed                      // it is an unreleased version
 	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
 	Foreign                        // this history has no record of it, but another may have acknowledged it
+	InDoubt                        // it is Never, unless the voters were put back from a backup and left no sign
 )
 
 // Outcome says what became of an upload that was given a ticket, however long ago.
@@ -107,12 +112,23 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
 		return found[0], Committed
 	}
+	return object.Record{}, l.ifAbsentAfter(t)
+}
+
+// Doubts reports whether an upload with an ended ticket and no record is InDoubt. It reads no records.
+func (l *Ledger) Doubts(t Ticket) bool {
+	return l.ifAbsent(t.Place()) == Never && l.ifAbsentAfter(t) == InDoubt
+}
+
+// ifAbsentAfter is what it means that the catalogue has no record of an upload whose ticket has ended.
+func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 	if l.catalog.Interrupted(t.Since, t.Until) {
-		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != Never {
-			return object.Record{}, outcome
+		doubtEnded := l.catalog.Summary().Tick > t.Until+uint64(cmp.Or(l.config.DoubtFor, usualDoubt)/voting.LedgerTick)
+		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != InDoubt || !doubtEnded {
+			return outcome
 		}
 	}
-	return object.Record{}, l.ifAbsent(t.Place()) // again, since the catalogue may have been replaced or closed meanwhile
+	return l.ifAbsent(t.Place()) // last, since the catalogue may have been replaced or closed meanwhile
 }
 
 // VersionOutcome says what became of an upload that is known to have become a version. known
@@ -136,6 +152,7 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 
 // ifAbsentInLaterTenure is what it means that the catalogue has no record of an upload whose ticket, given at a position,
 // outlasted its tenure. The ticket is this history's, but the commit may have been another's that parted from it there.
+// There need be no sign of that: voters that are put back from images of their disks are just as a power cut leaves them.
 func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
 	relation := l.replica.RelateSince(since)
 	switch {
@@ -144,7 +161,7 @@ func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
 	case relation == catalog.Ahead:
 		return Pending
 	}
-	return Never
+	return InDoubt
 }
 
 // ifAbsent is what it means that the catalogue has no record of something that was given to this box at a place.

@@ -119,11 +119,16 @@ func TestAnElectionMakesNothingForeign(t *testing.T) {
 		straddling := n.commit(box, "maps/straddling", early)
 		n.release(box, released)
 		n.release(box, straddling)
-		time.Sleep(ticketsEnd)
+		time.Sleep(ticketsEnd + doubtFor)
 
 		n.expectOutcome(box, "an upload that failed", failed, ledger.Never)
 		n.expectOutcome(box, "a version that was released", released, ledger.Never)
-		n.expectOutcome(box, "one that was published across the election", straddling, ledger.Never)
+		n.expectOutcome(box, "one that was published across the election", held{upload: straddling.upload, ticket: early}, ledger.Never)
+		for known, want := range map[ledger.Place]ledger.UploadOutcome{straddling.place: ledger.Never, early.Place(): ledger.InDoubt} {
+			if got := n.at(box).VersionOutcome(straddling.upload, straddling.record.Version, known); got != want {
+				n.Errorf("that one, by its version and %v: %d, not %d", known, got, want)
+			}
+		}
 		if n.at(box).Here().Tenure == before.Tenure || !n.at(box).Shares(n.Context(), before) {
 			n.Errorf("it has gone from %v to %v", before, n.at(box).Here())
 		}

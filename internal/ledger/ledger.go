@@ -80,6 +80,8 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
+	// DoubtFor is how long after its ticket's end an upload may be InDoubt, by the ledger's ticks. Zero means usualDoubt.
+	DoubtFor time.Duration
 	// Cramped, if set, reports whether the file system has less than Headroom left.
 	Cramped func() bool
 	// BootDate is where the date is kept through a restart. Its Uptime also shows when the machine has been suspended.

@@ -14,7 +14,7 @@ const putBackPrefix = "put-back/"
 
 // NotePutBack records that this trusted box was put back from a backup, so that the history may have lost its end. In the log that
 // looks like any election, and no holder need have heard of what was lost. It tries until it has succeeded or ctx ends.
-// A ticket ends only at a tick, and a new leader's first is a whole tick away, so the note comes before any holder acts.
+// Until then a holder keeps such an upload InDoubt.
 func (l *Ledger) NotePutBack(ctx context.Context) error {
 	key := putBackPrefix + string(l.config.Self.Box)
 	for l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil {

@@ -105,6 +105,8 @@ func TestAHolderThatLostItsLedgerStillFreesAnUploadThatAPowerCutEnded(t *testing
 		n.start(n.all...)
 		n.settle(3)
 		time.Sleep(ticketsEnd)
+		n.expectOutcome(loneHolder, "an upload that failed, at first", failed, ledger.InDoubt)
+		time.Sleep(doubtFor)
 		n.expectOutcome(loneHolder, "an upload that failed", failed, ledger.Never)
 	})
 }
@@ -124,14 +126,13 @@ func TestOneVoterThatKnowsItWasPutBackSavesAPublishThatNoBoxHeardOf(t *testing.T
 		n.start(n.all...)
 		n.settle(len(voters))
 
-		time.Sleep(ticketsEnd)
+		time.Sleep(ticketsEnd + doubtFor)
 		n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Foreign)
 		n.expectOutcome(loneHolder, "an upload that a later power cut ended", failed, ledger.Never)
 	})
 }
 
-// This is expected to fail: see journal/bugs/backup-takes-a-publish-for-failed.md. The backups are images of whole disks,
-// so every box is left just as a power cut would leave it.
+// The backups are images of whole disks, so every box is left just as a power cut would leave it.
 func TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtTheBackup(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
 		voters := n.status().Voters
@@ -139,8 +140,27 @@ func TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtThe
 		n.restoreWholeMachines(voters)
 		n.start(loneHolder)
 		time.Sleep(ticketsEnd)
+		unheardOf := held{upload: acknowledged.upload, ticket: acknowledged.ticket}
+		n.expectOutcome(loneHolder, "with no sign of the restore", unheardOf, ledger.InDoubt)
+
+		if err := n.at(voters[0]).NotePutBack(n.Context()); err != nil {
+			n.Fatal(err)
+		}
+		time.Sleep(doubtFor)
+		n.expectOutcome(loneHolder, "after a sign that came late", unheardOf, ledger.Foreign)
+	})
+}
+
+// This is expected to fail: see journal/bugs/backup-takes-a-publish-for-failed.md.
+func TestAPublishThatARestoreLostWithNoSignIsKeptForGood(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		voters := n.status().Voters
+		acknowledged := n.publishAcrossABackup(voters, func() { n.kill(loneHolder) })
+		n.restoreWholeMachines(voters)
+		n.start(loneHolder)
+		time.Sleep(ticketsEnd + doubtFor)
 		if _, outcome := n.at(loneHolder).Outcome(acknowledged.upload, acknowledged.ticket); outcome == ledger.Never {
-			n.Skip("known bug: backup-takes-a-publish-for-failed: the holder is told to delete it")
+			n.Skip("known bug: backup-takes-a-publish-for-failed: the holder deletes it when its doubt ends")
 		}
 	})
 }

@@ -12,8 +12,8 @@ the commit, and the ticket ended in the restored history. The files' contents we
 in `in-place`. If it differs at a start, or `progress` has an older date than its last change, as after a restore that skips unchanged files, the box writes
 the setting `put-back/NAME`, and remembers to until it has. Holders treat that as they do a recovery. One restored voter is enough, and the holder need not have been restored.
 
-**Open.** An image of a whole disk brings those times back too, so the earlier proof stands for it. The guide says how the operator can give the sign.
-The setting must also be written before the ticket ends, which is at least a tick after the election. It is not, if every restored box fails again within that tick.
+**Open.** An image of a whole disk brings those times back too, so it leaves no sign. The file is then [kept in doubt](backup-takes-a-publish-for-failed.md) for 30 days, while the floor
+has room, and the operator can give the sign at any time in those. The same covers a setting that is written only after the ticket has ended. What is left after that is in the other bug's file.
 
 **Test.** `TestAnUploadThatWasUnderWayWhenEveryBoxWasBackedUpIsSetAside` in `internal/box` and `TestOneVoterThatKnowsItWasPutBackSavesAPublishThatNoBoxHeardOf`
 in `internal/ledger` fail without the fix. `TestCredentialsKnowThatTheyWerePutBackUntilThatIsNoted` in `internal/transport/identity` has the two signs.

@@ -80,7 +80,7 @@ func (t *trial) fillDisks(d dice) {
 	usual := tight[0].flag("--disk-mb")
 	var limits sync.Map
 	t.restartWith(tight, "--disk-mb", func(b *box) string {
-		megabytes := bytesUnder(b, "floor", "encoded", "staging", "set-aside")/megabyte + 2
+		megabytes := bytesUnder(b, "floor", "encoded", "staging", "set-aside", "in-doubt")/megabyte + 2
 		limits.Store(b, megabytes*megabyte)
 		return fmt.Sprint(megabytes)
 	})

@@ -154,9 +154,16 @@ func (m *medium) SyncDir(dir string) error {
 	return m.Disk.SyncDir(dir)
 }
 
-func (m *medium) Rename(from, to string) error {
+func (m *medium) Rename(from, to string) (err error) {
 	m.change(to, stepWrite)
-	return m.Disk.Rename(from, to)
+	if !strings.HasPrefix(to, "in-doubt/") {
+		return m.Disk.Rename(from, to)
+	}
+	m.sim.locked(func() { // it will be deleted, so it is judged as if it had been
+		m.sim.counts["floor files kept in doubt"]++
+		err = m.sim.checkRemoval(m.run, from, func() error { return m.Disk.Rename(from, to) })
+	})
+	return err
 }
 
 func (m *medium) Remove(path string) (err error) {

@@ -53,6 +53,9 @@ func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
 }
 
+// Doubts is always false, since a Log has no elections.
+func (v *view) Doubts(ledger.Ticket) bool { return false }
+
 func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {
 	reached := v.Position() >= version
 	rec, found := v.Lookup(version)

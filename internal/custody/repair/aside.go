@@ -3,8 +3,10 @@ package repair
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 )
@@ -24,9 +26,35 @@ func (rp *Repairer) setAside(was object.Record) error {
 	return nil
 }
 
+// doubt takes a file out of the floor, and keeps it while there is room, until the ledger has no more doubt.
+func (rp *Repairer) doubt(was object.Record) error {
+	if err := rp.cfg.Floor.Doubt(was.Upload); err != nil {
+		return err
+	}
+	rp.forget(was)
+	rp.cfg.Log.Warn("kept an upload that an election cut short, in case the voters were put back from a backup (see docs/guides/recovery.md)",
+		"upload", hex.EncodeToString(was.Upload[:]))
+	return nil
+}
+
+// reviewDoubt deletes a file once its doubt has ended. It sets it aside if a record, or a sign of another history, has come since.
+func (rp *Repairer) reviewDoubt(label store.Label, recorded bool) error {
+	if !recorded && rp.cfg.Ledger.Doubts(ticketOf(label)) {
+		return nil
+	}
+	switch rp.outcome(label) {
+	case ledger.Never:
+		return rp.cfg.Floor.RemoveInDoubt(label)
+	case ledger.Committed, ledger.Foreign:
+		return rp.cfg.Floor.KeepInDoubt(label)
+	}
+	return nil
+}
+
 // reviewAside takes back the files that have a record after all, and deletes those that their own history shows to be dead.
 func (rp *Repairer) reviewAside(ctx context.Context) {
-	labels := rp.cfg.Floor.Aside()
+	inDoubt := rp.cfg.Floor.InDoubt()
+	labels := slices.Concat(inDoubt, rp.cfg.Floor.Aside())
 	if len(labels) == 0 {
 		return
 	}
@@ -38,7 +66,13 @@ func (rp *Repairer) reviewAside(ctx context.Context) {
 	for _, rec := range rp.cfg.Ledger.FindUploads(uploads, 0) {
 		records[rec.Upload] = rec
 	}
-	for _, label := range labels {
+	for _, label := range inDoubt {
+		_, recorded := records[label.Upload]
+		if err := rp.reviewDoubt(label, recorded); err != nil {
+			rp.cfg.Log.Debug("a file stays in doubt", "file", label.String(), "err", err)
+		}
+	}
+	for _, label := range rp.cfg.Floor.Aside() {
 		var err error
 		rec, found := records[label.Upload]
 		switch {

@@ -116,6 +116,8 @@ func (rp *Repairer) dispose(was object.Record, outcome ledger.UploadOutcome) err
 		return rp.remove(was)
 	case ledger.Foreign:
 		return rp.setAside(was)
+	case ledger.InDoubt:
+		return rp.doubt(was)
 	}
 	return nil
 }
@@ -125,8 +127,12 @@ func (rp *Repairer) outcome(label store.Label) ledger.UploadOutcome {
 	if label.Version != 0 {
 		return rp.cfg.Ledger.VersionOutcome(label.Upload, label.Version, placeOf(label))
 	}
-	_, outcome := rp.cfg.Ledger.Outcome(label.Upload, ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure})
+	_, outcome := rp.cfg.Ledger.Outcome(label.Upload, ticketOf(label))
 	return outcome
+}
+
+func ticketOf(label store.Label) ledger.Ticket {
+	return ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure}
 }
 
 // placeOf is where, in which history, a file was given to this box.

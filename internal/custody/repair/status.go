@@ -27,6 +27,8 @@ type Status struct {
 	Lost, Missing int
 	// SetAside is how many files it keeps that the ledger has neither a record of, nor a reason to delete.
 	SetAside int
+	// InDoubt is how many uploads it keeps for a while, since an election cut them short.
+	InDoubt int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
 	SilentCoHolders int
 	// Since the start: copies made for repairs and moves, let go, and found corrupt.
@@ -52,6 +54,7 @@ func (rp *Repairer) Status() Status {
 		Lost:     lost,
 		Missing:  missing,
 		SetAside: rp.cfg.Floor.CountAside(),
+		InDoubt:  len(rp.cfg.Floor.InDoubt()),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
 		Rotted:   rp.counts.rotted.Load(),

@@ -5,14 +5,15 @@
  *
  * The first history gives a ticket, and may commit the upload, release it and change its leader. At any moment a second
  * may start from any part of it, as when voters are put back from a backup, and both then go on. The box's catalogue may
- * be any part of the first, or of the second once that has had a forced recovery, and may jump about between them.
+ * be any part of either, and may jump about between them. Nothing need show that the second is another history.
+ * A file that is in doubt counts as kept: that it goes after a month, or for want of room, is outside the model.
  *
  * Each of these takes one safeguard out, and Spin must then find such a version deleted:
  *     -DANY_HISTORY      a catalogue that is past the file's position is believed, whichever history it has
  *     -DNO_WAIT          a catalogue is believed before it has the ticket's end, or the version's position
- *     -DANY_TENURE       a ticket is dead once it has ended, though a recovery followed and its tenure had ended first
+ *     -DANY_TENURE       a ticket is dead once it has ended, though its tenure had ended first
  *     -DANY_COMMIT       a history that has a version's ticket is taken to have had its commit
- *     -DNO_RECOVERY      the box follows restored voters with no recovery: the limit that docs/design/custody.md admits
+ *     -DNO_RECOVERY      a change of tenure raises no doubt unless there has been a recovery
  */
 #define LENGTH 6
 
@@ -34,7 +35,7 @@ typedef History {
 History history[2];
 
 byte since;    /* the ticket's position in the first history, or 0 until it is given */
-bool deleted;  /* the box has deleted its file. Otherwise it is in the floor, or set aside. */
+bool deleted;  /* the box has deleted its file. Otherwise it is in the floor, set aside or in doubt. */
 
 #define MAY_GROW(h) (history[h].length > 0 && history[h].length < LENGTH)
 #define AT(h, kind) history[h].at[kind]
@@ -91,22 +92,22 @@ active proctype voters() {
 #define REACHED(p) ((p) != 0 && (p) <= position)
 #endif
 
+#ifdef NO_RECOVERY
+#define MAY_HAVE_PARTED RECOVERED_SINCE(since)
+#else
+#define MAY_HAVE_PARTED true
+#endif
+
 #ifdef ANY_TENURE
 #define INTERRUPTED false
 #else
-#define INTERRUPTED (RECOVERED_SINCE(since) && TENURE(AT(followed, TICKET_END)) != TENURE(since))
+#define INTERRUPTED (MAY_HAVE_PARTED && TENURE(AT(followed, TICKET_END)) != TENURE(since))
 #endif
 
 #ifdef ANY_COMMIT
 #define COMMIT_IN_DOUBT false
 #else
-#define COMMIT_IN_DOUBT (RECOVERED_SINCE(since) && TENURE(VERSION) != TENURE(since))
-#endif
-
-#ifdef NO_RECOVERY
-#define MAY_FOLLOW true
-#else
-#define MAY_FOLLOW (followed == FIRST || HAS(RECOVERY))
+#define COMMIT_IN_DOUBT (MAY_HAVE_PARTED && TENURE(VERSION) != TENURE(since))
 #endif
 
 /* The box may know its file by the ticket alone, by the ticket and the version, or, after a repair, by the version alone. */
@@ -128,7 +129,7 @@ active proctype box() {
 		position = 0
 	}
 	:: d_step {
-		!deleted && MAY_FOLLOW && NO_RECORD && (TICKET_IS_DEAD || RELEASED_BY_TICKET || RELEASED_BY_VERSION) ->
+		!deleted && NO_RECORD && (TICKET_IS_DEAD || RELEASED_BY_TICKET || RELEASED_BY_VERSION) ->
 		deleted = true;
 		released = HAS(RELEASE);
 		followed = FIRST;

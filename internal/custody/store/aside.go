@@ -46,22 +46,26 @@ func (f *Floor) SetAside(was object.Record) error {
 
 // moveAside takes a file that is charged to the budget, and is not among the floor copies.
 func (f *Floor) moveAside(c *file) error {
-	if err := f.disk.MakeDir(asideDir); err != nil {
-		return err
-	}
-	f.mu.RLock()
-	_, taken := f.aside[c.label]
-	f.mu.RUnlock()
-	if taken { // and that one may be the better
-		return fmt.Errorf("set %s aside: there is a file of that name already", c.label)
-	}
-	if err := f.disk.Rename(c.path(), asidePath(c.label)); err != nil {
+	if err := f.renameAside(c.path(), c.label); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.aside[c.label] = max(0, c.bytes.Swap(goneBytes))
 	return nil
+}
+
+func (f *Floor) renameAside(path string, label Label) error {
+	if err := f.disk.MakeDir(asideDir); err != nil {
+		return err
+	}
+	f.mu.RLock()
+	_, taken := f.aside[label]
+	f.mu.RUnlock()
+	if taken { // and that one may be the better
+		return fmt.Errorf("set %s aside: there is a file of that name already", label)
+	}
+	return f.disk.Rename(path, asidePath(label))
 }
 
 func (f *Floor) writeNote(label Label, was object.Record) error {

@@ -13,7 +13,7 @@ const reclaimTries = 8
 
 // A Budget shares a box's room for object bytes between floor copies and demand copies.
 // Bytes are reserved before they are written and released after they are removed, so it
-// holds at peak. Floor copies come first: demand copies have only what the floor leaves.
+// holds at peak. Floor copies come first: files in doubt have what the floor leaves, and demand copies the rest.
 type Budget struct {
 	allowed, blockBytes int64
 
@@ -22,6 +22,9 @@ type Budget struct {
 	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
 	unwritten int64
 	reclaim   func(needBytes int64)
+	// inDoubt is the bytes of the files in doubt, and dropInDoubt deletes those that are in the floor's way.
+	inDoubt     int64
+	dropInDoubt func()
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -33,7 +36,7 @@ func NewBudget(limitBytes int64) *Budget { return NewBlockBudget(limitBytes, 1) 
 
 // NewBlockBudget is NewBudget for a disk that gives files room in whole blocks.
 func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
-	return &Budget{allowed: limitBytes, blockBytes: blockBytes, usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}}
+	return &Budget{allowed: limitBytes, blockBytes: blockBytes, usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}, dropInDoubt: func() {}}
 }
 
 // Footprint is the room that a file of n bytes takes, and so what should be reserved for it.
@@ -46,8 +49,9 @@ func (b *Budget) Footprint(n int64) int64 {
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	possible := b.usage.Floor + b.usage.Demand + spare - b.unwritten
+	possible := b.usage.Floor + b.inDoubt + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
+	b.clearDoubtLocked()
 	reclaim := b.reclaim
 	need := min(-b.freeLocked(), b.usage.Demand)
 	if need > 0 {
@@ -77,6 +81,7 @@ func (b *Budget) ReserveFloor(n int64) error {
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
+	b.clearDoubtLocked()
 	for try := 0; b.freeLocked() < 0; try++ {
 		if try == reclaimTries {
 			b.usage.Floor -= n
@@ -127,6 +132,13 @@ func (b *Budget) Free() int64 {
 	return max(0, b.freeLocked())
 }
 
+// Overdrawn reports whether more is reserved than the limit allows, as it is while demand copies make way.
+func (b *Budget) Overdrawn() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.freeLocked() < 0
+}
+
 // Usage reports what is reserved.
 func (b *Budget) Usage() Usage {
 	b.mu.Lock()
@@ -141,7 +153,42 @@ func (b *Budget) addFloor(n int64) {
 	b.usage.Floor += n
 }
 
-func (b *Budget) freeLocked() int64 { return b.usage.Limit - b.usage.Floor - b.usage.Demand }
+func (b *Budget) addInDoubt(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.inDoubt += n
+}
+
+func (b *Budget) onDoubtInTheWay(drop func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.dropInDoubt = drop
+}
+
+// doubtIsInTheWay reports whether the limit would be passed even with no demand copy.
+func (b *Budget) doubtIsInTheWay() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.doubtIsInTheWayLocked()
+}
+
+func (b *Budget) doubtIsInTheWayLocked() bool {
+	return b.inDoubt > 0 && b.usage.Floor+b.inDoubt > b.usage.Limit
+}
+
+// clearDoubtLocked has files in doubt make way, if they must. It lets go of the lock meanwhile.
+func (b *Budget) clearDoubtLocked() {
+	if b.doubtIsInTheWayLocked() {
+		drop := b.dropInDoubt
+		b.mu.Unlock()
+		drop()
+		b.mu.Lock()
+	}
+}
+
+func (b *Budget) freeLocked() int64 {
+	return b.usage.Limit - b.usage.Floor - b.inDoubt - b.usage.Demand
+}
 
 // ErrBudgetFull means that the budget has no room for a demand copy. Drop another and try again.
 var ErrBudgetFull = errors.New("no room for a demand copy")

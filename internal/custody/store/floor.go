@@ -45,13 +45,14 @@ type Floor struct {
 	stripes [lockStripes]chan struct{}
 	staged  atomic.Uint64 // numbers the files under staging/
 	faults  faults
-	// asideListed is set once set-aside/ has been read.
-	asideListed atomic.Bool
+	// asideListed is set once set-aside/ has been read, and doubtListed once in-doubt/ has.
+	asideListed, doubtListed atomic.Bool
 
-	mu    sync.RWMutex // never held across I/O
-	files map[object.UploadID]*file
-	aside map[Label]int64 // the bytes that each file under set-aside/ is charged
-	onRot func(object.Record, error)
+	mu      sync.RWMutex // never held across I/O
+	files   map[object.UploadID]*file
+	aside   map[Label]int64 // the bytes that each file under set-aside/ is charged
+	inDoubt map[Label]int64 // and each under in-doubt/
+	onRot   func(object.Record, error)
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
 	shut   bool
@@ -106,6 +107,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		budget:    budget,
 		files:     map[object.UploadID]*file{},
 		aside:     map[Label]int64{},
+		inDoubt:   map[Label]int64{},
 		leftovers: map[string]int64{},
 		onRot:     func(object.Record, error) {},
 	}
@@ -114,6 +116,8 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	}
 	f.clearStaging()
 	f.recountAside()
+	f.recountInDoubt()
+	budget.onDoubtInTheWay(f.makeWayInDoubt)
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}

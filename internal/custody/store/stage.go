@@ -223,9 +223,10 @@ func (f *Floor) unstage(path string, reserved int64) {
 	}
 }
 
-// Tidy tries again to remove the staged files that the disk would not, and counts set-aside/ again.
+// Tidy tries again to remove the staged files that the disk would not, and counts set-aside/ and in-doubt/ again.
 func (f *Floor) Tidy() {
 	f.recountAside()
+	f.recountInDoubt()
 	f.mu.Lock()
 	leftovers := f.leftovers
 	f.leftovers = map[string]int64{}

@@ -224,7 +224,7 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes obje
 		return nil
 	}
 	// An overdrawn budget is waiting for dropped files to go, and their room is spoken for.
-	if usage := c.budget.Usage(); c.unwrittenBytes > maxUnwrittenBytes || usage.Floor+usage.Demand > usage.Limit {
+	if c.unwrittenBytes > maxUnwrittenBytes || c.budget.Overdrawn() {
 		return errBehind
 	}
 	room := c.budget.Footprint(int64(len(data.Data)))

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A file is in doubt when it is most likely a failed upload, but may be all that is left of an acknowledged one.
+// It has only the room that the floor doesn't need, and has that before any demand copy.
+
+const doubtDir = "in-doubt"
+
+func doubtPath(label Label) string { return doubtDir + "/" + label.String() }
+
+// Doubt moves an upload's file out of the floor, to be among those in doubt.
+func (f *Floor) Doubt(upload object.UploadID) error {
+	defer f.lockStripe(upload)()
+	c := f.find(upload)
+	if c == nil {
+		return nil
+	}
+	if err := f.disk.MakeDir(doubtDir); err != nil {
+		return f.faults.note(err)
+	}
+	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
+	f.set(upload, nil)
+	if err := f.disk.Rename(c.path(), doubtPath(c.label)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.set(upload, c)
+		return f.faults.note(err)
+	}
+	bytes := c.bytes.Swap(goneBytes)
+	f.chargeInDoubt(c.label, bytes)
+	f.budget.ReleaseFloor(bytes)
+	return f.faults.note(errors.Join(f.disk.SyncDir(doubtDir), f.disk.SyncDir(c.dir())))
+}
+
+// InDoubt lists the files that are in doubt, oldest first.
+func (f *Floor) InDoubt() []Label {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.SortedFunc(maps.Keys(f.inDoubt), func(a, b Label) int { return cmp.Compare(a.Until, b.Until) })
+}
+
+// KeepInDoubt sets aside a file that was in doubt, so that it no longer makes way.
+func (f *Floor) KeepInDoubt(label Label) error {
+	defer f.lockStripe(label.Upload)()
+	if err := f.renameAside(doubtPath(label), label); err != nil {
+		return fmt.Errorf("keep %s: %w", doubtPath(label), err)
+	}
+	bytes := f.forgetInDoubt(label)
+	f.budget.addFloor(bytes)
+	f.mu.Lock()
+	f.aside[label] = bytes
+	f.mu.Unlock()
+	return f.faults.note(errors.Join(f.disk.SyncDir(asideDir), f.disk.SyncDir(doubtDir)))
+}
+
+// RemoveInDoubt deletes a file that was in doubt.
+func (f *Floor) RemoveInDoubt(label Label) error {
+	if err := f.disk.Remove(doubtPath(label)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return f.faults.note(err)
+	}
+	f.forgetInDoubt(label)
+	return nil
+}
+
+// makeWayInDoubt deletes files in doubt, oldest first, until the floor has its room.
+func (f *Floor) makeWayInDoubt() {
+	for _, label := range f.InDoubt() {
+		if !f.budget.doubtIsInTheWay() || f.Stalled() {
+			return
+		}
+		_ = f.RemoveInDoubt(label) // the next may do instead
+	}
+}
+
+func (f *Floor) chargeInDoubt(label Label, bytes int64) {
+	f.mu.Lock()
+	more := bytes - f.inDoubt[label]
+	f.inDoubt[label] = bytes
+	f.mu.Unlock()
+	f.budget.addInDoubt(more)
+}
+
+func (f *Floor) forgetInDoubt(label Label) (bytes int64) {
+	f.mu.Lock()
+	bytes = f.inDoubt[label]
+	delete(f.inDoubt, label)
+	f.mu.Unlock()
+	f.budget.addInDoubt(-bytes)
+	return bytes
+}
+
+// recountInDoubt is recountAside for these files. One whose size can't be read is charged nothing, or it would make others go.
+func (f *Floor) recountInDoubt() {
+	known := f.InDoubt()
+	if len(known) == 0 && f.doubtListed.Load() {
+		return
+	}
+	names, err := f.disk.List(doubtDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	f.doubtListed.Store(true)
+	slices.Sort(names)
+	for _, label := range known {
+		if _, there := slices.BinarySearch(names, label.String()); !there {
+			f.forgetInDoubt(label)
+		}
+	}
+	for _, name := range names {
+		if label, ok := parseLabel(name); ok && !f.isWeighedInDoubt(label) {
+			stamp, _ := f.disk.Stat(doubtPath(label))
+			f.chargeInDoubt(label, f.budget.Footprint(stamp.Bytes))
+		}
+	}
+}
+
+func (f *Floor) isWeighedInDoubt(label Label) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.inDoubt[label] > 0
+}

@@ -1,0 +1,71 @@
+package store_test
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+)
+
+func mustDoubt(t *testing.T, floor *store.Floor, id byte, size int) store.Label {
+	t.Helper()
+	rec, _ := mustSave(t, floor, id, size)
+	label, _ := floor.Label(rec.Upload)
+	if err := floor.Doubt(rec.Upload); err != nil || floor.Has(rec) {
+		t.Fatalf("it is still a floor copy: %v", err)
+	}
+	return label
+}
+
+func TestAFileInDoubtOutlastsDemandCopiesButMakesWayForTheFloor(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	mustDoubt(t, open(t, disk.Mount(), 3000), 1, 1000)
+	disk.LosePower(false)
+	budget := store.NewBudget(3000)
+	budget.OnPressure(budget.ReleaseDemand)
+	floor, err := store.OpenFloor(disk.Mount(), budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if budget.ReserveDemand(2001) || !budget.ReserveDemand(2000) || floor.Usage().Floor != 0 {
+		t.Fatalf("with 1,000 bytes in doubt, the budget has %+v", floor.Usage())
+	}
+
+	mustSave(t, floor, 2, 2000)
+	if len(disk.Files("in-doubt/")) != 1 {
+		t.Fatalf("demand copies could have made the room, and the disk has %v", disk.Paths())
+	}
+	mustSave(t, floor, 3, 1000)
+	if len(floor.InDoubt()) > 0 || disk.Used() != 3000 {
+		t.Errorf("the floor is full, and the disk has %v", disk.Paths())
+	}
+}
+
+func TestAFileInDoubtThatIsKeptMakesWayForNothing(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 3000)
+	if err := floor.KeepInDoubt(mustDoubt(t, floor, 1, 1000)); err != nil {
+		t.Fatal(err)
+	}
+	rec, content := version(2, 2001)
+	if err := save(floor, rec, content); !isNoRoom(err) || len(disk.Files("set-aside/")) != 1 {
+		t.Errorf("a save gave %v, and the disk has %v", err, disk.Paths())
+	}
+	mustSave(t, floor, 3, 2000)
+}
+
+func TestAFileInDoubtThatTheOperatorRemovesGivesItsRoomBack(t *testing.T) {
+	mount := storetest.New(1 << 20).Mount()
+	budget := store.NewBudget(3000)
+	floor, err := store.OpenFloor(mount, budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := mount.Remove("in-doubt/" + mustDoubt(t, floor, 1, 1000).String()); err != nil {
+		t.Fatal(err)
+	}
+	floor.Tidy()
+	if len(floor.InDoubt()) > 0 || budget.Free() != 3000 {
+		t.Errorf("it knows of %v, and has %d bytes free", floor.InDoubt(), budget.Free())
+	}
+}
