@@ -49,10 +49,21 @@ func TestAnOlderFormatsLabelIsRaisedSoThatItsReleaseRefusesTheDisk(t *testing.T)
 
 func TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain(t *testing.T) {
 	t.Parallel()
+	expectRefilled(t, Config.LedgerDir)
+}
+
+func TestABoxWhoseDataDirectoryIsDeletedUnderItKeepsALedgerAgain(t *testing.T) {
+	t.Parallel()
+	expectRefilled(t, func(c Config) string { return c.DataDir })
+}
+
+// expectRefilled deletes one of a running box's folders. It moves it first, so that the box adds nothing to it meanwhile.
+func expectRefilled(t *testing.T, folder func(Config) string) {
 	n := newNetwork(t)
 	n.publish("depot-1", "maps/north", []byte("north"))
 	quay := n.configs["quay-1"]
-	if err := os.Rename(quay.LedgerDir(), filepath.Join(t.TempDir(), "lost")); err != nil {
+	lost := filepath.Join(t.TempDir(), "lost")
+	if err := errors.Join(os.Rename(folder(quay), lost), os.RemoveAll(lost)); err != nil {
 		t.Fatal(err)
 	}
 	n.eventually("it has a ledger on its disk", func() bool {

@@ -6,7 +6,7 @@
 
 **Cause.** That fix covered the floor. The log and the seat make their next files by path, which worked since a `ledger/` was there.
 
-**Fix.** Neither begins a file unless its path still leads to the one that it is to follow. By reading, a snapshot that is taken meanwhile is still saved by path, and is then an old disk's.
+**Fix.** Neither begins a file unless its path still leads to the one that it is to follow. A snapshot that is taken meanwhile had [a fix of its own](snapshot-saved-under-the-mount.md).
 
 **Test.** `TestALogBeginsNoSegmentInAFolderThatStandsInForItsOwn` in `internal/ledger/chain`, which fails without the fix.
 

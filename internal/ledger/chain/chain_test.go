@@ -144,3 +144,19 @@ func TestALogBeginsNoSegmentInAFolderThatStandsInForItsOwn(t *testing.T) {
 		t.Errorf("with its folder back: %v", err)
 	}
 }
+
+func TestALogThatASnapshotHasEmptiedBeginsNoSegmentWhileItsVolumeIsAway(t *testing.T) {
+	runs, _ := history(2, 10)
+	dir, l := written(t, runs[:1])
+	if err := l.Restart(runs[0].Head.Position); err != nil {
+		t.Fatal(err)
+	}
+	volume := filepath.Dir(dir)
+	if err := errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(volume + ".away")
+	if l.Append(runs[1]) == nil {
+		t.Error("a run was taken that the volume's return would hide")
+	}
+}

@@ -31,7 +31,8 @@ var ErrForgotten = errors.New("the log does not reach back that far")
 
 // A Log is the recent end of the chain, on disk. Appending costs one write and no fsync.
 type Log struct {
-	dir string
+	dir  string
+	home durable.Home
 
 	// syncing is taken before mu. It keeps segments open while they are synced, without holding up appends.
 	syncing sync.Mutex
@@ -64,7 +65,7 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir}
+	l := &Log{dir: dir, home: durable.HomeOf(dir)}
 	for _, file := range files {
 		after, err := strconv.ParseUint(file.Name(), 16, 64)
 		if err != nil {
@@ -143,6 +144,9 @@ func (l *Log) Append(run Run) error {
 }
 
 func (l *Log) beginSegment() error {
+	if err := l.home.Check(); err != nil {
+		return err
+	}
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
 		if err := last.file.CheckAt(l.path(last.after)); err != nil {

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // A spool keeps pages on disk, each in a file named for its hash. Nothing is synced, since each is checked when it is read.
 // It has room only for the pages of its latest manifest, and of the one before, which others may still be fetching.
 type spool struct {
-	dir string
+	dir  string
+	home durable.Home
 
 	mu      sync.Mutex
 	current manifest
@@ -24,7 +26,9 @@ type spool struct {
 	used                 time.Time
 }
 
-func newSpool(dir string) *spool { return &spool{dir: dir, used: time.Now()} }
+func newSpool(dir string) *spool {
+	return &spool{dir: dir, home: durable.HomeOf(dir), used: time.Now()}
+}
 
 func (s *spool) path(page hash) string { return filepath.Join(s.dir, hex.EncodeToString(page[:])) }
 
@@ -86,6 +90,9 @@ func (s *spool) write(page hash, data []byte) error {
 	s.mu.Lock()
 	s.used = time.Now()
 	s.mu.Unlock()
+	if err := s.home.Check(); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ type file struct {
 // A Store is some tables, in one file.
 type Store struct {
 	path string
+	home durable.Home
 
 	// fileMu is taken before mu, by whatever works on the file for long.
 	fileMu sync.Mutex
@@ -99,7 +100,7 @@ func Open(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{path: path, fresh: new(buffer), flushing: new(buffer), halt: func(why string) { panic(why) }}
+	s := &Store{path: path, home: durable.HomeOf(path), fresh: new(buffer), flushing: new(buffer), halt: func(why string) { panic(why) }}
 	s.file.Store(db)
 	if found == nil {
 		found = s.readLinks(new(buffer))
@@ -316,6 +317,9 @@ func (s *Store) Replace(with *Store, swapped func(*View)) error {
 	trusted := [2]links{with.readLinks(new(buffer))}
 	s.fileMu.Lock()
 	defer s.fileMu.Unlock()
+	if err := s.home.Check(); err != nil {
+		return err
+	}
 	if err := with.Close(); err != nil {
 		return err
 	}

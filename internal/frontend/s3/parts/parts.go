@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/s3/payload"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 const (
@@ -94,6 +95,7 @@ type upload struct {
 // A Store holds one box's unfinished uploads.
 type Store struct {
 	dir    string
+	home   durable.Home
 	budget Budget
 
 	mu      sync.Mutex
@@ -103,11 +105,14 @@ type Store struct {
 
 // Open makes a Store in dir, and clears away what an earlier run left there.
 func Open(dir string, budget Budget) (*Store, error) {
-	return &Store{dir: dir, budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
+	return &Store{dir: dir, home: durable.HomeOf(dir), budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
 }
 
 // Begin starts an upload, and returns its ID.
 func (s *Store) Begin(plan Plan) (string, error) {
+	if err := s.home.Check(); err != nil {
+		return "", err
+	}
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return "", err
 	}
@@ -166,6 +171,9 @@ func (s *Store) fitsLocked(u *upload, part Part) error {
 }
 
 func (s *Store) write(part *Part, body io.Reader) error {
+	if err := s.home.Check(); err != nil {
+		return err
+	}
 	file, err := os.CreateTemp(s.dir, "part-")
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -134,5 +135,20 @@ func TestAPartThatRotsIsNotPublished(t *testing.T) {
 	defer joined.Close()
 	if _, err := io.ReadAll(joined); err == nil {
 		t.Fatal("the part was read to its end")
+	}
+}
+
+func TestNoPartIsTakenWhileTheVolumeIsAway(t *testing.T) {
+	r := newRig(t)
+	volume := filepath.Dir(r.dir)
+	if err := errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(r.dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(volume + ".away")
+	if r.put(1, 4, strings.NewReader("part")) == nil {
+		t.Error("a part was taken that the volume's return would hide")
+	}
+	if _, err := r.Begin(Plan{Name: "b/other"}); err == nil {
+		t.Error("an upload was begun")
 	}
 }
