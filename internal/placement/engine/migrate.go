@@ -65,6 +65,7 @@ func (e *Engine) claim(c claim) {
 
 // sendClaims sends each claim to the version's nearest floor copy. So each floor copy hears from
 // the readers that it would serve, and the three don't all chase the same crowd.
+// An ordinary box in a site with no floor copy tells the rover too, since no other may come to it.
 func (e *Engine) sendClaims(ctx context.Context) {
 	for {
 		select {
@@ -80,26 +81,31 @@ func (e *Engine) sendClaims(ctx context.Context) {
 
 // sendClaim sends a notice, which may be relayed. Every reader of a hot object claims it, and they must not all dial its holders.
 func (e *Engine) sendClaim(rec object.Record, c claim) {
-	var to roster.Box
+	var nearest roster.Member
 	shortest := time.Duration(math.MaxInt64)
 	for _, box := range e.Locator.Holders(rec) {
 		m, _ := e.Catalog.Roster().Lookup(box)
 		rtt, measured := e.Net.RTT(m.Site)
 		if m.Site == e.self.Site {
-			to = box
+			nearest = m
 			shortest = 0
 		} else if measured && rtt < shortest && !e.Net.Link(box).Suspect {
-			to = box
+			nearest = m
 			shortest = rtt
 		}
 	}
-	if to == "" {
+	if nearest.Box == "" {
 		return
 	}
 	e.claimSets.mu.Lock()
 	e.claimSets.made.Add(c.Version, e.now())
 	e.claimSets.mu.Unlock()
-	e.Net.Send(to, peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: wire.Encode(c)})
+	notice := peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: wire.Encode(c)}
+	e.Net.Send(nearest.Box, notice)
+	rover := placement.Rover(rec.Holders, e.Catalog.Roster())
+	if !e.self.Trusted && nearest.Site != e.self.Site && rover != "" && rover != nearest.Box && !e.Net.Link(rover).Suspect {
+		e.Net.Send(rover, notice)
+	}
 }
 
 // confirmClaim says whether this box has lately claimed a version.
@@ -137,7 +143,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 			e.claimSets.open.Add(c.Version, claimSet)
 		}
 		box, reason := claimSet.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
-		if to, ok := members.Lookup(box); ok {
+		if to, ok := members.Lookup(box); ok && e.mayFollow(rec.Version, to) {
 			select {
 			case e.moves <- move{rec: rec, to: to, reason: reason}:
 				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
@@ -146,6 +152,12 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 		}
 	}
 	return nil, nil
+}
+
+// mayFollow reports whether this box's floor copy may move on another box's word about its demand.
+func (e *Engine) mayFollow(v object.Version, to roster.Member) bool {
+	rec, _ := e.Catalog.Lookup(v)
+	return to.Trusted || placement.Rover(rec.Holders, e.Catalog.Roster()) == e.self.Box
 }
 
 // moveFloors has custody hand floor copies on.
@@ -172,7 +184,7 @@ func (e *Engine) move(ctx context.Context, m move) {
 			return // that site has its floor copy already
 		}
 	}
-	if !e.didClaim(ctx, m) {
+	if !e.didClaim(ctx, m) || !e.mayFollow(m.rec.Version, m.to) { // the names may have changed since
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)

@@ -23,6 +23,8 @@ const (
 	maxClaims = 256
 	// diskShare is the most of a disk that one floor copy may move in to. Any more would cost that site's other readers more than it saves.
 	diskShare = 1.0 / 16
+	// floorNames is how many holders a version has at rest.
+	floorNames = 3
 )
 
 // Claim counts a client's read of an object's start. Now and then, if such reads are steady, it returns how many come
@@ -44,6 +46,20 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 		return 0
 	}
 	return float64(reads) / took.Seconds()
+}
+
+// Rover is the holder whose copy may follow an ordinary box's demand, if there is one. Nothing can check a claim, so if every copy
+// followed them, three stolen boxes could draw all three. It is the last name, and whoever takes its copy is then the last.
+// There is none while a version has other names than its floor's, or a thief could fall silent and have its stand-in drawn too.
+func Rover(names []roster.Box, members *roster.Roster) roster.Box {
+	names = slices.DeleteFunc(slices.Clone(names), func(box roster.Box) bool {
+		_, enrolled := members.Lookup(box)
+		return !enrolled
+	})
+	if len(names) != floorNames {
+		return ""
+	}
+	return names[floorNames-1]
 }
 
 // A Claim is one box's steady demand for a version.

@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +41,44 @@ func TestSteadyDemandDrawsACloneThenTheFloorAndTheCloneGoesWhenItStops(t *testin
 		time.Sleep(10 * time.Second)
 		if got := r.held("f", menu); got != 0 {
 			t.Errorf("%d bytes outlived the idle time", got)
+		}
+	})
+}
+
+// Nothing can tell these three from stolen boxes that make their readers up.
+func TestOrdinaryBoxesDrawOnlyOneOfAVersionsFloorCopies(t *testing.T) {
+	scenario(t, brisk(9, 1), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "b0", "e0", "h0")
+		var crowds sync.WaitGroup
+		for box, reads := range map[roster.Box]int{"a0": 1, "d0": 1, "i0": 8} {
+			for range reads {
+				crowds.Go(func() { r.demand(box, menu.Name, 17*time.Second) })
+			}
+		}
+		crowds.Wait()
+		if got := r.moved(); !slices.Equal(got, []string{"b/menu to i0"}) {
+			t.Errorf("moves: %v", got)
+		}
+	})
+}
+
+func TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "c0", "b0", "a0")
+		r.demand("f1", menu.Name, 17*time.Second)
+		if got := r.moved(); !slices.Equal(got, []string{"b/menu to f1"}) {
+			t.Errorf("moves: %v", got)
+		}
+	})
+}
+
+func TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
+		r.name(menu, "a0", "b0", "c0", "d0")
+		r.demand("f1", menu.Name, 30*time.Second)
+		if len(r.moved()) > 0 {
+			t.Errorf("moves: %v", r.moved())
 		}
 	})
 }

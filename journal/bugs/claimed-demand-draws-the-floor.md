@@ -1,0 +1,19 @@
+# claimed-demand-draws-the-floor: three stolen boxes could draw all three copies of any version, by claiming readers
+
+**Found by** the developer of the fix for [holder-sponsors-accomplices](holder-sponsors-accomplices.md), in attacking it.
+
+**Showed.** In simulated time. Three ordinary boxes each claimed steady demand of a different holder, and each holder handed its copy on. Stolen, they could then have thrown all three away. No box had to fail.
+
+**Cause.** Nothing can check a claim, and every floor copy followed one.
+
+**Fix.** Only one of a version's copies follows ordinary boxes' demand: that of the last name, the *rover*. Whoever takes it is then the last name, so the other two never move for a claim.
+There is no rover while a version has more than three names, or a thief could fall silent and have its stand-in drawn too. An ordinary box tells the rover of its demand, as well as the nearest copy.
+
+**Open.** When an honest holder is drained, evened out or revoked, its successor is the last name, and can be drawn in its turn. So thieves gain one more copy for each such change. To prevent
+that, a record would have to say which name came by demand. No attempt was made.
+
+**Test.** `TestOrdinaryBoxesDrawOnlyOneOfAVersionsFloorCopies` and `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` in `internal/read/delivery` fail without the fix.
+`TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer` shows that demand still draws a copy.
+
+**Cost.** None where every box is trusted. Otherwise two distant crowds share one moving floor copy, where each could have had its own, and it moves only for a clear majority of both. Their clones are as before.
+A version whose dead holder has not been revoked follows no ordinary box. A claim may be two notices. A holder on an earlier build still follows any claim.
