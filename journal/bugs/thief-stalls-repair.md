@@ -13,14 +13,13 @@ that lets go waits only for the names of those who stay to spread, which is what
 the names are full, a named box is recruited first. A drain's next try does without a holder that didn't vouch. An audit wants the word of two
 holders, treats one that stays alone for 90 s as silent, and asks no recipient twice.
 
-**Open.** A stand-in is found to be slow only when it answers, so the first 32 copies still wait a minute for a thief. No attempt was made. To ask a second
-box sooner would double the copying behind a thin link, where an honest stand-in is as slow.
+A stand-in was still found to be slow only when it answered, so the first 32 copies waited a minute. Now a repair gives its first choice 15 s, besides the time for the bytes, and then asks the next.
+A box that is named, or known to be slow, and every later choice, has the full time. So behind a thin link only the copies that were under way are tried twice, once in ten minutes.
 
 **Test.** `stall_test.go` in `internal/custody/repair`, whose tests of thieves fail without the fix. There is no outside case.
-`TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp` shows what is open, and is expected to fail.
 
 **Cost.** An audit asks two holders where it asked one, so it takes twice as long to come round. A slow honest stand-in is passed over too, which
-spreads a copyset's versions. A thief still delays the first 32 copies by a minute, and by vouching for a copy that it has thrown away it still costs
+spreads a copyset's versions. A thief still delays the first 32 copies by 15 s, or by a minute if it is a holder that is owed them back, and by vouching for a copy that it has thrown away it still costs
 that one copy, which no challenge can prevent, since it can fetch the bytes to order.
 
 **Attack.** An independent check read the count against `move.pml`. Each witness must be named and not resigning when it answers, as there. Its name

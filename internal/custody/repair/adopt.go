@@ -56,8 +56,14 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
 	err := errNoRecruit(h)
 	needless := 0
-	for _, m := range rp.recruitedLast(h, boxes) {
-		err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent)
+	for i, m := range rp.recruitedLast(h, boxes) {
+		patience := adoptionTime(h.size)
+		if i == 0 && len(boxes) > 1 && rp.isUntriedStandIn(h, m.Box) {
+			patience = firstPatience + transferTime(h.size)
+		}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		err = rp.askToAdopt(asking, h, m.Box, from, fillPercent)
+		cancel()
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
 			rp.nameRecruit(ctx, h, m.Box)

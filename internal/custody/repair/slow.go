@@ -14,6 +14,9 @@ import (
 const (
 	// slowAnswer is how long a box may take over a question, or over a copy besides the time for its bytes, before it is slow.
 	slowAnswer = 5 * time.Second
+	// firstPatience is how long a repair waits for its first choice of a stand-in, besides the time for the bytes. That box is then slow,
+	// and is given its full time if it is asked again. So a thin link costs one more try at the copies that were under way, and no more.
+	firstPatience = 3 * slowAnswer
 	// slowFor is how long that is held against it.
 	slowFor = 10 * time.Minute
 )
@@ -36,6 +39,13 @@ func (rp *Repairer) timeAnswer(box roster.Box, began time.Time, bytes int64) {
 func (rp *Repairer) isSlowLocked(box roster.Box) bool {
 	co := rp.coHolders[box]
 	return co != nil && time.Since(co.dawdled) < slowFor
+}
+
+// isUntriedStandIn reports whether a box has no name for a version, and is not known to be slow.
+func (rp *Repairer) isUntriedStandIn(h *holding, box roster.Box) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return h.standing(box) != custody.Named && !rp.isSlowLocked(box)
 }
 
 // slowLast moves the slow boxes to the end. One that is owed its copy back keeps its place, unless it has run out of time altogether.

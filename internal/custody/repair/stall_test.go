@@ -49,7 +49,6 @@ func TestAStandInThatStaysJustInsideItsTimeHoldsARepairUpOnlyOnce(t *testing.T) 
 	})
 }
 
-// This is expected to fail: see journal/bugs/thief-stalls-repair.md.
 func TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp(t *testing.T) {
 	late := false
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
@@ -63,7 +62,7 @@ func TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp(t *testing.T) {
 		})
 	})
 	if late {
-		t.Skip("known bug: thief-stalls-repair: the first copies wait for the thief")
+		t.Error("the first copies wait for the thief")
 	}
 }
 
