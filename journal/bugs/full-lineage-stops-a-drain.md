@@ -12,7 +12,7 @@ names itself when a lineage is full. If no other answers, that lineage may have 
 **Test.** `TestADrainEndsThoughTheDeadHaveFilledALineage` in `internal/custody/repair`, and `TestALineageLeavesRoomForOthersUnlessTheyAreAllSilent` in `internal/ledger/naming`.
 
 **Cost.** Such a name waits for a second request. The leader calls each box at most once a minute, and at most 1,024 in that time. While it hears neither honest holder, a stolen one
-with more than five accomplices can leave them one free place, where it was four. The accomplices still count as one copy. Eight dead names stop a drain until one is revoked. Before lineages it was nine.
+with more than five accomplices can leave them one free place, where it was four. The accomplices still count as one copy. [Eight dead names stop a drain](dead-names-stop-a-drain.md) until one is revoked. Before lineages it was nine.
 
 **Attack.** An independent tester drained a holder after seven deaths, and after five with the leader killed during the drain. Both ended within 20 s, and when the five
 came back the version was on three boxes again. Both tests fail without the fix. No stolen box was tried.

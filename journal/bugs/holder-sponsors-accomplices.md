@@ -15,13 +15,21 @@ boxes look to each other like a thief and its accomplice. A trusted judge could 
 to the first that will take it in an order that depends only on the version and the roster. Both come to the same box, so it is seconded. Against a thief, the honest copy moves once and stays.
 That is an ordinary move, and a count now has only fewer witnesses to choose from, so the Spin models stand.
 
-**Open.** The bug is narrowed, and not gone. Honest holders can still choose a stolen box, and two stolen lineages can second any number. With two accomplices picked at random, and both honest holders
-killed in turn, the version was lost in 4 runs of 40 among 30 sites, in 6 of 40 among ten sites of three, and in 30 of 40 among 8 boxes. Thieves can better those odds:
-[by being site-mates](stolen-site-stands-in-for-itself.md), by claiming demand, or, by reading, by naming an accomplice between being chosen and being seconded.
+Thieves could still better their odds. They can no longer do so [by claiming demand](claimed-demand-draws-the-floor.md), [by being site-mates](stolen-site-stands-in-for-itself.md), or
+[by choosing whom to name](thieves-steer-a-stand-in.md).
+
+**Open.** Honest holders can still choose a stolen box by chance, and no rule can prevent that. Until the last honest copy has gone, a stolen box can do all that an honest one does, and keep the bytes too.
+So a rule chooses among the stolen and the honest alike, and a version must come to rest on exactly three boxes. With eight boxes, one stolen holder and two more stolen among the other five, the first stand-in
+is stolen for two placings of the thieves in five, whatever the rule. The second death then takes the last real copy. With the accomplices picked at random, the version was lost in 128 runs of 300, which is that.
+The brief's promises are for boxes that crash, pause, restart or are cut off. SECURITY.md promises only that honest holders choose each stolen box, or two stolen ones the third.
+
+One case is against that, and could be mended. A holder counts all of its own lineage. So if it has chosen a stolen box by chance, and the other holder is dead too, it counts an accomplice that this box names.
+To tell those apart, a record would have to say who sponsored each name, and not only its lineage. No attempt was made. While the other holder lives it gains the thief nothing, since the accomplice goes with the box that is seconded.
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
-`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, in some two runs of three, and is expected to fail.
+`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, as chance has it, and is expected to fail.
+So is `TestALastHolderDoesNotCountWhomItsStandInHasNamed`.
 
 **Cost.** None where every box is trusted. A repair by an ordinary box takes a second entry in the ledger: 1,400 copies were replaced 102 s after a death, where it was 82 s.
 Holders that choose differently keep a fourth copy until there is a leader, and then make a fifth. A record has one more field. A box that applied a name on an earlier

@@ -7,9 +7,12 @@ dies and is not replaced, which leaves one real copy.
 
 **Cause.** Nobody sponsors falsely. The honest holders choose the site-mate themselves, to keep the copy near its readers, and the floor allows two copies in one site.
 
-**Open.** Lineages don't help, since the choice is an honest one. To count one box of each site would leave a network of two sites with no floor. No
-other attempt was made. It takes two stolen boxes in one site, and then the loss of both honest holders before they are revoked.
+**Fix.** Boxes that stand together are stolen together. So the site of an ordinary holder that is missing, whatever it says of its copy, comes after every other site that has no copy.
+A trusted holder's site-mate still stands in for it, and a box that is drained still hands on to its own.
 
-**Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair`, which is expected to fail.
+**Open.** In a network of just three sites, the missing holder's is still chosen. No other choice is safer there: whichever site gives the stand-in then has two of the four names,
+and may be the stolen one. To count one box of each site was weighed and not tried. It would keep four copies of versions that are rightly in two sites, as where one site has most of the disk.
 
-**Cost.** None.
+**Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` is expected to fail.
+
+**Cost.** A dead ordinary box's copies leave its site, and come back only by demand or to even the disks out. During an upgrade an old holder and a new one may choose different stand-ins, which the lot settles.

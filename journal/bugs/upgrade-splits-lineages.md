@@ -14,7 +14,7 @@ An old leader's entry has none, and makes no junior. A leader also records a sec
 
 **Cost.** An entry of namings has one more field, which an old box passes over. A name that is added under an old leader counts as it did before lineages, at every box.
 So does one that the leader applied before it was upgraded, from the record's next change. By reading, one case is left: under an upgraded leader two holders choose different stand-ins,
-and one of those is still old. It doesn't know to move by lot, so a fourth copy can stay until the record's names next change.
+and one of those is still old. It doesn't know to move by lot, so a fourth copy stays until it is upgraded and [is told](fourth-copy-outlasts-an-upgrade.md).
 
 **Attack.** An independent tester upgraded 13 boxes from 903b918 with a death halfway, once with the voters last and once with them first. All 120 versions came to rest
 on three boxes both times. Each test fails without its part of the fix.

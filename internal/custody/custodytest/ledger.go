@@ -25,6 +25,8 @@ type Log struct {
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.Version
+	// upgraded has the position up to which a box applied names without their lineages.
+	upgraded map[roster.Box]object.Version
 }
 
 // Refuse has hook decide the fate of each Commit: whether it happens, and what the publisher is told. nil ends that.
@@ -78,11 +80,15 @@ func (v *view) advance(to object.Version) {
 	defer v.applying.Unlock()
 	v.log.mu.Lock()
 	changes := v.log.changes
+	upgraded := v.log.upgraded[v.net.Self().Box]
 	now := ledgerTime()
 	v.log.mu.Unlock()
 	for _, c := range changes[v.Position():max(v.Position(), min(to, object.Version(len(changes))))] {
 		v.mu.Lock()
 		v.position++
+		if v.position <= upgraded {
+			c.Renamed.Lineages = nil
+		}
 		if c.Released {
 			delete(v.records, c.Record.Version)
 		} else if c.Renamed.Version != 0 {

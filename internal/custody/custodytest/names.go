@@ -32,6 +32,17 @@ func (l *Log) Lineages(rec object.Record) object.Lineages {
 	return present.Lineages
 }
 
+// WithoutLineages has a box apply the names that are recorded meanwhile as a build from before lineages would.
+func (l *Log) WithoutLineages(box roster.Box, meanwhile func()) {
+	l.mu.Lock()
+	l.upgraded = map[roster.Box]object.Version{box: everything}
+	l.mu.Unlock()
+	meanwhile()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.upgraded[box] = object.Version(len(l.changes))
+}
+
 // Announcers lists the boxes that announce an unrecorded copy of a version, in alphabetical order.
 func (l *Log) Announcers(rec object.Record) (boxes []roster.Box) {
 	l.mu.Lock()
@@ -77,6 +88,10 @@ func (l *Log) rename(n catalog.Naming) {
 		return box != "" && !enrolled
 	}
 	rec, allowed := n.Apply(before, object.Version(len(l.changes)+1), isTrusted, isRemoved)
+	if found && !allowed && n.MaySecond(before, isTrusted) { // its entry still has the leader's lineages
+		rec = before
+		allowed = true
+	}
 	if found && allowed && !l.leaderless {
 		l.changes = append(l.changes, ledger.Change{Renamed: rec, Added: !slices.Contains(before.Holders, n.Box)})
 	}

@@ -1,12 +1,14 @@
 package repair_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -148,6 +150,27 @@ func TestDisputedCopiesMeetThoughEveryOtherBoxIsNearlyFull(t *testing.T) {
 	})
 }
 
+func TestADisputeEndsThoughOneSideWasNamedOnABuildFromBeforeLineages(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		dead := rec.Holders[0]
+		standIns := n.Names(rec.Holders...)
+		lot := custody.Situation{Version: rec.Version, Self: "tiny", Reports: []custody.Report{{Member: roster.Member{Box: "tiny"}}}}
+		best := without(custody.Boxes(lot.Lot(n.Roster(), nil)), rec.Holders...)[0]
+		old := without(standIns, best)[0]
+		n.Crash(dead)
+		n.Log.WithoutLineages(old, func() {
+			for i, standIn := range []roster.Box{old, best} {
+				n.Sponsor(rec, rec.Holders[1+i], standIn)
+				n.Order(rec.Holders[1+i], standIn, rec)
+			}
+			time.Sleep(3 * deadline)
+			expectCopies(t, n, rec, custody.FloorBoxes+1, dead)
+		})
+		time.Sleep(15 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, dead)
+	})
+}
+
 func TestADrainEndsThoughTheDeadHaveFilledALineage(t *testing.T) {
 	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
 		var dead []roster.Box
@@ -163,23 +186,79 @@ func TestADrainEndsThoughTheDeadHaveFilledALineage(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/stolen-site-stands-in-for-itself.md.
-func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
-	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
-		thief := rec.Holders[0]
-		stolen := siteOf(n, thief)
-		for _, box := range stolen {
-			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+// This is expected to fail: see journal/bugs/dead-names-stop-a-drain.md.
+func TestADrainEndsThoughTheDeadHaveFilledARecord(t *testing.T) {
+	var err error
+	amongOrdinary(t, 16, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		var dead []roster.Box
+		for range catalog.MaxHolders - custody.FloorBoxes {
+			dead = append(dead, without(n.Holding(rec), dead...)[0])
+			n.Crash(dead[len(dead)-1])
+			time.Sleep(3 * deadline)
 		}
-		n.Crash(thief)
-		time.Sleep(2 * deadline)
-		n.Steal(thief, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(thief)})
-		n.Crash(rec.Holders[1])
-		time.Sleep(5 * deadline)
-		if honest := without(n.Holding(rec), append(stolen, rec.Holders[1])...); len(honest) < custody.FloorBoxes-1 {
-			t.Skipf("known bug: stolen-site-stands-in-for-itself: the only real copy is on %v", honest)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*deadline)
+		defer cancel()
+		err = n.Box(without(n.Holding(rec), dead...)[0]).Repairer.Drain(ctx)
+		if live := without(n.Holding(rec), dead...); len(live) < custody.FloorBoxes {
+			t.Errorf("the version is only on %v", live)
 		}
 	})
+	if err != nil {
+		t.Skipf("known bug: dead-names-stop-a-drain: %v", err)
+	}
+}
+
+// standInForItself steals a holder's site, which falls silent and comes back. An honest holder then dies. It returns the real copies left.
+func standInForItself(n *custodytest.Network, rec object.Record) []roster.Box {
+	thief := rec.Holders[0]
+	stolen := siteOf(n, thief)
+	for _, box := range stolen {
+		n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+	}
+	n.Crash(thief)
+	time.Sleep(2 * deadline)
+	n.Steal(thief, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(thief)})
+	n.Crash(rec.Holders[1])
+	time.Sleep(5 * deadline)
+	return without(n.Holding(rec), append(stolen, rec.Holders[1])...)
+}
+
+func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
+	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		if honest := standInForItself(n, rec); len(honest) < custody.FloorBoxes-1 {
+			t.Errorf("the only real copy is on %v", honest)
+		}
+	})
+}
+
+// This is expected to fail: see journal/bugs/stolen-site-stands-in-for-itself.md.
+func TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
+	var honest []roster.Box
+	amongOrdinary(t, 3, 3, func(_ *testing.T, n *custodytest.Network, rec object.Record) { honest = standInForItself(n, rec) })
+	if len(honest) < custody.FloorBoxes-1 {
+		t.Skipf("known bug: stolen-site-stands-in-for-itself: the only real copy is on %v", honest)
+	}
+}
+
+// This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.
+func TestALastHolderDoesNotCountWhomItsStandInHasNamed(t *testing.T) {
+	var honest []roster.Box
+	amongOrdinary(t, 8, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record) {
+		stolen := n.Names(rec.Holders...)[:2]
+		sponsor := rec.Holders[0]
+		for _, box := range stolen {
+			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+			n.Sponsor(rec, sponsor, box)
+			sponsor = box
+		}
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		time.Sleep(5 * deadline)
+		honest = without(n.Holding(rec), slices.Concat(stolen, rec.Holders[1:])...)
+	})
+	if len(honest) < custody.FloorBoxes-1 {
+		t.Skipf("known bug: holder-sponsors-accomplices: the only real copy is on %v", honest)
+	}
 }
 
 // This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.

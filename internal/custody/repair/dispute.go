@@ -22,9 +22,16 @@ func (rp *Repairer) betterByLot(s custody.Situation, staying []roster.Member) []
 	return slices.DeleteFunc(s.Lot(rp.cfg.Ledger.Roster(), staying), func(m roster.Member) bool { return rp.cfg.Net.Link(m.Box).Suspect })
 }
 
-// mustYield reports whether this box's copy is disputed, and may have somewhere better to go.
-func (rp *Repairer) mustYield(s custody.Situation, plan custody.Plan) bool {
-	return s.IsDisputed(plan) && len(s.Lot(rp.cfg.Ledger.Roster(), plan.Staying)) > 0
+// pressDispute moves this box's disputed copy, if it may have somewhere better to go. Otherwise its rival must move, and may not know:
+// one that was named while it ran a build from before lineages has none. So this box asks for its senior's name, which the record has.
+// That changes nothing, but its entry brings every box the leader's lineages.
+func (rp *Repairer) pressDispute(ctx context.Context, h *holding, s custody.Situation, plan custody.Plan) outcome {
+	if len(s.Lot(rp.cfg.Ledger.Roster(), plan.Staying)) > 0 {
+		rp.yield(h)
+		return failed
+	}
+	_ = rp.sponsor(ctx, h.version, s.Lineages.Of(s.Self), custody.WholeDiskPercent) // it is asked for again while the dispute lasts
+	return stuck
 }
 
 // yield has a disputed copy moved, unless too many are waiting. Either way the version will be reconciled again.

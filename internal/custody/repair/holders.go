@@ -258,6 +258,9 @@ func (rp *Repairer) others(h *holding) []roster.Box {
 // situation joins this box's beliefs with the answers that it has just had, which may be nil.
 func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report) custody.Situation {
 	members := rp.cfg.Ledger.Roster()
+	listed, _ := members.Lookup(rp.self.Box)
+	self := rp.self
+	self.Trusted = listed.Trusted // as the other holders see it, so that they choose alike
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	s := custody.Situation{
@@ -267,7 +270,7 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		NewNames:  h.newNames(),
 		NamesFull: len(h.names) >= catalog.MaxHolders || len(h.lineages.Sharing(h.names, rp.self.Box)) >= catalog.MaxPerLineage,
 		Lineages:  h.lineages,
-		Reports:   []custody.Report{{Member: rp.self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
+		Reports:   []custody.Report{{Member: self, CopyState: rp.copyStateLocked(h), Standing: h.standing(rp.self.Box)}},
 	}
 	for _, box := range rp.countedLocked(h) {
 		member, enrolled := members.Lookup(box)

@@ -169,7 +169,7 @@ const (
 	advanced                // at once: it is nearer to its floor
 	waiting                 // soon: nothing was tried
 	failed                  // after a backoff, with jitter, so that rivals fall out of step
-	stuck                   // after a backoff that grows longer: the disk would not remove the file
+	stuck                   // after a backoff that grows longer: the disk would not remove the file, or a rival will not move
 )
 
 func (rp *Repairer) finishReconciling(h *holding, changes int, o outcome) {
@@ -212,7 +212,7 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	}
 	believed := rp.situation(h, nil)
 	expected := rp.decide(h, believed)
-	if expected.Action == custody.Rest && rp.namesAgree(h) && !rp.hasReportedHolders(h) && !rp.mustYield(believed, expected) {
+	if expected.Action == custody.Rest && rp.namesAgree(h) && !rp.hasReportedHolders(h) && !believed.IsDisputed(expected) {
 		return settled
 	}
 	if !rp.isTimeToAsk(h, believed, expected) {
@@ -224,9 +224,8 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	var err error
 	switch plan.Action {
 	case custody.Rest:
-		if rp.mustYield(s, plan) {
-			rp.yield(h)
-			return failed
+		if s.IsDisputed(plan) {
+			return rp.pressDispute(ctx, h, s, plan)
 		}
 		if len(s.Reports) > custody.FloorBoxes || !rp.namesAgree(h) {
 			return failed // one that didn't vouch just now may soon, and won't say so; and a request for a name may be lost

@@ -137,15 +137,19 @@ func TestAHolderLeavesNoTurnToItsOwnRecruit(t *testing.T) {
 	}
 }
 
-func TestRecruitsAreTheBoxThatLostItThenASiteMateThenANewSite(t *testing.T) {
-	var all []roster.Member
-	for _, name := range strings.Fields("a1 a2 b1 c1 c2 d1 e1") {
-		all = append(all, member(name))
-	}
-	s := Situation{Reports: reports("a1 b1 c1:1m"), Emptied: "e1"}
-	got := Boxes(s.Recruits([]roster.Member{member("a1"), member("b1")}, all, func(roster.Member) bool { return true }))
-	if want := []roster.Box{"e1", "c2", "d1", "a2"}; !slices.Equal(got, want) {
-		t.Errorf("%v, not %v", got, want)
+func TestRecruitsAreTheBoxThatLostItThenATrustedHoldersSiteMateThenANewSite(t *testing.T) {
+	for trusted, want := range map[bool][]roster.Box{true: {"e1", "c2", "d1", "a2"}, false: {"e1", "d1", "c2", "a2"}} {
+		var all []roster.Member
+		for _, name := range strings.Fields("a1 a2 b1 c1 c2 d1 e1") {
+			m := member(name)
+			m.Trusted = trusted && name == "c1"
+			all = append(all, m)
+		}
+		s := Situation{Reports: reports("a1 b1 c1:1m"), Emptied: "e1"}
+		got := Boxes(s.Recruits([]roster.Member{member("a1"), member("b1")}, all, func(roster.Member) bool { return true }))
+		if !slices.Equal(got, want) {
+			t.Errorf("if c1 is trusted (%v): %v, not %v", trusted, got, want)
+		}
 	}
 }
 

@@ -59,18 +59,19 @@ func (s Situation) IsDisputed(p Plan) bool {
 
 // Lot lists, best first, the boxes that have a better right than this one to a disputed copy. The order depends only on the
 // version and the roster, so both sides come to the same box, and a stolen one is no likelier to be it than any other.
+// A rival that is not in the version's sample comes after all that are, or a thief would name its luckiest box.
 func (s Situation) Lot(r *roster.Roster, staying []roster.Member) []roster.Member {
 	staying = slices.DeleteFunc(slices.Clone(staying), func(m roster.Member) bool { return m.Box == s.Self })
 	self := s.reportOf(s.Self).Member
-	drawn := Sample(r, uint64(s.Version), sampledBoxes)
-	for _, spare := range s.Spares {
-		if !shares(drawn, spare.Member, boxOf) {
-			drawn = append(drawn, spare.Member)
-		}
-	}
-	holding := s.where(func(r Report) bool { return r.CopyState.MayHave() })
 	key := uint64(s.Version)
-	return byDisk(slices.DeleteFunc(drawn, func(m roster.Member) bool {
-		return m.Draining || !helps(staying, m) || shares(holding, m, boxOf) || diskScore(m, key) <= diskScore(self, key)
-	}), key)
+	drawn := byDisk(Sample(r, key, sampledBoxes), key)
+	sides := []roster.Member{self}
+	for _, spare := range s.Spares {
+		sides = append(sides, spare.Member)
+	}
+	undrawn := slices.DeleteFunc(sides, func(m roster.Member) bool { return shares(drawn, m, boxOf) })
+	order := slices.Concat(drawn, byDisk(undrawn, key))
+	better := order[:slices.Index(Boxes(order), self.Box)]
+	holding := s.where(func(r Report) bool { return r.CopyState.MayHave() })
+	return slices.DeleteFunc(better, func(m roster.Member) bool { return m.Draining || !helps(staying, m) || shares(holding, m, boxOf) })
 }
