@@ -25,6 +25,7 @@ const (
 	shopIndex      = shopBucket + "/index.html"
 	copiedBucket   = "copied" // by S3
 	mirrorBucket   = "mirror" // has an origin
+	ruledBucket    = "ruled"  // has a host name, and releases with rules
 	leasedBuckets  = "leased" // and a number; these alone do expire
 	cappedBuckets  = "capped" // and a number; each has a quota
 )
@@ -35,9 +36,10 @@ const attention = 1500 * time.Millisecond
 // longPause is one that a client cuts short when the load ends.
 const longPause = 10 * time.Second
 
-// isPassing is whether a name's versions are made or released by the network itself, so that the record has no list of them.
+// isPassing is whether a name's versions are made or released by the network itself, or by a deploy that is not the app's,
+// so that the record has no list of them.
 func isPassing(name string) bool {
-	return strings.HasPrefix(name, mirrorBucket) || strings.HasPrefix(name, leasedBuckets)
+	return strings.HasPrefix(name, mirrorBucket) || strings.HasPrefix(name, leasedBuckets) || strings.HasPrefix(name, ruledBucket)
 }
 
 // hasJudgedFloor is false for those too whose bytes are copied to other names, since files are told apart only by their bytes.
@@ -73,7 +75,8 @@ var (
 	// Slow names change about every half minute, so that their versions fall due, and are repaired and moved.
 	slowNames = slices.Concat(series("main/slow/%d", 14), series("kept/slow/%d", 6), series("expiring/slow/%d", 6),
 		series("main/slow/%d.txt", 4), series("main/mid/%d", 8), series("main/mid/%d.txt", 2), series("main/large/%d", 4), series("paid/open/%d", 6))
-	coldNames    = slices.Concat(series("main/cold/%d", 70), series("main/mid/cold%d", 10), series("main/huge/%d", 2), series("paid/open/cold%d", 8))
+	hugeNames    = series("main/huge/%d", 2)
+	coldNames    = slices.Concat(series("main/cold/%d", 70), series("main/mid/cold%d", 10), hugeNames, series("paid/open/cold%d", 8))
 	deletedNames = slices.Concat(series("main/deleted/%d", 10), series("main/mid/deleted%d", 2))
 	racedNames   = series("main/raced/%d", 3)
 	offerNames   = series(shopBucket+"/offer/%d", 4)
@@ -253,6 +256,13 @@ func (t *trial) startClients() {
 			t.loop(0.4, t.caller(fmt.Sprint("caller", i)))
 		}
 	}
+	t.loop(0.3, t.navigator)
+	t.loop(0.1, t.balancer)
+	t.loop(6, t.webmaster())
+	for i := range 2 {
+		t.loop(0.2, t.visitor(fmt.Sprint("visitor", i)))
+		t.loop(1, t.settler)
+	}
 }
 
 // A rider reads the newest versions, one request at a time, and changes box at every read.
@@ -279,7 +289,11 @@ func (r *rider) step(d dice) {
 	if r.last == "" || d.chance(0.6) { // otherwise stay on one name, where going backwards would show
 		r.last = pick(d, r.names)
 	}
-	op, x := r.readOf(r.last, d)
+	r.readAt(r.readerBox(d), r.last, d)
+}
+
+func (r *rider) readAt(b *box, name string, d dice) {
+	op, x := r.readOf(name, d)
 	op.Client = r.id
 	op.Style = r.style
 	switch r.style {
@@ -296,7 +310,6 @@ func (r *rider) step(d dice) {
 	if op.S3 {
 		op.Accept = ""
 	}
-	b := r.readerBox(d)
 	answered := make(chan struct{})
 	inTime := make(chan bool, 1)
 	r.clients.Go(func() {

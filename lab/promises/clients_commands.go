@@ -135,6 +135,9 @@ func (t *trial) filer(d dice) {
 		op.Version = said.Version
 		if ended && !op.acked() && !strings.Contains(op.Err, "See whether it did") {
 			op.Status = 400
+			if strings.Contains(op.Err, "have room") {
+				op.Status = 507
+			}
 		}
 		t.keep(op)
 	})

@@ -18,6 +18,9 @@ const (
 	byClose  = "close"
 )
 
+// movedFolder has names that the origin redirects or hasn't got, until a publisher writes them.
+const movedFolder = mirrorBucket + "/moved/"
+
 // An origin is the server behind mirrorBucket. It speaks HTTP by hand, so that it can die in mid-answer.
 type origin struct {
 	url   string
@@ -30,6 +33,7 @@ type originFile struct {
 	data     []byte
 	framing  string
 	private  bool
+	moved    bool
 	diesAt   int // the bytes after which its first answer is cut short, or 0
 	answered bool
 }
@@ -63,6 +67,10 @@ func (o *origin) answer(conn net.Conn) {
 	file, ok := o.take(mirrorBucket+request.URL.Path, request.Method)
 	if !ok {
 		fmt.Fprint(conn, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		return
+	}
+	if file.moved {
+		fmt.Fprint(conn, "HTTP/1.1 302 Found\r\nLocation: https://elsewhere.test/\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		return
 	}
 	head := "HTTP/1.1 200 OK\r\nConnection: close\r\n"
@@ -152,4 +160,28 @@ func (t *trial) purger(d dice) {
 	}
 	time.Sleep(visibleIn * time.Second)
 	each(sample(d, t.net.Boxes, 4), 4, func(b *box) { t.do(&Op{Kind: "purged", Name: name, Want: changed}, b, extras{}) })
+}
+
+// A settler has boxes learn that the origin redirects a name, or hasn't got it. It then publishes the name, and a rider who has
+// seen that goes round those boxes.
+func (t *trial) settler(d dice) {
+	serial := t.serial.Add(1)
+	name := fmt.Sprint(movedFolder, serial)
+	if d.chance(0.6) {
+		t.origin.mu.Lock()
+		t.origin.files[name] = &originFile{moved: true}
+		t.origin.mu.Unlock()
+	}
+	boxes := []*box{t.readerBox(d), t.readerBox(d), t.readerBox(d)}
+	for _, b := range boxes {
+		t.briefly(func() { t.do(&Op{Kind: "get", Name: name}, b, extras{}) })
+	}
+	publisher := t.writerBox(d)
+	if !t.do(t.put(name, d), publisher, extras{}).acked() {
+		return
+	}
+	r := t.newRider(fmt.Sprint("settler", serial), pick(d, []string{"header", "etag", "cookie"}), []string{name})
+	for _, b := range append([]*box{publisher}, boxes...) {
+		r.readAt(b, name, d)
+	}
 }

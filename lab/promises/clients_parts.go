@@ -2,13 +2,7 @@
 
 package main
 
-import (
-	"context"
-	"fmt"
-	"io"
-	"net/http"
-	"strconv"
-)
+import "fmt"
 
 const (
 	partsName = plainBucket + "/parts/0"
@@ -26,21 +20,22 @@ func (t *trial) joiner(d dice) {
 		op.T1 = t.rec.now()
 		t.rec.write(line{Op: op})
 	}()
-	head, _ := t.askForPart(op, b, "HEAD", http.Header{})
-	if head == nil {
+	head := &Op{Kind: "head", Name: op.Name, S3: op.S3}
+	if _, ok := t.askForPart(op, head, b, extras{}); !ok {
 		return
 	}
-	size := int(head.ContentLength)
+	size := len(t.library.get(head.Got).data)
 	var file []byte
 	for from := 0; from < size; from += partBytes {
 		sleep(d, 0, 6)
-		header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", from, min(from+partBytes, size)-1)}}
+		ranged := &Op{Kind: "get", Name: op.Name, S3: op.S3, Began: head.Version, Range: fmt.Sprintf("bytes=%d-%d", from, min(from+partBytes, size)-1)}
+		x := extras{}
 		if !op.S3 {
 			b = t.readerBox(d)
-			header.Set("If-Match", head.Header.Get("Etag"))
+			x.etag = head.etag
 		}
-		answer, part := t.askForPart(op, b, "GET", header)
-		if answer == nil {
+		part, ok := t.askForPart(op, ranged, b, x)
+		if !ok {
 			return
 		}
 		file = append(file, part...)
@@ -50,28 +45,14 @@ func (t *trial) joiner(d dice) {
 	op.Got = t.library.identify(op.Name, len(file), 0, file)
 }
 
-// askForPart adds the answer's version to the download's. It gives nil unless the answer was good and whole.
-func (t *trial) askForPart(op *Op, b *box, method string, header http.Header) (*http.Response, []byte) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	base := b.URL
-	if op.S3 {
-		base = b.S3URL
+// askForPart records one of a download's requests as a read like any other. It reports whether the answer was good and whole.
+func (t *trial) askForPart(download, op *Op, b *box, x extras) ([]byte, bool) {
+	body := t.send(op, b, x)
+	t.keep(op)
+	if !op.hasBytes() || !op.Whole || op.Got <= 0 {
+		download.Err = fmt.Sprint("read ", op.ID, " failed")
+		return nil, false
 	}
-	request, _ := http.NewRequestWithContext(ctx, method, base+"/"+op.Name, nil)
-	request.Header = header
-	response, err := readers.RoundTrip(request)
-	if err != nil {
-		op.Err = err.Error()
-		return nil, nil
-	}
-	defer response.Body.Close()
-	part, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode/100 != 2 {
-		op.Err = fmt.Sprint(response.Status, " ", err)
-		return nil, nil
-	}
-	number, _ := strconv.ParseUint(response.Header.Get("Tidewater-Version"), 10, 64)
-	op.Parts = append(op.Parts, number)
-	return response, part
+	download.Parts = append(download.Parts, op.Version)
+	return body, true
 }

@@ -68,6 +68,7 @@ func (t *trial) call(op *Op, b *box, path string, cookies jar) []byte {
 	op.Status = response.StatusCode
 	op.Whole = true
 	op.Stale = header.Get("Tidewater-Stale") == "1"
+	op.Source = header.Get("Tidewater-Source")
 	op.Version, _ = strconv.ParseUint(header.Get("X-Object-Version"), 10, 64)
 	op.Service, _ = strconv.ParseUint(header.Get("Tidewater-Version"), 10, 64)
 	op.Ran, _ = strconv.Atoi(strings.TrimPrefix(header.Get("X-Stamp"), "STAMP-"))

@@ -200,6 +200,21 @@ func (d *disks) holders() map[int][]*box {
 	return holders
 }
 
+// filesOf gives the path of each box's intact copy of a content.
+func (d *disks) filesOf(content int) map[*box]string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	paths := map[*box]string{}
+	for b, files := range d.files {
+		for path, id := range files {
+			if id == content {
+				paths[b] = path
+			}
+		}
+	}
+	return paths
+}
+
 // replace empties a killed box's disk, and moves the files of an old one into it, if one is named.
 func (d *disks) replace(b *box, old string) {
 	d.mark(0)

@@ -43,6 +43,7 @@ var episodes = []episode{
 	{"full", (*trial).fillDisks},
 	{"theft", (*trial).steal},
 	{"retire", (*trial).retireVoters},
+	{openingName, (*trial).open},
 	{sequelName, (*trial).giveUp},
 }
 
@@ -56,7 +57,9 @@ func (t *trial) playEpisodes(d dice) {
 	for _, b := range slices.Concat(t.net.voters()[:2], sample(d, t.net.Boxes, 2)) {
 		t.keepOldDisk(b)
 	}
-	repeated := slices.DeleteFunc(slices.Clone(t.episodes), func(e episode) bool { return slices.Contains(lastEpisodes, e.name) || e.name == sequelName })
+	repeated := slices.DeleteFunc(slices.Clone(t.episodes), func(e episode) bool {
+		return slices.Contains(lastEpisodes, e.name) || e.name == openingName || e.name == sequelName
+	})
 	for ends := time.Now().Add(t.duration); len(repeated) > 0 && time.Now().Before(ends); {
 		for _, e := range sample(d, repeated, len(repeated)) {
 			if time.Now().Before(ends) && !t.play(e, d) {

@@ -33,6 +33,8 @@ type history struct {
 	versions  map[string][]*version
 	copies    map[int][]*floorCopy // the intact ones, by content
 	end       *Fault
+
+	failedTries map[uploadID]bool // uploads of a content that another upload published
 }
 
 type cut struct {
@@ -72,17 +74,12 @@ func (v *version) began() float64 {
 	return v.writer.T0
 }
 
-type floorCopy struct {
-	span
-	box, file string
-}
-
 func isApp(name string) bool { return strings.HasPrefix(name, appBucket+"/") }
 
 func newHistory(r *Record) *history {
 	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, deletions: map[string][]*Op{},
 		down: map[string][]span{}, hung: map[string][]span{}, full: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
-		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}}
+		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}, failedTries: map[uploadID]bool{}}
 	slices.SortStableFunc(r.Ops, func(a, b *Op) int { return cmp.Compare(a.T0, b.T0) })
 	slices.SortStableFunc(r.Faults, func(a, b *Fault) int { return cmp.Compare(a.T1, b.T1) })
 	for _, op := range r.Ops {
@@ -234,6 +231,13 @@ func (h *history) readVersions() {
 			}
 		}
 	}
+	for _, op := range h.Ops {
+		for number := range op.Listing {
+			if v := found[op.Name][number]; op.Kind == "versions" && v.release == nil {
+				v.doomed = never // it is there in the end, so no release that went unanswered took effect
+			}
+		}
+	}
 	for name, versions := range found {
 		h.versions[name] = slices.SortedFunc(maps.Values(versions), func(a, b *version) int { return cmp.Compare(a.number, b.number) })
 	}
@@ -255,31 +259,6 @@ func (h *history) version(name string, number uint64) *version {
 	return nil
 }
 
-func (h *history) readCopies() {
-	open := map[[2]string]*floorCopy{}
-	for _, c := range h.Copies {
-		key := [2]string{c.Box, c.File}
-		if was := open[key]; was != nil {
-			was.to = c.T
-			delete(open, key)
-		}
-		if (c.What == "made" || c.What == "restored") && c.Content > 0 {
-			open[key] = &floorCopy{span: span{c.T, never}, box: c.Box, file: c.File}
-			h.copies[c.Content] = append(h.copies[c.Content], open[key])
-		}
-	}
-}
-
-// uploadedTwice is whether a deploy sent a content again. Its files then belong to two versions, which their bytes can't tell apart.
-func (h *history) uploadedTwice(content int) bool {
-	uploads := map[string]bool{}
-	for _, c := range h.copies[content] {
-		upload, _, _ := strings.Cut(c.file, ".")
-		uploads[upload] = true
-	}
-	return h.puts[content] == nil && len(uploads) > 1
-}
-
 // awake is whether a box was neither dead nor paused for all of that time. It then owes every request an answer.
 func (h *history) awake(box string, during span) bool {
 	return !slices.ContainsFunc(h.down[box], during.overlaps)
@@ -299,6 +278,15 @@ func (h *history) hasLeft(box string, by float64) bool {
 func (h *history) reaches(a, b string, during span) bool {
 	return h.running(a, during) && h.running(b, during) && !slices.ContainsFunc(h.cuts, func(c cut) bool {
 		return c.overlaps(during) && c.parts(h.Setup.Sites[a], h.Setup.Sites[b])
+	})
+}
+
+// keptFrom is whether one whole cut lay between a box and a version's publisher, from before its publish until then.
+// The box can't have heard of it.
+func (h *history) keptFrom(box string, v *version, until float64) bool {
+	const margin = 1 // second, since a cut's span is the longest that it can have lasted
+	return v.acked != never && slices.ContainsFunc(h.cuts, func(c cut) bool {
+		return len(c.apart) == 0 && c.from+margin < v.began() && until+margin < c.to && c.parts(h.Setup.Sites[box], h.Setup.Sites[v.writer.Box])
 	})
 }
 
@@ -335,19 +323,6 @@ func (h *history) steady(during span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f *Fault) bool {
 		return f.Kind != "episode" && f.Kind != "full" && during.overlaps(span{f.T0, f.T1})
 	})
-}
-
-// holdersInReach are the boxes that had an intact floor copy, and were in this one's reach, for all of that time.
-func (h *history) holdersInReach(box string, content int, during span) (holders []string) {
-	for _, c := range h.copies[content] {
-		if c.from <= during.from && c.to > during.to && h.reaches(box, c.box, during) && !h.catchingUp(c.box, during.from) {
-			holders = append(holders, c.box)
-		}
-	}
-	if len(holders) > 0 && h.uploadedTwice(content) {
-		return nil
-	}
-	return holders
 }
 
 func (h *history) isFloor(boxes []string) bool {

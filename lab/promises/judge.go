@@ -75,6 +75,16 @@ var rules = []rule{
 	{name: "stolen", promises: "P44", says: "a stolen box has no secret, can't publish, and can be shut out"},
 	{name: "epoch", promises: "P48", says: "every box follows a recovery that gave versions up"},
 	{name: "set-aside", promises: "P3 P48", says: "the files of those versions are kept"},
+	{name: "in-parts", promises: "P15 P16 P38", says: "a download in parts goes on while its version is the newest"},
+	{name: "forward-origin", promises: "P52", says: "an origin's redirect or 404 takes no client back"},
+	{name: "rules", promises: "P56", says: "redirects, headers and 404.html come and go with their release"},
+	{name: "ready", promises: "P59", says: "a box that is said to be ready is running, and has caught up"},
+	{name: "synced", promises: "P4", says: "bytes and record are synced before the acknowledgement"},
+	{name: "unhurried", promises: "P29", says: "an outage under 20 s causes no copying"},
+	{name: "replaced", promises: "P29", says: "a holder that stays silent is replaced"},
+	{name: "rescued", promises: "P30", says: "with no floor copy left, a demand copy makes one"},
+	{name: "bounded", promises: "P49", says: "strangers take bounded memory, and break off no rider"},
+	{name: "drawn", promises: "P60", says: "demand draws a clone, a service and a floor copy in time"},
 }
 
 // What a violation may be filed under. It is counted all the same.
@@ -93,6 +103,7 @@ const (
 	limitThirdVoter = "design/ledger: with two voters down, a third that restarts stops publishing"
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
+	limitGuard      = "reference/s3: a read that looks like the rest of another download is refused"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.
@@ -124,6 +135,9 @@ func judgeRecord(r *Record) *judge {
 	j.judgeFeatures()
 	j.judgeServices()
 	j.judgeTools()
+	j.judgeRules()
+	j.judgeSteering()
+	j.judgeOpening()
 	j.judgeRoom()
 	j.judgeTheft()
 	j.judgeWrites()
@@ -216,12 +230,12 @@ func (j *judge) printCounts() (vacuous string) {
 	changes := map[string]int{}
 	stalls := map[string]int{}
 	for _, op := range j.Ops {
-		if op.wantsBytes() || slices.Contains([]string{"call", "fetch", "join"}, op.Kind) {
+		if op.wantsBytes() || slices.Contains([]string{"call", "summon", "fetch", "join"}, op.Kind) {
 			reads++
 			if op.hasBytes() && op.Whole || op.Status == 304 {
 				answered++
 			}
-		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse"}, op.Kind) {
+		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "syncs"}, op.Kind) {
 			writes++
 			if op.acked() {
 				acked++

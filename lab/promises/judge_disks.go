@@ -4,13 +4,14 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
 // countedWithin is how long a box may go by another's word that it has a copy, with some slack.
 const countedWithin = 25
 
-// A floor is the state of one content's copies, as the changes on the disks are played back.
+// A floor is the state of one upload's copies, as the changes on the disks are played back.
 type floor struct {
 	files     map[[2]string]bool // the intact ones, by box and file
 	destroyed []*Copy            // by the check
@@ -37,16 +38,24 @@ func (f *floor) with(since float64) []string {
 	return boxes
 }
 
-func (j *judge) judgeDisks() {
-	floors := map[int]*floor{}
-	spoilt := map[[2]string]bool{}
-	slowest := 0.0
-	of := func(content int) *floor {
-		if floors[content] == nil {
-			floors[content] = &floor{files: map[[2]string]bool{}}
-		}
-		return floors[content]
+// floors has each content's, by the id of its upload.
+type floors map[int]map[string]*floor
+
+func (all floors) of(upload uploadID) *floor {
+	if all[upload.content] == nil {
+		all[upload.content] = map[string]*floor{}
 	}
+	if all[upload.content][upload.id] == nil {
+		all[upload.content][upload.id] = &floor{files: map[[2]string]bool{}}
+	}
+	return all[upload.content][upload.id]
+}
+
+func (j *judge) judgeDisks() {
+	all := floors{}
+	spoilt := map[[2]string]bool{}
+	leftOver := map[[2]string]bool{} // the files of failed tries
+	slowest := 0.0
 	versionOf := map[int]*version{}
 	label := map[int]string{}
 	for name, versions := range j.versions {
@@ -57,16 +66,19 @@ func (j *judge) judgeDisks() {
 			}
 		}
 	}
-	wanted := func(content int, at float64) bool {
-		return of(content).saved && (versionOf[content] == nil || versionOf[content].doomed > at)
-	}
 
 	for _, c := range j.Copies {
-		f := of(c.Content)
+		upload, _ := uploadOf(c)
 		file := [2]string{c.Box, c.File}
+		if j.failedTries[upload] {
+			leftOver[file] = c.What == "made" || c.What == "restored" || c.What == "rotted"
+			continue
+		}
+		f := all.of(upload)
+		wanted := f.saved && (versionOf[c.Content] == nil || versionOf[c.Content].doomed > c.T)
 		switch {
 		case c.What == "mark":
-			j.judgeSaved(j.ops[c.Op], of)
+			j.judgeSaved(j.ops[c.Op], all)
 		case c.Content == wrongBytes:
 			spoilt[file] = c.What == "made" || c.What == "restored"
 			if c.What == "made" {
@@ -82,7 +94,7 @@ func (j *judge) judgeDisks() {
 			}
 		case c.What == "deleted":
 			delete(f.files, file)
-			if !wanted(c.Content, c.T) || j.holds("floor", j.isFloor(f.holders()) || j.uploadedTwice(c.Content) && j.isFloor(f.with(0))) {
+			if !wanted || j.holds("floor", j.isFloor(f.holders())) {
 				continue
 			}
 			under := broken
@@ -94,7 +106,7 @@ func (j *judge) judgeDisks() {
 			delete(f.files, file)
 			f.destroyed = append(f.destroyed, c)
 			spoilt[file] = c.What == "rotted"
-			if f.shortFrom == nil && wanted(c.Content, c.T) && !j.isFloor(f.holders()) {
+			if f.shortFrom == nil && wanted && !j.isFloor(f.holders()) {
 				f.shortFrom = c
 			}
 		}
@@ -104,54 +116,63 @@ func (j *judge) judgeDisks() {
 		return
 	}
 
-	at := j.end.T1
-	waited := j.end.T1 - j.end.T0
-	for content, f := range floors {
-		v := versionOf[content]
-		holders := f.holders()
-		switch {
-		case content <= 0:
-		case v != nil && v.doomed == never && !j.holds("kept", len(holders) > 0):
-			j.failAt("kept", broken, at, "%s has no intact copy", label[content])
-		case v != nil && v.doomed == never && !j.holds("repaired", j.isFloor(holders)):
-			j.failAt("repaired", broken, at, "%s is only on %v, %.0f s after the load ended", label[content], holders, waited)
-		case j.puts[content] == nil || v != nil && v.doomed != never && v.release == nil: // staged files wait a day; this release may have failed
-		case v != nil && v.doomed == never && !j.holds("settled", len(f.files) == 3):
-			j.failAt("settled", broken, at, "%s has %d floor files, on %v, %.0f s after the load ended", label[content], len(f.files), holders, waited)
-		case (v == nil || v.release != nil) && !j.holds("settled", len(holders) == 0):
-			j.failAt("settled", broken, at, "content %d of %s was released or never published, and is still on %v", content, j.puts[content].Name, holders)
+	for content, uploads := range all {
+		for _, f := range uploads {
+			if content > 0 {
+				j.judgeSettled(content, f, versionOf[content], label[content])
+			}
 		}
 	}
 	for file, is := range spoilt {
 		if is {
-			j.failAt("settled", broken, at, "%s still has a corrupt floor file, %s", file[0], file[1])
+			j.failAt("settled", broken, j.end.T1, "%s still has a corrupt floor file, %s", file[0], file[1])
+		}
+	}
+	for file, is := range leftOver {
+		if !j.holds("settled", !is) {
+			j.failAt("settled", broken, j.end.T1, "%s still has %s, of an upload that failed and was sent again", file[0], file[1])
 		}
 	}
 }
 
-// judgeSaved forgives a copy that the check destroyed during the write. A deploy may also trust one that had rotted unnoticed.
-func (j *judge) judgeSaved(op *Op, of func(int) *floor) {
+// judgeSettled holds an upload's files at the end. v is nil if it was never published.
+func (j *judge) judgeSettled(content int, f *floor, v *version, label string) {
+	at := j.end.T1
+	waited := j.end.T1 - j.end.T0
+	holders := f.holders()
+	isKept := v != nil && v.doomed == never
+	switch {
+	case isKept && !j.holds("kept", len(holders) > 0):
+		j.failAt("kept", broken, at, "%s has no intact copy", label)
+	case isKept && !j.holds("repaired", j.isFloor(holders)):
+		j.failAt("repaired", broken, at, "%s is only on %v, %.0f s after the load ended", label, holders, waited)
+	case j.puts[content] == nil: // staged files wait a day
+	case isKept && !j.holds("settled", len(f.files) == 3):
+		j.failAt("settled", broken, at, "%s has %d floor files, on %v, %.0f s after the load ended", label, len(f.files), holders, waited)
+	case !isKept && !j.holds("settled", len(holders) == 0):
+		j.failAt("settled", broken, at, "content %d of %s was released or never published, and is still on %v", content, j.puts[content].Name, holders)
+	}
+}
+
+// judgeSaved forgives only a copy that the check destroyed during the write.
+func (j *judge) judgeSaved(op *Op, all floors) {
 	if op == nil || !hasJudgedFloor(op.Name) {
 		return
 	}
-	contents := []int{op.Sent}
-	for _, content := range j.filesOf(op) {
-		contents = append(contents, content)
-	}
-	for _, content := range contents {
+	for _, content := range append(slices.Collect(maps.Values(j.filesOf(op))), op.Sent) {
 		if content == 0 {
 			continue
 		}
-		f := of(content)
-		boxes := f.with(op.T0)
-		for _, c := range f.destroyed {
-			if c.What == "rotted" {
-				boxes = append(boxes, c.Box)
-			}
+		isSaved := false
+		var found [][]string
+		for _, f := range all[content] {
+			isWhole := j.isFloor(f.with(op.T0))
+			isSaved = isSaved || isWhole
+			f.saved = f.saved || isWhole || len(all[content]) == 1
+			found = append(found, f.holders())
 		}
-		f.saved = true
-		if !j.holds("saved", j.isFloor(boxes)) {
-			j.fail("saved", broken, op, "content %d was only on %v", content, f.holders())
+		if !j.holds("saved", isSaved) {
+			j.fail("saved", broken, op, "content %d was only on %v", content, found)
 		}
 	}
 }
@@ -164,9 +185,10 @@ func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	if i < 0 {
 		return true
 	}
+	upload, _ := uploadOf(loss)
 	for from := j.Faults[i].T1 + 0.001; from+repairedIn < whole; from++ {
 		during := span{from, from + repairedIn}
-		if holders := j.holdersInReach(loss.Box, loss.Content, during); len(holders) > 0 && !j.lacksRoom(loss.Box, during) && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
+		if holders := j.holdersOf(upload, loss.Box, during); len(holders) > 0 && !j.lacksRoom(loss.Box, holders, during) && (!j.catchingUp(loss.Box, from) || !j.anyCut(during)) {
 			j.failAt("repaired", j.late(during), from, "%s was short from %.0f s to %.0f s, though %s, which had %s it, reached %v for 60 s",
 				label, loss.T, whole, loss.Box, loss.What, holders)
 			return false
@@ -175,12 +197,12 @@ func (j *judge) judgeRepair(loss *Copy, whole float64, label string) bool {
 	return true
 }
 
-// lacksRoom is whether disks were full, and those in a box's reach that were not could not make a floor.
-func (j *judge) lacksRoom(box string, during span) bool {
+// lacksRoom is whether disks were full, and those in a box's reach that were not could not make a floor with the holders.
+func (j *judge) lacksRoom(box string, holders []string, during span) bool {
 	if !j.anyFull(during) {
 		return false
 	}
-	var roomy []string
+	roomy := slices.Clone(holders)
 	for other := range j.Setup.Sites {
 		if j.reaches(box, other, during) && !j.wasFull(other, during) {
 			roomy = append(roomy, other)
@@ -195,26 +217,23 @@ func (j *judge) judgeHangs() {
 		if f.Kind != "hang" || f.Note != allCalls || f.T1-f.T0 < replacedIn {
 			continue
 		}
-		for name, versions := range j.versions {
-			for _, v := range versions {
-				others := j.holdersAt(v.content, f.T1)
-				if v.acked > f.T0 || v.doomed < f.T1 || !slices.Contains(others, f.Box) {
-					continue
-				}
-				others = slices.DeleteFunc(others, func(box string) bool { return box == f.Box })
-				if !j.holds("repaired", j.isFloor(others)) {
-					j.failAt("repaired", j.late(span{f.T0, f.T1}), f.T1, "%s v%d is only on %v, and on %s, whose disk has hung for %.0f s", name, v.number, others, f.Box, f.T1-f.T0)
+		j.judgeReplaced("repaired", f, "whose disk has hung")
+	}
+}
+
+// judgeReplaced requires what was saved on a box before a fault to have a floor without it, by the fault's end.
+func (j *judge) judgeReplaced(rule string, f *Fault, how string) {
+	for name, versions := range j.versions {
+		for _, v := range versions {
+			if v.acked > f.T0 || v.doomed < f.T1 {
+				continue
+			}
+			for _, holders := range j.holdersAt(v.content, f.T1) {
+				others := slices.DeleteFunc(slices.Clone(holders), func(box string) bool { return box == f.Box })
+				if len(others) < len(holders) && !j.holds(rule, j.isFloor(others)) {
+					j.failAt(rule, j.late(span{f.T0, f.T1}), f.T1, "%s v%d is only on %v, and on %s, %s for %.0f s", name, v.number, others, f.Box, how, f.T1-f.T0)
 				}
 			}
 		}
 	}
-}
-
-func (j *judge) holdersAt(content int, at float64) (boxes []string) {
-	for _, c := range j.copies[content] {
-		if c.overlaps(span{at, at}) {
-			boxes = append(boxes, c.box)
-		}
-	}
-	return boxes
 }

@@ -8,7 +8,7 @@ import "slices"
 func (j *judge) judgeFeatures() {
 	seen := map[[2]string]sighting{} // by shopper and name
 	for _, op := range j.Ops {
-		if op.wantsBytes() && !op.isRead() {
+		if op.wantsBytes() && !op.isRead() && op.Kind != "ride" { // which takes its time
 			j.judgeForm(op)
 		}
 		switch op.Kind {
@@ -103,9 +103,14 @@ func (j *judge) judgeLease(op *Op) {
 // mayBeDeletedAfter is whether a name may have had a deletion above that version by the end of a read.
 func (j *judge) mayBeDeletedAfter(read *Op, number uint64) bool {
 	return slices.ContainsFunc(j.deletions[read.Name], func(op *Op) bool {
-		isOfOlder := op.Kind == "release" && op.Exact < number // that one was no longer the newest
+		isOfOlder := op.Kind == "release" && (op.Exact < number || j.wasReplaced(op.Name, op.Exact, op.T0)) // only the newest's makes one
 		return op.T0 < read.T1 && !op.refused() && !isOfOlder && (!op.acked() || op.Version > number)
 	})
+}
+
+// wasReplaced is whether a later version of a name had been acknowledged by then.
+func (j *judge) wasReplaced(name string, number uint64, by float64) bool {
+	return slices.ContainsFunc(j.versions[name], func(v *version) bool { return v.number > number && v.acked < by })
 }
 
 // judgeBrowse takes the fallback for the box's word that the page isn't there, unless that is marked stale.

@@ -18,11 +18,12 @@ type memory struct {
 }
 
 // shows is the version that an answer stands for. ok is false for a refusal that says nothing of versions.
+// An origin's redirect stands in for a 404.
 func shows(op *Op) (number uint64, ok bool) {
 	if op.Status == 304 {
 		return op.Held, true
 	}
-	return op.Version, op.hasBytes() || op.Status == 404
+	return op.Version, op.hasBytes() || op.Status == 404 || op.Status == 302
 }
 
 func (j *judge) judgeReads() {
@@ -58,6 +59,8 @@ func (j *judge) judgeForm(op *Op) {
 		j.fail("explicit", broken, op, "%s", op.Flaw)
 	} else if !j.holds("explicit", op.Whole || op.T1-op.T0 < patience.Seconds()-1 || !j.awake(op.Box, took)) {
 		j.fail("explicit", j.late(took), op, "a running box neither answered nor refused")
+	} else if op.Status == 0 && j.awake(op.Box, took) {
+		j.fail("explicit", broken, op, "a running box hung up without a word")
 	}
 }
 
@@ -193,9 +196,12 @@ func (j *judge) judgeForward(op *Op, m *memory) {
 	}
 	rule := "forward-" + op.Style
 	under := broken
-	if op.Style == "plain" {
+	switch {
+	case strings.HasPrefix(op.Name, movedFolder):
+		rule = "forward-origin"
+	case op.Style == "plain":
 		under = cantKnowClient
-	} else if op.Style == "browser" {
+	case op.Style == "browser":
 		rule = "forward-etag"
 		if number >= op.Held {
 			under = cantKnowOf404
@@ -236,7 +242,7 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 		return debt{} // "a node that comes back with an old or empty disk catches up before it answers"
 	}
 	knew := j.knew(op.Box, op.T0).onDisk
-	least := max(op.Min, op.Held)
+	least := max(op.Min, op.Held, op.Began)
 	if op.keepsCookies() {
 		least = m.seen[op.Name]
 		if v := j.asOf(op.Name, m.mayHaveSeen); isApp(op.Name) && v != nil {
@@ -246,7 +252,7 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 			}
 		}
 	}
-	newer := false
+	newer := false // the box may have heard of a newer version with bytes
 	for _, v := range slices.Backward(j.versions[op.Name]) {
 		if v.number < least || v.began() > during.to || op.Exact != 0 && v.number != op.Exact {
 			continue
@@ -257,13 +263,12 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 		if d.news != "" && !v.deleted && v.doomed > during.to {
 			d.holders = j.holdersInReach(op.Box, v.content, during)
 		}
+		d.pastDeletion = d.pastDeletion || v.deleted && newer
 		if d.news != "" && v.deleted || len(d.holders) > 0 {
-			d.pastDeletion = d.pastDeletion || v.deleted && newer
 			return d
 		}
-		d.pastDeletion = d.pastDeletion || v.deleted && newer
 		d.pastRelease = d.pastRelease || v.doomed <= during.to
-		newer = newer || !v.deleted
+		newer = newer || !v.deleted && !j.keptFrom(op.Box, v, during.to)
 	}
 	return debt{}
 }
@@ -290,6 +295,13 @@ func (j *judge) news(op *Op, v *version, knew uint64, during span) string {
 	return ""
 }
 
+// mayBeOvertaken is whether a read is for a part of a download, and its box may have heard of a later version than that began with.
+func (j *judge) mayBeOvertaken(op *Op) bool {
+	return op.Began != 0 && slices.ContainsFunc(j.versions[op.Name], func(v *version) bool {
+		return v.number > op.Began && v.began() < op.T1 && !j.keptFrom(op.Box, v, op.T1)
+	})
+}
+
 func (j *judge) judgeVisibility(op *Op, m *memory) {
 	number, answered := shows(op)
 	during := span{op.T0 - visibleIn, op.T1}
@@ -301,6 +313,9 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 	rule := "visible"
 	if d.news == byItself && j.anyCut(during) {
 		rule = "old-served"
+	}
+	if op.Began != 0 {
+		rule = "in-parts"
 	}
 	if op.hasBytes() && j.running(op.Box, span{op.T0, op.T1}) && !j.holds("whole", op.Whole) {
 		v := j.version(op.Name, number)
@@ -317,7 +332,7 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 			j.fail("whole", cantFinish, op, "no one copy was in reach throughout")
 		}
 	}
-	if d.version == nil || j.holds(rule, answered && number >= d.number || !answered && d.pastDeletion) {
+	if d.version == nil || !answered && j.mayBeOvertaken(op) || j.holds(rule, answered && number >= d.number || !answered && d.pastDeletion) {
 		return
 	}
 	under := j.late(during)
@@ -332,6 +347,8 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 		rule = "link"
 	case op.keepsCookies() && op.Status == 503 && newerNames >= 55:
 		under = limitCookie
+	case strings.Contains(op.Detail, "a download from this address"):
+		under = limitGuard
 	case op.Status == 503 && d.pastRelease:
 		under = limitRelease
 	case under == starved:

@@ -70,15 +70,16 @@ func (j *judge) judgeListing(op *Op) {
 	}
 }
 
-// judgeJoin forgives an S3 tool's splice only if a publish came during the download, or in the 10 s before it.
+// judgeJoin requires a download that ended well to be all of one version. With no condition, that may be a later one than its HEAD's.
 func (j *judge) judgeJoin(op *Op) {
 	if !op.Whole {
 		return
 	}
-	during := span{op.T0 - visibleIn, op.T1}
-	v := j.version(op.Name, op.Parts[0])
-	published := slices.ContainsFunc(j.versions[op.Name], func(v *version) bool { return during.overlaps(span{v.began(), v.acked}) })
-	if !(op.S3 && published) && !j.holds("joined", op.Got > 0 && (v == nil || v.content == op.Got)) {
+	number := op.Parts[0]
+	if op.S3 {
+		number = op.Parts[len(op.Parts)-1]
+	}
+	if v := j.version(op.Name, number); !j.holds("joined", op.Got > 0 && (v == nil || v.content == op.Got)) {
 		j.fail("joined", broken, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)
 	}
 }

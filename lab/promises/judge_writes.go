@@ -67,8 +67,9 @@ func (j *judge) judgeWrites() {
 		if op.Held != 0 || op.IfAbsent {
 			j.judgeCondition(op, as)
 		}
+		hasOwnRule := op.Status == 412 && (op.Held != 0 || op.IfAbsent) || op.Status == 507
 		// With no cut, and at most two of five voters down, and nothing changing for 10 s, a publish is taken.
-		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.Hurried && !op.refused() && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
+		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.Hurried && !hasOwnRule && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
 			down := slices.DeleteFunc(j.downDuring(during), func(box string) bool { return !trusted[box] })
 			left := slices.DeleteFunc(slices.Collect(maps.Keys(trusted)), func(box string) bool { return j.hasLeft(box, op.T0) })
 			if len(down) > 0 && j.disksLostSinceAWrite(trusted, numbered, op.T0) > 1 {

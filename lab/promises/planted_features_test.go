@@ -105,6 +105,20 @@ var featurePlants = []plant{
 		p.ask(282, "a0", "release", offer, Op{Exact: 30, Err: "timeout"})
 		p.ask(300, "c1", "browse", offer, fallback)
 	}),
+	planted("fallback", broken, "or of one that had been replaced, though not for 10 s", func(p *planter) {
+		p.put(280, offer, 30, usual...)
+		p.put(295, offer, 31, usual...)
+		p.ask(296, "a0", "release", offer, Op{Exact: 30, Err: "timeout"})
+		p.ask(300, "c1", "browse", offer, fallback)
+	}),
+	planted("repaired", broken, "a repair takes 70 s, and only the disk that it needs has room", func(p *planter) {
+		p.restart(300, "b0", 0)
+		p.disk(300.5, "lost", 2, "b0")
+		for _, box := range []string{"a0", "a1", "b1", "c0", "c1"} {
+			p.lasting(300, 380, Fault{Kind: "full", Box: box})
+		}
+		p.disk(371, "made", 2, "b0")
+	}),
 	planted("visible", broken, "a refusal at a host name, with no fault", browses(unavailable)),
 	planted("floor", broken, "a drained box is switched off with a copy that it never handed on", func(p *planter) {
 		p.disk(300, "deleted", 2, "b0")
@@ -118,7 +132,7 @@ var featurePlants = []plant{
 }
 
 func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
-	for what, play := range map[string]func(*planter){
+	requireNoBlame(t, map[string]func(*planter){
 		"pages in order, and then the fallback": browses(served(30), served(31), fallback, fallback),
 		"puts that nobody waits for":            hurries(map[uint64]int{30: 30, 31: 31}),
 		"a purged file, marked stale":           asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41, Stale: true}),
@@ -139,11 +153,5 @@ func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
 			hangs(p, "c1", 300, 340)
 			p.get(305, "c1", "main/x", unavailable)
 		},
-	} {
-		p := blameless()
-		play(p)
-		for _, v := range judgeRecord(&p.Record).violations {
-			t.Errorf("%s: %s: %s", what, v.rule, v.what)
-		}
-	}
+	})
 }

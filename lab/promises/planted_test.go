@@ -151,6 +151,12 @@ var plants = []plant{
 		p.disk(300, "deleted", 2, "a0")
 		p.disk(300.001, "made", 2, "a1")
 	}),
+	planted("floor", broken, "the same, after a release that went unanswered and took no effect", func(p *planter) {
+		p.ask(290, "a0", "release", "main/x", Op{Exact: 2, Status: 503})
+		p.disk(300, "deleted", 2, "a0")
+		p.disk(301, "made", 2, "a1")
+		p.ask(500, "a0", "versions", "main/x", Op{Status: 200, Listing: map[uint64]int{1: 1, 2: 2, 20: 20}})
+	}),
 	planted("floor", limitVouched, "a voucher's disk is lost", func(p *planter) {
 		p.disk(300, "made", 2, "a1")
 		p.disk(310, "lost", 2, "b0")
@@ -176,6 +182,7 @@ var plants = []plant{
 	planted("exact", broken, "304 for a version that has changed", answers(50, "main/x", Op{Status: 304, Version: 2, Held: 1})),
 	planted("explicit", broken, "a malformed refusal", answers(50, "main/none", Op{Status: 404, Flaw: "not problem+json"})),
 	planted("explicit", broken, "a read hangs", answers(50, "main/none", Op{Err: "timeout", T1: 80})),
+	planted("explicit", broken, "a running box hangs up", answers(50, "main/none", Op{Err: "EOF"})),
 	planted("whole", broken, "a transfer is broken off with a copy in reach", answers(50, "main/x", Op{Status: 200, Version: 2, Got: 2, Err: "EOF"})),
 	planted("whole", limitStopsShort, "or long after a cut began", answers(150, "main/x", Op{Status: 200, Version: 20, Got: 20, Min: 20, Exact: 20, Err: "EOF"})),
 	planted("whole", cantFinish, "or by a cut", func(p *planter) {
@@ -208,12 +215,18 @@ var plants = []plant{
 		p.write(52, Op{Kind: "release", Name: "main/x", Exact: 12})
 		p.get(150, "c1", "main/x", unavailable)
 	}),
+	planted("old-served", broken, "the same, past a deletion and a version that the box can't have heard of", func(p *planter) {
+		p.write(120, Op{Kind: "delete", Name: "main/x", Version: 21})
+		p.put(121, "main/x", 22, outsideC...)
+		p.get(150, "c1", "main/x", unavailable)
+	}),
 	planted("caught-up", broken, "an old disk serves what the box knew to be deleted", func(p *planter) {
 		p.restart(150, "c1", 0)
 		p.fault(150.5, Fault{Kind: "old", Box: "c1"})
 		p.get(152, "c1", "main/gone", served(3).stale())
 	}),
 	planted("recovers", broken, "a calm network refuses a put", func(p *planter) { p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 503}) }),
+	planted("recovers", broken, "or says that it is malformed", func(p *planter) { p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 400}) }),
 	planted("recovers", limitThirdVoter, "or one with two voters dead, and a third restarted", func(p *planter) {
 		for _, box := range []string{"a1", "b0", "b1", "c0"} {
 			p.op(150, box, Op{Kind: "delete", Name: "main/x", Status: 401})
@@ -280,6 +293,17 @@ var plants = []plant{
 	}),
 }
 
+func requireNoBlame(t *testing.T, plays map[string]func(*planter)) {
+	t.Helper()
+	for what, play := range plays {
+		p := blameless()
+		play(p)
+		for _, v := range judgeRecord(&p.Record).violations {
+			t.Errorf("%s: %s: %s", what, v.rule, v.what)
+		}
+	}
+}
+
 func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 	for _, v := range judgeRecord(&blameless().Record).violations {
 		t.Errorf("%s: %s", v.rule, v.what)
@@ -288,7 +312,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants, toolPlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations

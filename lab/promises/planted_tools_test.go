@@ -123,6 +123,11 @@ var toolPlants = []plant{
 	}),
 	planted("joined", broken, "a heal splices an S3 download", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 203})),
 	planted("joined", broken, "a publish splices one with If-Match", asksAt(109, "join", "main/x", Op{Status: 200, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
+	planted("joined", broken, "or one over S3", asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
+	planted("in-parts", broken, "a part of the newest version is refused", answers(50, "main/x", Op{Status: 412, Began: 2})),
+	planted("in-parts", broken, "or of the newest that a cut-off box can have heard of", answers(150, "main/x", Op{Status: 503, Began: 2})),
+	planted("in-parts", limitGuard, "or by the guard against splices",
+		answers(50, "main/x", Op{Status: 503, Began: 2, S3: true, Detail: "a download from this address may have begun with another version"})),
 
 	planted("quota", broken, "rivals overshoot", hoards(9000, 9000, 9000)),
 	planted("quota", broken, "a disk passes its budget", fills(1001, "a0", "a1", "b0", "b1")),
@@ -144,23 +149,18 @@ var toolPlants = []plant{
 }
 
 func TestRightAnswersToServicesToolsAndThievesAreNotBlamed(t *testing.T) {
-	for what, play := range map[string]func(*planter){
-		"a service moves forward":              calls(302, "main/x", served(2).stale().ranBy(40), served(20).ranBy(41)),
-		"it finds no file after a deletion":    calls(302, "main/gone", noFile.ranBy(41)),
-		"a runaway is stopped":                 asksAt(300, "runaway", "spin", Op{Status: 504, T1: 306}),
-		"get fails in a cut":                   asks("fetch", "main/x", Op{Err: "exit status 1", Min: 20}),
-		"a cut-off box refuses a listing":      asks("list", "main/x", unavailable),
-		"a publish splices an S3 download":     asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113}),
-		"a quota is used up":                   hoards(9000, 9000),
-		"only two boxes have room":             fills(900, "a0", "a1", "b0", "b1"),
-		"a revoked box serves what it had":     servesAfterATheft(250),
-		"a refusal at an end of a bridged cut": bridged("b1"),
-		"a recovery gives a version up":        givesUp(func(*planter) {}),
-	} {
-		p := blameless()
-		play(p)
-		for _, v := range judgeRecord(&p.Record).violations {
-			t.Errorf("%s: %s: %s", what, v.rule, v.what)
-		}
-	}
+	requireNoBlame(t, map[string]func(*planter){
+		"a service moves forward":                  calls(302, "main/x", served(2).stale().ranBy(40), served(20).ranBy(41)),
+		"it finds no file after a deletion":        calls(302, "main/gone", noFile.ranBy(41)),
+		"a runaway is stopped":                     asksAt(300, "runaway", "spin", Op{Status: 504, T1: 306}),
+		"get fails in a cut":                       asks("fetch", "main/x", Op{Err: "exit status 1", Min: 20}),
+		"a cut-off box refuses a listing":          asks("list", "main/x", unavailable),
+		"an S3 download is all of a later version": asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 113}),
+		"a part is refused after a publish":        answers(205, "main/x", Op{Status: 412, Began: 2}),
+		"a quota is used up":                       hoards(9000, 9000),
+		"only two boxes have room":                 fills(900, "a0", "a1", "b0", "b1"),
+		"a revoked box serves what it had":         servesAfterATheft(250),
+		"a refusal at an end of a bridged cut":     bridged("b1"),
+		"a recovery gives a version up":            givesUp(func(*planter) {}),
+	})
 }

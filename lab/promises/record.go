@@ -35,7 +35,8 @@ type Op struct {
 	// Kind is get, head, put, delete, release, deploy, rollback or versions; an order (private, revoke, expire, site, quota);
 	// or one of those with rules of their own: copy, browse (at a host name), pull and purged (through an origin) and leased (soon to expire);
 	// call, escape and runaway (of a service); fetch, watch and list (by a command); join (of ranges); forge and search (by a thief);
-	// or misuse (of a token or a host name).
+	// misuse (of a token or a host name); rules (a release with some) and visit (to its site); boxes (that are ready);
+	// or, in the opening, syncs (what a put had synced), ride (in a flood) and summon (a call that is only demand).
 	Kind   string
 	Box    string  //
 	Name   string  // bucket/key, or only the bucket
@@ -67,6 +68,8 @@ type Op struct {
 	Want     int            `json:",omitempty"` // the content that the origin has, or 0 if that is meant for one reader; in the sequel, one from before it
 	Deployed uint64         `json:",omitempty"` // the release that has a leased name
 	Until    float64        `json:",omitempty"` // when that release may first expire
+	Began    uint64         `json:",omitempty"` // the version of the HEAD, for a range of a download in parts
+	ReadyAt  float64        `json:",omitempty"` // when the box was asked whether it was ready, and said so
 
 	// What came back.
 	Fallback bool           `json:",omitempty"` // the bytes are those of the site's fallback
@@ -86,6 +89,10 @@ type Op struct {
 	Service  uint64         `json:",omitempty"` // the version of the service that answered
 	Ran      int            `json:",omitempty"` // the content of the module that did
 	Parts    []uint64       `json:",omitempty"` // the versions of a download's HEAD and ranges
+	Source   string         `json:",omitempty"` // box, site or remote
+	Rules    int            `json:",omitempty"` // the content of the index, in the release whose rules these are
+	Boxes    []string       `json:",omitempty"` // that were named as ready, or had synced a put's bytes
+	Logged   []string       `json:",omitempty"` // and those that had then synced their ledgers
 	etag     string
 	cookies  []*http.Cookie
 }
@@ -94,15 +101,18 @@ const wrongBytes = -1
 
 // wantsBytes is true of reads, and of the kinds of GET that have rules of their own.
 func (o *Op) wantsBytes() bool {
-	return o.isRead() || o.Kind == "browse" || o.Kind == "pull" || o.Kind == "purged" || o.Kind == "leased"
+	return o.isRead() || o.Kind == "browse" || o.Kind == "pull" || o.Kind == "purged" || o.Kind == "leased" || o.Kind == "visit" || o.Kind == "ride"
 }
 
 // mayBeAnothers is true where another box than the one named may have answered.
-func (o *Op) mayBeAnothers() bool { return o.Kind == "call" || o.Kind == "fetch" || o.Kind == "watch" }
+func (o *Op) mayBeAnothers() bool {
+	return o.Kind == "call" || o.Kind == "summon" || o.Kind == "fetch" || o.Kind == "watch"
+}
 
 func (o *Op) keepsCookies() bool { return o.Style == "cookie" || o.Style == "parallel" }
 func (o *Op) isRead() bool       { return o.Kind == "get" || o.Kind == "head" }
 func (o *Op) hasBytes() bool     { return o.Status == 200 || o.Status == 206 }
+func (o *Op) isNear() bool       { return o.hasBytes() && (o.Source == "box" || o.Source == "site") }
 func (o *Op) acked() bool        { return o.Status >= 200 && o.Status < 300 }
 func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o.Status == 507 }
 
@@ -110,13 +120,14 @@ func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o
 type Fault struct {
 	// Kind is kill, pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
 	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
-	// stayed (though ordered out), episode, stuck, panic or end.
+	// stayed (though ordered out), episode, stuck, panic or end;
+	// or, from T0 to T1 in the opening, flood, outage, silence, demand or rescue.
 	Kind   string
 	T0, T1 float64
 	Box    string   `json:",omitempty"`
 	Sites  []string `json:",omitempty"`
 	From   []string `json:",omitempty"` // the sites that a cut parts those from, if not all the rest
-	Used   int      `json:",omitempty"` // bytes on a full disk
+	Used   int      `json:",omitempty"` // bytes on a full disk, or in a flooded box's memory
 	Limit  int      `json:",omitempty"` // and its budget
 	Skew   int64    `json:",omitempty"` // seconds by which the wall clock of a box that is up is wrong
 	Note   string   `json:",omitempty"`

@@ -40,8 +40,8 @@ func (t *trial) begin(op *Op, b *box) {
 	op.T0 = t.rec.now()
 }
 
-// send makes the request that op describes, and fills in the answer. It does not record it.
-func (t *trial) send(op *Op, b *box, x extras) {
+// send makes the request that op describes, and fills in the answer. It does not record it, and gives the answer's body.
+func (t *trial) send(op *Op, b *box, x extras) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	request := t.request(ctx, op, b, x)
@@ -55,7 +55,7 @@ func (t *trial) send(op *Op, b *box, x extras) {
 	if err != nil {
 		op.Err = err.Error()
 		op.T1 = t.rec.now()
-		return
+		return nil
 	}
 	defer response.Body.Close()
 	op.THead = t.rec.now()
@@ -66,6 +66,7 @@ func (t *trial) send(op *Op, b *box, x extras) {
 		op.Err = err.Error()
 	}
 	t.examine(op, response, body.Bytes())
+	return body.Bytes()
 }
 
 func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Request {
@@ -105,7 +106,7 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	switch {
 	case op.IfAbsent:
 		set("If-None-Match", "*")
-	case !op.wantsBytes():
+	case !op.wantsBytes() || op.Began != 0:
 		set("If-Match", x.etag)
 	case op.IfRange:
 		set("If-Range", x.etag)
@@ -130,6 +131,7 @@ func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 		op.Version, _ = strconv.ParseUint(header.Get("X-Amz-Version-Id"), 10, 64)
 	}
 	op.Stale = header.Get("Tidewater-Stale") == "1"
+	op.Source = header.Get("Tidewater-Source")
 	op.Encoding = header.Get("Content-Encoding")
 	op.etag = header.Get("Etag")
 	caching := header.Get("Cache-Control")
@@ -142,6 +144,7 @@ func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 		op.Flaw = "acknowledged with no version or tag"
 	case !op.wantsBytes():
 	case op.Status == 304:
+	case op.Status == 302 && (op.Kind == "visit" || strings.HasPrefix(op.Name, movedFolder)):
 	case !op.hasBytes():
 		op.Flaw = "neither bytes nor a refusal"
 	case op.Version == 0 || op.etag == "" || response.ContentLength < 0:

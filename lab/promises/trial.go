@@ -79,6 +79,11 @@ func (t *trial) run() (err error) {
 	}
 	go t.net.supervise(t.net.Boxes)
 	time.Sleep(2 * time.Second) // for every box to hear of the settings
+	if opening, ok := t.chosen(openingName); ok {
+		fmt.Printf("%6.1f s  %s\n", t.rec.now(), openingName)
+		opening.play(t, t.dice())
+		t.mend()
+	}
 	t.startClients()
 	time.Sleep(12 * time.Second)
 	t.playEpisodes(dice{rand.New(rand.NewPCG(t.seed, 0))})
@@ -107,7 +112,11 @@ func (t *trial) stock() error {
 		t.net.ask(b, "PUT", "/v1/retention/"+historyBucket, map[string]any{"keep_versions": keptVersions}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+shopBucket, map[string]any{"hosts": []string{shopHost}, "fallback": "index.html"}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+mirrorBucket, map[string]any{"origin": t.origin.url}, nil)/100 == 2 &&
-		t.release(t.firstApp, b).acked()
+		t.net.ask(b, "PATCH", "/v1/buckets/"+ruledBucket, map[string]any{"hosts": []string{ruledHost}}, nil)/100 == 2 &&
+		t.release(t.firstApp, b).acked() &&
+		t.deployRules(d).acked() &&
+		t.do(t.put(tombstoneName, d), b, extras{}).acked() &&
+		t.do(&Op{Kind: "delete", Name: tombstoneName}, b, extras{}).acked()
 	t.stockOrigin(d)
 	t.goodLink = t.sign(b, t.net.Token, paidBucket+"/open/", "3h")
 	elsewhere := t.sign(b, t.net.Token, paidBucket+"/other/", "3h")

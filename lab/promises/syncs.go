@@ -1,0 +1,147 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A killed process loses nothing that the kernel has, so no kill shows whether a box syncs. Its system calls do.
+
+// A diskCall is a sync of path, or with a target a rename, that succeeded.
+type diskCall struct {
+	span
+	path, target string
+}
+
+var tracedCall = regexp.MustCompile(`(?m)^([\d.]+) (?:f(?:data)?sync\(\d+<([^>]+)>|rename\w*\([^"]*"([^"]+)"[^"]*"([^"]+)").*= 0 <([\d.]+)>$`)
+
+// parseTrace takes what strace wrote of one thread. Its times are of the wall clock, and the record's began at epoch.
+func parseTrace(text string, epoch float64) (calls []diskCall) {
+	for _, found := range tracedCall.FindAllStringSubmatch(text, -1) {
+		began, _ := strconv.ParseFloat(found[1], 64)
+		took, _ := strconv.ParseFloat(found[5], 64)
+		calls = append(calls, diskCall{span: span{began - epoch, began - epoch + took}, path: cmp.Or(found[2], found[3]), target: found[4]})
+	}
+	return calls
+}
+
+// syncedAt is when the first sync that began after a moment had returned, of those whose path passes a test. Or it is never.
+func syncedAt(calls []diskCall, after float64, test func(path string) bool) float64 {
+	at := never
+	for _, call := range calls {
+		if call.target == "" && call.from >= after && test(call.path) {
+			at = min(at, call.to)
+		}
+	}
+	return at
+}
+
+// durableAt is when a file that was renamed into place since then could have outlasted a cut of power: it and its folder had been synced.
+func durableAt(calls []diskCall, file string, since float64) float64 {
+	i := slices.IndexFunc(calls, func(call diskCall) bool { return call.target == file })
+	if i < 0 {
+		return never
+	}
+	rename := calls[i]
+	return max(
+		syncedAt(calls, since, func(path string) bool { return path == rename.path || path == file }),
+		syncedAt(calls, rename.to, func(path string) bool { return path == filepath.Dir(file) }),
+	)
+}
+
+// traceSyncs publishes a few versions, one at a time, with strace on every box. It records what had been synced by each acknowledgement.
+func (t *trial) traceSyncs(d dice) {
+	folder := filepath.Join(t.scratch, "syncs")
+	os.Mkdir(folder, 0o755)
+	stop, ok := t.trace(folder)
+	if !ok {
+		stop()
+		fmt.Println("NOT CHECKED: syncs. strace could not attach.")
+		return
+	}
+	files := map[*Op]map[*box]string{}
+	for i := range 12 {
+		op := t.put(fmt.Sprint(plainBucket, []string{"/", "/mid/", "/large/"}[i%3], "traced", i), d)
+		op.S3 = d.chance(0.3)
+		if t.do(op, t.writerBox(d), extras{}).acked() {
+			files[op] = t.disks.filesOf(op.Sent)
+		}
+	}
+	stop()
+
+	epoch := float64(t.rec.began.UnixMicro()) / 1e6
+	calls := map[*box][]diskCall{}
+	for _, b := range t.net.Boxes {
+		threads, _ := filepath.Glob(filepath.Join(folder, b.Name+".*"))
+		for _, thread := range threads {
+			text, _ := os.ReadFile(thread)
+			calls[b] = append(calls[b], parseTrace(string(text), epoch)...)
+		}
+	}
+	for put, its := range files {
+		t.rec.write(line{Op: syncsOf(put, its, calls)})
+	}
+}
+
+// syncsOf counts a sync of the ledger only if it began once three of the files were safe, since the record can't be made before.
+func syncsOf(put *Op, files map[*box]string, calls map[*box][]diskCall) *Op {
+	op := &Op{Kind: "syncs", Name: put.Name, Box: put.Box, T0: put.T0, T1: put.T1}
+	times := []float64{never, never, never}
+	for b, file := range files {
+		if at := durableAt(calls[b], file, put.T0); at <= put.T1 {
+			op.Boxes = append(op.Boxes, b.Name)
+			times = append(times, at)
+		}
+	}
+	slices.Sort(times)
+	for b := range calls {
+		isLedgers := func(path string) bool { return strings.HasPrefix(path, filepath.Join(b.DataDir, "ledger")+"/") }
+		if syncedAt(calls[b], times[2], isLedgers) <= put.T1 {
+			op.Logged = append(op.Logged, b.Name)
+		}
+	}
+	return op
+}
+
+// trace starts strace on every box, and reports whether all have attached.
+func (t *trial) trace(folder string) (stop func(), ok bool) {
+	var tracers []*exec.Cmd
+	stop = func() {
+		for _, tracer := range tracers {
+			tracer.Process.Signal(syscall.SIGTERM)
+			tracer.Wait()
+		}
+	}
+	for _, b := range t.net.Boxes {
+		tracer := exec.Command("strace", "-ff", "-ttt", "-T", "-y", "-e", "trace=/^rename,"+syncCalls, "-e", "signal=none",
+			"-o", filepath.Join(folder, b.Name), "-p", fmt.Sprint(b.pid()))
+		if tracer.Start() != nil {
+			return stop, false
+		}
+		tracers = append(tracers, tracer)
+	}
+	waiting := slices.Clone(t.net.Boxes)
+	return stop, until(20*time.Second, func() bool {
+		waiting = slices.DeleteFunc(waiting, isTraced)
+		return len(waiting) == 0
+	})
+}
+
+func isTraced(b *box) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", b.pid()))
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return strings.Contains(string(status), "TracerPid:\t0\n")
+	})
+}

@@ -1,0 +1,124 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// An uploadID stands for one sending of a content to its holders. An S3 client that completes again, or a deploy that sends a file again,
+// makes several with the same bytes. A box serves and counts only the files of a version's own upload, so the judge must too.
+type uploadID struct {
+	content int
+	id      string
+}
+
+// uploadOf goes by a floor file's name, which is its upload's id, and then a ticket, or the version if a repair or a move made it.
+func uploadOf(c *Copy) (upload uploadID, hasVersion bool) {
+	id, rest, _ := strings.Cut(c.File, ".")
+	return uploadID{c.Content, id}, strings.HasPrefix(rest, "v")
+}
+
+type floorCopy struct {
+	span
+	box    string
+	upload uploadID
+}
+
+// A trace is what the disks show of an upload.
+type trace struct {
+	span
+	upload     uploadID
+	hasVersion bool
+}
+
+// compareTraces puts the likelier of two uploads to have been published last.
+func compareTraces(a, b *trace) int {
+	switch {
+	case a.hasVersion == b.hasVersion:
+		return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.from, b.from))
+	case a.hasVersion:
+		return 1
+	}
+	return -1
+}
+
+func (h *history) readCopies() {
+	open := map[[2]string]*floorCopy{}
+	numbered := map[uploadID]bool{}
+	for _, c := range h.Copies {
+		key := [2]string{c.Box, c.File}
+		if was := open[key]; was != nil {
+			was.to = c.T
+			delete(open, key)
+		}
+		if (c.What == "made" || c.What == "restored") && c.Content > 0 {
+			upload, hasVersion := uploadOf(c)
+			numbered[upload] = numbered[upload] || hasVersion
+			open[key] = &floorCopy{span: span{c.T, never}, box: c.Box, upload: upload}
+			h.copies[c.Content] = append(h.copies[c.Content], open[key])
+		}
+	}
+	for content := range h.copies {
+		h.dropFailedTries(content, numbered)
+	}
+}
+
+// dropFailedTries leaves a content only the copies of uploads that became versions. A put becomes one version at most, whose files
+// outlast the others'. Of a deploy's uploads, those are versions too that a file has the number of, or that last to the end.
+func (h *history) dropFailedTries(content int, numbered map[uploadID]bool) {
+	traces := map[uploadID]*trace{}
+	for _, c := range h.copies[content] {
+		if traces[c.upload] == nil {
+			traces[c.upload] = &trace{span: c.span, upload: c.upload, hasVersion: numbered[c.upload]}
+		}
+		traces[c.upload].to = max(traces[c.upload].to, c.to)
+	}
+	ranked := slices.SortedFunc(maps.Values(traces), compareTraces)
+	for _, t := range ranked[:len(ranked)-1] {
+		h.failedTries[t.upload] = h.puts[content] != nil || !t.hasVersion && t.to != never
+	}
+	h.copies[content] = slices.DeleteFunc(h.copies[content], func(c *floorCopy) bool { return h.failedTries[c.upload] })
+}
+
+// holdersInReach are the boxes that had an intact floor copy, and were in this one's reach, for all of that time.
+// If deploys have made several versions of the content, any of them may be the one in question, so each must have had such a box.
+func (h *history) holdersInReach(box string, content int, during span) (holders []string) {
+	var uploads []uploadID
+	for _, c := range h.copies[content] {
+		if c.from > during.to || slices.Contains(uploads, c.upload) {
+			continue
+		}
+		uploads = append(uploads, c.upload)
+		its := h.holdersOf(c.upload, box, during)
+		if len(its) == 0 {
+			return nil
+		}
+		holders = append(holders, its...)
+	}
+	return holders
+}
+
+// holdersOf is the same for one upload.
+func (h *history) holdersOf(upload uploadID, box string, during span) (holders []string) {
+	for _, c := range h.copies[upload.content] {
+		if c.upload == upload && c.from <= during.from && c.to > during.to && h.reaches(box, c.box, during) && !h.catchingUp(c.box, during.from) {
+			holders = append(holders, c.box)
+		}
+	}
+	return holders
+}
+
+// holdersAt gives the boxes that had an intact copy at that moment, for each of a content's uploads.
+func (h *history) holdersAt(content int, at float64) map[uploadID][]string {
+	holders := map[uploadID][]string{}
+	for _, c := range h.copies[content] {
+		if c.overlaps(span{at, at}) {
+			holders[c.upload] = append(holders[c.upload], c.box)
+		}
+	}
+	return holders
+}
