@@ -92,16 +92,22 @@ func (w *world) read(first *box, o *named, clients *reader) {
 	w.tally.end(period, wait, w.promises.isLive(first, o, wait), err)
 }
 
-// askForDue is ask, and holds the box to what is due there. It may refuse that only while it is shedding load.
+// askForDue is ask, and holds the box to what is due there. It may refuse that only if it is overloaded when it is asked or
+// when it answers: a patient read that was shed in an overload may wait out its time, and end after it.
 func (w *world) askForDue(ctx context.Context, b *box, o *named, q api.Query) (object.Version, error) {
 	due := w.promises.due(b, o)
+	wasOverloaded := b.isOverloaded()
 	served, err := w.ask(ctx, b, q)
-	r := b.run.Load()
-	excused := r == nil || err != nil && (q.MinVersion > due || r.delivery.Reader.Gate.Limited())
+	excused := b.run.Load() == nil || err != nil && (q.MinVersion > due || wasOverloaded || b.isOverloaded())
 	if !excused {
 		w.promises.answered(b, o, due, served, err)
 	}
 	return served, err
+}
+
+func (b *box) isOverloaded() bool {
+	r := b.run.Load()
+	return r != nil && r.delivery.Reader.Gate.Limited()
 }
 
 // ask reads an object from one box, and checks the answer.
@@ -116,10 +122,10 @@ func (w *world) ask(ctx context.Context, b *box, q api.Query) (object.Version, e
 	sent := time.Now()
 	defer b.machine.Enter()()
 	r.delivery.Reader.Gate.TakeUp()
-	if ctx.Err() != nil { // the fast path drops a request whose client left while it waited
+	b.machine.Spend(machine.RequestCost)
+	if ctx.Err() != nil { // the fast path drops a request whose client left while it waited, but has read it by then
 		return 0, ctx.Err()
 	}
-	b.machine.Spend(machine.RequestCost)
 	answer, err := r.open(&request{Context: ctx, unread: time.Since(sent)}, q)
 	if err != nil {
 		if ctx.Err() == nil && object.AsRefusal(err).Reason != object.NotNow {
