@@ -121,6 +121,21 @@ func TestAPlaylistsCookieGoesToTheFolderThatWasSigned(t *testing.T) {
 	}
 }
 
+func TestAPlaylistsCookieStopsShortOfAFolderThatClientsSpellInTwoWays(t *testing.T) {
+	for _, folder := range []string{"women's", "final (2027)", "a;b", "[hd]", "x+y"} {
+		g, _ := newGate()
+		prefix := "paid/cup/" + folder + "/hls/"
+		link := signed(t, g, prefix)
+		if err := g.Admit(object.Name(prefix+"index.m3u8"), link); err != nil {
+			t.Fatal(err)
+		}
+		cookie, err := http.ParseSetCookie(g.Cookie(link.RawQuery, false))
+		if err != nil || cookie.Path != "/paid/cup/" {
+			t.Errorf("the cookie for %s is %v (%v)", prefix, cookie, err)
+		}
+	}
+}
+
 func TestAPlayerMayHaveACookieForEachOfManyPlaylists(t *testing.T) {
 	g, _ := newGate()
 	var jar []string

@@ -82,3 +82,12 @@ func inQuery(rawQuery string) (text string, found bool) {
 	}
 	return "", false
 }
+
+// LinkIn is a query with only the signature of another, or "" if that has none.
+func LinkIn(rawQuery string) string {
+	text, found := inQuery(rawQuery)
+	if !found {
+		return ""
+	}
+	return Parameter + "=" + text
+}

@@ -21,6 +21,8 @@ const (
 	maxCookies = 8
 	// nameHashBytes of the prefix's hash end a cookie's name, so that links to different prefixes don't replace each other.
 	nameHashBytes = 4
+	// spelledEitherWay is the punctuation that some clients escape in a path, and others don't.
+	spelledEitherWay = "!\"$&'()*+,:;<=>@[\\]^`{|}"
 )
 
 // Cookie is the Set-Cookie that repeats the signature of a query which has just been admitted, or "" if it had none.
@@ -41,10 +43,20 @@ func (g *Gate) Cookie(rawQuery string, atHost bool) string {
 		Value:    text,
 		HttpOnly: true,
 		Secure:   g.cfg.HTTPS,
-		Path:     (&url.URL{Path: "/" + folder}).EscapedPath(),
+		Path:     cookiePath(folder),
 		MaxAge:   int(l.expires.Sub(g.cfg.Clock.Now()).Seconds()) + 1,
 	}
 	return cookie.String()
+}
+
+// cookiePath is the deepest part of a folder that every client spells in one way. A cookie's path must match byte for byte,
+// and clients differ in which punctuation they escape. A wider path gives nothing away, since the signature says what it covers.
+func cookiePath(folder string) string {
+	path := "/" + folder
+	if at := strings.IndexAny(path, spelledEitherWay); at >= 0 {
+		path = path[:strings.LastIndexByte(path[:at], '/')+1]
+	}
+	return (&url.URL{Path: path}).EscapedPath()
 }
 
 // inCookies gives the links that say they cover a name, or else the first. A player sends one for each playlist that it

@@ -1,12 +1,15 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -38,18 +41,12 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	return nil
 }
 
-// passRedirectOn answers a read as the bucket's origin did. A place in the bucket is given as this reader would ask for it.
+// passRedirectOn answers a read as the bucket's origin did.
 func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, refusal *object.Refusal) {
 	to := refusal.Redirect
 	location := to.Location
-	switch {
-	case !to.InBucket: // it goes as it is
-	case a.site.bucket == "":
-		location = "/" + name.Bucket() + "/" + location
-	case strings.HasPrefix(location, "/"):
-		location = "/./" + location // two slashes would begin another host's name
-	default:
-		location = "/" + location
+	if to.InBucket {
+		location = a.placeInBucket(name.Bucket(), location)
 	}
 	if refusal.Version != 0 {
 		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
@@ -61,4 +58,30 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 	add("Cache-Control", "private, no-cache")
 	add("Content-Length", "0")
 	w.WriteHeader(a.redirectStatus(to.Status))
+}
+
+// placeInBucket gives a URL below a bucket as this reader would ask for it, with its link if it came by one.
+func (a *ask) placeInBucket(bucket, below string) string {
+	link := private.LinkIn(a.rawQuery)
+	switch {
+	case a.namesBucket:
+		return "/" + signedPrefix + url.PathEscape(cmp.Or(link, private.Parameter+"=")) + "/" + bucket + "/" + below
+	case a.site.bucket == "":
+		return "/" + bucket + "/" + withParameter(below, link)
+	case strings.HasPrefix(below, "/"):
+		return "/./" + withParameter(below, link) // two slashes would begin another host's name
+	}
+	return "/" + withParameter(below, link)
+}
+
+// withParameter puts a parameter, unless it is empty, first in a URL's query.
+func withParameter(target, parameter string) string {
+	if parameter == "" {
+		return target
+	}
+	end := strings.IndexAny(target+"#", "?#")
+	if query, has := strings.CutPrefix(target[end:], "?"); has {
+		return target[:end] + "?" + parameter + "&" + query
+	}
+	return target[:end] + "?" + parameter + target[end:]
 }

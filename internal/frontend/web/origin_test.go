@@ -19,3 +19,27 @@ func TestAnOriginsRedirectBearsItsStaleMark(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
+	const query = "t=1&sig=a.b"
+	inside := func(location string) object.Redirect { return object.Redirect{Location: location, InBucket: true} }
+	for _, c := range []struct {
+		ask  ask
+		to   object.Redirect
+		want string
+	}{
+		{ask{rawQuery: query}, inside("final/v2"), "/paid/final/v2?sig=a.b"},
+		{ask{rawQuery: query}, inside("final/v2?hd=1#top"), "/paid/final/v2?sig=a.b&hd=1#top"},
+		{ask{rawQuery: query, site: site{bucket: "paid"}}, inside("final/#top"), "/final/?sig=a.b#top"},
+		{ask{rawQuery: query, namesBucket: true}, inside("final/v2"), "/-/signed/sig=a.b/paid/final/v2"},
+		{ask{rawQuery: "t=1"}, inside("final/v2"), "/paid/final/v2"},
+		{ask{rawQuery: query}, object.Redirect{Location: "https://elsewhere.example/"}, "https://elsewhere.example/"},
+	} {
+		w := httptest.NewRecorder()
+		c.to.Status = http.StatusFound
+		passRedirectOn(w, w.Header().Add, &c.ask, "paid/final/latest", &object.Refusal{Redirect: &c.to})
+		if got := w.Header().Get("Location"); got != c.want {
+			t.Errorf("a redirect to %s led to %s, and not %s", c.to.Location, got, c.want)
+		}
+	}
+}
