@@ -46,7 +46,7 @@ Without --force it only shows that position. Read docs/guides/recovery.md first.
 				fmt.Fprintf(out, "Nothing was changed. With --force, epoch %d would start from here.\n", r.Epoch)
 				return nil
 			}
-			fmt.Fprintf(out, "Epoch %d starts from here. Start this box as usual: the others will follow it, and it will choose new voters.\n", r.Epoch)
+			fmt.Fprintf(out, "Epoch %d starts from here. Start this box as usual: the others will follow it, unless they have revoked it, and it will choose new voters.\n", r.Epoch)
 			return nil
 		},
 	}

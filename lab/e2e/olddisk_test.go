@@ -114,3 +114,63 @@ func TestAnOperatorRecoversFromTheLossOfMostVoters(t *testing.T) {
 		harness.AwaitVisible(t, n.Live(), o, time.Now())
 	}
 }
+
+// revokeLostVoters recovers without three voters, which alone have a late publish, and revokes them. The first of the rest leads.
+func revokeLostVoters(t *testing.T, n *harness.Network) (lost, rest []*harness.Box, late harness.Object) {
+	lost = fiveVoters(t, n)[:3]
+	rest = without(n.Boxes, lost...)
+	survivor := rest[0]
+	for _, b := range rest {
+		b.Kill()
+	}
+	late = publishSoon(t, lost[0], "maps/late")
+	for _, b := range lost {
+		b.Stop()
+	}
+	recoverOn(t, survivor)
+	for _, b := range rest {
+		b.Start()
+	}
+	harness.AwaitVisible(t, rest, publishSoon(t, survivor, "maps/meanwhile"), time.Now())
+	for _, b := range lost {
+		harness.MustRun(t, "revoke", b.Name, "--force", "--admin-url", survivor.AdminURL, "--token", n.Token)
+	}
+	return lost, rest, late
+}
+
+// This is expected to fail: see journal/bugs/revoked-voters-cannot-be-recovered-to.md.
+func TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 6, 1)
+	lost, rest, late := revokeLostVoters(t, n)
+	recoverOn(t, lost[0], "--epoch", "2")
+	for _, b := range lost {
+		b.Start()
+	}
+	time.Sleep(harness.VisibleIn)
+	if rest[0].Get(late.Name).Has(http.StatusOK) != nil {
+		t.Skip("known bug: revoked-voters-cannot-be-recovered-to: the others have not followed")
+	}
+}
+
+// No box follows one that it knows to be revoked, which may have been stolen. So the guide has its ledger copied to another.
+func TestAnOperatorGoesBackToTheLedgerOfAVoterThatWasRevoked(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 6, 1)
+	lost, rest, late := revokeLostVoters(t, n)
+	survivor := rest[0]
+	survivor.Stop()
+	ledger := filepath.Join(survivor.DataDir, "ledger")
+	harness.Must(t, os.Rename(ledger, ledger+".given-up"))
+	harness.Must(t, os.CopyFS(ledger, os.DirFS(filepath.Join(lost[0].DataDir, "ledger"))))
+	recoverOn(t, survivor, "--epoch", "2")
+	survivor.Start()
+	harness.AwaitVisible(t, rest, publishSoon(t, survivor, "maps/next"), time.Now())
+	for _, b := range lost {
+		b.Start()
+	}
+	for _, b := range lost {
+		b.AwaitReady()
+	}
+	harness.AwaitVisible(t, n.Boxes, late, time.Now())
+}
