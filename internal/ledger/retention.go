@@ -12,13 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// tickPoll is how soon the leader notices a tick. Ages change at nothing else, so that is when it applies the rules.
+	// tickPoll is how soon the leader notices that the ledger's time has moved on. That is when it applies the rules.
 	tickPoll = time.Second
 	// retainPage is how many records are read, and at most released, at once.
 	retainPage = 256
@@ -212,19 +211,21 @@ func (l *Ledger) retain(ctx context.Context) {
 	var scans errgroup.Group
 	scans.SetLimit(retainBuckets)
 	defer scans.Wait()
-	var scanned uint64 // the last tick at which the rules were applied
-	pause := tickPoll
-	for sleep.For(ctx, pause) {
-		tick := l.catalog.Summary().Tick
-		if !leading() {
-			pause = voting.LedgerTick // a new leader's first tick is no sooner
+	var scanned catalog.Summary // as of the last time that the rules were applied
+	for sleep.For(ctx, tickPoll) {
+		reorganised := l.replica.Reorganised.Next()
+		now := l.catalog.Summary()
+		if now.VoterSet.Leader != l.config.Self.Box {
+			select {
+			case <-reorganised: // an election is an entry
+			case <-ctx.Done():
+			}
 			continue
 		}
-		pause = tickPoll
-		if tick == scanned {
+		if !leading() || now.Tick == scanned.Tick && now.Time.ElapsedMs == scanned.Time.ElapsedMs {
 			continue
 		}
-		scanned = tick
+		scanned = now
 		buckets := l.Buckets()
 		for key := range l.Settings(catalog.RetentionPrefix) {
 			buckets[strings.TrimPrefix(key, catalog.RetentionPrefix)] = object.Bucket{}

@@ -43,6 +43,8 @@ type voterStatus struct {
 	// Old means that it has started with less than it once had, and has yet to catch up in its seat. Short means that it has less still.
 	Old   bool `cbor:"10,keyasint,omitempty"`
 	Short bool `cbor:"11,keyasint,omitempty"`
+	// Sighted is nil until it has sat.
+	Sighted *sighting `cbor:"12,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.

@@ -181,6 +181,7 @@ func (n *node) run(ctx context.Context) error {
 }
 
 func (n *node) tick() error {
+	n.voter.sightTime()
 	if err := n.heedEvidence(); err != nil {
 		return err
 	}

@@ -51,6 +51,32 @@ func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
 	return t
 }
 
+// A sighting is the ledger's elapsed time as a voter has it, and that voter's uptime when it first saw it so.
+type sighting struct {
+	_                   struct{} `cbor:",toarray"`
+	ElapsedMs, UptimeMs int64
+}
+
+// sightTime notes when the elapsed time moves on. That is after the clocks were read for it, so nothing that follows has been counted.
+func (v *Voter) sightTime() {
+	elapsedMs := v.Replica.Catalog.Summary().Time.ElapsedMs
+	if last := v.sighted.Load(); last == nil || last.ElapsedMs != elapsedMs {
+		v.sighted.Store(&sighting{ElapsedMs: elapsedMs, UptimeMs: time.Since(v.opened).Milliseconds()})
+	}
+}
+
+// uncounted is how much time a majority of voters have seen pass since the ledger's reached some point.
+// An earlier leader took its last readings with it, so a new one makes that up from theirs.
+func uncounted(statuses map[roster.Box]voterStatus, elapsedMs int64, voters int) (ms int64) {
+	since := map[roster.Box]reading{}
+	for box, s := range statuses {
+		if s.Sighted != nil && s.Sighted.ElapsedMs == elapsedMs {
+			since[box] = reading{UptimeMs: s.Sighted.UptimeMs}
+		}
+	}
+	return agree(since, clocksOf(statuses), voters).ElapsedMs
+}
+
 // dating is how far a new leader has got with the date. It takes no proposal until that is in its log, and confirms
 // no lease until it is committed. So whoever has heard from a leader has heard the date, however soon a cut follows.
 type dating uint8
@@ -138,7 +164,7 @@ func clocksOf(statuses map[roster.Box]voterStatus) map[roster.Box]reading {
 	return clocks
 }
 
-// keepTime puts the voters' time in the log while this node leads: a tick at a time, and the date
+// keepTime puts the voters' time in the log while this node leads: first what its predecessor left uncounted, then a tick at a time, and the date
 // as soon as they agree, if they did not at the election, or if this node has stood still.
 func (n *node) keepTime(ctx context.Context) {
 	var term uint64
@@ -163,11 +189,15 @@ func (n *node) keepTime(ctx context.Context) {
 		if before == nil || due || !summary.Dated || n.owesDate(summary) {
 			voters := summary.VoterSet.Voters()
 			asked := n.runTime()
-			now := clocksOf(n.voter.askStatuses(ctx, voters))
+			statuses := n.voter.askStatuses(ctx, voters)
+			now := clocksOf(statuses)
 			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
 			if !due {
 				c.Op = catalog.OpDate
 				c.Time.ElapsedMs = 0
+			}
+			if before == nil {
+				c.Time.ElapsedMs = uncounted(statuses, summary.Time.ElapsedMs, len(voters))
 			}
 			n.do(ctx, func() {
 				if !n.leadsIn(term) {
@@ -175,7 +205,7 @@ func (n *node) keepTime(ctx context.Context) {
 				}
 				summary := n.voter.Replica.Catalog.Summary()
 				undated := n.leaderState.dating == dateSettled && !summary.Dated
-				if due || n.owesDate(summary) || undated && c.Time.UnixMs != 0 {
+				if due || c.Time.ElapsedMs > 0 || n.owesDate(summary) || undated && c.Time.UnixMs != 0 {
 					n.proposeTime(c, asked)
 				}
 			})

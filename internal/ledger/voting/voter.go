@@ -58,6 +58,7 @@ type Voter struct {
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
 	leavers leavers
+	sighted atomic.Pointer[sighting]
 	sync    func(*frames.File) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them, except to diskIsOld
@@ -129,6 +130,7 @@ func (v *Voter) voterStatus() voterStatus {
 	s.Led, _ = v.Role()
 	s.Old = v.diskIsOld
 	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
+	s.Sighted = v.sighted.Load()
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
 		s.Seat = v.disk.id
