@@ -99,6 +99,7 @@ func (b *box) wireFrontends() error {
 		Keyring:   b.keyring,
 		Uploads:   uploads.Door(maxS3Bytes),
 		Parts:     store,
+		Restarted: b.ledger.Restarted(),
 		Tally:     &b.tally,
 	}))
 	return nil

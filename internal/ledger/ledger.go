@@ -91,20 +91,21 @@ type Config struct {
 
 // A Ledger is one box's view of the log.
 type Ledger struct {
-	config   Config
-	replica  *replica.Replica
-	catalog  *catalog.Catalog
-	voter    *voting.Voter
-	follower *follow.Follower
-	court    *witness.Court
-	courier  *naming.Courier
-	board    *naming.Board
-	opinions *consult.Service
-	loans    *borrowed.Store
-	bootDate *bootdate.File
-	opened   time.Time
-	ready    atomic.Bool
-	sound    atomic.Bool // CaughtUp has passed
+	config    Config
+	replica   *replica.Replica
+	catalog   *catalog.Catalog
+	voter     *voting.Voter
+	follower  *follow.Follower
+	court     *witness.Court
+	courier   *naming.Courier
+	board     *naming.Board
+	opinions  *consult.Service
+	loans     *borrowed.Store
+	bootDate  *bootdate.File
+	opened    time.Time
+	restarted bool
+	ready     atomic.Bool
+	sound     atomic.Bool // CaughtUp has passed
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
@@ -126,12 +127,13 @@ func Open(c Config) (*Ledger, error) {
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
+	l.restarted = r.Position() > 0 || r.Reached() > 0
 	for i := range l.vetting {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.court = witness.New(c.Net, r)
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir))
-	if err == nil && c.Found && r.Position() == 0 && r.Reached() == 0 {
+	if err == nil && c.Found && !l.restarted {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
 	if err == nil {
@@ -217,6 +219,9 @@ func (l *Ledger) LastPeerAhead() time.Time { return l.follower.LastPeerAhead() }
 
 // Rejoined is when this box first heard from such a box again, after a cut.
 func (l *Ledger) Rejoined() time.Time { return l.follower.Rejoined() }
+
+// Restarted reports whether this box had entries in an earlier run, though its disk may have lost them since.
+func (l *Ledger) Restarted() bool { return l.restarted }
 
 // Awake is how long this box has been running, since its start or its last pause.
 func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }

@@ -20,6 +20,7 @@ an innocent reader would send, who is owed an answer, so it can't refuse one wit
 4. Such a client's `HEAD` comes between a broken `GET` and its repeat. That is how a tool begins again.
 5. Bytes are lost after the box has handed all of them to its kernel. The rest is then a range that follows a finished read.
 6. The box has forgotten the download. It does after five idle minutes, or one after another `HEAD` or a restart, or after 1,024 other readers. A longer memory would refuse innocent readers for longer.
+   [After a restart](s3-restart-and-longer-version-splices.md), another client's `HEAD` is enough.
 7. The parts are not of whole mebibytes, and are under 5 MiB or it is a publish that comes. They are taken for a player's.
 8. The tool's only part is `bytes=0-`, it is broken off, and a publish comes before the repeat. [Every player asks so](s3-player-refused-after-a-sync.md), and is owed the new version.
 

@@ -36,6 +36,8 @@ type Config struct {
 	Tally    *tally.Tally
 	// Uploads admits every request that has a body, or copies one. It may be nil.
 	Uploads *intake.Door
+	// Restarted says that the box has run before, and so may have forgotten downloads that are under way.
+	Restarted bool
 }
 
 // A Frontend serves the S3 interface.
@@ -47,7 +49,7 @@ type Frontend struct {
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
-	return &Frontend{cfg: cfg, splices: splice.New(cfg.Catalog.Position())}
+	return &Frontend{cfg: cfg, splices: splice.New(cfg.Restarted)}
 }
 
 // A call is one request on its way through the frontend.

@@ -188,9 +188,12 @@ func (t *transfer) goesOnWith(asked string, next sighting) bool {
 	return isSuspect && t.isBroken && t.isSized && next.at.Sub(t.at) <= shortPause
 }
 
-// has reports whether the reader is known to be downloading a version.
-func (h *history) has(version object.Version) bool {
-	return h.sized.version == version || h.downloadOf(version) >= 0
+// mayBeLaterPart reports whether a span begins where a tool's second or later part would. Where it ends says nothing, since it may have been cut for any size.
+func mayBeLaterPart(span object.Span) bool { return span.Offset > 0 && span.Offset%partUnit == 0 }
+
+// hasPlanned reports whether the reader is known to have asked for the size, and then to be downloading this version.
+func (h *history) hasPlanned(s sighting) bool {
+	return h.sized.version == s.version || h.downloadOf(s.version) >= 0 && h.knowsSize(s)
 }
 
 func (h *history) downloadOf(version object.Version) int {

@@ -48,20 +48,20 @@ type lister struct {
 
 // A Guard is one box's memory of its readers.
 type Guard struct {
-	// began is when that memory begins, and position is the ledger's then.
-	began    time.Time
-	position object.Version
+	// began is when that memory begins. If restarted is set, the box had run before then.
+	began     time.Time
+	restarted bool
 
 	mu      sync.Mutex // also guards every history and transfer
 	readers *lru.LRU[Reader, *history]
 	listers *lru.LRU[lister, time.Time]
 }
 
-// New makes a Guard, for a box that has just started at a position in the ledger.
-func New(position object.Version) *Guard {
+// New makes a Guard, for a box that has just started, for the first time or again.
+func New(restarted bool) *Guard {
 	readers, _ := lru.NewLRU[Reader, *history](maxReaders, nil) // which fails only for a size of zero
 	listers, _ := lru.NewLRU[lister, time.Time](maxReaders, nil)
-	return &Guard{began: time.Now(), position: position, readers: readers, listers: listers}
+	return &Guard{began: time.Now(), restarted: restarted, readers: readers, listers: listers}
 }
 
 // update calls a function with a reader's history, and keeps that only if something is in it.
@@ -113,7 +113,7 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 			if object.AsRefusal(err).Reason == object.ConditionFailed {
 				h.allowRepeats() // no tool goes on after that
 			}
-		case span.Offset > 0 && next.isToolsPart(span) && !h.has(next.version) && g.mayHaveForgotten(answer):
+		case mayBeLaterPart(span) && !h.hasPlanned(next) && g.mayHaveForgotten(answer):
 			err = refusal(next.at.Sub(g.began))
 		case next.mayBePart(span):
 			h.notePart(next, span)
@@ -124,10 +124,8 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 
 // mayHaveForgotten reports whether a download may have begun with another version than an answer's, just before the box restarted.
 func (g *Guard) mayHaveForgotten(answer *api.Answer) bool {
-	rec := &answer.Record
-	hadOlder := rec.Previous != 0 && rec.Previous <= g.position
-	mayHaveHadNewer := answer.Stale && rec.Version <= g.position
-	return time.Since(g.began) <= shortPause && (hadOlder || mayHaveHadNewer)
+	mayHaveAnother := answer.Record.Previous != 0 || answer.Stale
+	return g.restarted && time.Since(g.began) <= shortPause && mayHaveAnother
 }
 
 func refusal(sinceLastBytes time.Duration) error {

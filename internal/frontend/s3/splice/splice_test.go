@@ -31,7 +31,7 @@ type box struct {
 
 func scenario(t *testing.T, play func(*box)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &box{T: t, guard: splice.New(0)}
+		b := &box{T: t, guard: splice.New(false)}
 		b.serve(1, 12*mb)
 		play(b)
 	})
@@ -348,17 +348,37 @@ func TestALargeRangeThatIsNoToolsPartHoldsBackNoDownloadAfterAPublish(t *testing
 
 func TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten(t *testing.T) {
 	scenario(t, func(b *box) {
-		b.guard = splice.New(1)
+		b.guard = splice.New(true)
 		b.get(part(1), served) // of a name that has had only one version
 
-		b.guard = splice.New(1)
+		b.guard = splice.New(true)
 		b.serve(2, 12*mb)
 		b.get(part(1), object.NotNow)
 		b.download(1, 0, 2)
 
-		b.guard = splice.New(1)
+		b.guard = splice.New(true)
+		b.serve(9, 12*mb) // it has been published more than once since
+		b.get(part(1), object.NotNow)
+
+		b.guard = splice.New(true)
 		time.Sleep(2 * time.Minute)
 		b.get(part(1), served)
+	})
+}
+
+func TestAfterARestartAPartThatWasCutForAShorterVersionIsRefused(t *testing.T) {
+	const lastPart = "bytes=4194304-4200000"
+	scenario(t, func(b *box) {
+		b.serve(2, 6*mb)
+		b.guard = splice.New(true)
+		b.get(lastPart, object.NotNow)
+
+		b.get(part(0), served) // the HEAD alone came before the restart
+		b.get(lastPart, object.NotNow)
+
+		b.list()
+		b.get(part(0), served)
+		b.get("bytes=4194304-", served)
 	})
 }
 
@@ -380,6 +400,13 @@ func TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced(t *testing.T) {
 			b.get("", served)
 			b.head()
 			return ""
+		},
+		"another client's HEAD comes after a restart": func(b *box) string {
+			b.get(part(0), served)
+			b.guard = splice.New(true)
+			b.serve(2, 12*mb)
+			b.head()
+			return part(1)
 		},
 		"bytes are lost after they were sent": func(b *box) string {
 			b.get("", served)
