@@ -3,8 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -20,6 +18,8 @@ import (
 const (
 	// maxCommandBytes keeps any entry small beside a message.
 	maxCommandBytes = 64 << 10
+	// maxDeployBytes has room for a release's rules too, and five bytes for each of its files, however far apart their versions are.
+	maxDeployBytes = 192 << 10
 	// requestLifetime is the ticket of a write that brings none. It outlasts writeTime.
 	requestLifetime = 30 * time.Second
 	// A write is given writeTime while the ledger shows signs of life. Otherwise it waits out one
@@ -31,10 +31,6 @@ const (
 	retryEvery = 200 * time.Millisecond
 	// receiptRunBytes of entries may come back with a receipt, which saves a quiet network's publisher a hop or two.
 	receiptRunBytes = 2 << 10
-	// saveTime is allowed for another box to hear of an entry and fsync it.
-	saveTime = 3 * time.Second
-	// saveAskers is how many boxes are asked to save a record at once.
-	saveAskers = 8
 )
 
 var errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
@@ -96,8 +92,12 @@ func needsFloor(op catalog.Op) bool {
 }
 
 func check(c catalog.Command, from roster.Member) error {
-	if len(wire.Encode(c)) > maxCommandBytes {
-		return object.Refuse(object.TooLarge, "a ledger entry may have at most %d bytes", maxCommandBytes)
+	limit := maxCommandBytes
+	if c.Op == catalog.OpDeploy {
+		limit = maxDeployBytes
+	}
+	if len(wire.Encode(c)) > limit {
+		return object.Refuse(object.TooLarge, "a ledger entry may have at most %d bytes", limit)
 	}
 	return c.Check(from)
 }
@@ -210,56 +210,4 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 		}
 	}
 	return a, nil
-}
-
-// saveToFloor has more boxes save a record, when the voters that did are too few or all in one site.
-func (l *Ledger) saveToFloor(ctx context.Context, receipt voting.Receipt, holders []roster.Box) error {
-	members := l.Roster()
-	if receipt.Safe(members) {
-		return nil
-	}
-	boxes := append(slices.Clone(holders), l.config.Self.Box)
-	if len(holders) == 0 { // a deletion or a release, which any boxes will do for
-		const boxesPerSite = 2
-		key := rand.Uint64()
-		for _, site := range members.Sites()[:min(len(members.Sites()), saveAskers/boxesPerSite)] {
-			for _, m := range roster.Pick(members.In(site), key, boxesPerSite) {
-				boxes = append(boxes, m.Box)
-			}
-		}
-	}
-	slices.Sort(boxes)
-	boxes = slices.DeleteFunc(slices.Compact(boxes), func(box roster.Box) bool { return slices.Contains(receipt.SavedBy, box) })
-	ctx, cancel := context.WithTimeout(ctx, saveTime)
-	defer cancel()
-	saved := make(chan roster.Box, len(boxes))
-	for _, box := range boxes {
-		go func() {
-			if _, err := wire.Ask[struct{}](ctx, l.config.Net, box, peer.KindLedgerSave, peer.Urgent, receipt.Position); err != nil {
-				box = ""
-			}
-			saved <- box
-		}()
-	}
-	for range boxes {
-		if box := <-saved; box != "" {
-			receipt.SavedBy = append(receipt.SavedBy, box)
-			if receipt.Safe(members) {
-				return nil
-			}
-		}
-	}
-	return object.Refuse(object.NotNow, "the record is not yet on three boxes in two sites; it may stand all the same")
-}
-
-func (l *Ledger) answerSave(ctx context.Context, from roster.Member, position object.Version) (struct{}, error) {
-	if !from.Trusted {
-		return struct{}{}, object.Refuse(object.Forbidden, "only trusted boxes publish")
-	}
-	ctx, cancel := context.WithTimeout(ctx, saveTime)
-	defer cancel()
-	if err := l.awaitOwn(ctx, position); err != nil {
-		return struct{}{}, err
-	}
-	return struct{}{}, l.replica.Save(position)
 }

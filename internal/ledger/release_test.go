@@ -2,14 +2,17 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -203,4 +206,20 @@ func TestAFleetThatJoinsAtOnceOverLongLinksIsAdmitted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its files were never staged, so it is refused, but only once every box has applied it.
+func TestAnEntryHasRoomForTheLargestRelease(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 3}, func(n *network) {
+		var files []object.Version
+		for i := range object.Version(object.MaxReleaseFiles) {
+			files = append(files, (i+1)<<24)
+		}
+		rules := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: strings.Repeat("#", object.MaxRuleBytes)}}
+		l := n.at("s2-2")
+		if _, err := l.Deploy(n.Context(), "app", files, rules, "request", 0); !errors.Is(err, catalog.ErrFileReleased) {
+			n.Fatalf("the deploy gave %v", err)
+		}
+		n.seen(5*time.Second, n.publish("s2-2", "maps/next"), n.all)
+	})
 }

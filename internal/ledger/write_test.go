@@ -367,3 +367,54 @@ func TestOneBucketsBacklogHoldsUpNoOthersExpiry(t *testing.T) {
 		}
 	})
 }
+
+// The voters are all in one site, so they alone are no floor.
+func TestADeletionNeedsOnlySomeOtherSiteInReach(t *testing.T) {
+	const sites = 8
+	simulate(t, shape{sites: sites, boxes: 3, trusted: func(site, _ int) bool { return site == 0 }}, func(n *network) {
+		for _, box := range n.all {
+			if site := n.members[box].Site; site != "s0" && site != "s6" {
+				n.kill(box)
+			}
+		}
+		time.Sleep(15 * time.Second) // for those that are left to find another box to follow
+		for range 10 {
+			if _, err := n.at("s0-0").Delete(n.Context(), "maps/old", object.Condition{}); err != nil {
+				n.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestANameExpiresThoughNoLeaderLastsATick(t *testing.T) {
+	const (
+		expiry = 30 * time.Second
+		late   = 30 * time.Second // as promised
+		tenure = 6 * time.Second
+	)
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		if err := n.at("s0-0").Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
+			n.Fatal(err)
+		}
+		time.Sleep(tenure)
+		published := time.Now()
+		n.publish("s0-0", "live/a")
+		var leaderless time.Duration
+		for {
+			leader := n.status().Leader
+			rec, _ := n.at(leader).Newest("live/a")
+			switch age := time.Since(published); {
+			case rec.Deleted && age < expiry:
+				n.Fatalf("it expired after only %v", age)
+			case rec.Deleted:
+				return
+			case age > expiry+late+leaderless:
+				n.Fatalf("it is still there after %v, of which %v had no leader", age, leaderless)
+			}
+			n.kill(leader)
+			leaderless += n.within(time.Minute, "another box leads", func() bool { return n.status().Leader != leader })
+			n.start(leader)
+			time.Sleep(tenure)
+		}
+	})
+}
