@@ -47,3 +47,32 @@ func TestADeployWhoseOfferWentUnansweredNeverSaysThatNothingChanged(t *testing.T
 		}
 	}
 }
+
+// The offer goes on a connection that has been used, so net/http sends it again by itself, and that is refused a connection.
+func TestAnOfferThatItsBoxDiedOnMayHaveHappened(t *testing.T) {
+	var offers atomic.Int32
+	dying := httptest.NewUnstartedServer(nil)
+	dying.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if offers.Add(1) > 1 {
+			dying.Listener.Close()
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.WriteString(w, `{"missing": ["index.html"]}`)
+	})
+	dying.Start()
+	defer dying.Close()
+	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusInsufficientStorage)
+	}))
+	defer full.Close()
+	d, err := (&invocation{urls: []string{dying.URL, full.URL}, token: "token", errOut: io.Discard}).newDeployment("app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.offer(t.Context(), "deploy", []byte("{}")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.offer(t.Context(), "deploy", []byte("{}")); err == nil || !strings.Contains(err.Error(), "may have happened") {
+		t.Errorf("it said: %v", err)
+	}
+}

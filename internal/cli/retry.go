@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/client"
@@ -34,15 +36,18 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 		start := int(d.preferred.Load())
 		for i := range d.urls {
 			box := (start + i) % len(d.urls)
-			err = d.sendTo(ctx, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer, successes...)
-			if method == http.MethodPost && mayHaveActed(err) {
+			// net/http itself repeats a request whose connection broke, and reports only what became of the repeat.
+			var sends atomic.Int32
+			counted := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sends.Add(1) }})
+			err = d.sendTo(counted, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer, successes...)
+			if method == http.MethodPost && mayHaveActed(sends.Load(), err) {
 				d.inDoubt.Store(true)
 			}
 			if !isTransient(err) {
 				d.preferred.Store(int64(box))
 				return err
 			}
-			refusedAll = refusedAll && unreachable(err)
+			refusedAll = refusedAll && unreachable(err) && sends.Load() == 0
 		}
 		if refusedAll || time.Since(began) > retryTime || !sleep.For(ctx, retryPause) {
 			if !refusedAll {
@@ -77,8 +82,11 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 	return json.NewDecoder(resp.Body).Decode(answer)
 }
 
-// mayHaveActed reports whether a request that failed may have taken effect, or may yet.
-func mayHaveActed(err error) bool {
+// mayHaveActed reports whether a request that was sent so many times may have taken effect, or may yet, without an answer that says so.
+func mayHaveActed(sends int32, err error) bool {
+	if sends > 1 || sends == 1 && unreachable(err) {
+		return true
+	}
 	_, refused := errors.AsType[*client.Refusal](err)
 	return err != nil && !unreachable(err) && (isTransient(err) || !refused)
 }
