@@ -13,7 +13,10 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
@@ -26,20 +29,27 @@ const (
 	blockBytes = 4 << 10
 	// maxVersions of one name are kept, to fall back on. A read that would need an earlier one is refused.
 	maxVersions = 4
+	// keepTime is how long a read waits for the disk. It is many syncs, and leaves the read most of its 10 s to do without the loan.
+	keepTime = 2 * time.Second
 )
 
 // ErrFull means that no more can be kept until the catalogue has caught up.
 var ErrFull = errors.New("too many loans are kept")
+
+// ErrSlow means that the disk has not answered. The loan may yet be kept, which does no harm.
+var ErrSlow = errors.New("the disk is too slow to keep a loan")
 
 // A Store has a file for each name.
 type Store struct {
 	dir   string
 	added chan struct{} // has an element if a loan has been kept since Run last looked
 
-	writing sync.Mutex // is held across changes to the disk, for which lookups don't wait
-	bytes   int
+	writing   chan struct{}                        // is full across changes to the disk, for which lookups don't wait
+	busySince atomic.Pointer[time.Time]            // nil unless a loan is being written
+	writeFile func(path string, data []byte) error // a test's may hang
+	bytes     int
 
-	mu    sync.RWMutex // changing names takes both locks
+	mu    sync.RWMutex // changing names takes writing too
 	names map[object.Name]entry
 }
 
@@ -52,7 +62,13 @@ type entry struct {
 
 // Open loads the loans in a folder, which need not exist. A damaged file is passed over.
 func Open(dir string) (*Store, error) {
-	s := &Store{dir: dir, added: make(chan struct{}, 1), names: map[object.Name]entry{}}
+	s := &Store{
+		dir:       dir,
+		added:     make(chan struct{}, 1),
+		writing:   make(chan struct{}, 1),
+		writeFile: durable.WriteFile,
+		names:     map[object.Name]entry{},
+	}
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Damaged(err) {
 		return nil, err
@@ -80,13 +96,38 @@ func (s *Store) Of(name object.Name) []object.Loan {
 	return s.names[name].Loans
 }
 
-// Keep returns once a loan, or a later one of its name, is on disk.
+// Keep returns nil once a loan, or a later one of its name, is on disk. A disk that hangs holds up one goroutine, and no caller for long.
 func (s *Store) Keep(name object.Name, loan *object.Loan) error {
 	if covers(s.Of(name), loan) {
 		return nil
 	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	if since := s.busySince.Load(); since != nil && time.Since(*since) >= keepTime {
+		return ErrSlow
+	}
+	late := time.After(keepTime)
+	select {
+	case s.writing <- struct{}{}:
+	case <-late:
+		return ErrSlow
+	}
+	s.busySince.Store(new(time.Now()))
+	name = object.Name(strings.Clone(string(name))) // the write may outlast the request whose buffer that is in
+	kept := make(chan error, 1)
+	go func() {
+		err := s.keep(name, loan)
+		s.busySince.Store(nil)
+		<-s.writing
+		kept <- err
+	}()
+	select {
+	case err := <-kept:
+		return err
+	case <-late:
+		return ErrSlow
+	}
+}
+
+func (s *Store) keep(name object.Name, loan *object.Loan) error {
 	before := s.names[name]
 	if covers(before.Loans, loan) {
 		return nil
@@ -139,8 +180,8 @@ func (s *Store) furthest() (position object.Version) {
 }
 
 func (s *Store) dropUpTo(position object.Version) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
 	isReached := func(_ object.Name, e entry) bool { return e.Loans[0].AsOf <= position }
 	for name, e := range s.names {
 		if isReached(name, e) {
@@ -170,7 +211,7 @@ func (s *Store) write(name object.Name, data []byte) error {
 			return err
 		}
 	}
-	return durable.WriteFile(s.pathOf(name), data)
+	return s.writeFile(s.pathOf(name), data)
 }
 
 func (s *Store) pathOf(name object.Name) string {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -83,4 +84,25 @@ func TestAFullStoreForgetsNothingUntilTheCatalogueHasIt(t *testing.T) {
 	if loans := open(t, dir).Of("b/menu"); loans != nil {
 		t.Errorf("it still has %+v", loans)
 	}
+}
+
+// If Keep waited for the disk, every goroutine in the bubble would be blocked, which fails the test.
+func TestADiskThatHangsRefusesLoansAndHoldsNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		write := s.writeFile
+		mended := make(chan struct{})
+		s.writeFile = func(path string, data []byte) error {
+			<-mended
+			return write(path, data)
+		}
+		for _, name := range []object.Name{"b/first", "b/behind-it"} {
+			if err := s.Keep(name, &object.Loan{AsOf: 1}); !errors.Is(err, ErrSlow) || len(s.Of(name)) != 0 {
+				t.Errorf("keeping %s gave %v, and %v", name, err, s.Of(name))
+			}
+		}
+		close(mended)
+		synctest.Wait()
+		keep(t, s, "b/later", 2, 2)
+	})
 }
