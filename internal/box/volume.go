@@ -61,6 +61,18 @@ func (v *volume) MakeDir(dir string) error {
 	return v.Dir.MakeDir(dir)
 }
 
+// Remove implements store.Disk. While the path leads elsewhere it goes to the volume itself, or a file that
+// is only out of sight would pass for deleted, and take room for which nobody accounts.
+func (v *volume) Remove(path string) error {
+	if v.checkInPlace() == nil {
+		err := v.Dir.Remove(path)
+		if !errors.Is(err, fs.ErrNotExist) || v.checkInPlace() == nil {
+			return err
+		}
+	}
+	return v.root.Remove(path)
+}
+
 // SyncDir implements store.Disk. It is the last step of every save.
 func (v *volume) SyncDir(dir string) error {
 	if err := v.Dir.SyncDir(dir); err != nil {
