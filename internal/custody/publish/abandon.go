@@ -26,8 +26,8 @@ func (r *receiver) checkIdle(upload object.UploadID, a *arrival) {
 	r.mu.Unlock()
 	if quiet >= stageIdle {
 		r.forget(upload, a)
-	} else if open && quiet >= stageQuiet && r.abandoned(upload, a.publisher) {
-		r.end(a, errWithdrawn)
+	} else if open && quiet >= stageQuiet {
+		r.askPublisher(upload, a)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -36,16 +36,25 @@ func (r *receiver) checkIdle(upload object.UploadID, a *arrival) {
 	}
 }
 
-// abandoned is true only if the publisher itself says so: silence doesn't count.
-func (r *receiver) abandoned(upload object.UploadID, publisher roster.Box) bool {
+// askPublisher ends a stage that its publisher has given up, and prolongs one that it still wants. Silence does neither.
+func (r *receiver) askPublisher(upload object.UploadID, a *arrival) {
 	ctx, cancel := context.WithTimeout(context.Background(), wantedTimeout)
 	defer cancel()
-	reply, err := r.net.Call(ctx, publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
+	reply, err := r.net.Call(ctx, a.publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
 	if err != nil {
-		return false
+		return
 	}
 	wanted, err := wire.Decode[bool](reply.Body)
-	return err == nil && !wanted
+	if err != nil {
+		return
+	}
+	if !wanted {
+		r.end(a, errWithdrawn)
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a.touched = time.Now() // how long a client may pause is for the publisher to say
 }
 
 // answerWanted answers a KindWanted request, which is an upload's id: whether the sender may yet be sent more of it.

@@ -90,7 +90,7 @@ func (p pause) Read([]byte) (int, error) {
 func TestAClientMayPauseInTheMiddleOfAnUpload(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		u := n.Upload(streamed)
-		u.Body = io.MultiReader(io.LimitReader(u.Body, streamed/2), pause(40*time.Second), u.Body)
+		u.Body = io.MultiReader(io.LimitReader(u.Body, streamed/2), pause(59*time.Second), u.Body)
 		if _, err := n.Try("s0-0", u); err != nil {
 			t.Fatal(err)
 		}

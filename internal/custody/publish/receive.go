@@ -19,7 +19,7 @@ import (
 const (
 	// stageQuiet is how long a stage waits for its next piece before its publisher is asked whether there will be one.
 	stageQuiet = 2 * time.Second
-	// stageIdle is how long it waits in all, if the publisher says so or can't be reached. Dropping one is always safe:
+	// stageIdle is how long it waits for a publisher that can't be reached. Dropping one is always safe:
 	// its seal would fail, and nothing is committed without three seals.
 	stageIdle = 45 * time.Second
 	// maxStages bounds the open files that publishers can make a box hold.

@@ -28,12 +28,12 @@ func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
 		to   object.Redirect
 		want string
 	}{
-		{ask{rawQuery: query}, inside("final/v2"), "/paid/final/v2?sig=a.b"},
-		{ask{rawQuery: query}, inside("final/v2?hd=1#top"), "/paid/final/v2?sig=a.b&hd=1#top"},
-		{ask{rawQuery: query, site: site{bucket: "paid"}}, inside("final/#top"), "/final/?sig=a.b#top"},
-		{ask{rawQuery: query, namesBucket: true}, inside("final/v2"), "/-/signed/sig=a.b/paid/final/v2"},
-		{ask{rawQuery: "t=1"}, inside("final/v2"), "/paid/final/v2"},
-		{ask{rawQuery: query}, object.Redirect{Location: "https://elsewhere.example/"}, "https://elsewhere.example/"},
+		{ask: ask{rawQuery: query}, to: inside("final/v2"), want: "/paid/final/v2?sig=a.b"},
+		{ask: ask{rawQuery: query}, to: inside("final/v2?hd=1#top"), want: "/paid/final/v2?sig=a.b&hd=1#top"},
+		{ask: ask{rawQuery: query, site: site{bucket: "paid"}}, to: inside("final/#top"), want: "/final/?sig=a.b#top"},
+		{ask: ask{rawQuery: query, namesBucket: true}, to: inside("final/v2"), want: "/-/signed/sig=a.b/paid/final/v2"},
+		{ask: ask{rawQuery: "t=1"}, to: inside("final/v2"), want: "/paid/final/v2"},
+		{ask: ask{rawQuery: query}, to: object.Redirect{Location: "https://elsewhere.example/"}, want: "https://elsewhere.example/"},
 	} {
 		w := httptest.NewRecorder()
 		c.to.Status = http.StatusFound
