@@ -97,6 +97,8 @@ type deployment struct {
 	preferred  atomic.Int64 // the box that last answered
 	// inDoubt is set once a box may have had an offer, and has not said what became of it. Only a release ends that doubt.
 	inDoubt atomic.Bool
+	// stopsInDoubt is for a request that is not safe to repeat.
+	stopsInDoubt bool
 
 	mu     sync.Mutex
 	staged map[object.Version]string // keys

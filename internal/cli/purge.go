@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -19,12 +20,17 @@ func purge(in *invocation) *cobra.Command {
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			bucket, prefix, _ := strings.Cut(args[0], "/")
-			d, err := in.newDeployment(bucket) // for its retries: a purge too is safe to repeat
+			d, err := in.newDeployment(bucket) // for its way of choosing a box
 			if err != nil {
 				return err
 			}
+			// A first try that came late would undo the deletions that were made after the second had been acknowledged.
+			d.stopsInDoubt = true
 			target := bucket + "/" + prefix
 			err = d.send(cmd.Context(), http.MethodPost, url.URL{Path: "/-/purge/" + target}, http.Header{}, new(io.SectionReader), nil, http.StatusNoContent)
+			if err != nil && d.inDoubt.Load() {
+				return fmt.Errorf("%w\nThe purge may have happened all the same, or may yet, and would then undo an rm under that prefix", err)
+			}
 			if err != nil {
 				return in.advise(err)
 			}

@@ -43,7 +43,7 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 			if method == http.MethodPost && mayHaveActed(sends.Load(), err) {
 				d.inDoubt.Store(true)
 			}
-			if !isTransient(err) {
+			if !isTransient(err) || d.stopsInDoubt && d.inDoubt.Load() {
 				d.preferred.Store(int64(box))
 				return err
 			}
