@@ -131,9 +131,13 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 	return true
 }
 
+// encode gives a key as a listing is to show it. If it can't be shown, the listing will be refused.
 func (c *call) encode(key string) string {
 	if c.query.Get("encoding-type") == "url" {
 		return sigv4.Escape(key, "/")
+	}
+	if strings.ContainsAny(key, beyondXML) {
+		c.unlistable = object.Refuse(object.Malformed, "XML can't carry the key %+q; ask for the listing with encoding-type=url", key)
 	}
 	return key
 }

@@ -118,3 +118,15 @@ func TestAListingIsAllInS3sNamespace(t *testing.T) {
 		t.Fatalf("found %d objects, %v", len(listing.Keys), err)
 	}
 }
+
+func TestAKeyThatXMLCannotCarryIsNeverListedAsAnother(t *testing.T) {
+	r := newRig(t)
+	r.put("a\uFFFF", "")
+	if page, err := r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket}); err == nil {
+		t.Errorf("it listed %+q", names(page.Contents, nil))
+	}
+	page := must(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket, EncodingType: types.EncodingTypeUrl}))
+	if got := fmt.Sprint(names(page.Contents, nil)); got != "[a%EF%BF%BF]" {
+		t.Errorf("with URL encoding it listed %s", got)
+	}
+}

@@ -74,6 +74,8 @@ type call struct {
 	chain       *sigv4.Chain
 	// pass is set once the request has been admitted as an upload.
 	pass *intake.Pass
+	// unlistable is why the listing that is being made can't be sent.
+	unlistable error
 	// dates are those that the request's conditions have been tested against.
 	dates map[object.Version]dates
 }

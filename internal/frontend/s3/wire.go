@@ -24,10 +24,15 @@ const (
 	maxRawBytes = object.MaxBytes + object.MaxBytes/32
 	// maxPage is S3's limit on a listing's page, and on one request's deletions.
 	maxPage = 1000
+	// beyondXML are the characters that a key may have and XML may not. The encoder would put another in their place, and so name another key.
+	beyondXML = "\uFFFE\uFFFF"
 )
 
 // send answers with an XML document whose root element is named root.
 func (c *call) send(root string, document any) error {
+	if c.unlistable != nil {
+		return c.unlistable
+	}
 	// What a GET has gathered may be newer than the key's revocation. A change that was made is always reported.
 	if c.r.Method == http.MethodGet {
 		err := c.Keyring.Recheck(c.grant)
