@@ -250,6 +250,31 @@ func TestAClientThatHasSeenANewModuleFailIsNotGivenTheOldOne(t *testing.T) {
 	}
 }
 
+func TestAModuleThatARecoveryHasGivenUpIsNoLongerRun(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0")
+	n.publish("app/greeter.wasm", greeter(t, "Hello"))
+	lost := n.publish("app/greeter.wasm", greeter(t, "Howdy"))
+	n.start("north-0", "app/greeter.wasm")
+
+	n.giveUp(lost)
+	n.start("north-0", "app/greeter.wasm")
+	n.expect(n.get("north-0", "app/greeter.wasm"), 200, "Hello")
+}
+
+func TestNorIsOneWhoseNumberTheBoxsNewLedgerHasGivenToAnother(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0")
+	number := n.publish("app/greeter.wasm", greeter(t, "Howdy"))
+	n.start("north-0", "app/greeter.wasm")
+
+	kept := greeter(t, "Hello")
+	n.mu.Lock()
+	n.records[number-1].Root[0]++
+	n.bytes[number-1] = kept
+	n.mu.Unlock()
+	n.start("north-0", "app/greeter.wasm")
+	n.expect(n.get("north-0", "app/greeter.wasm"), 200, "Hello")
+}
+
 func TestAGuestCannotHandTheBoxAPathOfAnyLength(t *testing.T) {
 	n := probing(t)
 	n.expect(n.get("north-0", "app/probe.wasm/long?2000"), 200, "No such file")

@@ -17,12 +17,23 @@ const (
 	headBytes = 4 * object.ChunkBytes
 )
 
+// A moduleID is a stored file's number, and not the version's, which all the names of a release share.
+// It has the hash too, since another ledger may have given that number to other bytes.
+type moduleID struct {
+	file object.Version
+	root object.Hash
+}
+
+func idOf(rec object.Record) moduleID {
+	return moduleID{file: rec.Variant(object.Plain), root: rec.Root}
+}
+
 // IsModule reports whether a version may be a service, and not a .wasm file for browsers. In doubt it says yes.
 func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error) {
 	if !isService(rec.Name) || rec.Size > guest.MaxModuleBytes {
 		return false, nil
 	}
-	if is, known := s.modules.Get(rec.Variant(object.Plain)); known {
+	if is, known := s.modules.Get(idOf(rec)); known {
 		return is, nil
 	}
 	head := object.Span{Length: min(rec.Size, headBytes)}
@@ -35,7 +46,7 @@ func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error
 		return false, err
 	}
 	is := mayExportStart(module)
-	s.modules.Add(rec.Variant(object.Plain), is)
+	s.modules.Add(idOf(rec), is)
 	return is, nil
 }
 

@@ -217,6 +217,13 @@ func (v view) newestLocked() map[object.Name]object.Record {
 	return newest
 }
 
+func (v view) At(name object.Name, version object.Version) (object.Record, bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	record := v.records[version-1]
+	return record, record.Name == name
+}
+
 func (v view) List(prefix, after string, limit int) (page []object.Record) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -60,6 +60,11 @@ func (v *version) worthRetrying() bool {
 	return v.err != nil && object.AsRefusal(v.err).Reason == object.NotNow && time.Since(v.began) >= retryLoadAfter
 }
 
+// is reports whether v is of a record. v may be nil.
+func (v *version) is(record object.Record) bool {
+	return v != nil && v.record.Version == record.Version && v.record.Root == record.Root
+}
+
 // mayStandIn reports whether v may answer while next loads: only if it is the version just before,
 // and the client has seen nothing later. v may be nil.
 func (v *version) mayStandIn(next *version, bounds api.Query) bool {
@@ -139,7 +144,7 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *versio
 	s.mu.Unlock()
 	query := bounds
 	query.Span = func(r object.Record) object.Span {
-		if current != nil && r.Version == current.record.Version {
+		if current.is(r) {
 			return object.Span{} // the machine code is here, though the module may have left this box
 		}
 		// Reading one byte leaves the choice to the rules that every read follows.
@@ -160,8 +165,8 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *versio
 	}
 
 	s.mu.Lock()
-	old := h.current
 	v = s.loadLocked(h, chosen.Record)
+	old := h.current
 	s.mu.Unlock()
 	oldWillDo := old.mayStandIn(v, bounds)
 	if oldWillDo && time.Since(v.began) < handoverTime {
@@ -183,6 +188,13 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *versio
 // loadLocked returns the version to run when the reader has chosen record, and starts loading it if need be.
 // That may be a later one, which breaks no promise.
 func (s *Services) loadLocked(h *hosted, record object.Record) *version {
+	if s.isDisowned(h.next, record) {
+		h.next = nil
+	}
+	if s.isDisowned(h.current, record) {
+		time.AfterFunc(s.tickEvery(), h.current.program.Close)
+		h.current = nil
+	}
 	if h.current != nil && h.current.record.Version >= record.Version {
 		return h.current
 	}
@@ -211,6 +223,18 @@ func (s *Services) loadLocked(h *hosted, record object.Record) *version {
 	return v
 }
 
+// isDisowned reports whether a version could pass for the chosen one, its successor or its stand-in, though it is not the ledger's.
+// A forced recovery may have given it up, or the box have left the ledger whose it was. v may be nil.
+func (s *Services) isDisowned(v *version, chosen object.Record) bool {
+	if v == nil || v.is(chosen) {
+		return false
+	}
+	if known, ok := s.Catalog.At(chosen.Name, v.record.Version); ok {
+		return !v.is(known)
+	}
+	return v.record.Version >= chosen.Version
+}
+
 // installLocked makes v the version that runs, unless it has been overtaken.
 func (s *Services) installLocked(h *hosted, v *version) {
 	if h.next == v {
@@ -230,7 +254,7 @@ func (s *Services) installLocked(h *hosted, v *version) {
 
 // compile remembers the versions that can't be run, or a stranger could keep the compilers busy with them.
 func (s *Services) compile(ctx context.Context, record object.Record) (*sandbox.Program, error) {
-	file := record.Variant(object.Plain) // and not the version, which all the names of a release share
+	file := idOf(record)
 	if err, known := s.unfit.Get(file); known {
 		return nil, err
 	}

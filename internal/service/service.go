@@ -55,6 +55,8 @@ type Catalog interface {
 	Position() object.Version
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
+	// At finds one of a name's unreleased versions.
+	At(object.Name, object.Version) (object.Record, bool)
 	// List gives the newest record of each name, deletions included, in order of name.
 	List(prefix, after string, limit int) []object.Record
 }
@@ -91,8 +93,8 @@ type Services struct {
 	logs      logs
 	long      longAnswers
 	calls     callSlots
-	modules   *lru.Cache[object.Version, bool]
-	unfit     *lru.Cache[object.Version, error]
+	modules   *lru.Cache[moduleID, bool]
+	unfit     *lru.Cache[moduleID, error]
 
 	called, failed atomic.Uint64
 
@@ -110,8 +112,8 @@ func New(config Config) *Services {
 		hosted:  map[object.Name]*hosted{},
 		routes:  map[object.Name]*route{},
 	}
-	s.modules, _ = lru.New[object.Version, bool](rememberedModules) // fails only for a size below one
-	s.unfit, _ = lru.New[object.Version, error](rememberedModules)
+	s.modules, _ = lru.New[moduleID, bool](rememberedModules) // fails only for a size below one
+	s.unfit, _ = lru.New[moduleID, error](rememberedModules)
 	s.alive, s.end = context.WithCancel(context.Background())
 	if err := os.RemoveAll(config.Dir); err != nil {
 		s.Log.Warn("can't remove the machine code that an earlier run left", "err", err)
