@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -148,8 +150,11 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	switch err := RefusalOf(resp); {
 	case errors.Is(err, ErrNotFound) && resuming && r.opts.Version == 0:
 		// A released version always has a successor. Require it, or a box that is behind would begin this one again.
-		r.client.Remember(r.name, r.info.Version+1)
-		return r.startAgain(fmt.Errorf("version %d was released during the read", r.info.Version))
+		// A 404 with a number is a site's, which ignores ?version=, and says nothing of a release.
+		r.client.Remember(r.name, cmp.Or(version, r.info.Version+1))
+		return r.startAgain(fmt.Errorf("version %d was no longer there to resume", r.info.Version))
+	case resuming && resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return r.startAgain(errors.New("the box has a shorter version"))
 	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(name, version):
 		return errOvertaken
 	case errors.Is(err, ErrStale):
@@ -227,6 +232,9 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, strin
 	}
 	if r.doneBytes > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.doneBytes))
+	}
+	if r.doneBytes > 0 && strings.HasPrefix(r.info.ETag, `"`) {
+		req.Header.Set("If-Range", r.info.ETag) // at a site's host name, only this keeps a box from going back
 	}
 	r.client.requireSeen(req, r.name)
 	return r.client.follow(req, box, r.name)

@@ -215,3 +215,29 @@ func TestAReadIsNotResumedFromAnotherFileOfItsRelease(t *testing.T) {
 		t.Errorf("got %q and %v", got, err)
 	}
 }
+
+func TestAResumeAtASiteThatIsBehindCostsOnlyATry(t *testing.T) {
+	shorter := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestedRangeNotSatisfiable) }
+	for scenario, behind := range map[string]http.HandlerFunc{"an old deletion": deleted("20", true), "a shorter version": shorter} {
+		var requests atomic.Int32
+		rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Etag", `"27-clip"`)
+			w.Header().Set(headerVersion, "27")
+			switch requests.Add(1) {
+			case 1:
+				w.Header().Set("Content-Length", "4")
+				fmt.Fprint(w, "cl")
+			case 2:
+				if r.Header.Get("If-Range") != `"27-clip"` {
+					t.Errorf("%s: the resume does not say what it is of", scenario)
+				}
+				behind(w, r)
+			default:
+				fmt.Fprint(w, "clip")
+			}
+		}))
+		if got, _, err := rider.Get(t.Context(), "clip", ReadOptions{}); string(got) != "clip" || rider.Seen("clip") != 27 {
+			t.Errorf("%s: got %q and %v, and it has seen version %d", scenario, got, err, rider.Seen("clip"))
+		}
+	}
+}

@@ -140,6 +140,19 @@ func TestAFallbacksNumberDoesNotHideThePagesDeletion(t *testing.T) {
 	r.get("/cart", atSite, "Tidewater-Min-Version: "+fallback.version()).want(200, "Tidewater-Deletion: ")
 }
 
+func TestAClientThatSawARewriteIsToldThatItHasGone(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/offer.html", "withdrawn")
+	r.asAdmin("DELETE", "/app/offer.html", "").want(204)
+	r.publish("/app/index.html", "new home")
+	seen := r.get("/cart", atSite).want(200).version()
+
+	r.box.SetRules("app", object.SiteRules{})
+	for _, path := range []string{"/cart", "/offer.html"} {
+		r.get(path, atSite, "Tidewater-Min-Version: "+seen).want(404, "Tidewater-Version: "+seen)
+	}
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")

@@ -358,6 +358,8 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		err = session.ErrCutShort
 	case a.redirect != nil:
 		l.answer.Stale, err = fe.awaitRules(ctx, l.query, &l.jar)
+	case a.fallback == "" && fe.sawAStandIn(a, l.query, position):
+		l.answer, err = fe.openPastStandIn(ctx, l.query)
 	case a.fallback == "" || l.query.Version != 0:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	default:

@@ -146,6 +146,31 @@ func (fe *Frontend) isDeleted(name object.Name) bool {
 	return newest.Deleted
 }
 
+// sawAStandIn reports whether a read's least version can only have been that of a fallback or a rewrite, which has since been taken away:
+// the box has got that far, and the name has been missing since before. One that waits is asking for a version to come.
+func (fe *Frontend) sawAStandIn(a *ask, q api.Query, position object.Version) bool {
+	if a.site.bucket == "" || q.MinVersion == 0 || q.MinVersion > position || q.SawLost || q.Patience != 0 {
+		return false
+	}
+	deletion, isRoute := fe.isRoute(q)
+	history := fe.cfg.Network.History
+	return isRoute && deletion < q.MinVersion && (history == nil || !history.GivenUp(q.MinVersion))
+}
+
+// openPastStandIn gives the 404 the stand-in's number, since the client would take any lower for a box that is behind.
+func (fe *Frontend) openPastStandIn(ctx context.Context, q api.Query) (api.Answer, error) {
+	seen := q.MinVersion
+	q.MinPosition = max(q.MinPosition, seen)
+	q.MinVersion = 0
+	answer, err := fe.cfg.Reader.Open(ctx, q)
+	if !isNotFound(err) {
+		return answer, err
+	}
+	absence := *object.AsRefusal(err)
+	absence.Version = max(absence.Version, seen)
+	return answer, &absence
+}
+
 // confirmAbsent makes as sure that a name doesn't exist as a 404 does. It may have been published a moment ago.
 func (fe *Frontend) confirmAbsent(ctx context.Context, q api.Query) bool {
 	q.Patience = 0

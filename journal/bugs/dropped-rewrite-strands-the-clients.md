@@ -1,0 +1,13 @@
+# dropped-rewrite-strands-the-clients: a client that had read a path through a rewrite never took the 404 once the rule had gone
+
+**Found by** an independent tester of the clients and connectors.
+
+**Showed.** A deploy took a `200` rule away. curl got 404. The Go and JavaScript clients failed at every try, and their watches never said that the name was gone.
+
+**Cause.** They kept the stand-in's number under the path. That name was never published, so its 404 had a lower number, as if the box were behind. A name that had been deleted earlier got 503.
+
+**Fix.** At a host name, a box that has reached a client's least version, and knows the name to have been missing since before it, gives the 404 with that number.
+
+**Test.** `TestAClientThatSawARewriteIsToldThatItHasGone` in `internal/frontend/web`, which fails without the fix. The tester's script passes.
+
+**Cost.** None. The 404 and the stand-in then have one number, so a box that has yet to hear of the deploy may still give such a client the stand-in.
