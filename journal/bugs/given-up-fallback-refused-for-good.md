@@ -7,9 +7,11 @@ The refusal said to publish the route's name, which never existed. The same clie
 
 **Cause.** A given-up version's record is gone, so nothing says whether it was the page's or the fallback's. Without a cookie it is taken for the page's.
 
-**Open.** No fix has been built yet. Taking it for the fallback's would bring back the wrong answer that the earlier fix ended. A fallback's tag could say that it is one,
-but a bare `Tidewater-Min-Version` can't. The client is served once it stops sending that version.
+**Fix.** A tag whose number is a fallback's own ends in `-f`, and is not taken for a page's.
 
-**Test.** `TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` in `internal/frontend/web` is expected to fail.
+**Open.** No fix is possible for a client that sends only `Tidewater-Min-Version`. Take two ledgers that gave up the same number, one of the fallback and one of a page at that address. After the recovery
+they have the same records, and their clients send the same request. The second must be refused, so the first is too. It is served once it stops sending that version.
 
-**Cost.** None.
+**Test.** `TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` in `internal/frontend/web`, which fails without the fix. `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` is expected to fail.
+
+**Cost.** A route's tag is no longer spelt as the fallback's own, though the two still match. A box of an earlier build is bound by such a tag, but answers it with 200 in place of 304.

@@ -29,6 +29,8 @@ type ask struct {
 	site site
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
+	// fellBack is set once it has.
+	fellBack bool
 	// deletion is the name's, if the fallback answers for one that was deleted.
 	deletion object.Version
 	// redirect, if set, is the answer whether or not the name exists.

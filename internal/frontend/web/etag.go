@@ -14,6 +14,9 @@ import (
 // They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed variant's ends in "-br" or "-gzip".
 const tagRootBytes = 4
 
+// fallbackSuffix ends a tag whose number is a fallback's own, and so was never that of a page at that address.
+const fallbackSuffix = "-f"
+
 // usualTagBytes keeps the making of an ETag off the heap.
 const usualTagBytes = 48
 
@@ -24,6 +27,8 @@ type tag struct {
 	root     [tagRootBytes]byte
 	encoding object.Encoding
 	weak     bool // a proxy on the way marked it W/
+	// ofFallback plays no part in whether two tags match.
+	ofFallback bool
 }
 
 func tagOf(n session.Network, rec *object.Record) tag {
@@ -43,6 +48,9 @@ func (t tag) String() string {
 	text = hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:])
 	if t.encoding != object.Plain {
 		text = append(append(text, '-'), t.encoding...)
+	}
+	if t.ofFallback {
+		text = append(text, fallbackSuffix...)
 	}
 	return string(append(text, '"'))
 }
@@ -64,6 +72,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, t.weak = strings.CutPrefix(text, "W/")
 	text, opened := strings.CutPrefix(text, `"`)
 	text, closed := strings.CutSuffix(text, `"`)
+	text, t.ofFallback = strings.CutSuffix(text, fallbackSuffix)
 	number, root, _ := strings.Cut(text, "-")
 	root, encoding, _ := strings.Cut(root, "-")
 	markDigits := len(root) - hex.EncodedLen(tagRootBytes)
@@ -90,6 +99,7 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object
 		encoding := t.encoding
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
+		t.ofFallback = false
 		if t == a.tagOf(rec) && (encoding == object.Plain || encoding == a.encoding) {
 			return encoding, true
 		}
@@ -101,6 +111,18 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object
 func (a *ask) highest(header string) (v object.Version) {
 	for t := range tags(a.network, header) {
 		v = max(v, t.version)
+	}
+	return v
+}
+
+// taggedAsPage is the highest version in the request's tags that may have been of a page at its address, or its deletion.
+func (a *ask) taggedAsPage() (v object.Version) {
+	for _, header := range [...]string{a.ifNoneMatch, a.ifRange, a.ifMatch} {
+		for t := range tags(a.network, header) {
+			if !t.ofFallback {
+				v = max(v, t.version)
+			}
+		}
 	}
 	return v
 }

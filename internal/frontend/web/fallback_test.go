@@ -252,20 +252,31 @@ func TestKnownIssueAClientWithALentReleaseIsRedirected(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/given-up-fallback-refused-for-good.md.
-func TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain(t *testing.T) {
+// afterAGivenUpFallback is the status of a route once its fallback is published again, for a client that sends back one header of the lost one.
+func afterAGivenUpFallback(t *testing.T, got, sent string) int {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/index.html", "to be given up")
 	network := session.NetworkOf("test")
 	network.History = lostVersion{version: r.box.Position()}
-	tag := r.get("/cart", atSite).want(200).Header.Get("Etag")
+	saw := r.get("/cart", atSite).want(200).Header.Get(got)
 	r.publish("/app/index.html", "home, again")
 
 	request := httptest.NewRequest("GET", "http://app.example/cart", nil)
-	request.Header.Set("If-None-Match", tag)
-	got := httptest.NewRecorder()
-	web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(got, request)
-	if got.Code != 200 {
-		t.Skipf("known bug: given-up-fallback-refused-for-good: got %d %s", got.Code, got.Body)
+	request.Header.Set(sent, saw)
+	answer := httptest.NewRecorder()
+	web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(answer, request)
+	return answer.Code
+}
+
+func TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain(t *testing.T) {
+	if status := afterAGivenUpFallback(t, "Etag", "If-None-Match"); status != 200 {
+		t.Errorf("got %d", status)
+	}
+}
+
+// This is expected to fail: see journal/bugs/given-up-fallback-refused-for-good.md.
+func TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber(t *testing.T) {
+	if status := afterAGivenUpFallback(t, "Tidewater-Version", "Tidewater-Min-Version"); status != 200 {
+		t.Skipf("known bug: given-up-fallback-refused-for-good: got %d", status)
 	}
 }

@@ -134,8 +134,8 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
 		}
 	}
-	fellBack := err == nil && a.redirect == nil && l.answer.Record.Name != l.query.Name
-	if fellBack && !isPrivate {
+	a.fellBack = err == nil && a.redirect == nil && l.answer.Record.Name != l.query.Name
+	if a.fellBack && !isPrivate {
 		a.headers = fallbackHeaders(a, l.answer.Stale)
 	}
 	addOwn := add // for the box's own headers, which the site's replace
@@ -373,6 +373,7 @@ func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact b
 	rec := &answer.Record
 	tag := a.tagOf(rec)
 	tag.encoding = answer.Encoding
+	tag.ofFallback = a.fellBack && a.deletion <= rec.Version
 	set("Etag", tag.String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))

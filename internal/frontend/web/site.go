@@ -83,7 +83,7 @@ func acceptsHTML(accept string) bool {
 func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar *session.Jar) (answer api.Answer, err error) {
 	asked, _ := reply.MinVersion(a.minVersion) // it was checked when q was made
 	jar.BoundByAddress(&q, a.fallback, asked)
-	jar.BoundByAddress(&q, a.fallback, a.tagged())
+	jar.BoundByAddress(&q, a.fallback, a.taggedAsPage())
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
 	if deletion, ok := fe.isRoute(q); ok && !fe.isFallbackTooOld(a, q.Name, deletion) {
 		answer, err = fe.openFallback(ctx, a, q, jar, deletion)
