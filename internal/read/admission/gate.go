@@ -83,7 +83,7 @@ type Gate struct {
 	lastFull time.Time
 	woke     time.Time // from the last pause
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
-	excess   sizes     // of the reads that there was no time or room for
+	excess   sizes     // of the reads that could not enter at once
 	waiting  list.List // of *waiter, oldest first
 
 	stalled    bool      // the last lag was at least shortWait
@@ -92,6 +92,7 @@ type Gate struct {
 
 type waiter struct {
 	since    time.Time
+	bytes    int64
 	admitted chan bool // gets one verdict, as the waiter is taken off the list
 }
 
@@ -142,6 +143,7 @@ func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
 		return nil
 	}
 	g.lastFull = time.Now()
+	g.excess.add(bytes)
 	if behind || g.fullLocked(g.waiting.Len()) || g.Shedding() && g.waiting.Len() >= g.limit/4 {
 		return g.shedLocked(bytes)
 	}
@@ -152,8 +154,7 @@ func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
 // they that overload the box, and refusing this one too would do next to nothing to end that.
 func (g *Gate) shedLocked(bytes int64) error {
 	g.shedding.Store(true)
-	g.excess.add(bytes)
-	if g.excess.amongSmallest(bytes) && g.waiting.Len() < pauseRoom {
+	if bytes < g.excess.sparedBelow() && g.waiting.Len() < pauseRoom {
 		return nil
 	}
 	g.owed = min(g.owed+1, floodReads)
@@ -181,7 +182,7 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 		}
 		return nil
 	}
-	w := &waiter{time.Now(), make(chan bool, 1)}
+	w := &waiter{since: time.Now(), bytes: bytes, admitted: make(chan bool, 1)}
 	place := g.waiting.PushBack(w)
 	g.mu.Unlock()
 
@@ -249,10 +250,42 @@ func (g *Gate) admitLocked() {
 	for g.waiting.Len() > 0 && g.inside < g.limit {
 		next := g.waiting.Front()
 		if g.Clock.Since(next.Value.(*waiter).since) > shortWait {
-			next = g.waiting.Back()
+			next = g.firstOfAnOldQueueLocked()
 		}
 		g.inside++
 		g.waiting.Remove(next).(*waiter).admitted <- true
+	}
+}
+
+// firstOfAnOldQueueLocked is the newest waiter, unless one of the smallest few is there. The newcomers would bury that one for good.
+func (g *Gate) firstOfAnOldQueueLocked() *list.Element {
+	spared := g.excess.sparedBelow()
+	for place := g.waiting.Front(); place != nil; place = place.Next() {
+		if place.Value.(*waiter).bytes < spared {
+			return place
+		}
+	}
+	return g.waiting.Back()
+}
+
+// dropLateLocked refuses those who have waited for too long in a lasting overload. The smallest few may wait as in a passing one.
+func (g *Gate) dropLateLocked() {
+	spared := g.excess.sparedBelow()
+	for next := g.waiting.Front(); next != nil; {
+		place := next
+		next = place.Next()
+		w := place.Value.(*waiter)
+		stands := g.Clock.Since(w.since) >= maxWait
+		if stands {
+			g.shedding.Store(true)
+		}
+		if !g.Shedding() || time.Since(w.since) < shortWait {
+			return
+		}
+		if stands || w.bytes >= spared {
+			g.waiting.Remove(place)
+			w.admitted <- false
+		}
 	}
 }
 
@@ -279,17 +312,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	}
 	g.limited.Store(g.limit > 0)
 	g.admitLocked()
-	for g.waiting.Len() > 0 {
-		oldest := g.waiting.Front().Value.(*waiter)
-		if g.Clock.Since(oldest.since) >= maxWait {
-			g.shedding.Store(true)
-		}
-		if !g.Shedding() || time.Since(oldest.since) < shortWait {
-			break
-		}
-		g.waiting.Remove(g.waiting.Front())
-		oldest.admitted <- false
-	}
+	g.dropLateLocked()
 	if g.limit == 0 {
 		g.shedding.Store(false)
 		g.owed = 0

@@ -362,3 +362,29 @@ func TestASmallReadMayQueueWhereALargeOneIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallReadThatIsAlreadyQueuedOutlastsAFloodOfLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := full(t)
+		verdict := make(chan error, 1)
+		go func() { verdict <- g.Enter(t.Context(), clipBytes) }()
+		flood := func(reads int) {
+			for range reads {
+				go g.Enter(t.Context(), filmBytes)
+			}
+			synctest.Wait()
+		}
+		time.Sleep(pause)
+		flood(2 * maxWaiting)
+		g.Adjust(time.Second)
+		synctest.Wait()
+		if len(verdict) > 0 {
+			t.Fatalf("once the overload was a lasting one, the clip got %v", <-verdict)
+		}
+		g.Leave()
+		synctest.Wait()
+		if len(verdict) == 0 || <-verdict != nil {
+			t.Error("the clip was not the next to enter")
+		}
+	})
+}

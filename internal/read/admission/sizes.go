@@ -3,14 +3,14 @@ package admission
 import "math/bits"
 
 const (
-	// At most about one in sparedShare of the reads that face refusal is spared. At eight times a box's
+	// At most about one in sparedShare of the reads that can't enter at once is spared. At eight times a box's
 	// capacity that is under a quarter of the reads that it can answer, and they are the smallest.
 	sparedShare = 32
 	// sizesRemembered is a fraction of a second of refusing, and enough that a few small reads in a row are still few.
 	sizesRemembered = 2048
 )
 
-// sizes counts the reads that have lately faced refusal, by the power of two of their bytes. The zero value has seen none.
+// sizes counts the reads that have lately had to wait or be refused, by the power of two of their bytes. The zero value has seen none.
 type sizes struct {
 	counts [65]int
 	total  int
@@ -29,14 +29,17 @@ func (s *sizes) add(bytes int64) {
 	s.total++
 }
 
-// amongSmallest reports whether nearly all the reads were larger than this. It goes by rank, and
+// sparedBelow is a size that nearly all the reads have reached. It goes by rank, and
 // not by a mean, so that a few huge reads can't make a flood of middling ones look small.
-func (s *sizes) amongSmallest(bytes int64) bool {
+func (s *sizes) sparedBelow() (bytes int64) {
 	noLarger := 0
-	for _, count := range s.counts[:sizeClass(bytes)+1] {
+	for class, count := range s.counts {
 		noLarger += count
+		if noLarger*sparedShare > s.total {
+			return 1 << class >> 1
+		}
 	}
-	return noLarger*sparedShare <= s.total
+	return 0
 }
 
 func sizeClass(bytes int64) int { return bits.Len64(uint64(bytes)) }
