@@ -162,6 +162,13 @@ func (l *Ledger) defaultQuotaForFetch(bucket string, pendingBytes map[string]int
 	return min(quota, published+max(room, quota/sharers))
 }
 
+// RoomForFetched is how many bytes from its origin a bucket may now keep, before the oldest of them make way.
+func (l *Ledger) RoomForFetched(bucket string) int64 {
+	quota := l.Bucket(bucket).Quota(l.defaultQuotaForFetch(bucket, nil))
+	own := l.catalog.Usage(bucket)
+	return cmp.Or(quota, math.MaxInt64) - (own.Bytes - own.PulledBytes)
+}
+
 // MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.
 func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
 	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket(), nil))

@@ -8,14 +8,16 @@
 
 **Fix.** Fetches on their way count only against room that is still free.
 
-**Open.** With objects of an eighth or a quarter of a quota, an independent tester still had 1 to 6 of 432 reads refused so, and a few broken off. That was not traced, and no fix has been tried.
-By reading, a bucket then has more fetches at once than its share holds, and nothing keeps an object until its first reader has it.
+That was not enough for objects of an eighth or a quarter of a quota. A bucket then has more fetches at once than its share holds, and nothing kept an object until
+its first reader had it. So now no more commits for a bucket in half a second than it may keep (`read/origin/shelter.go`). The oldest makes way first, so each stays that long.
+On real boxes, four runs with such objects had no 503. Of two runs without it, one had 4.
 
-**Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, which fails without the fix.
-`TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` is expected to fail.
+**Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, and
+`TestMoreFetchesAtOnceThanABucketMayKeepAreAllKeptForTheirReaders` in `internal/read/origin`. Each fails without its part of the fix.
 
-**Cost.** None.
+**Cost.** A bucket that would replace all it has in half a second is slowed to that pace, and a fetch may wait 8 s for it. The case took about twice as long.
+As before, a transfer that outlasts its version is broken off (2 of 1,728 were), and a read gets 507 if its object is larger than its bucket's share, or the disks are full.
 
-**Attack.** An independent tester had all 432 reads served in three runs on real boxes, with objects of a thirteenth of a quota or less, and the test fails without the fix.
-**With objects of an eighth or a quarter the bug still shows:** 1 to 6 reads got 503 in six runs of six, a few were broken off, and a quarter or more got 507.
+**Attack.** After the first part of the fix, an independent tester had all 432 reads served in three runs on real boxes, with objects of a thirteenth of a quota or less, and the test fails without the fix.
+With objects of an eighth or a quarter the bug still showed: 1 to 6 reads got 503 in six runs of six, a few were broken off, and a quarter or more got 507.
 Without the fix, two such runs had no 503, but more 507s.

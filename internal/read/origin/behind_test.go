@@ -32,6 +32,8 @@ func (f frozen) Roster() *roster.Roster { return f.world.Roster() }
 
 func (f frozen) Usage(string) (usedBytes, quotaBytes int64) { return 0, 1 << 20 }
 
+func (f frozen) RoomForFetched(string) int64 { return 1 << 20 }
+
 func (f frozen) Age(object.Record) time.Duration { return f.age }
 
 func (f frozen) Await(_ context.Context, position object.Version) error {

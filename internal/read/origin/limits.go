@@ -27,6 +27,7 @@ const (
 type limits struct {
 	requests, longRequests chan struct{} // a token for each that is under way
 	room                   room
+	shelter                shelter
 
 	mu    sync.Mutex
 	all   allowance
@@ -40,6 +41,7 @@ func newLimits() *limits {
 		requests:     make(chan struct{}, maxRequests),
 		longRequests: make(chan struct{}, maxLongRequests),
 		room:         newRoom(),
+		shelter:      newShelter(),
 		all:          allowance{burst: missBurst, perSecond: missesPerSecond},
 		byBox:        map[roster.Box]*boxMisses{},
 	}

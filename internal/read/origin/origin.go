@@ -52,6 +52,7 @@ type Ledger interface {
 	Newest(object.Name) (object.Record, bool)
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
+	RoomForFetched(bucket string) int64
 	Now() time.Time
 	Age(object.Record) time.Duration
 	Fresh(context.Context) bool

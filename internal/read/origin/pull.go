@@ -244,7 +244,7 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	}
 	u.Size = from.ContentLength
 	u.Body = body
-	rec, err := r.cfg.Publisher.Publish(ctx, u)
+	rec, err := r.publishSheltered(ctx, u, body)
 	if err == nil {
 		return rec, nil
 	}
@@ -258,14 +258,28 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	return old, err
 }
 
+// publishSheltered publishes an upload whose Body is body, once that pushes out nothing which has only just been fetched.
+func (r *Reader) publishSheltered(ctx context.Context, u api.Upload, body *changedOnly) (object.Record, error) {
+	bucket := u.Name.Bucket()
+	leave := func(bool) {}
+	u.Permit = func() error {
+		leave = r.limitsOf(bucket).shelter.enter(ctx, body.readBytes.Load(), r.cfg.Ledger.RoomForFetched(bucket))
+		return nil
+	}
+	rec, err := r.cfg.Publisher.Publish(ctx, u)
+	leave(err == nil)
+	return rec, err
+}
+
 // A changedOnly is a body that fails at its end, and so publishes nothing, if it turns out to have the old hash.
 type changedOnly struct {
 	old []byte
 
-	mu   sync.Mutex // a publish that has failed may still be reading
-	from io.Reader
-	sum  hash.Hash
-	same atomic.Bool
+	mu        sync.Mutex // a publish that has failed may still be reading
+	from      io.Reader
+	sum       hash.Hash
+	same      atomic.Bool
+	readBytes atomic.Int64
 }
 
 // turnsOutSame reads what a failed publish has left, since the same bytes need no room, and no publish.
@@ -281,6 +295,7 @@ func (b *changedOnly) Read(p []byte) (int, error) {
 	defer b.mu.Unlock()
 	n, err := b.from.Read(p)
 	b.sum.Write(p[:n])
+	b.readBytes.Add(int64(n))
 	if err == io.EOF && bytes.Equal(b.sum.Sum(nil), b.old) {
 		b.same.Store(true)
 		return 0, object.Refuse(object.ConditionFailed, "the origin has sent the same object again")
