@@ -82,10 +82,21 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 		rp.linkLocked(h, box)
 	}
 	atFloor := len(h.others) == custody.FloorBoxes-1 && h.standing(rp.self.Box) == custody.Named
-	if !atFloor || !rp.cfg.Floor.Has(rec) {
+	if !atFloor || !rp.makeFloor(rec.Holders) || !rp.cfg.Floor.Has(rec) {
 		rp.enqueueLocked(h, settleDelay)
 	}
 	return h
+}
+
+// makeFloor reports whether copies on some boxes would be a floor. Three need not be: they may all be in one site.
+func (rp *Repairer) makeFloor(boxes []roster.Box) bool {
+	var holders []roster.Member
+	for _, box := range boxes {
+		if member, enrolled := rp.cfg.Ledger.Roster().Lookup(box); enrolled {
+			holders = append(holders, member)
+		}
+	}
+	return custody.Whole(holders)
 }
 
 var errStuck = errors.New("the floor copy can't be removed")

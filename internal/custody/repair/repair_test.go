@@ -345,3 +345,34 @@ func TestABoxWhoseOnlyCoHoldersDieDoesNotTakeThatForACut(t *testing.T) {
 		})
 	}
 }
+
+func TestThreeCopiesInOneSiteAreStillShortAfterARestart(t *testing.T) {
+	scenario(t, 2, 3, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 1000)[0]
+		home := siteOf(n, "s0-0")
+		newcomer := n.Box(without(siteOf(n, "s1-0"), rec.Holders...)[0]).Net.Self()
+		n.Log.Edit(func(members []roster.Member) []roster.Member {
+			return slices.DeleteFunc(members, func(m roster.Member) bool { return m.Site == newcomer.Site })
+		})
+		for _, box := range without(n.Names(home...), newcomer.Box) {
+			n.Crash(box)
+		}
+		time.Sleep(deadline)
+		for _, box := range without(home, n.Holding(rec)...) { // as one is while a site-mate is away
+			n.Sponsor(rec, without(rec.Holders, n.Names(home...)...)[0], box)
+			n.Order(without(rec.Holders, n.Names(home...)...)[0], box, rec)
+		}
+		time.Sleep(deadline)
+		expectCopies(t, n, rec, len(home), n.Names(home...)...)
+		for _, box := range home {
+			n.Restart(box)
+		}
+		time.Sleep(deadline)
+
+		n.Log.Edit(func(members []roster.Member) []roster.Member { return append(members, newcomer) })
+		time.Sleep(2 * deadline)
+		if !slices.Contains(n.Holding(rec), newcomer.Box) {
+			t.Errorf("there is a second site, and the version is on %v", n.Holding(rec))
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# floor-stays-in-one-site: after a restart, three copies in one site were taken for a floor
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** One of two sites was lost, and its copies were made again in the other. The boxes there were restarted. When a new site joined, the versions stayed where they were.
+
+**Cause.** At a start, a box looked into a version only if it had not just three names. It did not look at their sites.
+
+**Fix.** It now asks whether the names make a floor.
+
+**Test.** `TestThreeCopiesInOneSiteAreStillShortAfterARestart` in `internal/custody/repair`, which fails without the fix.
+
+**Cost.** Three look-ups in the roster for each copy, when it is bound.
