@@ -48,6 +48,8 @@ type copyOf struct {
 	pieces []heldPiece // in order. Most versions have one, for which a map would take ten times the room
 	// hashesRoom is the budget that its ChunkHashes take, if they have a file of their own.
 	hashesRoom int32
+	// root is that of the record that it was last put for. It is zero if all of it was found on the disk, and so is verified when it is read.
+	root object.Hash
 }
 
 type heldPiece struct {
@@ -79,7 +81,7 @@ func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 // for the caller. Do not modify it. hot asks to keep it in memory, because a read starts with it.
 func (c *Cache) Chunk(rec object.Record, index int, hot bool) (buffer.Bytes, bool) {
 	key := chunkKey{rec.Version, index}
-	if chunk, recheck := c.memory.chunk(key); chunk.Data != nil {
+	if chunk, recheck := c.memory.chunk(key, rec.Root); chunk.Data != nil {
 		if !recheck.IsZero() {
 			c.recheckFloor(rec, key, recheck)
 		}
@@ -88,14 +90,14 @@ func (c *Cache) Chunk(rec object.Record, index int, hot bool) (buffer.Bytes, boo
 	if c.floor.Has(rec) {
 		if chunk, err := c.floor.BufferedChunk(rec, index); err == nil {
 			if hot {
-				c.memory.keepFloor(key, chunk)
+				c.memory.keepFloor(key, rec.Root, chunk)
 			}
 			return chunk, true
 		}
 	}
 	chunk, ok := c.demandChunk(rec, index)
 	if ok && hot {
-		c.memory.keep(key, remembered{chunk: chunk})
+		c.memory.keep(key, remembered{chunk: chunk, root: rec.Root})
 	}
 	return chunk, ok
 }
@@ -132,13 +134,22 @@ func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
 		if hashes, ok := rec.InlineChunkHashes(); ok {
 			return buffer.Bytes{Data: hashes}
 		}
-		if hashes, _ := c.memory.chunk(key); hashes.Data != nil {
+		if hashes, _ := c.memory.chunk(key, rec.Root); hashes.Data != nil {
 			return hashes
 		}
 	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	if c.isOtherLocked(rec) {
+		return buffer.Bytes{}
+	}
 	return c.unwritten[key].Hold()
+}
+
+// isOtherLocked reports whether what is held under a record's number is known to be of another history.
+func (c *Cache) isOtherLocked(rec object.Record) bool {
+	held := c.versions[rec.Version]
+	return held != nil && held.root != object.Hash{} && held.root != rec.Root
 }
 
 // Has reports whether the box holds a chunk. It touches only memory, so Chunk may still find it corrupt.
@@ -179,7 +190,7 @@ func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
 
 // NoteChunkHashes remembers, for a while, the checked ChunkHashes of a version whose chunks are passing through.
 func (c *Cache) NoteChunkHashes(rec object.Record, hashes object.ChunkHashes) {
-	c.memory.keep(chunkKey{rec.Version, hashesChunk}, remembered{chunk: buffer.Bytes{Data: hashes}})
+	c.memory.keep(chunkKey{rec.Version, hashesChunk}, remembered{chunk: buffer.Bytes{Data: hashes}, root: rec.Root})
 }
 
 func (c *Cache) pieceLocked(p object.Piece) heldPiece {
@@ -220,6 +231,9 @@ func (c *Cache) Pieces(v object.Version) (pieces []object.Piece) {
 func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes object.ChunkHashes) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for c.isOtherLocked(rec) {
+		c.dropLocked(object.Piece{Version: rec.Version, Index: int(c.versions[rec.Version].pieces[0].index)})
+	}
 	if c.pieceLocked(rec.PieceOf(index)).held.Has(index) {
 		return nil
 	}
@@ -238,6 +252,7 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes obje
 	}
 	c.freed -= reused
 	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)
+	held.root = rec.Root
 	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
 	if hashesRoom > 0 {
 		held.hashesRoom = int32(hashesRoom)
@@ -267,6 +282,10 @@ func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (
 func (c *Cache) Drop(p object.Piece) (room int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.dropLocked(p)
+}
+
+func (c *Cache) dropLocked(p object.Piece) (room int64) {
 	held := c.versions[p.Version]
 	at, ok := held.find(p.Index)
 	if !ok {

@@ -166,3 +166,37 @@ func TestAChunkStaysRightForItsReaderWhileItIsWrittenEvictedAndDropped(t *testin
 	}
 	workers.Wait()
 }
+
+func TestANumberThatAnotherHistoryGaveIsNeverReadAsThisOnes(t *testing.T) {
+	for _, size := range []int{200, 150_000} {
+		for _, written := range []bool{false, true} {
+			c, _ := open(t, t.TempDir(), 1<<20)
+			put := func(v version) {
+				for i, chunk := range v.chunks {
+					if err := c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.hashes); err != nil {
+						t.Fatal(err)
+					}
+					if got, _ := c.Chunk(v.Record, i, true); !bytes.Equal(got.Data, chunk) {
+						t.Fatalf("chunk %d of %d bytes is not what was put", i, size)
+					}
+				}
+				c.NoteChunkHashes(v.Record, v.hashes)
+			}
+			givenUp := newVersion(1, size)
+			kept := newVersion(2, size)
+			kept.Version = givenUp.Version
+			put(givenUp)
+			if written {
+				c.Flush()
+			}
+			if hashes := c.InMemory(kept.Record, hashesChunk).Data; hashes != nil && !kept.Matches(hashes) || c.InMemory(kept.Record, 0).Data != nil {
+				t.Errorf("of %d bytes, the other history's are in memory", size)
+			}
+			if _, ok := c.Chunk(kept.Record, 0, true); ok {
+				t.Errorf("of %d bytes, the other history's were read", size)
+			}
+			put(kept)
+			put(givenUp) // with no read between
+		}
+	}
+}

@@ -49,18 +49,20 @@ func (m *memory) evicted(_ chunkKey, r *remembered) {
 // A remembered chunk is in memory.
 type remembered struct {
 	chunk buffer.Bytes
+	// root is that of the record against which it was verified. Another history may give the same number to other bytes.
+	root object.Hash
 	// until is set for a floor copy's chunk, and recheck once a read of it has been answered from here.
 	until   time.Time
 	recheck bool
 }
 
 // chunk finds a chunk, and gives the caller a reference. If it returns a time, the caller must have the floor copy read again then.
-func (m *memory) chunk(key chunkKey) (_ buffer.Bytes, recheck time.Time) {
+func (m *memory) chunk(key chunkKey, root object.Hash) (_ buffer.Bytes, recheck time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r, ok := m.chunks.Get(key)
 	switch {
-	case !ok:
+	case !ok || r.root != root:
 		return buffer.Bytes{}, recheck
 	case r.until.IsZero() || r.recheck:
 		return r.chunk.Hold(), recheck
@@ -72,17 +74,18 @@ func (m *memory) chunk(key chunkKey) (_ buffer.Bytes, recheck time.Time) {
 	return r.chunk.Hold(), r.until
 }
 
-func (m *memory) keepFloor(key chunkKey, chunk buffer.Bytes) {
-	m.keep(key, remembered{chunk: chunk, until: time.Now().Add(floorRecheck)})
+func (m *memory) keepFloor(key chunkKey, root object.Hash, chunk buffer.Bytes) {
+	m.keep(key, remembered{chunk: chunk, root: root, until: time.Now().Add(floorRecheck)})
 }
 
 // keep takes its own reference.
 func (m *memory) keep(key chunkKey, r remembered) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.chunks.Contains(key) {
+	if old, ok := m.chunks.Peek(key); ok && old.root == r.root {
 		return
 	}
+	m.chunks.Remove(key)
 	r.chunk = r.chunk.Hold()
 	m.chunks.Add(key, &r)
 	m.bytes += r.chunk.Footprint() + entryBytes

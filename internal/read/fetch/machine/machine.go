@@ -6,6 +6,7 @@
 package machine
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -227,6 +228,7 @@ func (m *Machine) Fetching(v object.Version, chunk int) bool {
 
 // Want adds a waiter. hashes are the version's, or nil if the box lacks them, and then the waiter must want them too.
 func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
+	m.failOtherHistory(w.Record)
 	v := m.versions[w.Record.Version]
 	if v == nil {
 		v = &version{rec: w.Record}
@@ -269,6 +271,19 @@ func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 		m.queue(j)
 	}
 }
+
+// failOtherHistory ends the jobs for other bytes under a record's number, which the box wanted while it followed another history.
+func (m *Machine) failOtherHistory(rec object.Record) {
+	v := m.versions[rec.Version]
+	if v == nil || v.rec.Root == rec.Root {
+		return
+	}
+	for len(v.jobs) > 0 {
+		m.fail(v.jobs[len(v.jobs)-1], errOtherHistory, math.MaxInt64)
+	}
+}
+
+var errOtherHistory = object.Refuse(object.NotNow, "the box has gone over to another history")
 
 // Leave takes a waiter off a chunk. What has been asked for is still taken when it comes.
 func (m *Machine) Leave(who any, v object.Version, chunk int) {

@@ -321,3 +321,14 @@ func TestRequestsThatAllGoUnansweredLeadToASearchLongBeforeTheyAreGivenUp(t *tes
 	s.send("near", 0, bytesOf(0)).then("give ann 0")
 	s.idle()
 }
+
+func TestAReadJoinsNoFetchThatAnotherHistoryBeganUnderItsNumber(t *testing.T) {
+	s := play(t, near)
+	s.want("before", Start, 0).then("ask near for 0")
+	s.hashes = object.ChunkHashes{}.Add([]byte("other bytes"))
+	s.rec = object.Record{Version: s.rec.Version, Size: int64(len("other bytes")), Root: s.hashes.Root()}
+	s.want("after", Start, 0).then("ask near for 0", "fail before: "+errOtherHistory.Error())
+	if got := s.send("near", 0, bytesOf(0)).effects(); slices.Contains(got, "give after 0") {
+		t.Errorf("it was given the other history's bytes: %v", got)
+	}
+}
