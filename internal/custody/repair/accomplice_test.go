@@ -93,6 +93,35 @@ func TestAStolenHoldersNamesStopNoRepairInACut(t *testing.T) {
 	})
 }
 
+func TestThreeNamesOfTwoLineagesAreStillShortAfterARestart(t *testing.T) {
+	amongOrdinary(t, 6, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		honest := rec.Holders[0]
+		thief := rec.Holders[1]
+		revoked := rec.Holders[2]
+		accomplice := n.Names(rec.Holders...)[0]
+		away := n.Names(honest, thief, revoked, accomplice)
+		for _, box := range append(away, revoked, accomplice) {
+			n.Crash(box)
+		}
+		n.Log.Edit(func(members []roster.Member) []roster.Member {
+			for i := range members {
+				members[i].Draining = members[i].Box == accomplice // so that it is not chosen by chance
+			}
+			return slices.DeleteFunc(members, func(m roster.Member) bool { return m.Box == revoked })
+		})
+		n.Steal(thief, custodytest.Thief{Says: custody.Holds, Verifies: true})
+		n.Sponsor(rec, thief, accomplice)
+		time.Sleep(custody.SpreadTime)
+		n.Crash(honest)
+		n.Steal(accomplice, custodytest.Thief{Says: custody.Holds, Verifies: true})
+		for _, box := range append(away, honest) {
+			n.Restart(box)
+		}
+		time.Sleep(deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes-1, thief, revoked, accomplice)
+	})
+}
+
 func TestAStandInThatBothHoldersChooseGetsALineageOfItsOwn(t *testing.T) {
 	amongOrdinary(t, 8, 3, func(t *testing.T, n *custodytest.Network, rec object.Record) {
 		dead := rec.Holders[0]

@@ -82,17 +82,17 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 		rp.linkLocked(h, box)
 	}
 	atFloor := len(h.others) == custody.FloorBoxes-1 && h.standing(rp.self.Box) == custody.Named
-	if !atFloor || !rp.makeFloor(rec.Holders) || !rp.cfg.Floor.Has(rec) {
+	if !atFloor || !rp.namesMakeFloor(rec) || !rp.cfg.Floor.Has(rec) {
 		rp.enqueueLocked(h, settleDelay)
 	}
 	return h
 }
 
-// makeFloor reports whether copies on some boxes would be a floor. Three need not be: they may all be in one site.
-func (rp *Repairer) makeFloor(boxes []roster.Box) bool {
+// namesMakeFloor reports whether every holder would count a record's names as a floor. Three may be in one site, or share a lineage.
+func (rp *Repairer) namesMakeFloor(rec object.Record) bool {
 	var holders []roster.Member
-	for _, box := range boxes {
-		if member, enrolled := rp.cfg.Ledger.Roster().Lookup(box); enrolled {
+	for _, box := range rec.Holders {
+		if member, enrolled := rp.cfg.Ledger.Roster().Lookup(box); enrolled && !rec.Lineages.IsJunior(box) {
 			holders = append(holders, member)
 		}
 	}
