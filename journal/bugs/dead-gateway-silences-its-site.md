@@ -4,10 +4,11 @@
 
 **Showed.** `TestReadsGoRoundABrokenRelay` failed about one run in 250 where the far gateway is dead. A tenth of a second after the death, a call to that gateway's site-mate failed at once.
 
-**Cause.** In each of the 8 such runs of 1,800, the asker had marked the whole site as silent. Which order of events does that has not been traced.
+**Cause.** Traced in two runs of 1,200. A relayed probe was on its way to the gateway when that died. The relay said that there was no way to the site, which counted
+against the probe's addressee. The asker then probed the dead box, and two of a site's boxes that fail make the site silent. One death had been counted twice.
 
-**Open.** No fix has been tried. It has not been seen on real boxes, and how long the mark lasts there is not known.
+**Fix.** A relay whose way fails at once tries another, which ends in a dial of the addressee. A way that times out, as in a cut, is not followed by another.
 
-**Test.** That case of the test, in `internal/transport/mesh`, now skips when the site has been marked. It fails as before for any other reason.
+**Test.** `TestACallThatTheFarGatewayTakesDownWithItGoesByAnotherWay` in `internal/transport/mesh`. `TestReadsGoRoundABrokenRelay` no longer skips.
 
-**Cost.** None.
+**Cost.** A relayed call may be handled twice, as any relay could already have it. Where a cut refuses connections, and doesn't drop them, a relay may dial two of a site's boxes where it dialled one.

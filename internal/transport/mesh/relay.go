@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/mesh/mux"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -30,6 +31,10 @@ const (
 	noWayToSite         // it could not leave the sender's site
 	noWayToBox          // it reached the addressee's site, but not the addressee
 )
+
+// maxWays is how many a relay tries, if they fail at once: one that breaks, the same before that has been noticed, and a dial of the addressee.
+// The first may be another box's, and to say for that box's death that there is no way to the site would count it twice. In a cut nothing fails at once.
+const maxWays = 3
 
 // An envelope is a relayed call.
 type envelope struct {
@@ -121,18 +126,29 @@ func (m *Mesh) relayCall(ctx context.Context, previous roster.Member, msg peer.M
 		body, err := m.serve(ctx, from, peer.Message{Kind: e.kind, Class: msg.Class, Body: e.body, Account: msg.Account})
 		return append(slices.Clip(body), byte(delivered)), err
 	}
-	var answer []byte
-	next, err := m.way(ctx, to.Box, othersMessage)
-	if err == nil {
-		answer, err = m.hop(ctx, next, msg.Class, e)
-	}
-	if _, refused := errors.AsType[*object.Refusal](err); err == nil || refused {
-		return answer, err
+	for began, tries := time.Now(), 0; tries < maxWays && time.Since(began) < connectTimeout/2; tries++ {
+		answer, err := m.passOn(ctx, msg.Class, e)
+		if _, refused := errors.AsType[*object.Refusal](err); err == nil || refused {
+			return answer, err
+		}
 	}
 	if to.Site == m.cfg.Self.Site {
 		return []byte{byte(noWayToBox)}, nil
 	}
 	return []byte{byte(noWayToSite)}, nil
+}
+
+// passOn takes an envelope one box further, by the best way that there now is.
+func (m *Mesh) passOn(ctx context.Context, class peer.Class, e envelope) ([]byte, error) {
+	next, err := m.way(ctx, e.to, othersMessage)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := m.hop(ctx, next, class, e)
+	if err == mux.ErrRetired {
+		m.detach(next)
+	}
+	return answer, err
 }
 
 // routed looks up an envelope's two ends, and reports whether this box may take it from previous. A relayed

@@ -61,12 +61,6 @@ func (h *host) part(other *host) {
 	l.nextDial = time.Now().Add(crowdedPause)
 }
 
-func (h *host) takesForSilent(site roster.Site) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.sites.Silent(site)
-}
-
 // ask reports how long the holder took to answer, and whether the asker had to dial it.
 func (s twoSites) ask(t *testing.T, kind peer.Kind) (reply peer.Reply, took time.Duration, dialled bool) {
 	began := time.Now()
@@ -102,15 +96,20 @@ func TestReadsGoRoundABrokenRelay(t *testing.T) {
 				sabotage(s)
 				s.asker.Probe(s.holder.member.Box) // as the first read to be late would
 				time.Sleep(100 * time.Millisecond)
-				if name == "the far gateway is dead" && s.asker.takesForSilent(s.holder.member.Site) { // one run in some 250
-					t.Skip("known bug: dead-gateway-silences-its-site: the holder is taken to be out of reach")
-				}
 				if _, took, _ := s.ask(t, peer.KindHave); took > 100*time.Millisecond {
 					t.Errorf("the next took %v", took)
 				}
 			})
 		})
 	}
+}
+
+func TestACallThatTheFarGatewayTakesDownWithItGoesByAnotherWay(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		time.AfterFunc(5*time.Millisecond, s.farGateway.stop) // the call is between the gateways
+		s.ask(t, peer.KindHave)
+	})
 }
 
 func TestADirectRequestIsAnsweredWhateverTheRelaysDo(t *testing.T) {
