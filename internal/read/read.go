@@ -68,7 +68,7 @@ type Catalog interface {
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
 	Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
-	// Backlog is about how long the starts of reads have lately queued, of those that came.
+	// Backlog is about how long the starts of reads queue.
 	Backlog() time.Duration
 }
 
@@ -139,7 +139,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		if err := choices.recall(q, e.Fresh); err != nil {
 			return err
 		}
-		e.LinkPatience = r.Locator.Liveness.Patience()
+		e.LinkPatience = r.Locator.Patience()
 		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
 			return refusal(step, choices.finding.Silent)
@@ -227,7 +227,7 @@ func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duratio
 	var isOver atomic.Bool // set by the step's return or its being called off, whichever is first
 	var check func()
 	check = func() {
-		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Liveness.Patience(), Backlog: r.Fetcher.Backlog()}
+		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Patience(), Backlog: r.Fetcher.Backlog()}
 		if left := e.TimeLeft(); left > 0 && !isOver.Load() {
 			r.Clock.AfterFunc(min(left, overtimeCheck), check)
 		} else if isOver.CompareAndSwap(false, true) {

@@ -8,13 +8,11 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
 )
 
 // It takes seconds to give up on a box that is heard and doesn't answer, as across a cut that goes one way. A read has no time
 // to do that for its best choice's holders, and then again for its other choices'. So a fetch that is late has those sought beside it.
-
-// scoutAfter is how late. Few fetches take so long, and it leaves most of the read's time for the search.
-const scoutAfter = 2 * time.Second
 
 // A scout is a search that began before its read had missed anything.
 type scout struct {
@@ -41,7 +39,7 @@ func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Reco
 	ctx, callOff := context.WithCancel(ctx)
 	ahead := &scout{from: rec.Version, callOff: callOff, done: make(chan struct{})}
 	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, kept: s.kept, scout: ahead}
-	ahead.setsOut = time.AfterFunc(scoutAfter, func() {
+	ahead.setsOut = time.AfterFunc(version.ScoutAfter, func() {
 		defer close(ahead.done)
 		ahead.err = ahead.seek(ctx, query, newest)
 	})

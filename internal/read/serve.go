@@ -23,7 +23,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
-	c.needs.Late = c.found && len(c.needs.Also) > 0 && s.Clock.Since(s.began) >= scoutAfter
+	c.needs.Late = c.found && len(c.needs.Also) > 0 && s.Clock.Since(s.began) >= version.ScoutAfter
 	if !c.found && s.lent == nil {
 		s.scoutIfLate(ctx, q, &a.Record)
 		defer s.keepScoutHome()

@@ -14,14 +14,16 @@ is dated by its start, so a read that joins it need not repeat it. A late read f
 
 At first, beside the change that keeps loans, that search had no catalogue, and stopped the box. The next commits mended it.
 
-**Open.** Seed 46528 still showed it with the fix, on a busy machine: 5 reads at one box, in one of three such cuts. Each was owed a version about a minute old, in the next site.
-Their cause has not been traced. One way is left that fits: a search has no result until its last question has ended, and each holder that is heard again
-meanwhile is asked anew, for 3 s. Taking what a search has found when the read's time is up has not been tried.
+Seed 46528 still showed it with that fix, on a busy machine: 5 reads at one box. They were not traced. By reading, three ways were left for a search to outlast its read, and all are now closed.
+- A holder that had ignored a question, and was heard again, was asked anew and waited for, each in its turn. It is still asked, but the search doesn't wait for it.
+- A read that joined a search with older evidence made another after it. Now only searches whose evidence is as new are merged.
+- A question keeps the longest time that late answers have given it, and the read went by the present one. Now a read always has time for one search.
 
-**Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the fix. `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` is expected to fail.
+**Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its last two without the second.
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
-an older version's start over the uplink. Such a read may still wait over 8 s.
+an older version's start over the uplink. Such a read may still wait over 8 s, and over 10 s if answers are queueing for half a second or more.
+Steady readers of one name start a search each second, where they shared one until it ended.
 
 **Attack.** An independent tester made 72 plain, gzip and range reads at two real boxes behind one-way cuts, lasting and brief. All got the right bytes within 6 s, and old versions were marked.
 Bursts on a slow link [got old versions](burst-on-real-tcp-gets-old.md), before this fix as after it.

@@ -12,7 +12,7 @@ is late counts against its holders only if no queue explains it, and only if the
 
 The first form of this fix counted wrong bytes too, so a liar that kept sending them held a read for 28 s. Now only verified bytes count.
 
-On real TCP, where the queue also loses packets, [it is still open](burst-on-real-tcp-gets-old.md).
+On real TCP, where the queue also loses packets, [it took more](burst-on-real-tcp-gets-old.md).
 
 **Test.** `TestABurstThatQueuesPastAReadsTimeGetsTheNewestVersions` and `TestBytesThatAreLateFromTwoHoldersInTouchAreNoReasonToServeAnOldVersion` in
 `internal/read/delivery`, which fail without the fix. `TestAReadIsRefusedOnTimeThoughABoxKeepsClaimingACopyAndSendingWrongBytes` failed with its first form.

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -152,7 +153,7 @@ func TestBytesThatAreLateFromTwoHoldersInTouchAreNoReasonToServeAnOldVersion(t *
 }
 
 // A full uplink drops packets, and a connection that loses several in a row carries nothing for seconds, while the others go on.
-func TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff(t *testing.T) {
+func TestAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff(t *testing.T) {
 	l := line(4, 1)
 	uplink := &thinUplink{slower: 190 * time.Millisecond}
 	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
@@ -170,9 +171,54 @@ func TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff(t *te
 		o := r.try("d0", api.Query{Name: newest.Name})
 		readers.Wait()
 		if o.Record.Version != newest.Version {
-			r.t.Skipf("known bug: burst-on-real-tcp-gets-old: version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
 	})
+}
+
+// slowClip has a box read a clip that keeps site d's uplink full for 20 s, and then calls during.
+func slowClip(t *testing.T, at roster.Box, during func(r *rig, old, newest object.Record)) {
+	l := line(4, 2)
+	uplink := &thinUplink{slower: 190 * time.Millisecond}
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		old := r.publish("b/map", kb, "d0")
+		newest := r.publish("b/map", kb, "a0")
+		clip := r.publish("b/clip", 6*mb, "b0")
+		time.Sleep(time.Hour)
+		var clips sync.WaitGroup
+		defer clips.Wait()
+		clips.Go(func() {
+			if err := r.boxes[at].Pull(r.t.Context(), clip, clip.Holders, true, io.Discard); err != nil {
+				t.Error(err)
+			}
+		})
+		during(r, old, newest)
+	})
+}
+
+func TestABoxWhoseSiteMateHasTakenAllOfTheUplinkIsNotTakenForCutOff(t *testing.T) {
+	slowClip(t, "d1", func(r *rig, _, newest object.Record) {
+		stallEnds := time.Now().Add(4 * time.Second)
+		r.world.SetFilter(func(_, to roster.Box, _ peer.Message) bool { return to != "a0" || time.Now().After(stallEnds) })
+		if o := r.try("d0", api.Query{Name: newest.Name}); o.Record.Version != newest.Version {
+			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+	})
+}
+
+// Times are simulated.
+func TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull(t *testing.T) {
+	for _, busy := range []roster.Box{"d0", "d1"} {
+		t.Run(string(busy), func(t *testing.T) {
+			slowClip(t, busy, func(r *rig, old, _ object.Record) {
+				r.world.IsolateSites("a")
+				if o := r.try("d0", api.Query{Name: old.Name}); o.Record.Version != old.Version || !o.Stale || o.wait >= version.VisibleIn {
+					t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+				}
+			})
+		})
+	}
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {

@@ -66,6 +66,7 @@ func Open(cfg Config) *Delivery {
 	d := &Delivery{scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
+		Queued: func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
 	})
 	d.Engine = engine.New(engine.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,

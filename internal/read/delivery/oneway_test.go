@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -97,7 +98,7 @@ func (n hearsSomeLate) Link(box roster.Box) peer.Link {
 	return n.hearsEveryone.Link(box)
 }
 
-func TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead(t *testing.T) {
+func TestHoldersThatAreHeardAgainInTurnDoNotUseUpARead(t *testing.T) {
 	l := line(5, 1)
 	l.wrap = func(net peer.Network) peer.Network {
 		cut := time.Now().Add(time.Hour)
@@ -110,7 +111,32 @@ func TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead(t *testing.T) {
 		time.Sleep(time.Hour)
 		r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from >= "c" || to < "c" })
 		if o := r.try("a0", api.Query{Name: owed.Name}); o.err != nil {
-			r.t.Skipf("known bug: mute-cut-refuses-old-version: after %v: %v", o.wait, o.err)
+			t.Errorf("after %v: %v", o.wait, o.err)
+		}
+	})
+}
+
+// A few late answers lengthen the time that the open questions have. The transport soon forgets them, and the questions don't.
+func TestAReadOutlastsASearchThatLateAnswersHaveLengthened(t *testing.T) {
+	l := line(5, 1)
+	l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
+	detectors := map[roster.Box]*liveness.Detector{}
+	l.liveness = func(box roster.Box) *liveness.Detector {
+		detectors[box] = new(liveness.Detector)
+		return detectors[box]
+	}
+	scenario(t, l, func(r *rig) {
+		owed := r.publish("b/menu", kb, "b0")
+		r.publish("b/menu", kb, "c0", "d0", "e0")
+		time.Sleep(time.Hour)
+		r.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from >= "c" || to < "c" })
+		time.AfterFunc(3*time.Second, func() {
+			for range 8 {
+				detectors["a0"].Answered(liveness.Path{Far: true}, 700*time.Millisecond)
+			}
+		})
+		if o := r.try("a0", api.Query{Name: owed.Name}); o.err != nil || o.Record.Version != owed.Version {
+			t.Errorf("after %v: version %d, %v", o.wait, o.Record.Version, o.err)
 		}
 	})
 }

@@ -20,6 +20,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
@@ -53,6 +54,8 @@ type layout struct {
 	idle         time.Duration
 	// wrap, if set, stands between each box and the network.
 	wrap func(peer.Network) peer.Network
+	// liveness, if set, gives each box its detector.
+	liveness func(roster.Box) *liveness.Detector
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
 }
@@ -103,7 +106,11 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if l.ledger != nil {
 		catalog = l.ledger(net.Self().Box, r)
 	}
-	b.Delivery = delivery.Open(delivery.Config{Net: seen, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	var detector *liveness.Detector
+	if l.liveness != nil {
+		detector = l.liveness(net.Self().Box)
+	}
+	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
 	b.Attach(r)
 	r.boxes[net.Self().Box] = b
 	return b

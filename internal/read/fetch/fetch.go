@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // handshakeTrips is what a new connection costs before it can carry a request.
@@ -106,6 +107,7 @@ func New(cfg Config) *Fetcher {
 	cfg.Net.Handle(peer.KindAskChunks, f.serve)
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
+	cfg.Net.HandleInline(peer.KindUplinkQueue, f.reported)
 	return f
 }
 
@@ -146,6 +148,9 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	}
 	for _, box := range effects.Probes {
 		f.Net.Probe(box)
+	}
+	if effects.Report != nil {
+		f.report(effects.Report)
 	}
 	for _, s := range effects.Searches {
 		go f.search(s)
@@ -212,12 +217,39 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 	})
 }
 
+// report tells the site-mates of a queue on the uplink. It dials none.
+func (f *Fetcher) report(r *machine.Report) {
+	notice := peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Body: wire.Encode(r)}
+	for _, mate := range f.Catalog.Roster().In(f.self.Site) {
+		if mate.Box != f.self.Box && f.Net.Link(mate.Box).Warm {
+			f.Net.Send(mate.Box, notice)
+		}
+	}
+}
+
+func (f *Fetcher) reported(from roster.Member, m peer.Message) {
+	if from.Site != f.self.Site {
+		return
+	}
+	if r, err := wire.Decode[machine.Report](m.Body); err == nil {
+		f.step(func(now time.Duration) { f.machine.Reported(r, now) })
+	}
+}
+
 // A view is how the machine sees the rest of the box.
 type view struct{ *Fetcher }
 
 func (v view) Starved() bool { return v.Clock.Starved() }
 
-func (v view) Suspect(box roster.Box) bool { return v.Net.Link(box).Suspect }
+func (v view) Contact(box roster.Box) machine.Contact {
+	link := v.Net.Link(box)
+	return machine.Contact{Suspect: link.Suspect, Connected: link.Warm || link.Shared}
+}
+
+func (v view) Arriving(box roster.Box) time.Duration { return v.machineTime(v.Net.Arriving(box)) }
+
+// machineTime is a moment as the machine counts it. The zero time is zero.
+func (f *Fetcher) machineTime(t time.Time) time.Duration { return max(0, t.Sub(f.born)) }
 
 // Sources has the site's floor holders before its leads. A site with a floor copy needs no lead.
 func (v view) Sources(rec object.Record, chunk int) []machine.Source {
@@ -268,11 +300,18 @@ func (f *Fetcher) Uplink() (speed float64, busy bool) {
 	return f.machine.Speed(), f.machine.Busy()
 }
 
-// Backlog is about how long the starts of reads have lately queued, of those that came.
+// Backlog is about how long the starts of reads queue.
 func (f *Fetcher) Backlog() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.machine.Backlog(time.Since(f.born))
+}
+
+// Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting behind this site's chunks.
+func (f *Fetcher) Queued(box roster.Box, asked time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Queued(box, f.machineTime(asked), time.Since(f.born))
 }
 
 // Stats reports the counts.

@@ -3,6 +3,7 @@ package locate
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -31,6 +32,34 @@ const (
 
 var errSilent = errors.New("it did not answer")
 
+// A grant is the most patience that any open question has.
+type grant struct {
+	mu       sync.Mutex
+	patience time.Duration
+	lapses   time.Time
+}
+
+func (g *grant) note(patience time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := time.Now(); patience >= g.patience || now.After(g.lapses) {
+		g.patience = patience
+		g.lapses = now.Add(2 * recheckInterval)
+	}
+}
+
+// Patience is how long a box must now ignore a question to count as out of reach. A question
+// keeps the longest that the transport's has been since it was put, so a read that waits for one must go by that too.
+func (l *Locator) Patience() time.Duration {
+	patience := l.Liveness.Patience()
+	l.granted.mu.Lock()
+	defer l.granted.mu.Unlock()
+	if time.Now().After(l.granted.lapses) {
+		return patience
+	}
+	return max(patience, l.granted.patience)
+}
+
 // stillSilent reports whether a box has ignored a question put after since. If that will soon
 // be too long ago, it asks again in the background, so that steady readers never wait.
 func (l *Locator) stillSilent(box roster.Box, since time.Time) bool {
@@ -48,7 +77,7 @@ func (l *Locator) stillSilent(box roster.Box, since time.Time) bool {
 // failure says nothing of the box, which is then asked itself. It fails with errBusy, or because the box is out of reach.
 func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, error) {
 	if l.Net.Link(box).Shared {
-		relayed, cancel := l.withPatience(ctx, func(patience time.Duration) time.Duration { return patience / 2 })
+		relayed, cancel := l.withPatience(ctx, func(patience, _ time.Duration) time.Duration { return patience / 2 })
 		a, err := l.exchange(relayed, box, peer.Message{Body: wire.Encode(q)})
 		cancel()
 		if err == nil {
@@ -63,7 +92,10 @@ func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, 
 func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (answer, error) {
 	asked := time.Now()
 	active := func() bool { return l.Net.Link(box).Heard.After(asked) }
-	calling, cancel := l.withPatience(ctx, func(patience time.Duration) time.Duration {
+	calling, cancel := l.withPatience(ctx, func(patience, waited time.Duration) time.Duration {
+		if waited >= patience && l.isQueued(box, asked) {
+			return waited + liveness.Turn
+		}
 		if active() {
 			return activePeerFactor * patience
 		}
@@ -92,16 +124,24 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 	return answer{}, context.Cause(calling)
 }
 
+// isQueued reports whether a box's silence is better explained by this site's own requests, which have filled the uplink.
+func (l *Locator) isQueued(box roster.Box, asked time.Time) bool {
+	member, _ := l.Catalog.Roster().Lookup(box)
+	return member.Site != l.self.Site && l.Queued(box, asked)
+}
+
 // withPatience returns a context that ends, with errSilent, once this box has listened for as long as
-// allow gives. That is a function of the longest that the transport's patience has been meanwhile.
-func (l *Locator) withPatience(ctx context.Context, allow func(patience time.Duration) time.Duration) (context.Context, context.CancelFunc) {
+// allow gives. That is a function of the longest that the transport's patience has been meanwhile, and of the wait so far.
+func (l *Locator) withPatience(ctx context.Context, allow func(patience, waited time.Duration) time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
 	go func() {
 		var patience time.Duration
 		for {
 			patience = max(patience, l.Liveness.Patience())
-			left := allow(patience) - l.Liveness.Since(began)
+			l.granted.note(patience)
+			waited := l.Liveness.Since(began)
+			left := allow(patience, waited) - waited
 			if left <= 0 {
 				cancel(errSilent)
 				return

@@ -51,12 +51,16 @@ type Config struct {
 	Nearby func(rec object.Record, chunk int) []roster.Box
 	// Leads lists, in order, this site's boxes that would keep a piece.
 	Leads func(name object.Name, piece int) []roster.Member
+	// Queued reports whether the answer to a question, put to a box in another site, seems to be waiting behind this site's own chunks.
+	Queued func(box roster.Box, asked time.Time) bool
 }
 
 // A Locator finds copies for one box.
 type Locator struct {
 	Config
 	self     roster.Member
+	born     time.Time // before any evidence
+	granted  grant
 	searches singleflight.Group
 	renewals singleflight.Group
 	canvass  allowance
@@ -64,7 +68,7 @@ type Locator struct {
 
 // New makes a Locator, and has it answer other boxes.
 func New(cfg Config) *Locator {
-	l := &Locator{Config: cfg, self: cfg.Net.Self()}
+	l := &Locator{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Hour)}
 	cfg.Net.Handle(peer.KindHave, l.serve)
 	return l
 }
@@ -162,9 +166,6 @@ type Finding struct {
 	Released object.Version
 	// Silent are the boxes that are out of reach.
 	Silent []roster.Box
-
-	// since is a time after which each of those was asked.
-	since time.Time
 }
 
 // A Scope is which boxes a search may ask.
@@ -185,7 +186,8 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 	for i := range wants {
 		runs[i] = wants[i].chunks()
 	}
-	key := fmt.Sprint(scope, wants[0].Also, string(wire.Encode(runs)))
+	// To join a search with older evidence would mean making another after it, and a read has time for only one.
+	key := fmt.Sprint(scope, wants[0].Also, int64(since.Sub(l.born)/evidenceSlack), string(wire.Encode(runs)))
 	search := func() (any, error) {
 		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
@@ -197,16 +199,10 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		}
 		return s.finding(), nil
 	}
-	for {
-		select {
-		case result := <-l.searches.DoChan(key, search):
-			// One that began earlier will do if it found the best, or if its evidence is nearly as new.
-			found := result.Val.(Finding)
-			if found.InReach && found.Index == 0 || since.Sub(found.since) < evidenceSlack {
-				return found, nil
-			}
-		case <-ctx.Done():
-			return Finding{}, object.Refuse(object.NotNow, "the search was called off")
-		}
+	select {
+	case result := <-l.searches.DoChan(key, search):
+		return result.Val.(Finding), nil
+	case <-ctx.Done():
+		return Finding{}, object.Refuse(object.NotNow, "the search was called off")
 	}
 }

@@ -47,6 +47,7 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 			w.locators[self.Box] = New(Config{
 				Net:      countedNet{w.Add(self), &w.questions},
 				Liveness: new(liveness.Detector),
+				Queued:   func(roster.Box, time.Time) bool { return false },
 				Catalog:  ledger{w, self.Box},
 				Has:      func(object.Record, int) bool { return self.Box == w.holder.Box },
 				Nearby:   func(object.Record, int) []roster.Box { return nil },

@@ -22,13 +22,12 @@ type search struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	since    time.Time // the oldest silence that is believed
-	began    time.Time
 	wants    []Want
 	gathered []evidence // one for each want
 	scope    Scope
 
 	replies chan reply
-	pending int // replies that are awaited
+	pending int // replies that are awaited, which those to a second chance are not
 	asked   map[boxAndWant]bool
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
 	silent   []roster.Box
@@ -64,6 +63,8 @@ type reply struct {
 	about []int
 	// hops is how many pointers led to the box.
 	hops int
+	// isSecondChance is set if the box has already ignored a question that counts.
+	isSecondChance bool
 	answer
 	err error
 }
@@ -75,7 +76,6 @@ func (l *Locator) newSearch(ctx context.Context, wants []Want, scope Scope, sinc
 	s := &search{
 		Locator:  l,
 		since:    since,
-		began:    time.Now(),
 		scope:    scope,
 		wants:    wants,
 		gathered: make([]evidence, len(wants)),
@@ -161,7 +161,9 @@ func (s *search) mayAsk(m roster.Member) bool {
 }
 
 func (s *search) send(q question, r reply) {
-	s.pending++
+	if !r.isSecondChance {
+		s.pending++
+	}
 	go func() {
 		r.answer, r.err = s.ask(s.ctx, r.from.Box, q)
 		select {
@@ -173,10 +175,13 @@ func (s *search) send(q question, r reply) {
 
 // askThoseBack puts the questions that were put off to the boxes that have since come back. Just after a heal
 // a dead box can take many seconds to be given up, and the read must not wait for that beside a holder in reach.
+// But the search doesn't wait for them: behind a cut that goes one way, boxes are heard again one after another, and none answers.
 func (s *search) askThoseBack() {
 	var stillOff []inquiry
 	for _, in := range s.putOff {
 		if s.InGoodStanding(in.reply.from.Box) {
+			in.reply.isSecondChance = true
+			s.silent = append(s.silent, in.reply.from.Box)
 			s.send(in.question, in.reply)
 		} else {
 			stillOff = append(stillOff, in)
@@ -201,7 +206,9 @@ func (s *search) wait(limit time.Duration) {
 		}
 		select {
 		case r := <-s.replies:
-			s.pending--
+			if !r.isSecondChance {
+				s.pending--
+			}
 			s.learn(r)
 		case <-look:
 			s.askThoseBack()
@@ -213,6 +220,7 @@ func (s *search) wait(limit time.Duration) {
 
 func (s *search) learn(r reply) {
 	busy := errors.Is(r.err, errBusy)
+	s.silent = slices.DeleteFunc(s.silent, func(box roster.Box) bool { return r.isSecondChance && box == r.from.Box })
 	if r.err != nil && !busy {
 		s.silent = append(s.silent, r.from.Box)
 	}
@@ -267,9 +275,8 @@ func (s *search) unexpected(want int) []roster.Box {
 }
 
 func (s *search) finding() Finding {
-	f := Finding{Silent: s.silent, MateBusy: s.mateBusy, since: s.began}
+	f := Finding{Silent: s.silent, MateBusy: s.mateBusy}
 	for _, in := range s.putOff {
-		f.since = s.since // it has gone by an earlier question
 		f.Silent = append(f.Silent, in.reply.from.Box)
 	}
 	for i := range s.wants {

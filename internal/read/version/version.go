@@ -38,8 +38,12 @@ const (
 	// have lastChance, a few round trips. So it is served, falls back or is refused within VisibleIn.
 	readTime   = 8 * time.Second
 	lastChance = 600 * time.Millisecond
-	// On a choked uplink a read has chokedFactor times as long as one answer may take, if that is more, up to as many times VisibleIn.
+	// On a choked uplink a read has chokedFactor times as long as the queue, if that is more, up to as many times VisibleIn.
 	chokedFactor = 3
+	// ScoutAfter is how late a fetch is when the read's other choices are sought beside it. Few take so long, and it leaves most of the read's time.
+	ScoutAfter = 2 * time.Second
+	// A read always has time for that search, which lasts up to searchFactor times as long as a holder may take: by a relay, and then for one that is heard.
+	searchFactor = 4
 	// fairTry is the least time that a fetch must have been allowed, for its lateness to count against the boxes that it asked.
 	fairTry = 3 * time.Second
 	// farAhead is more versions than can be published while a box that is cut off still believes itself fresh.
@@ -88,7 +92,7 @@ type Evidence struct {
 	OnBox object.Version
 	// LinkPatience is how long a holder may now take over an answer.
 	LinkPatience time.Duration
-	// Backlog is how long the starts of other reads have lately queued, and then come.
+	// Backlog is how long the starts of reads queue, on an uplink that is seen to bring them.
 	Backlog time.Duration
 	// HoldersInTouch counts the named holders of what was last missed that are no suspects.
 	HoldersInTouch int
@@ -198,8 +202,9 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 
 // TimeLeft is how much longer a read may look for a copy. Only listening counts, since a box that is starved needs as many turns as any other.
 func (e Evidence) TimeLeft() time.Duration {
-	oneAnswer := min(max(e.LinkPatience, e.Backlog), VisibleIn)
-	return max(max(readTime, chokedFactor*oneAnswer)-e.Waited.Listened, 0)
+	oneSearch := ScoutAfter + searchFactor*e.LinkPatience
+	allowed := min(max(readTime, oneSearch, chokedFactor*e.Backlog), chokedFactor*VisibleIn)
+	return max(allowed-e.Waited.Listened, 0)
 }
 
 func choose(q Query, c Catalog, e Evidence) Step {

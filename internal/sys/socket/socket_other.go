@@ -15,7 +15,7 @@ func New(tcp *net.TCPConn) (*Conn, error) { return &Conn{TCPConn: tcp}, nil }
 
 func (calls) Offer(head, body []byte) int { return 0 }
 
-func (calls) SinceData() time.Duration { return 0 }
+func (calls) SinceData() time.Duration { return time.Hour } // as if none had come
 
 func (calls) Delivered() (int64, time.Duration, bool) { return 0, 0, false }
 

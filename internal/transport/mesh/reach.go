@@ -50,6 +50,19 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	return link
 }
 
+// Arriving implements peer.Network.
+func (m *Mesh) Arriving(box roster.Box) time.Time {
+	c := m.current(box)
+	if c == nil {
+		return time.Time{}
+	}
+	last := c.Arriving()
+	if alive := &c.link.alive; last.After(alive.Heard()) && last.After(alive.SilentSince()) {
+		c.Heard(last)
+	}
+	return last
+}
+
 // suspectLocked judges a box by its connection if it has one, and otherwise by its site too.
 func (m *Mesh) suspectLocked(box roster.Box) bool {
 	l := m.links[box]

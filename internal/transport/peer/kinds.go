@@ -64,6 +64,7 @@ const (
 	KindGossip
 	KindConfirmClaim
 	KindHandover
+	KindUplinkQueue
 )
 
 // Services.

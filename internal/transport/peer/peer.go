@@ -120,6 +120,9 @@ type Network interface {
 	Send(to roster.Box, m Message)
 	// Link reports on the connection to a box.
 	Link(roster.Box) Link
+	// Arriving is when bytes last came of a message that a box has begun and not finished, or zero if there is none.
+	// On a thin link one chunk takes seconds, and a probe's answer waits behind it. So once they are seen here, the box counts as heard.
+	Arriving(roster.Box) time.Time
 	// Probe pings a box that is late with an answer, unless that is under way. It is cheap, and is no verdict on the box.
 	Probe(roster.Box)
 	// Ignored records that a Direct request, sent at a given time, has had all the time that an answer could take.

@@ -166,6 +166,7 @@ func (n *network) Self() roster.Member                        { return n.self }
 func (n *network) Send(to roster.Box, m peer.Message)         { n.send(to, m, nil) }
 func (n *network) Handle(kind peer.Kind, h peer.Handler)      { n.handlers[kind] = h }
 func (n *network) HandleInline(peer.Kind, peer.InlineHandler) {}
+func (n *network) Arriving(roster.Box) time.Time              { return time.Time{} }
 func (n *network) Probe(roster.Box)                           {}
 func (n *network) Ignored(roster.Box, time.Time)              {}
 func (n *network) RTT(roster.Site) (time.Duration, bool)      { return claimedRTT, true }

@@ -60,10 +60,15 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	if j == nil || j.attemptAt(c.From) == nil {
 		return
 	}
-	if a := j.attemptAt(c.From); a.open {
-		if a.Mate {
-			m.mates[a.Box] = now
-		} else {
+	a := j.attemptAt(c.From)
+	if a.Mate || j.chunk != ChunkHashes {
+		m.senders[a.Box] = now
+	}
+	if !a.Mate && j.chunk != ChunkHashes { // those are so short that they slip through a full link
+		m.flow.arrived(a, now)
+	}
+	if a.open {
+		if !a.Mate {
 			m.uplink.arrived(a.flight, now-a.sent-a.Setup, now)
 		}
 		m.close(j, a)
@@ -88,18 +93,15 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 // Only the right bytes count, or a liar could buy a read more time with each wrong answer.
 func (m *Machine) noteBacklog(j *job, from roster.Box, now time.Duration) {
 	first := slices.IndexFunc(j.attempts, func(a attempt) bool { return a.Box == from })
-	if took := now - j.attempts[first].sent; j.priority == Start && took >= m.Backlog(now)/2 {
+	took := now - j.attempts[first].sent
+	if j.priority == Start && (took >= m.backlog/2 || now-m.backlogAt >= lostAfter) {
 		m.backlog = took
 		m.backlogAt = now
 	}
-}
-
-// Backlog is about how long the starts of reads have lately queued, of those that came.
-func (m *Machine) Backlog(now time.Duration) time.Duration {
-	if now-m.backlogAt >= lostAfter {
-		return 0
+	if !j.attempts[first].Mate && j.chunk != ChunkHashes {
+		m.flow.took = took
+		m.flow.tookAt = now
 	}
-	return m.backlog
 }
 
 // valid reports whether c is what was published: the ChunkHashes must match the record, and any other chunk its hash among them.

@@ -21,6 +21,8 @@ const (
 	slack = 10 * time.Millisecond
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
+	// renewAfter is how often a lead is told that a chunk is still wanted, so that it doesn't take the asker to have given up.
+	renewAfter = 2 * time.Second
 	// stalledAfter is how long another site's box may send nothing of a request before it is replaced, whatever the budget for hedges.
 	stalledAfter = 1200 * time.Millisecond
 	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it answers meanwhile.
@@ -52,9 +54,9 @@ var ErrWithheld = object.Refuse(object.NotNow, "the boxes that say that they hav
 // An attempt is one request to one source.
 type attempt struct {
 	Source
-	sent, due time.Duration
-	open      bool
-	flight    flight // for another site
+	sent, renewed, due time.Duration
+	open               bool
+	flight             flight // for another site
 }
 
 // asking reports whether a job has a request out, or has its bytes already.
@@ -162,7 +164,7 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 	var soonest time.Duration
 	for _, list := range [...][]Source{j.pointed, c.sources} {
 		for _, s := range list {
-			if j.tried(s) || s.Role == Lead && j.direct || c.view.Suspect(s.Box) {
+			if j.tried(s) || s.Role == Lead && j.direct || c.view.Contact(s.Box).Suspect {
 				continue
 			}
 			ignores := c.ignores(s.Box)
@@ -199,7 +201,7 @@ func (c *chooser) ignores(box roster.Box) bool {
 // noteIgnored remembers a box that is running and has not answered. A site-mate that has sent other chunks meanwhile is only busy.
 func (c *chooser) noteIgnored(a *attempt) {
 	maps.DeleteFunc(c.ignoredBy, func(box roster.Box, _ time.Duration) bool { return !c.ignores(box) })
-	if !c.ignores(a.Box) && !c.view.Suspect(a.Box) && !c.view.Starved() && c.mates[a.Box] <= a.sent {
+	if !c.ignores(a.Box) && !c.view.Contact(a.Box).Suspect && !c.view.Starved() && !(a.Mate && c.senders[a.Box] > a.sent) {
 		c.ignoredBy[a.Box] = c.now
 	}
 }
@@ -228,7 +230,7 @@ func (j *job) tried(s Source) bool {
 }
 
 func (c *chooser) ask(j *job, from Source) {
-	a := attempt{Source: from, sent: c.now, open: true}
+	a := attempt{Source: from, sent: c.now, renewed: c.now, open: true}
 	expected := from.RTT
 	if from.Role == Lead {
 		expected += slack // it may be fetching, and a probe costs more than the rare wait for one that has stopped
@@ -236,12 +238,17 @@ func (c *chooser) ask(j *job, from Source) {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
 		c.hedges = max(0, c.hedges-hedgeShare)
+		c.wakeAt(c.now + reportGap)
 	}
 	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience()
 	c.wakeAt(a.due)
 	j.attempts = append(j.attempts, a)
 	c.last = from.Box
-	c.out.Asks = append(c.out.Asks, Ask{To: from, Version: j.rec.Version, Chunk: j.chunk, Near: j.near, Priority: j.priority})
+	c.send(j, from)
+}
+
+func (c *chooser) send(j *job, to Source) {
+	c.out.Asks = append(c.out.Asks, Ask{To: to, Version: j.rec.Version, Chunk: j.chunk, Near: j.near, Priority: j.priority})
 }
 
 // wakeAt asks for a Tick by then, unless t is zero.
@@ -279,6 +286,7 @@ func (m *Machine) Tick(now time.Duration) {
 			}
 		}
 	}
+	m.report(now)
 }
 
 // isLate reports whether any of a job's times has come, and asks to be woken for the others.
@@ -303,13 +311,17 @@ func (m *Machine) isLate(j *job, now time.Duration) (late bool) {
 func (c *chooser) overdue(j *job, i int) {
 	a := &j.attempts[i]
 	waited := c.now - a.sent
-	if c.view.Suspect(a.Box) || waited >= lostAfter {
+	if c.isLost(j, a) {
 		c.noteIgnored(a)
 		c.close(j, a)
 		c.queue(j)
 		return
 	}
-	a.due = c.now + max(slack, waited/2)
+	a.due = c.now + min(max(slack, waited/2), renewAfter)
+	if a.Role == Lead && c.now-a.renewed >= renewAfter {
+		a.renewed = c.now
+		c.send(j, a.Source)
+	}
 	c.wakeAt(a.due)
 	if !slices.Contains(c.out.Probes, a.Box) {
 		c.out.Probes = append(c.out.Probes, a.Box)
@@ -322,20 +334,24 @@ func (c *chooser) overdue(j *job, i int) {
 
 // hedge asks another source, if the budget allows. To replace a box that sends nothing adds nothing to the uplink's load, so that needs
 // no budget. The box is at fault if much later requests have been answered. If none has been made, one trial in each lostAfter finds out.
+// That is made in a queue too, until a second box is seen to be as slow: one that sends slowly looks like a thin uplink.
 func (c *chooser) hedge(j *job, late *attempt) {
 	isStalled := !late.Mate && c.now-late.sent >= stalledAfter && !c.view.Starved()
-	isFree := c.isMute(late.Box) || isStalled && c.uplink.lastAnswered > late.sent+late.RTT+stalledAfter/2
-	isPaid := !isFree && c.hedges < hedgeBurst
-	isTrial := !isFree && !isPaid && isStalled && c.now >= c.nextTrial
-	if !isFree && (c.queued(late) || !isPaid && !isTrial) {
+	isQueued := c.queued(late)
+	isFree := !isQueued && (c.isMute(late.Box) || isStalled && c.isOvertaken(late))
+	isPaid := !isFree && !isQueued && c.hedges < hedgeBurst
+	isTrial := !isFree && !isPaid && isStalled && c.now >= c.nextTrial && !(isQueued && isRecent(c.flow.sharedAt, c.now))
+	if !isFree && !isPaid && !isTrial {
 		return
 	}
 	from, ok := c.choose(j)
 	switch {
+	case ok && !c.mayAskAgain(j, late):
+		return
 	case ok && (isPaid || !c.ignores(from.Box)):
 		c.Stats.Hedges++
 		c.ask(j, from)
-	case isStalled && !j.found:
+	case isStalled && !isQueued && !j.found:
 		// Every source has been asked, perhaps through a relay that passes nothing on. A search asks the boxes themselves.
 		for i := range j.attempts {
 			c.close(j, &j.attempts[i])
@@ -350,14 +366,4 @@ func (c *chooser) hedge(j *job, late *attempt) {
 	if isTrial {
 		c.nextTrial = c.now + lostAfter
 	}
-}
-
-// queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second
-// would wait too: answers keep coming, and none is to a later request.
-func (c *chooser) queued(a *attempt) bool {
-	lately := (a.sent + c.now) / 2
-	if a.Mate {
-		return a.Role == Lead && (c.now-a.sent < leadWait || c.mates[a.Box] > lately)
-	}
-	return c.uplink.lastAnswered <= a.sent+a.RTT+slack && c.uplink.lastArrival > lately
 }

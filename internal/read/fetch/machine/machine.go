@@ -70,11 +70,19 @@ type Source struct {
 	RTT, Setup time.Duration
 }
 
+// A Contact is what the transport knows of a box.
+type Contact struct {
+	// Suspect is whether it is late with a probe or has failed, and Connected whether a way to it is open all the same.
+	Suspect, Connected bool
+}
+
 // A View is what the machine may look up.
 type View interface {
 	// Sources lists site-mates in the order in which to ask them, and the boxes in other sites that may have a chunk.
 	Sources(rec object.Record, chunk int) []Source
-	Suspect(roster.Box) bool
+	Contact(roster.Box) Contact
+	// Arriving is when bytes last came of a message that a box has not finished, or zero.
+	Arriving(roster.Box) time.Duration
 	// Starved reports whether this box has lately had so little time to listen that a late answer may be its own doing.
 	Starved() bool
 }
@@ -128,6 +136,8 @@ type Effects struct {
 	Searches []Search
 	// Probes are boxes that are late, and should be probed.
 	Probes []roster.Box
+	// Report, if set, is for the site-mates.
+	Report *Report
 	// Wake is when Tick is next due, or zero.
 	Wake time.Duration
 }
@@ -149,8 +159,9 @@ type Machine struct {
 	// ready has the jobs that need a source, and held those that wait for room on the uplink, in order.
 	ready, held []*job
 	uplink      uplink
-	// mates has when each site-mate last sent bytes.
-	mates map[roster.Box]time.Duration
+	flow        flow
+	// senders has when each box last sent bytes that it was asked for.
+	senders map[roster.Box]time.Duration
 	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.
 	ignoredBy map[roster.Box]time.Duration
 	hedges    float64       // what has been spent of the budget
@@ -202,7 +213,7 @@ func New(view View) *Machine {
 		view:      view,
 		versions:  map[object.Version]*version{},
 		uplink:    newUplink(),
-		mates:     map[roster.Box]time.Duration{},
+		senders:   map[roster.Box]time.Duration{},
 		ignoredBy: map[roster.Box]time.Duration{},
 	}
 }
@@ -310,6 +321,7 @@ func (m *Machine) Flush(now time.Duration) Effects {
 	if len(m.versions) == 0 {
 		m.out.Wake = 0
 		out.Wake = 0
+		m.flow.blind = 0
 	}
 	return out
 }

@@ -23,6 +23,7 @@ type script struct {
 	hashes   object.ChunkHashes
 	sources  []Source
 	suspects []roster.Box
+	arriving map[roster.Box]time.Duration
 	searches []Search
 }
 
@@ -46,9 +47,13 @@ func play(t *testing.T, sources ...Source) *script {
 	return s
 }
 
-func (s *script) Sources(object.Record, int) []Source { return s.sources }
-func (s *script) Starved() bool                       { return false }
-func (s *script) Suspect(box roster.Box) bool         { return slices.Contains(s.suspects, box) }
+func (s *script) Sources(object.Record, int) []Source   { return s.sources }
+func (s *script) Starved() bool                         { return false }
+func (s *script) Arriving(box roster.Box) time.Duration { return s.arriving[box] }
+
+func (s *script) Contact(box roster.Box) Contact {
+	return Contact{Suspect: slices.Contains(s.suspects, box), Connected: true}
+}
 
 func (s *script) want(who any, p Priority, chunks ...int) *script {
 	for _, chunk := range chunks {

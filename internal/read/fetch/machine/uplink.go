@@ -96,9 +96,9 @@ type uplink struct {
 	flights int
 	// free is when all that has been asked for should have crossed the link.
 	free time.Duration
-	// lastArrival is when anything last came, and lastAnswered the latest that any answer was due on an idle link.
-	lastArrival, lastAnswered time.Duration
-	paths                     map[roster.Site]*path
+	// lastAnswered is the latest that any answer was due on an idle link.
+	lastAnswered time.Duration
+	paths        map[roster.Site]*path
 }
 
 // A round lasts until something that was asked for in it has come.
@@ -220,7 +220,6 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	p := f.path
 	rtt := max(f.rtt, ownQueue).Seconds()
 	beyond := (took - f.rtt).Seconds()
-	u.lastArrival = now
 	u.lastAnswered = max(u.lastAnswered, now-took+f.rtt)
 	p.heard = now
 	usual := max(0, u.lone-object.ChunkBytes/u.speed)

@@ -59,6 +59,7 @@ type Conn struct {
 	queue    queue
 	writing  bool      // some goroutine is draining the queue
 	lanes    []*lane   // that this end writes; replaced, never modified
+	reading  []*Wire   // the lanes that are being read
 	moved    time.Time // when a piece was last taken from the queue
 	retry    *time.Timer
 	lastID   uint64

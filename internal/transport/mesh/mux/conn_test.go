@@ -318,3 +318,17 @@ func TestAReaderSleepsThroughAChunkButNeverWaitsForBytesThatAreNotComing(t *test
 		}
 	}
 }
+
+func TestAMessageIsSeenToArriveBeforeItIsWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, far, _ := start(t, echo)
+		far.Write(header{typ: typeNotice, length: 2000}.append(nil))
+		time.Sleep(time.Second)
+		far.Write(make([]byte, 1000))
+		sent := time.Now()
+		time.Sleep(time.Second)
+		if last := c.Arriving(); !last.Equal(sent) {
+			t.Errorf("the last bytes came at %v, and not %v", sent, last)
+		}
+	})
+}

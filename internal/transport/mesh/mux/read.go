@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -31,6 +32,7 @@ type request struct {
 
 // read takes frames from one lane. It returns io.EOF only if the lane ends between two.
 func (c *Conn) read(wire *Wire, stream io.Reader) error {
+	defer c.beginReading(wire)()
 	r := bufio.NewReaderSize(stream, readAheadBytes)
 	for {
 		h, err := readHeader(r)
@@ -75,6 +77,32 @@ func (c *Conn) read(wire *Wire, stream io.Reader) error {
 			return err
 		}
 	}
+}
+
+func (c *Conn) beginReading(wire *Wire) (end func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reading = append(c.reading, wire)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.reading = slices.DeleteFunc(c.reading, func(other *Wire) bool { return other == wire })
+	}
+}
+
+// Arriving is when bytes last came of a message that is not yet whole. It is zero if there is none.
+func (c *Conn) Arriving() (last time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, wire := range c.reading {
+		if !wire.midway.Load() && len(c.unfinished) == 0 {
+			continue
+		}
+		if at := wire.lastBytes(); at.After(last) {
+			last = at
+		}
+	}
+	return last
 }
 
 // newBody reuses memory only for chunks. A hostile box can leave holes in a body by overlapping its pieces, and have it

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/sys/socket"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
 const (
@@ -60,6 +61,9 @@ type Wire struct {
 	record  record
 	// waitingForMany is set while the reader waits for more than a few packets, and so doesn't see them come.
 	waitingForMany atomic.Bool
+	// midway is set while it waits for the rest of a record or a frame, and readAt is when it last got any bytes.
+	midway atomic.Bool
+	readAt liveness.Instant
 
 	mu    sync.Mutex // TLS's reading side also writes, to send alerts
 	batch *batch     // nil unless corked
@@ -96,8 +100,11 @@ func (w *Wire) Read(p []byte) (int, error) {
 		w.tcp.Expect(sure)
 		w.waitingForMany.Store(sure > 0)
 	}
+	w.midway.Store(w.record.got > 0 || w.awaited > 0)
 	n, err := w.Conn.Read(p)
+	w.midway.Store(false)
 	if n > 0 {
+		w.readAt.Store(time.Now())
 		w.active.Store(true)
 		w.record.follow(p[:n])
 	}
@@ -107,6 +114,14 @@ func (w *Wire) Read(p []byte) (int, error) {
 // activeLately reports whether bytes have come since it was last called, which is about once a second or more.
 func (w *Wire) activeLately() bool {
 	return w.active.Swap(false) || w.waitingForMany.Load() && w.tcp.SinceData() < time.Second
+}
+
+// lastBytes is when bytes last came, whether or not the reader has been woken for them.
+func (w *Wire) lastBytes() time.Time {
+	if w.waitingForMany.Load() {
+		return time.Now().Add(-w.tcp.SinceData())
+	}
+	return w.readAt.Load()
 }
 
 // A record follows the TLS record that is arriving: a header of five bytes, whose last two say how many follow.

@@ -241,6 +241,9 @@ func (b *Box) probe(to roster.Box) bool {
 	return !b.Link(to).Suspect
 }
 
+// Arriving implements peer.Network. Messages come whole.
+func (b *Box) Arriving(roster.Box) time.Time { return time.Time{} }
+
 // Probe implements peer.Network.
 func (b *Box) Probe(to roster.Box) {
 	w := b.world

@@ -1,0 +1,242 @@
+package machine
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// The starts of reads are asked for at once, and a request can't be called off. So a burst can queue on a thin uplink for
+// many seconds, with every probe's and question's answer behind it. Whatever is then asked of a second box only lengthens the queue.
+// What tells that from a cut is that the link keeps bringing what was asked for, and brings none of it promptly.
+// One box's connections can take all of the link, so a box that sees this tells its site-mates.
+
+const (
+	// A chunk is prompt if it takes no more than promptTrips, which a connection that has been idle needs for it, and promptSlack.
+	promptTrips = 4
+	promptSlack = 100 * time.Millisecond
+	// longestQueue is the most that anything is left waiting in one. It is as long as any read waits.
+	longestQueue = 30 * time.Second
+	// lookGap is the least time between two looks at the messages that are arriving.
+	lookGap = slack / 2
+	// reportGap is how old a queue must be for the site to be told of it, and how often that is repeated. A question is given four times as long.
+	reportGap = 250 * time.Millisecond
+	// A queue takes up to blindTime to show. Until then only maxBlind chunks, one read's start, are asked of a second box, to see if that is prompt.
+	blindTime = 2 * reportGap
+	maxBlind  = 4
+)
+
+// A Report tells site-mates that the uplink has a queue, and that it is moving.
+type Report struct {
+	// Took is how long the latest chunk spent in it, or zero.
+	Took time.Duration `cbor:"1,keyasint,omitempty"`
+	// Proven is set if one box that sends slowly, and never the right bytes, can't be all that there is to it.
+	Proven bool `cbor:"2,keyasint,omitempty"`
+}
+
+// A flow is what has lately come over the uplink, of all that this site has asked for.
+type flow struct {
+	// last is when any bytes came, and sharedAt when two boxes were last seen sending at once.
+	last, sharedAt time.Duration
+	// took is how long the latest verified chunk took, and tookAt is when it came.
+	took, tookAt time.Duration
+	// promptAt is when a chunk last came promptly, and promptDue the latest that any such was due on an idle link.
+	promptAt, promptDue time.Duration
+	// blind counts the chunks that have been asked of a second box since then.
+	blind int
+	// told is the last Report of a site-mate's, which came at toldAt.
+	told   Report
+	toldAt time.Duration
+	// lookedAt is when unfinished messages were last looked at, and reportedAt when this box last made a Report.
+	lookedAt, reportedAt time.Duration
+}
+
+func (f *flow) arrived(a *attempt, now time.Duration) {
+	f.last = now
+	if now-a.sent <= a.Setup+promptTrips*a.RTT+promptSlack {
+		f.promptAt = now
+		f.promptDue = max(f.promptDue, a.sent+a.RTT)
+		f.blind = 0
+	}
+}
+
+// isRecent reports whether something has happened, and still says how the link is.
+func isRecent(at, now time.Duration) bool { return at != 0 && now-at < lostAfter }
+
+// own is what this box has seen for itself. It passes on no more, or two boxes could keep each other waiting.
+func (f *flow) own(now time.Duration) Report {
+	if isRecent(f.tookAt, now) {
+		return Report{Took: f.took, Proven: true}
+	}
+	return Report{Proven: isRecent(f.sharedAt, now)}
+}
+
+// known adds what it has been told.
+func (f *flow) known(now time.Duration) Report {
+	r := f.own(now)
+	if isRecent(f.toldAt, now) {
+		r.Took = max(r.Took, min(f.told.Took, longestQueue))
+		r.Proven = r.Proven || f.told.Proven
+	}
+	return r
+}
+
+// Reported takes a site-mate's Report.
+func (m *Machine) Reported(r Report, now time.Duration) {
+	m.flow.told = r
+	m.flow.toldAt = now
+}
+
+// report has the site told if a request of this box's is in a queue, unless a site-mate has just said as much.
+func (m *Machine) report(now time.Duration) {
+	oldest, ok := m.oldestRequest()
+	if !ok {
+		return
+	}
+	if due := max(oldest.sent, m.flow.reportedAt) + reportGap; due > now {
+		m.wakeAt(due)
+		return
+	}
+	m.wakeAt(now + reportGap)
+	if !m.queuedSince(oldest.sent, oldest.RTT, now) || now-m.flow.last >= reportGap {
+		return
+	}
+	own := m.flow.own(now)
+	if now-m.flow.toldAt >= reportGap || own.Proven && !m.flow.told.Proven {
+		m.flow.reportedAt = now
+		m.out.Report = new(own)
+	}
+}
+
+// requests yields all that has been asked of other sites, for the chunks that have yet to come.
+func (m *Machine) requests(yield func(*attempt) bool) {
+	for _, v := range m.versions {
+		for _, j := range v.jobs {
+			for i := range j.attempts {
+				if a := &j.attempts[i]; !a.Mate && !yield(a) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m *Machine) oldestRequest() (oldest *attempt, ok bool) {
+	for a := range m.requests {
+		if oldest == nil || a.sent < oldest.sent || a.sent == oldest.sent && a.RTT < oldest.RTT {
+			oldest = a
+		}
+	}
+	return oldest, oldest != nil
+}
+
+// look asks, of each box in another site that owes bytes, whether some are coming.
+func (m *Machine) look(now time.Duration) {
+	if now-m.flow.lookedAt < lookGap {
+		return
+	}
+	m.flow.lookedAt = now
+	seen := map[roster.Box]bool{}
+	sending := 0
+	for a := range m.requests {
+		if seen[a.Box] {
+			continue
+		}
+		seen[a.Box] = true
+		last := min(m.view.Arriving(a.Box), now)
+		m.flow.last = max(m.flow.last, last)
+		m.senders[a.Box] = max(m.senders[a.Box], last)
+		if last != 0 && now-last < blindTime {
+			sending++
+		}
+	}
+	if sending > 1 {
+		m.flow.sharedAt = now
+	}
+}
+
+// queuedSince reports whether the uplink explains why an answer has not come: in the latter half
+// of its wait bytes have, and no later request has had a prompt answer.
+func (m *Machine) queuedSince(sent, rtt, now time.Duration) bool {
+	lately := (sent + now) / 2
+	if now-sent >= longestQueue || m.flow.promptAt > lately && m.flow.promptDue > sent+rtt+slack {
+		return false
+	}
+	m.look(now)
+	return max(m.flow.last, m.flow.toldAt) > lately
+}
+
+// longestRest is how long one connection may carry nothing while others go on, since a full link drops packets.
+func (m *Machine) longestRest(now time.Duration) time.Duration {
+	return max(lostAfter, 2*m.flow.known(now).Took)
+}
+
+// Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting its turn on the uplink.
+func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
+	return m.queuedSince(asked, 0, now) && now-max(asked, m.senders[box]) < m.longestRest(now)
+}
+
+// Backlog is about how long the starts of reads queue: as long as those that have lately come did, or as the oldest has that is in a proven queue.
+func (m *Machine) Backlog(now time.Duration) (backlog time.Duration) {
+	if now-m.backlogAt < lostAfter {
+		backlog = m.backlog
+	}
+	oldest := now
+	for _, v := range m.versions {
+		for _, j := range v.jobs {
+			if j.priority == Start && len(j.waiters) > 0 {
+				oldest = min(oldest, j.waiters[0].since)
+			}
+		}
+	}
+	if m.queuedSince(oldest, 0, now) && m.flow.known(now).Proven {
+		return max(backlog, now-oldest)
+	}
+	return backlog
+}
+
+// queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second would wait too.
+func (c *chooser) queued(a *attempt) bool {
+	if !a.Mate {
+		return c.queuedSince(a.sent, a.RTT, c.now)
+	}
+	isMoving := c.now-a.sent < leadWait || c.senders[a.Box] > (a.sent+c.now)/2 && c.now-a.sent < longestQueue
+	return a.Role == Lead && (isMoving || c.queuedSince(a.sent, 0, c.now))
+}
+
+// mayAskAgain reports whether a late request may be put to a second box, as far as a queue that has yet to show is concerned. If so, it counts that.
+func (c *chooser) mayAskAgain(j *job, late *attempt) bool {
+	if late.Mate || j.chunk == ChunkHashes || c.now-late.sent >= blindTime || c.flow.promptDue > late.sent+late.RTT {
+		return true
+	}
+	if c.flow.blind >= maxBlind {
+		return false
+	}
+	c.flow.blind++
+	return true
+}
+
+// isLost reports whether to give a request up.
+func (c *chooser) isLost(j *job, a *attempt) bool {
+	isQueued := c.queued(a) // first, since it may find that the box is sending
+	contact := c.view.Contact(a.Box)
+	rested := c.now - max(a.sent, c.senders[a.Box])
+	switch {
+	case contact.Suspect && (a.Mate || !contact.Connected):
+		return true
+	case contact.Suspect && !isQueued:
+		return c.mayAskAgain(j, a)
+	case !isQueued:
+		return c.now-a.sent >= lostAfter
+	case a.Mate:
+		return false
+	case contact.Suspect && c.isOvertaken(a):
+		return rested >= min(2*c.flow.took, lostAfter) // the link is full, but fast enough to show that this box has stopped
+	}
+	return rested >= c.longestRest(c.now)
+}
+
+// isOvertaken reports whether a much later request has been answered.
+func (c *chooser) isOvertaken(a *attempt) bool {
+	return c.uplink.lastAnswered > a.sent+a.RTT+stalledAfter/2
+}
