@@ -10,10 +10,12 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A thinUplink carries site d's chunks one after another. A request that is called off has still had its turn.
@@ -183,7 +185,7 @@ func slowClip(t *testing.T, at roster.Box, during func(r *rig, old, newest objec
 	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
 	scenario(t, l, func(r *rig) {
 		old := r.publish("b/map", kb, "d0")
-		newest := r.publish("b/map", kb, "a0")
+		newest := r.publish("b/map", kb, "a0", "a1", "c0")
 		clip := r.publish("b/clip", 6*mb, "b0")
 		time.Sleep(time.Hour)
 		var clips sync.WaitGroup
@@ -200,7 +202,9 @@ func slowClip(t *testing.T, at roster.Box, during func(r *rig, old, newest objec
 func TestABoxWhoseSiteMateHasTakenAllOfTheUplinkIsNotTakenForCutOff(t *testing.T) {
 	slowClip(t, "d1", func(r *rig, _, newest object.Record) {
 		stallEnds := time.Now().Add(4 * time.Second)
-		r.world.SetFilter(func(_, to roster.Box, _ peer.Message) bool { return to != "a0" || time.Now().After(stallEnds) })
+		r.world.SetFilter(func(_, to roster.Box, _ peer.Message) bool {
+			return to[0] == 'b' || to[0] == 'd' || time.Now().After(stallEnds)
+		})
 		if o := r.try("d0", api.Query{Name: newest.Name}); o.Record.Version != newest.Version {
 			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
@@ -212,13 +216,38 @@ func TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull(t *testing.T) {
 	for _, busy := range []roster.Box{"d0", "d1"} {
 		t.Run(string(busy), func(t *testing.T) {
 			slowClip(t, busy, func(r *rig, old, _ object.Record) {
-				r.world.IsolateSites("a")
+				r.world.IsolateSites("a", "c")
 				if o := r.try("d0", api.Query{Name: old.Name}); o.Record.Version != old.Version || !o.Stale || o.wait >= version.VisibleIn {
 					t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 				}
 			})
 		})
 	}
+}
+
+func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) {
+	l := line(4, 2)
+	nets := map[roster.Box]peer.Network{}
+	l.wrap = func(net peer.Network) peer.Network {
+		nets[net.Self().Box] = net
+		return net
+	}
+	scenario(t, l, func(r *rig) {
+		old := r.publish("b/map", kb, "d0")
+		r.publish("b/map", kb, "a0", "b0", "c0")
+		time.Sleep(time.Hour)
+		r.world.IsolateSites("d")
+		lying, stop := context.WithCancel(r.t.Context())
+		defer stop()
+		go func() {
+			for sleep.For(lying, 100*time.Millisecond) {
+				nets["d1"].Send("d0", peer.Message{Kind: peer.KindUplinkQueue, Body: wire.Encode(machine.Report{Took: time.Hour, Proven: true})})
+			}
+		}()
+		if o := r.try("d0", api.Query{Name: old.Name}); o.Record.Version != old.Version || !o.Stale {
+			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
+		}
+	})
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {

@@ -243,7 +243,7 @@ func (v view) Starved() bool { return v.Clock.Starved() }
 
 func (v view) Contact(box roster.Box) machine.Contact {
 	link := v.Net.Link(box)
-	return machine.Contact{Suspect: link.Suspect, Connected: link.Warm || link.Shared}
+	return machine.Contact{Suspect: link.Suspect, MayAnswer: (link.Warm || link.Shared) && link.Ignored.IsZero()}
 }
 
 func (v view) Arriving(box roster.Box) time.Duration { return v.machineTime(v.Net.Arriving(box)) }

@@ -22,7 +22,7 @@ const (
 	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
 	// renewAfter is how often a lead is told that a chunk is still wanted, so that it doesn't take the asker to have given up.
-	renewAfter = 2 * time.Second
+	renewAfter = time.Second
 	// stalledAfter is how long another site's box may send nothing of a request before it is replaced, whatever the budget for hedges.
 	stalledAfter = 1200 * time.Millisecond
 	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it answers meanwhile.

@@ -72,8 +72,8 @@ type Source struct {
 
 // A Contact is what the transport knows of a box.
 type Contact struct {
-	// Suspect is whether it is late with a probe or has failed, and Connected whether a way to it is open all the same.
-	Suspect, Connected bool
+	// Suspect is whether it is late with a probe or has failed, and MayAnswer whether a way to it is open and no search has given it up.
+	Suspect, MayAnswer bool
 }
 
 // A View is what the machine may look up.

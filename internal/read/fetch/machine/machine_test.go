@@ -52,7 +52,7 @@ func (s *script) Starved() bool                         { return false }
 func (s *script) Arriving(box roster.Box) time.Duration { return s.arriving[box] }
 
 func (s *script) Contact(box roster.Box) Contact {
-	return Contact{Suspect: slices.Contains(s.suspects, box), Connected: true}
+	return Contact{Suspect: slices.Contains(s.suspects, box), MayAnswer: true}
 }
 
 func (s *script) want(who any, p Priority, chunks ...int) *script {

@@ -17,6 +17,8 @@ const (
 	promptSlack = 100 * time.Millisecond
 	// longestQueue is the most that anything is left waiting in one. It is as long as any read waits.
 	longestQueue = 30 * time.Second
+	// restingQueue is the longest queue that excuses a box which sends nothing. So a read still has time to fall back, whatever a site-mate reports.
+	restingQueue = 10 * time.Second
 	// lookGap is the least time between two looks at the messages that are arriving.
 	lookGap = slack / 2
 	// reportGap is how old a queue must be for the site to be told of it, and how often that is repeated. A question is given four times as long.
@@ -75,7 +77,7 @@ func (f *flow) own(now time.Duration) Report {
 func (f *flow) known(now time.Duration) Report {
 	r := f.own(now)
 	if isRecent(f.toldAt, now) {
-		r.Took = max(r.Took, min(f.told.Took, longestQueue))
+		r.Took = max(r.Took, f.told.Took)
 		r.Proven = r.Proven || f.told.Proven
 	}
 	return r
@@ -168,7 +170,7 @@ func (m *Machine) queuedSince(sent, rtt, now time.Duration) bool {
 
 // longestRest is how long one connection may carry nothing while others go on, since a full link drops packets.
 func (m *Machine) longestRest(now time.Duration) time.Duration {
-	return max(lostAfter, 2*m.flow.known(now).Took)
+	return max(lostAfter, 2*min(m.flow.known(now).Took, restingQueue))
 }
 
 // Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting its turn on the uplink.
@@ -222,7 +224,7 @@ func (c *chooser) isLost(j *job, a *attempt) bool {
 	contact := c.view.Contact(a.Box)
 	rested := c.now - max(a.sent, c.senders[a.Box])
 	switch {
-	case contact.Suspect && (a.Mate || !contact.Connected):
+	case contact.Suspect && (a.Mate || !contact.MayAnswer):
 		return true
 	case contact.Suspect && !isQueued:
 		return c.mayAskAgain(j, a)
