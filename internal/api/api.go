@@ -47,6 +47,9 @@ type Query struct {
 	OnePartOfMany bool
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool
+	// OnlySettings is set if all that is wanted is that the box's settings are as new as the client's bounds. Either an answer
+	// or NotFound says that they are, and the latter then says nothing of the name.
+	OnlySettings bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
 	Patience time.Duration
 	// Interim, if set, is how a patient client is told that its read is in hand.

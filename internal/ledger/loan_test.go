@@ -58,6 +58,31 @@ func TestABoxThatIsBehindIsLentRecordsOnItsOwnTermsOnly(t *testing.T) {
 	})
 }
 
+func TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late = "s3-1"
+		leader := n.status().Leader
+		own := n.publish(leader, "maps/whole")
+		n.seen(5*time.Second, n.publish(leader, "maps/released"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+
+		n.publish(leader, "maps/whole")
+		n.publish(leader, "maps/whole")
+		gone := n.publish(leader, "maps/released")
+		after := n.publish(leader, "maps/released")
+		n.publish(leader, "maps/released")
+		if _, err := n.at(leader).Release(n.Context(), gone.Name, gone.Version); err != nil {
+			n.Fatal(err)
+		}
+		for name, want := range map[object.Name]object.Version{own.Name: own.Version, after.Name: after.Version} {
+			if loan := n.at(late).loanOf(name); loan == nil || loan.Unbroken != want {
+				n.Errorf("of %s it was lent %+v, and not a run from %d", name, loan, want)
+			}
+		}
+	})
+}
+
 func TestNothingIsLentAcrossARecovery(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
 		voters := n.status().Voters

@@ -17,6 +17,9 @@ import (
 // loansDir, in the ledger's folder, has the loans that are kept.
 const loansDir = "loans"
 
+// maxTraced bounds the records that are looked up for one loan. It is a day of a name that is published every few minutes.
+const maxTraced = 512
+
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
 func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Opinion(name) }
 
@@ -115,6 +118,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 			loan.Staged = append(loan.Staged, staged)
 		}
 	}
+	loan.Unbroken = l.unbrokenFrom(loan.Newest, borrower.Position)
 	bucket := l.Bucket(name.Bucket()) // last, so that a secret never goes with the setting from before it
 	if loan.Newest.Deleted && bucket.Origin != "" {
 		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
@@ -122,4 +126,20 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	loan.Private = bucket.Private
 	loan.Terms = l.termsOf(bucket)
 	return loan
+}
+
+// unbrokenFrom follows a name back from a record, to a version that a borrower has, or as near to that as it can without meeting a deletion or a release.
+func (l *Ledger) unbrokenFrom(rec object.Record, borrower object.Version) (from object.Version) {
+	for range maxTraced {
+		if rec.Version <= borrower || rec.Deleted {
+			break
+		}
+		older, kept := l.At(rec.Name, rec.Previous)
+		if !kept || older.Deleted {
+			break
+		}
+		rec = older
+		from = older.Version
+	}
+	return from
 }

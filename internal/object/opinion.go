@@ -21,6 +21,8 @@ type Loan struct {
 	Private bool `cbor:"4,keyasint,omitempty"`
 	// Terms is a digest of all else that bears on a read of the name. A loan is good only at a box whose own terms are the same.
 	Terms Hash `cbor:"5,keyasint"`
+	// Unbroken, if set, is an earlier version of the name from which every one up to Newest is kept, and none is a deletion.
+	Unbroken Version `cbor:"6,keyasint,omitempty"`
 }
 
 // TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.

@@ -101,11 +101,11 @@ func (s *seeker) fillBest(c *choice, q *api.Query, rec *object.Record) bool {
 }
 
 // goesByWhole reports whether the parts of one download could otherwise come from different versions.
-func (r *Reader) goesByWhole(q *api.Query, newest *object.Record) bool {
+func (s *seeker) goesByWhole(q *api.Query, newest *object.Record) bool {
 	if !q.OnePartOfMany {
 		return false
 	}
-	_, hasOlder := version.Older(bounds(*q), r.Catalog, *newest)
+	_, hasOlder := version.Older(bounds(*q), s.known, *newest)
 	return hasOlder
 }
 

@@ -255,7 +255,7 @@ func refusal(step version.Step, silent []roster.Box) error {
 }
 
 func bounds(q api.Query) version.Query {
-	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition, SawLost: q.SawLost}
+	return version.Query{Name: q.Name, Version: q.Version, MinVersion: q.MinVersion, MinPosition: q.MinPosition, SawLost: q.SawLost, OnlySettings: q.OnlySettings}
 }
 
 func (r *Reader) age(t time.Time) version.Age {

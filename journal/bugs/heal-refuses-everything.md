@@ -12,9 +12,11 @@ A loan is made only within one history, and used only while the box's own settin
 
 **Open.** So a name still waits for the catalogue, and is refused after 9 s, if its bucket's settings or rules have changed too, or any token has and the bucket is private, or there
 has been a recovery. Lending those as well has not been tried: every frontend would need a second source of settings. Listings wait too.
-An independent check saw two more refusals at a box that is being lent, for which no fix has been tried: a `_redirects` rule is held for 9 s, and refused to a client with a lent release's cookie;
-and the first `?version=N` of a lent version gets 503, since its wait ends before the question is put.
-`TestKnownIssueAClientWithALentReleaseIsRedirected` in `internal/frontend/web` and `TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed` in `internal/read/delivery` show the two 503s.
+
+An independent check saw two more refusals at a box that is being lent, and both are mended. A `_redirects` rule was held for 9 s, and refused to a client with a lent release's cookie:
+a loan of the redirected name now vouches for the rules, though the name doesn't exist. And the first `?version=N` of a lent version got 503, since its wait ended before the question was put:
+it now waits like any other read, if a box in reach has offered that position. So one that is not lent is refused after 9 s, and not 0.7 s.
+`TestAClientWithALentReleaseIsRedirected` in `internal/frontend/web`, and `TestALoanOfANameThatDoesNotExistVouchesForItsBucketsSettings` and `TestTheFirstReadOfALentVersionByItsNumberIsServed` in `internal/read/delivery` show them.
 
 **Test.** `loan_test.go` in `internal/read/delivery`, `internal/read/version` and `internal/ledger`; `TestNorDoesOneThatWasLentASecret` in `internal/auth/private`, and
 `TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback` in `internal/frontend/web`. The case passes: the new version took 4 s.

@@ -7,9 +7,11 @@ also after a restart. It still served a name with the same history that nobody h
 
 **Cause.** The loan is kept though its bytes never came whole. A read doesn't fall back across the gap between a loan and the catalogue, since a deletion may lie there.
 
-**Open.** No fix has been built yet. Crossing the gap blindly could serve deleted bytes. The lender would have to say that no deletion or release lies in it, which changes the protocol.
-The fix that caused this stays, since it ended a wrong answer.
+**Fix.** The lender says from which version on the name has had no deletion or release. A read falls back across a gap that this covers,
+unless its client may have seen a version in the gap.
 
-**Test.** `TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed` in `internal/read/delivery` is expected to fail.
+**Test.** `TestALoanWhoseBytesNeverCameLeavesTheOldCopyServed` in `internal/read/delivery`, `TestABoxThatIsCutOffGoesByTheLoansThatItHasKept` in `internal/read/version`,
+and `TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease` in `internal/ledger`.
 
-**Cost.** None.
+**Cost.** A field in a loan, on the wire and on disk. An earlier build ignores it or leaves it out, and the read is then refused as before.
+A lender looks up at most 512 records for it, so a name that was published more often than that while the box was behind is still refused.

@@ -238,8 +238,7 @@ type lentBox struct{ *apitest.Box }
 
 func (lentBox) Position() object.Version { return 0 }
 
-// This is expected to fail: see journal/bugs/heal-refuses-everything.md.
-func TestKnownIssueAClientWithALentReleaseIsRedirected(t *testing.T) {
+func TestAClientWithALentReleaseIsRedirected(t *testing.T) {
 	r := newRuledSite(t, "", "/a /b 302")
 	cookie, _, _ := strings.Cut(r.get("/a", atSite).want(302).Header.Get("Set-Cookie"), ";")
 	request := httptest.NewRequest("GET", "http://app.example/a", nil)
@@ -248,7 +247,7 @@ func TestKnownIssueAClientWithALentReleaseIsRedirected(t *testing.T) {
 	box := lentBox{r.box}
 	web.New(web.Config{Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally)}).ServeHTTP(got, request)
 	if got.Code != 302 {
-		t.Skipf("known bug: heal-refuses-everything: it got %d %s", got.Code, got.Body)
+		t.Errorf("it got %d %s", got.Code, got.Body)
 	}
 }
 

@@ -72,17 +72,20 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 		return false, err
 	}
 	seen := max(q.MinVersion, q.MinPosition)
+	isVouchedFor := false
 	if !catalog.Fresh(ctx) || seen > catalog.Position() {
-		// The reader knows how long to wait for the ledger. Its answer is of no interest.
+		// The reader knows how long to wait for the ledger, and whether the box has been lent the word that its rules still hold.
 		q.Peek = true
+		q.OnlySettings = true
 		q.Span = func(object.Record) object.Span { return object.Span{} }
-		_, _ = fe.cfg.Reader.Open(ctx, q)
+		_, err = fe.cfg.Reader.Open(ctx, q)
+		isVouchedFor = err == nil || isNotFound(err)
 	}
 	err = fe.cfg.Gate.Admit(q.Name, q.Proof)
 	if err != nil {
 		return false, err
 	}
-	if seen > catalog.Position() {
+	if seen > catalog.Position() && !isVouchedFor {
 		return false, object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
 	}
 	if lost := jar.Lost(q.Name).Release; lost != 0 {

@@ -89,6 +89,9 @@ func (l borrowingLedger) Loan(name object.Name) *object.Loan {
 	}
 	loan := &object.Loan{AsOf: l.Catalog.Position()}
 	loan.Newest, _ = l.Catalog.Newest(name)
+	for rec := range version.Candidates(version.Query{}, l.Catalog, loan.Newest) {
+		loan.Unbroken = rec.Version
+	}
 	if variant, ok := l.Catalog.Lookup(loan.Newest.Encoded.Gzip); ok {
 		loan.Staged = append(loan.Staged, variant)
 	}
@@ -252,8 +255,7 @@ func (l patientLedger) Loan(name object.Name) *object.Loan {
 	return l.borrowingLedger.Loan(name)
 }
 
-// This is expected to fail: see journal/bugs/heal-refuses-everything.md.
-func TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
+func TestTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
 	l := line(3, 2)
 	l.ledger = func(box roster.Box, whole delivery.Catalog) delivery.Catalog {
 		if box != "c0" {
@@ -265,7 +267,7 @@ func TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
 	scenario(t, l, func(r *rig) {
 		lent := r.publish("b/map", kb, "a0")
 		if o := r.try("c0", api.Query{Name: lent.Name, Version: lent.Version}); o.err != nil {
-			r.t.Skipf("known bug: heal-refuses-everything: %v", o.err)
+			t.Error(o.err)
 		}
 	})
 }
@@ -291,9 +293,7 @@ func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) 
 	}
 }
 
-// This is expected to fail: see journal/bugs/lent-head-hides-the-old-copy.md.
-func TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) {
-	var refusal error
+func TestALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) {
 	isCutOff := new(atomic.Bool)
 	behindUntil(t, isCutOff, func(r *rig, _ func()) {
 		r.publish("b/map", kb, "a0")
@@ -303,9 +303,29 @@ func TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) 
 		}
 		r.cutOff("c")
 		isCutOff.Store(true)
-		refusal = r.try("c0", api.Query{Name: newest.Name}).err
+		if o := r.try("c0", api.Query{Name: newest.Name}); o.Record.Version != 1 || !o.Stale {
+			t.Errorf("got version %d (%v)", o.Record.Version, o.err)
+		}
 	})
-	if refusal != nil {
-		t.Skipf("known bug: lent-head-hides-the-old-copy: %v", refusal)
-	}
+}
+
+func TestALoanOfANameThatDoesNotExistVouchesForItsBucketsSettings(t *testing.T) {
+	isCutOff := new(atomic.Bool)
+	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		seen := r.publish("b/index", kb, "a0").Version
+		q := api.Query{Name: "b/moved", MinPosition: seen, OnlySettings: true, Peek: true}
+		for _, when := range []string{"as it catches up", "in the next cut"} {
+			if o := r.try("c0", q); !refusedFor(o, object.NotFound) || o.wait > 0 {
+				t.Errorf("%s, after %v: %v", when, o.wait, o.err)
+			}
+			isCutOff.Store(true)
+		}
+		if o := r.try("c0", api.Query{Name: q.Name}); !refusedFor(o, object.NotNow) {
+			t.Errorf("a read of the name itself got %v", o.err)
+		}
+		q.MinPosition++
+		if o := r.try("c0", q); !refusedFor(o, object.NotNow) {
+			t.Errorf("a client from beyond the loan got %v", o.err)
+		}
+	})
 }

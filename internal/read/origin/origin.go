@@ -153,7 +153,7 @@ func (f fetched) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 }
 
 func (r *Reader) backs(q *api.Query) bool {
-	return q.Version == 0 && r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin != ""
+	return q.Version == 0 && !q.OnlySettings && r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin != ""
 }
 
 // openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.

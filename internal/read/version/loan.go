@@ -1,13 +1,17 @@
 package version
 
-import "harborline.example/tidewater/internal/object"
+import (
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+)
 
 // Borrow is the step that a read may take in place of waiting for the ledger, at a box that has been lent its name's record.
 // A loan is a few seconds old, so the answer is marked stale. It has no older version to fall back on, and never says that a name doesn't exist.
 func Borrow(q Query, c Catalog, loan *object.Loan, e Evidence) (step Step, ok bool) {
 	rec := &loan.Newest
 	switch {
-	case loan.AsOf <= c.Position() || rec.Version == 0 || e.TimeLeft() == 0:
+	case loan.AsOf <= c.Position() || rec.Version == 0 && !q.OnlySettings || e.TimeLeft() == 0:
 		return Step{}, false
 	case rec.Version < q.MinVersion || q.Version == 0 && lacksGivenUp(c, *rec, q.MinPosition):
 		return Step{}, false
@@ -15,6 +19,8 @@ func Borrow(q Query, c Catalog, loan *object.Loan, e Evidence) (step Step, ok bo
 		return Step{}, false
 	case q.Version == 0 && loan.AsOf < q.MinPosition:
 		return Step{}, false
+	case rec.Version == 0:
+		return unknown(q), true
 	case rec.Deleted:
 		return deleted(*rec, q.Version == 0), true
 	}
@@ -22,7 +28,7 @@ func Borrow(q Query, c Catalog, loan *object.Loan, e Evidence) (step Step, ok bo
 }
 
 // WithLoans is a catalogue as a read sees it, at a box that has answered by loans of its name, which are given newest first.
-// For that read the box has got as far as asOf. The versions between the loans are gaps, which no read falls back across.
+// For that read the box has got as far as asOf. The versions between the loans are gaps, which a read falls back across only on the last lender's word.
 func WithLoans(q Query, c Catalog, loans []object.Loan, asOf object.Version) Catalog {
 	extended := &withLoans{Catalog: c, loans: loans, asOf: asOf}
 	if _, isLent := extended.lent(q.Version); q.Version != 0 && !isLent {
@@ -40,6 +46,9 @@ type withLoans struct {
 func (c *withLoans) Position() object.Version { return max(c.Catalog.Position(), c.asOf) }
 
 func (c *withLoans) Newest(name object.Name) (object.Record, bool) {
+	if last := &c.loans[0]; last.Newest.Version == 0 && last.AsOf > c.Catalog.Position() {
+		return object.Record{}, false // whatever the box has was deleted so long ago that the lender has forgotten it
+	}
 	if rec, ok := c.lent(c.loans[0].Newest.Version); ok {
 		return rec, true
 	}
@@ -56,9 +65,27 @@ func (c *withLoans) At(name object.Name, v object.Version) (object.Record, bool)
 // lent finds a version that only a loan knows of.
 func (c *withLoans) lent(v object.Version) (object.Record, bool) {
 	for i := range c.loans {
-		if rec := &c.loans[i].Newest; rec.Version == v && v > c.Catalog.Position() {
-			return *rec, true
+		if rec := c.loans[i].Newest; rec.Version == v && v > c.Catalog.Position() {
+			return rec, true
 		}
 	}
 	return object.Record{}, false
+}
+
+// before is the version to fall back on from a record. From a lent one that is the next that the box knows,
+// if the gap between them has no deletion or release, and the client can have seen nothing in it.
+func (c *withLoans) before(q Query, rec object.Record) object.Version {
+	known, _ := c.Catalog.Newest(rec.Name)
+	knownAt := c.Catalog.Position()
+	for _, loan := range slices.Backward(c.loans) {
+		if loan.Newest.Version < rec.Version && loan.AsOf > knownAt {
+			known = loan.Newest
+			knownAt = loan.AsOf
+		}
+	}
+	unbroken := c.loans[0].Unbroken
+	if unbroken == 0 || known.Version < unbroken || known.Version >= rec.Previous || q.MinPosition > knownAt {
+		return rec.Previous
+	}
+	return known.Version
 }

@@ -54,7 +54,7 @@ const (
 type Query struct {
 	Name                             object.Name
 	Version, MinVersion, MinPosition object.Version
-	SawLost                          bool
+	SawLost, OnlySettings            bool
 }
 
 // A Catalog is the box's copy of the ledger.
@@ -228,6 +228,8 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	case !ok && q.SawLost || lacksGivenUp(c, newest, q.MinPosition) || lacksGivenUp(c, newest, q.MinVersion):
 		// The box is past that position, but has not got what the client saw there.
 		return behind(position, "this client has seen a version that was given up when the ledger was recovered; %s must be published again, or the client forget its cookie", q.Name)
+	case !ok && q.OnlySettings:
+		return unknown(q)
 	case !ok && e.Fresh && !e.Asked:
 		// A link is often followed as soon as it is published, a box may be cut off and not know it yet, and nobody retries a 404.
 		return Step{Action: Confirm}
@@ -285,6 +287,9 @@ func exact(q Query, c Catalog, e Evidence) Step {
 		return notNow("version %d is older than the least asked for, %d", q.Version, q.MinVersion)
 	}
 	if position := c.Position(); q.Version > position && (!e.Fresh || q.Version < position+farAhead) {
+		if !e.Fresh && e.Advertised >= q.Version && e.Waited.Wall < ledgerWait {
+			return Step{Action: Wait, Position: position} // it is on its way, or will be lent
+		}
 		return e.catchUp(position, q.Version)
 	}
 	rec, ok := c.At(q.Name, q.Version)
@@ -392,10 +397,14 @@ func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 
 // Older is the version before rec, if the client may be given it.
 func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
-	if q.Version != 0 || rec.Previous == 0 || rec.Previous < q.MinVersion || rec.Version <= q.MinPosition {
+	previous := rec.Previous
+	if lent, ok := c.(*withLoans); ok {
+		previous = lent.before(q, rec)
+	}
+	if q.Version != 0 || previous == 0 || previous < q.MinVersion || rec.Version <= q.MinPosition {
 		return object.Record{}, false
 	}
-	older, ok := c.At(rec.Name, rec.Previous)
+	older, ok := c.At(rec.Name, previous)
 	return older, ok && !older.Deleted
 }
 
@@ -418,6 +427,9 @@ func deleted(deletion object.Record, stale bool) Step {
 		Stale:   stale,
 	}}
 }
+
+// unknown answers a query that has no need to be sure that its name doesn't exist.
+func unknown(q Query) Step { return notFound("this box knows of no "+string(q.Name), 0) }
 
 func notFound(detail string, v object.Version) Step {
 	return Step{Action: Refuse, Err: &object.Refusal{Reason: object.NotFound, Detail: detail, Version: v}}
