@@ -7,8 +7,13 @@ were also not known all over its small side after 10 s. A read misses such a cop
 
 **Cause.** A box probes one silent site at each tick, so a lap grows with their number.
 
-**Open.** A site that a read asks, or that something [waits for](partial-heal-is-slow.md), is found in seconds. To find any site in 10 s, the probes in a cut would have to grow with the network, which is the storm that the lap prevents.
-Dividing the lap among the sites that still reach each other would bound both, unless a site is alone. That has not been tried.
+**Open.** A site that a read asks, or that something [waits for](partial-heal-is-slow.md), is found in seconds. For the rest, no fix is possible with probes that don't grow with the network.
+
+Let N sites all be cut off from each other, by links that drop packets and say nothing. Then let one pair be joined. Until one of the two sends to the other, every box sees just what it would have seen
+with no heal, and so sends the same. So the heal is found in 10 s only if that pair would have been probed in those 10 s anyway. That holds for each of the N(N−1)/2 pairs, so
+the average site sends at least (N−1)/20 probes a second, for as long as the cut lasts: 25 among 500 sites. Choosing at random only turns that into a chance. That is the storm which the lap prevents.
+
+The argument is about sites that are alone. Sites that still reach each other could divide the lap among them. That has not been tried.
 
 **Test.** `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` in `internal/transport/liveness`, which is expected to fail. No test shows the slow news of copies.
 
