@@ -68,8 +68,8 @@ type Catalog interface {
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
 	Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
-	// Backlog is about how long the starts of reads queue.
-	Backlog() time.Duration
+	// Backlog is about how long the uplink may keep a read that began at some time.
+	Backlog(began time.Time) time.Duration
 }
 
 // Config is a Reader's parts.
@@ -179,7 +179,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			return object.Refuse(object.NotNow, "the read was called off")
 		}
 		e.Waited = r.age(began)
-		e.Backlog = r.Fetcher.Backlog()
+		e.Backlog = r.Fetcher.Backlog(began)
 		if e.Search != nil {
 			e.Search.Ago = time.Since(searched)
 		}
@@ -201,7 +201,7 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	}
 	discard(a) // which may have begun just too late
 	s.best = nil
-	e.Backlog = s.Fetcher.Backlog()
+	e.Backlog = s.Fetcher.Backlog(s.began)
 	e.HoldersInTouch = s.Locator.HoldersInTouch(c.needs.Record)
 	if e.Miss(*step, isStall(err)) {
 		s.stalled = append(s.stalled, c.needs.Record.Version)
@@ -227,7 +227,7 @@ func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duratio
 	var isOver atomic.Bool // set by the step's return or its being called off, whichever is first
 	var check func()
 	check = func() {
-		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Patience(), Backlog: r.Fetcher.Backlog()}
+		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Patience(), Backlog: r.Fetcher.Backlog(began)}
 		if left := e.TimeLeft(); left > 0 && !isOver.Load() {
 			r.Clock.AfterFunc(min(left, overtimeCheck), check)
 		} else if isOver.CompareAndSwap(false, true) {

@@ -10,12 +10,10 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A thinUplink carries site d's chunks one after another. A request that is called off has still had its turn.
@@ -241,7 +239,7 @@ func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) {
 		defer stop()
 		go func() {
 			for sleep.For(lying, 100*time.Millisecond) {
-				nets["d1"].Send("d0", peer.Message{Kind: peer.KindUplinkQueue, Body: wire.Encode(machine.Report{Took: time.Hour, Proven: true})})
+				nets["d1"].Send("d0", peer.Message{Kind: peer.KindUplinkQueue, Tag: [16]byte{1, 0, 0, 0, 1}}) // hours long, and proven
 			}
 		}()
 		if o := r.try("d0", api.Query{Name: old.Name}); o.Record.Version != old.Version || !o.Stale {

@@ -22,7 +22,6 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // handshakeTrips is what a new connection costs before it can carry a request.
@@ -219,7 +218,7 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 
 // report tells the site-mates of a queue on the uplink. It dials none.
 func (f *Fetcher) report(r *machine.Report) {
-	notice := peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Body: wire.Encode(r)}
+	notice := peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Tag: reportTag(r)}
 	for _, mate := range f.Catalog.Roster().In(f.self.Site) {
 		if mate.Box != f.self.Box && f.Net.Link(mate.Box).Warm {
 			f.Net.Send(mate.Box, notice)
@@ -228,11 +227,8 @@ func (f *Fetcher) report(r *machine.Report) {
 }
 
 func (f *Fetcher) reported(from roster.Member, m peer.Message) {
-	if from.Site != f.self.Site {
-		return
-	}
-	if r, err := wire.Decode[machine.Report](m.Body); err == nil {
-		f.step(func(now time.Duration) { f.machine.Reported(r, now) })
+	if from.Site == f.self.Site {
+		f.step(func(now time.Duration) { f.machine.Reported(parseReport(m.Tag), now) })
 	}
 }
 
@@ -300,11 +296,11 @@ func (f *Fetcher) Uplink() (speed float64, busy bool) {
 	return f.machine.Speed(), f.machine.Busy()
 }
 
-// Backlog is about how long the starts of reads queue.
-func (f *Fetcher) Backlog() time.Duration {
+// Backlog is about how long the uplink may keep a read that began at some time.
+func (f *Fetcher) Backlog(began time.Time) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.machine.Backlog(time.Since(f.born))
+	return f.machine.Backlog(f.machineTime(began), time.Since(f.born))
 }
 
 // Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting behind this site's chunks.

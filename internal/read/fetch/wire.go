@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/fetch/machine"
@@ -147,4 +148,17 @@ func parseBoxes(in []byte) (boxes []roster.Box) {
 		}
 	}
 	return boxes
+}
+
+// A report is all in its tag: four bytes of milliseconds, and one that is not zero if it is proven.
+func reportTag(r *machine.Report) (t [16]byte) {
+	binary.BigEndian.PutUint32(t[:], uint32(r.Took.Milliseconds()))
+	if r.Proven {
+		t[4] = 1
+	}
+	return t
+}
+
+func parseReport(t [16]byte) machine.Report {
+	return machine.Report{Took: time.Duration(binary.BigEndian.Uint32(t[:])) * time.Millisecond, Proven: t[4] != 0}
 }

@@ -31,9 +31,9 @@ const (
 // A Report tells site-mates that the uplink has a queue, and that it is moving.
 type Report struct {
 	// Took is how long the latest chunk spent in it, or zero.
-	Took time.Duration `cbor:"1,keyasint,omitempty"`
+	Took time.Duration
 	// Proven is set if one box that sends slowly, and never the right bytes, can't be all that there is to it.
-	Proven bool `cbor:"2,keyasint,omitempty"`
+	Proven bool
 }
 
 // A flow is what has lately come over the uplink, of all that this site has asked for.
@@ -178,21 +178,13 @@ func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
 	return m.queuedSince(asked, 0, now) && now-max(asked, m.senders[box]) < m.longestRest(now)
 }
 
-// Backlog is about how long the starts of reads queue: as long as those that have lately come did, or as the oldest has that is in a proven queue.
-func (m *Machine) Backlog(now time.Duration) (backlog time.Duration) {
+// Backlog is about how long the uplink may keep a read: as long as it did the starts that have lately come, or as it has this one, in a proven queue.
+func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
 	if now-m.backlogAt < lostAfter {
 		backlog = m.backlog
 	}
-	oldest := now
-	for _, v := range m.versions {
-		for _, j := range v.jobs {
-			if j.priority == Start && len(j.waiters) > 0 {
-				oldest = min(oldest, j.waiters[0].since)
-			}
-		}
-	}
-	if m.queuedSince(oldest, 0, now) && m.flow.known(now).Proven {
-		return max(backlog, now-oldest)
+	if m.queuedSince(began, 0, now) && m.flow.known(now).Proven {
+		return max(backlog, now-began)
 	}
 	return backlog
 }

@@ -53,16 +53,17 @@ func TestWhileTwoBoxesSendSlowlyNothingMoreIsAskedAndTheSiteIsTold(t *testing.T)
 	if asks, reports := s.pass(12*time.Second, "near", "far"); asks > 0 || reports == 0 {
 		t.Errorf("it made %d requests and %d reports", asks, reports)
 	}
-	if !s.Queued("near", began, s.now) || s.Backlog(s.now) != s.now-began {
-		t.Errorf("a question is not taken to be in the queue, or that is only %v long", s.Backlog(s.now))
+	if !s.Queued("near", began, s.now) || s.Backlog(began, s.now) != s.now-began {
+		t.Errorf("a question is not taken to be in the queue, or that is only %v long", s.Backlog(began, s.now))
 	}
 }
 
 func TestOneBoxThatSendsSlowlyHasARivalTriedAndBuysNoReadMoreTime(t *testing.T) {
 	s := play(t, near, far)
+	began := s.now
 	s.want("ann", Start, 0).then("ask near for 0")
-	if asks, _ := s.pass(2*stalledAfter, "near"); asks != 1 || s.Backlog(s.now) != 0 {
-		t.Errorf("it made %d more requests, and the backlog is %v", asks, s.Backlog(s.now))
+	if asks, _ := s.pass(2*stalledAfter, "near"); asks != 1 || s.Backlog(began, s.now) != 0 {
+		t.Errorf("it made %d more requests, and the backlog is %v", asks, s.Backlog(began, s.now))
 	}
 }
 
