@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 )
 
+// siteFirst is how long the site has to say that it has all of a read's bytes, before the holders are asked too. It is a few of its round trips.
+const siteFirst = 10 * time.Millisecond
+
 // serve answers with a choice of a.Record, within a limit, or fails with locate.ErrUnreachable.
 func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
 	a.Encoding = c.stored
@@ -32,7 +35,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 }
 
 // beginIfInReach won't start on bytes whose first are here and whose last are behind a cut, since headers can't be taken back.
-// Making sure costs a round trip, so it is done only where there is a cut to be suspected, or another version to be lost.
+// Making sure costs a round trip, so it is done only where there is a cut to be suspected, or no sign that there is none.
 func (s *seeker) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool) (err error) {
 	first, end := c.needs.Span.Chunks()
 	fetchWillTell := end-first <= 1 && !q.Peek && c.span.Length > 0
@@ -43,27 +46,37 @@ func (s *seeker) beginIfInReach(ctx context.Context, q *api.Query, a *api.Answer
 		if err != nil {
 			return err
 		}
-	case !q.Peek && a.Record.Previous != 0:
+	case !q.Peek && c.span.Length > 0:
 		return s.beginWhileAsking(ctx, q, a, c)
 	}
 	return s.begin(ctx, q, a, c)
 }
 
-// beginWhileAsking is for a cut that the box has yet to notice. If the version before is in the site, it asks
-// about the last bytes while it fetches the first, so that a miss still takes one round trip.
+// beginWhileAsking is for a fault that the box has yet to notice. It asks about the last bytes while it fetches the first, so that a miss still takes
+// one round trip. It does so if it has no recent sign of the holders, or if the version before is in the site, and so is cheap to turn to.
 func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+	needs := c.needs
 	var older choice
-	before, ok := version.Older(bounds(*q), s.known, a.Record)
-	if !ok || !s.fillBest(&older, q, &before) {
+	before, hasOlder := version.Older(bounds(*q), s.known, a.Record)
+	hasOlder = hasOlder && s.fillBest(&older, q, &before)
+	isUnsure := !s.Locator.LatelyInReach(needs.Record)
+	if !hasOlder && !isUnsure {
 		return s.begin(ctx, q, a, c)
 	}
-	needs := c.needs
+	isWorthAsking := func(ctx context.Context) bool {
+		if isUnsure {
+			ctx, cancel := context.WithTimeout(ctx, siteFirst)
+			defer cancel()
+			return !s.Locator.InSite(ctx, needs.Record, needs.Span)
+		}
+		return s.Locator.InSite(ctx, older.needs.Record, older.needs.Span)
+	}
 	cutOff := make(chan bool, 1)
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		var err error
-		if s.Locator.InSite(asking, older.needs.Record, older.needs.Span) {
+		if isWorthAsking(asking) {
 			_, err = s.Locator.Find(asking, needs)
 		}
 		cutOff <- errors.Is(err, locate.ErrUnreachable)

@@ -225,3 +225,27 @@ func TestASiteMateThatWillNotSayWhatItHasIsStillAskedForTheOldVersion(t *testing
 		}
 	})
 }
+
+// The box has had nothing to do with the holders since they stopped, so it suspects none of them.
+func TestABoxWithOnlyTheStartOfAClipMakesSureOfHoldersThatItHasNotHeardLately(t *testing.T) {
+	scenario(t, line(5, 1), func(r *rig) {
+		old := r.publish("b/clip", 2*mb, "d0")
+		clip := r.publish("b/clip", 2*mb, "a0", "b0", "c0")
+		film := r.publish("b/film", 2*mb, "a0", "b0", "c0")
+		time.Sleep(time.Hour)
+		r.try("e0", api.Query{Name: clip.Name, Span: only(0, 100*kb)})
+		r.try("e0", api.Query{Name: film.Name, Span: only(0, 100*kb)})
+		r.world.IsolateSites("a", "b", "c")
+		time.Sleep(10 * time.Second)
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			if o := r.try("e0", api.Query{Name: film.Name}); !refusedFor(o, object.NotNow) || o.First != nil {
+				t.Errorf("with no older version it sent %d bytes, and then: %v", len(o.First), o.err)
+			}
+		})
+		if o := r.try("e0", api.Query{Name: clip.Name}); o.err != nil || o.Record.Version != old.Version || !o.Stale {
+			t.Errorf("it sent version %d, and then: %v", o.Record.Version, o.err)
+		}
+		readers.Wait()
+	})
+}

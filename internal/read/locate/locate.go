@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/tidewater/internal/object"
@@ -24,6 +25,13 @@ import (
 
 // evidenceSlack lets a search use the result of one that began up to this much earlier, so that they share the work.
 const evidenceSlack = time.Second
+
+const (
+	// signLife is how long a fault may go unnoticed, and so break a transfer off. It is within the time in which a version must be visible.
+	signLife = version.VisibleIn - 2*time.Second
+	// maxVouched versions are remembered. For any other a read asks again.
+	maxVouched = 4096
+)
 
 // ErrUnreachable means that no copy is in reach. It is never caused by a copy that is merely slow.
 var ErrUnreachable = errors.New("no copy can be reached from this box")
@@ -63,12 +71,15 @@ type Locator struct {
 	granted  grant
 	searches singleflight.Group
 	renewals singleflight.Group
-	canvass  allowance
+	// vouched has when a floor holder last said that it had a version.
+	vouched *lru.Cache[object.Version, time.Time]
+	canvass allowance
 }
 
 // New makes a Locator, and has it answer other boxes.
 func New(cfg Config) *Locator {
 	l := &Locator{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Hour)}
+	l.vouched, _ = lru.New[object.Version, time.Time](maxVouched) // fails only for a size below one
 	cfg.Net.Handle(peer.KindHave, l.serve)
 	return l
 }
@@ -79,6 +90,21 @@ func (l *Locator) Holders(rec object.Record) []roster.Box { return l.Catalog.Flo
 // AllHoldersSuspect reports whether every floor holder is a suspect.
 func (l *Locator) AllHoldersSuspect(rec object.Record) bool {
 	return !slices.ContainsFunc(l.Holders(rec), l.InGoodStanding)
+}
+
+// LatelyInReach reports whether there has been a sign of a version's floor copies within signLife. To be no suspect is no sign, since nobody
+// watches a box that it has no business with. One holder's word that it has the copy is, and so is anything from two, of which one may have lost its disk.
+func (l *Locator) LatelyInReach(rec object.Record) bool {
+	if at, ok := l.vouched.Get(rec.Version); ok && time.Since(at) < signLife {
+		return true
+	}
+	heard := 0
+	for _, box := range l.Holders(rec) {
+		if link := l.Net.Link(box); !link.Suspect && time.Since(link.Heard) < signLife {
+			heard++
+		}
+	}
+	return heard >= 2
 }
 
 // HoldersInTouch counts the other boxes that a record names as its holders, and that are no suspects.

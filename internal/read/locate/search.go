@@ -244,6 +244,9 @@ func (s *search) note(want int, r reply, said holding) {
 	has := new(big.Int).SetBytes(said.Chunks)
 	if s.wants[want].chunks().within(has) {
 		e.whole = append(e.whole, r.from.Box)
+		if slices.Contains(e.holders, r.from.Box) {
+			s.vouched.Add(s.wants[want].Record.Version, time.Now())
+		}
 	} else if has.AndNot(has, &e.inReach).Sign() != 0 {
 		if r.from.Site == s.self.Site {
 			e.partial = append(e.partial, r.from.Box)
