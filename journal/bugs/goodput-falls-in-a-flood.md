@@ -5,10 +5,16 @@
 **Showed.** Boxes with a sliver of one core are offered eight times their capacity, and must still serve half of it. In the whole check of `da00ea83`, on a busy machine,
 they served 0.45 of it, and 0.26 after a pause. No answer was wrong or too old, and they recovered at once.
 
-**Cause.** Not known. Both failures had measured a high capacity, about 900 reads a second, and so were offered more to refuse. But twice the flood did not bring it on, in one run.
+**Cause.** Goodput is the CPU that refusing leaves. In a profile of such a flood the six boxes had 0.42 of a core. A refusal took about 36 µs, over half of it in the kernel's
+read and write, and a served read about 280. So at a capacity of 900, refusing takes 0.26 of the 0.42, and what is left serves little over half of capacity. If the machine
+then slows by a quarter, that falls to about 0.26, by arithmetic. Both failures had measured such a capacity. A debugging log that made each refusal about 12 µs dearer
+brought the failure on in all eight runs that had it, with shares of 0.13 to 0.37. Without it, six runs of the two tests' floods gave 0.58 to 1.24.
 
-**Open.** No fix was tried. It is not known to be new: six runs of the test with the pause, in turn on the same cores, gave 0.54, 1.37 and 0.67 at `903b918`, and 0.88, 0.87 and 0.84 at `abb60501`.
+**Open.** One attempt failed. A refusal was given a ready-made body, and only one in eight asked the kernel how long its request had lain. That took 30 to 41 µs, against 36 to 44
+without, in four runs of each. It is too little to tell from the noise, and was not kept. Preferring reads that are in memory was only reasoned about: a box keeps 8 MB there.
+A box can't refuse for less than a read and a write, so some flood always takes all of its CPU.
 
-**Test.** `TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` in `lab/faults` fail now and then. They are unchanged, and are not among those of `.ci/run`.
+**Test.** `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs.
+`TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
 
 **Cost.** None.

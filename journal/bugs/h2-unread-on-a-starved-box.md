@@ -18,7 +18,9 @@ machine's stalls, and its limits are as they were.
 MB. The code just before had 130 to 221 MB in ten, so the 335 MB was not seen again to compare with.
 
 On a machine that is only busy, the attack `readers who do not read` failed too, in the whole check of `da00ea83`: 3 of 237 large reads got 503, where 2 are allowed.
-[It has done so before](../strangers.md). The other 21 attacks passed.
+[It has done so before](../strangers.md). The other 21 attacks passed. [One way to that 503 has been mended.](small-read-buried-in-the-queue.md) On two cores that attack still failed 3 runs of 8 before that, with no 503:
+calls timed out, or a rider who had stalled was evicted in mid-answer with the strangers. Evicting by what an answer has left to send was only reasoned about. It would have strangers
+who ask for little evict every honest film.
 
 **Cost.** While a port is evicting requests, a stream beyond eight on its connection may wait up to 2 s.
 
