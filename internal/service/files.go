@@ -79,7 +79,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	f.shown.Note(name, refusal.Version)
 	f.stale = f.stale || refusal.Stale
 	f.newest = max(f.newest, refusal.Version)
-	dir := len(f.list(string(name)+"/", 1).Entries) > 0
+	dir := f.list(string(name)+"/", 1).Dir
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
 }
 
@@ -95,7 +95,7 @@ func (f *files) isOnlyAFolder(name object.Name) bool {
 	if len(first) > 0 && first[0].Name == name {
 		return false
 	}
-	return len(f.list(string(name)+"/", 1).Entries) > 0
+	return f.list(string(name)+"/", 1).Dir
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
@@ -130,7 +130,8 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	return guest.FileAnswer{Version: uint64(record.Version), Size: record.Size, ModifiedMs: record.PublishedUnixMs, Window: window}, nil
 }
 
-// list finds up to limit names directly below prefix, as this box's catalogue has them.
+// list finds up to limit names directly below prefix, as this box's catalogue has them. Dir says whether the folder exists,
+// as it does if it has only the key by which S3 tools mark an empty one.
 func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
 	if highest := f.seen.Highest(); highest > f.services.Catalog.Position() {
@@ -138,6 +139,8 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 		return guest.FileAnswer{Failed: true}
 	}
 	var entries []string
+	exists := false
+	isFile := map[string]bool{}
 	after := ""
 	lost := f.lost
 	pageRecords := 1
@@ -170,16 +173,21 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 			if dir {
 				lost = lost.AfterSubfolder(prefix+entry+"/", &record)
 			}
+			exists = exists || !record.Deleted
 			if record.Deleted || entry == "" {
 				continue
 			}
+			isHidden := isFile[entry]
+			isFile[entry] = !dir
 			if dir {
 				entry += "/"
 				f.noteRecord(&object.Record{Name: session.Subfolder(prefix + entry), Version: record.Version, Stored: record.Stored})
 				after = prefix + entry + "\xff" // beyond everything in that directory, since names are UTF-8
 			}
-			entries = append(entries, entry)
+			if !isHidden {
+				entries = append(entries, entry)
+			}
 		}
 	}
-	return guest.FileAnswer{Dir: true, Entries: entries}
+	return guest.FileAnswer{Dir: exists, Entries: entries}
 }

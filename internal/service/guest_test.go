@@ -275,6 +275,17 @@ func TestNorIsOneWhoseNumberTheBoxsNewLedgerHasGivenToAnother(t *testing.T) {
 	n.expect(n.get("north-0", "app/greeter.wasm"), 200, "Hello")
 }
 
+func TestWhatIsListedCanBeOpenedAndToldApart(t *testing.T) {
+	n := probing(t)
+	for _, key := range []string{"empty/", "stops", "stops.txt", "stops/quay"} {
+		n.publish(object.Name("app/data/"+key), []byte("x"))
+	}
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/data"), 200, "[d empty/ - stops - stops.txt] <nil>")
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/data/empty"), 200, "[] <nil>")
+	n.expect(n.get("north-0", "app/probe.wasm/same?/objects/data,/objects/data/empty"), 200, "false")
+	n.expect(n.get("north-0", "app/probe.wasm/same?/objects/data/stops,/objects/data/stops"), 200, "true")
+}
+
 func TestAGuestCannotHandTheBoxAPathOfAnyLength(t *testing.T) {
 	n := probing(t)
 	n.expect(n.get("north-0", "app/probe.wasm/long?2000"), 200, "No such file")

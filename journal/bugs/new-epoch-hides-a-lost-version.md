@@ -31,7 +31,7 @@ that there is another ledger. A version that was lent to a box, ahead of its led
 
 **Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp`, `TestAListingDoesNotLoseASubfolderToARecovery` and `TestNorOneThatItsClientKnowsOnlyByANameBelowIt` in `internal/service`, and
 `TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;
-the later six were tried only in these tests.
+of the later six, only the one-cookie client between two recovered ledgers was tried on them, and it got 503.
 
 **Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 10 to 22 bytes longer, or lists two names fewer, and every read scans them.
 A cookie with a dot may have 1,800 bytes, and a box of the first release takes it for damaged, and so for empty. No box of an earlier build tells two ledgers apart by these cookies. Each subfolder that a service lists takes a name's room.

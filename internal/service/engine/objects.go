@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"hash/fnv"
 	"io"
 	"io/fs"
 	"path"
@@ -71,12 +72,16 @@ type file struct {
 
 func (f *file) IsDir() (bool, wasi.Errno) { return f.about.Dir, 0 }
 
+// Stat puts each path on a device of its own, since all the files of a release have one version, and so one inode number.
 func (f *file) Stat() (sys.Stat_t, wasi.Errno) {
+	hash := fnv.New64a()
+	hash.Write([]byte(f.path))
+	device := hash.Sum64()
 	if f.about.Dir {
-		return sys.Stat_t{Mode: fs.ModeDir | 0o555, Nlink: 1}, 0
+		return sys.Stat_t{Dev: device, Mode: fs.ModeDir | 0o555, Nlink: 1}, 0
 	}
 	modified := f.about.ModifiedMs * int64(time.Millisecond)
-	return sys.Stat_t{Ino: f.about.Version, Mode: 0o444, Nlink: 1, Size: f.about.Size, Mtim: modified, Ctim: modified}, 0
+	return sys.Stat_t{Dev: device, Ino: f.about.Version, Mode: 0o444, Nlink: 1, Size: f.about.Size, Mtim: modified, Ctim: modified}, 0
 }
 
 func (f *file) Read(p []byte) (int, wasi.Errno) {

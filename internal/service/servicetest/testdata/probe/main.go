@@ -60,6 +60,11 @@ func main() {
 	case "/ls":
 		entries, err := os.ReadDir(query)
 		fmt.Print(entries, err)
+	case "/same":
+		one, other, _ := strings.Cut(query, ",")
+		first, _ := os.Stat(one)
+		second, _ := os.Stat(other)
+		fmt.Print(os.SameFile(first, second))
 	case "/write":
 		fmt.Print(os.WriteFile(query, nil, 0o644) != nil, os.Remove(query) != nil, os.Mkdir(query+"d", 0o755) != nil, os.Symlink("/", query+"l") != nil)
 	case "/sleep":
