@@ -13,7 +13,7 @@ There is no rover while a version has more than three names, or a thief could fa
 that, a record would have to say which name came by demand. No attempt was made.
 
 **Test.** `TestOrdinaryBoxesDrawOnlyOneOfAVersionsFloorCopies` and `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` in `internal/read/delivery` fail without the fix.
-`TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer` shows that demand still draws a copy.
+`TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer` shows that demand still draws a copy. `TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced` is expected to fail.
 
 **Cost.** None where every box is trusted. Otherwise two distant crowds share one moving floor copy, where each could have had its own, and it moves only for a clear majority of both. Their clones are as before.
 A version whose dead holder has not been revoked follows no ordinary box. A claim may be two notices. A holder on an earlier build still follows any claim.

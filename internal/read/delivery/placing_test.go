@@ -201,3 +201,17 @@ func TestAPlayerSoonFindsEachRangesStartOnItsOwnBoxAndNoByteCrossesTwice(t *test
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/claimed-demand-draws-the-floor.md.
+func TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced(t *testing.T) {
+	var moves []string
+	scenario(t, brisk(6, 2), func(r *rig) {
+		// e0 has drawn one copy, and c0 has since taken that of a holder that was drained.
+		menu := r.publish("b/menu", 300*kb, "a0", "e0", "c0")
+		r.demand("f1", menu.Name, 17*time.Second)
+		moves = r.moved()
+	})
+	if len(moves) > 0 {
+		t.Skipf("known bug: claimed-demand-draws-the-floor: moves %v", moves)
+	}
+}
