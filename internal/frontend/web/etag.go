@@ -17,6 +17,19 @@ const tagRootBytes = 4
 // fallbackSuffix ends a tag whose number is a fallback's own, and so was never that of a page at that address.
 const fallbackSuffix = "-f"
 
+// headersPrefix begins the part of a tag that says which _headers its answer had. A 304 can't take a header away, so a copy
+// that came with other rules is sent again. A release's own files need none: they get new versions when the rules change.
+const headersPrefix = "-h"
+
+// markOf stands for the text of a _headers file.
+func markOf(headers string) string {
+	if headers == "" {
+		return ""
+	}
+	sum := object.Sum([]byte(headers))
+	return hex.EncodeToString(sum[:tagRootBytes])
+}
+
 // usualTagBytes keeps the making of an ETag off the heap.
 const usualTagBytes = 48
 
@@ -27,6 +40,8 @@ type tag struct {
 	root     [tagRootBytes]byte
 	encoding object.Encoding
 	weak     bool // a proxy on the way marked it W/
+	// headersMark matters only to a 304, since the bytes are the same whatever it is.
+	headersMark string
 	// ofFallback plays no part in whether two tags match.
 	ofFallback bool
 }
@@ -40,6 +55,9 @@ func tagOf(n session.Network, rec *object.Record) tag {
 func (a *ask) tagOf(rec *object.Record) tag {
 	t := tagOf(a.network, rec)
 	t.version = max(t.version, a.deletion)
+	if rec.Stored == 0 {
+		t.headersMark = a.site.headersMark
+	}
 	return t
 }
 
@@ -48,6 +66,9 @@ func (t tag) String() string {
 	text = hex.AppendEncode(append(append(text, '-'), t.network...), t.root[:])
 	if t.encoding != object.Plain {
 		text = append(append(text, '-'), t.encoding...)
+	}
+	if t.headersMark != "" {
+		text = append(append(text, headersPrefix...), t.headersMark...)
 	}
 	if t.ofFallback {
 		text = append(text, fallbackSuffix...)
@@ -73,6 +94,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, opened := strings.CutPrefix(text, `"`)
 	text, closed := strings.CutSuffix(text, `"`)
 	text, t.ofFallback = strings.CutSuffix(text, fallbackSuffix)
+	text, t.headersMark, _ = strings.Cut(text, headersPrefix)
 	number, root, _ := strings.Cut(text, "-")
 	root, encoding, _ := strings.Cut(root, "-")
 	markDigits := len(root) - hex.EncodedLen(tagRootBytes)
@@ -87,7 +109,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	return t, numberErr == nil && rootErr == nil && version != 0 && t.network == n.Mark()
 }
 
-// lists reports whether a header names the record, by RFC 9110's weak or strong comparison.
+// lists reports whether a header names the record, by RFC 9110's weak or strong comparison. Only If-None-Match has the weak one.
 func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 	_, ok := a.listed(header, rec, weakWillDo)
 	return ok
@@ -95,12 +117,16 @@ func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 
 // listed is lists, and gives the encoding that the header names. Only those that the client could be sent count.
 func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
+	want := a.tagOf(rec)
 	for t := range tags(a.network, header) {
+		if !weakWillDo {
+			t.headersMark = want.headersMark
+		}
 		encoding := t.encoding
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
 		t.ofFallback = false
-		if t == a.tagOf(rec) && (encoding == object.Plain || encoding == a.encoding) {
+		if t == want && (encoding == object.Plain || encoding == a.encoding) {
 			return encoding, true
 		}
 	}

@@ -18,6 +18,7 @@ type site struct {
 	bucket, index, fallback string
 	// rules are nil if the release has none.
 	rules           *rules.Rules
+	headersMark     string
 	hasNotFoundPage bool
 }
 
@@ -28,11 +29,13 @@ func (fe *Frontend) siteAt(header string) site {
 		return site{}
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
+	parsed := fe.rules.of(bucket, settings.Rules)
 	return site{
 		bucket:          bucket,
 		index:           settings.IndexKey(),
 		fallback:        settings.Fallback,
-		rules:           fe.rules.of(bucket, settings.Rules),
+		rules:           parsed.rules,
+		headersMark:     parsed.headersMark,
 		hasNotFoundPage: settings.Rules != nil && settings.Rules.HasNotFoundPage,
 	}
 }

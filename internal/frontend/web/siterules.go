@@ -23,25 +23,32 @@ import (
 // parsedRules keeps the latest rules of each bucket that has had any, so that no read but the first parses them.
 type parsedRules struct{ byBucket sync.Map }
 
-type rulesSince struct {
-	since object.Version
+// siteRules are a release's rules, ready for use.
+type siteRules struct {
+	files object.RuleFiles
+	// rules are nil if the release has none.
 	rules *rules.Rules
+	// headersMark stands for the text of _headers, and is empty if there is none.
+	headersMark string
 }
 
-// of gives nil for a release that has no rules.
-func (p *parsedRules) of(bucket string, stored *object.SiteRules) *rules.Rules {
+// of knows the rules by their text. A position wouldn't do, since two histories may have one for different releases.
+func (p *parsedRules) of(bucket string, stored *object.SiteRules) *siteRules {
 	if stored == nil || stored.RuleFiles == (object.RuleFiles{}) {
-		return nil
+		return &noRules
 	}
 	entry, _ := p.byBucket.Load(bucket)
-	known, ok := entry.(*rulesSince)
-	if ok && known.since == stored.Since {
-		return known.rules
+	known, ok := entry.(*siteRules)
+	if ok && known.files == stored.RuleFiles {
+		return known
 	}
-	parsed, _ := rules.Parse(stored.RuleFiles, nil) // the deploy has checked them
-	p.byBucket.Store(bucket, &rulesSince{since: stored.Since, rules: parsed})
+	parsed := &siteRules{files: stored.RuleFiles, headersMark: markOf(stored.Headers)}
+	parsed.rules, _ = rules.Parse(stored.RuleFiles, nil) // the deploy has checked them
+	p.byBucket.Store(bucket, parsed)
 	return parsed
 }
+
+var noRules siteRules
 
 // applyRoute looks the path up in _redirects. A rewrite takes the fallback's place, since it too yields to a file that exists.
 func (a *ask) applyRoute() {

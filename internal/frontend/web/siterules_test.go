@@ -39,7 +39,7 @@ func (r rig) configure(change object.BucketChange) {
 
 func TestASitesHeadersReplaceThePublishersOnEveryWayToAFile(t *testing.T) {
 	r := newRuledSite(t, "/*\n"+policy+"\nCache-Control: max-age=5\nAccess-Control-Allow-Origin: https://a.example", "")
-	put := r.asAdmin("PUT", "/app/page.html", "page", "Cache-Control: max-age=60", "Content-Security-Policy: img-src *", "X-Frame-Options: DENY").want(201)
+	r.asAdmin("PUT", "/app/page.html", "page", "Cache-Control: max-age=60", "Content-Security-Policy: img-src *", "X-Frame-Options: DENY").want(201)
 
 	for _, path := range []string{"/page.html", "/-/signed/x/app/page.html"} {
 		got := r.get(path, atSite, "Origin: https://b.example")
@@ -50,7 +50,7 @@ func TestASitesHeadersReplaceThePublishersOnEveryWayToAFile(t *testing.T) {
 			}
 		}
 	}
-	r.get("/page.html", atSite, "If-None-Match: "+put.etag()).want(304, policy, "Cache-Control: max-age=5")
+	r.get("/page.html", atSite, "If-None-Match: "+r.get("/page.html", atSite).etag()).want(304, policy, "Cache-Control: max-age=5")
 	r.get("/app/page.html").want(200, "Content-Security-Policy: img-src *", "Cache-Control: max-age=60")
 }
 
@@ -195,4 +195,23 @@ func BenchmarkSiteRead(b *testing.B) {
 func TestAScriptMayAskForARedirectThatIsNotFollowed(t *testing.T) {
 	r := newRuledSite(t, "", "/a /b?c 302")
 	r.get("/a?tidewater-redirect=manual", atSite).want(300, "Location: /b?c")
+}
+
+func TestACopyThatCameWithOtherHeadersIsSentAgain(t *testing.T) {
+	r := newRuledSite(t, "", "")
+	r.publish("/app/status.html", "all well")
+	revalidate := func(tag string, status int) string {
+		t.Helper()
+		return r.get("/status.html", atSite, "If-None-Match: "+tag).want(status).etag()
+	}
+	plain := r.get("/status.html", atSite).want(200).etag()
+
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Headers: "/*\n" + policy}})
+	ruled := revalidate(plain, 200)
+	revalidate(ruled, 304)
+
+	r.box.SetRules("app", object.SiteRules{})
+	revalidate(ruled, 200)
+	r.get("/status.html", atSite, "If-Range: "+ruled, "Range: bytes=4-").want(206)
+	r.asAdmin("PUT", "/app/status.html", "delays", "If-Match: "+ruled).want(201)
 }

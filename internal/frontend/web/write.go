@@ -165,6 +165,7 @@ func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condi
 	for t := range tags(fe.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
 		t.encoding = object.Plain // any variant's tag names the version
+		t.headersMark = ""
 		rec, known := fe.cfg.Catalog.At(name, t.version)
 		isOfOtherBytes := known && t != tagOf(fe.cfg.Network, &rec)
 		if !t.weak && !isOfOtherBytes {
