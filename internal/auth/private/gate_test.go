@@ -104,9 +104,9 @@ func TestALinkWithAnyCharacterChangedOrFromAnotherNetworkIsRefused(t *testing.T)
 
 func TestAPlaylistsCookieGoesToTheFolderThatWasSigned(t *testing.T) {
 	g, _ := newGate()
-	link := signed(t, g, "paid/día 1/fin")
-	const name = "paid/día 1/final/index.m3u8"
-	for atHost, want := range map[bool]string{false: "/paid/d%C3%ADa%201/", true: "/d%C3%ADa%201/"} {
+	link := signed(t, g, "paid/day 1/fin")
+	const name = "paid/day 1/final/index.m3u8"
+	for atHost, want := range map[bool]string{false: "/paid/day%201/", true: "/day%201/"} {
 		if err := g.Admit(name, link); err != nil {
 			t.Fatal(err)
 		}
@@ -115,14 +115,14 @@ func TestAPlaylistsCookieGoesToTheFolderThatWasSigned(t *testing.T) {
 			t.Fatalf("the cookie is %v (%v), and should go to %s", cookie, err, want)
 		}
 		proof := api.Proof{Cookies: "a=b; " + cookie.Name + "=" + cookie.Value}
-		if g.Admit("paid/día 1/final/7.ts", proof) != nil || g.Admit("paid/día 1/semi/7.ts", proof) == nil {
+		if g.Admit("paid/day 1/final/7.ts", proof) != nil || g.Admit("paid/day 1/semi/7.ts", proof) == nil {
 			t.Error("the cookie does not cover just what the link does")
 		}
 	}
 }
 
 func TestAPlaylistsCookieStopsShortOfAFolderThatClientsSpellInTwoWays(t *testing.T) {
-	for _, folder := range []string{"women's", "final (2027)", "a;b", "[hd]", "x+y"} {
+	for _, folder := range []string{"women's", "final (2027)", "a;b", "[hd]", "x+y", "café", "決勝"} {
 		g, _ := newGate()
 		prefix := "paid/cup/" + folder + "/hls/"
 		link := signed(t, g, prefix)

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
@@ -21,8 +23,6 @@ const (
 	maxCookies = 8
 	// nameHashBytes of the prefix's hash end a cookie's name, so that links to different prefixes don't replace each other.
 	nameHashBytes = 4
-	// spelledEitherWay is the punctuation that some clients escape in a path, and others don't.
-	spelledEitherWay = "!\"$&'()*+,:;<=>@[\\]^`{|}"
 )
 
 // Cookie is the Set-Cookie that repeats the signature of a query which has just been admitted, or "" if it had none.
@@ -50,13 +50,19 @@ func (g *Gate) Cookie(rawQuery string, atHost bool) string {
 }
 
 // cookiePath is the deepest part of a folder that every client spells in one way. A cookie's path must match byte for byte,
-// and clients differ in which punctuation they escape. A wider path gives nothing away, since the signature says what it covers.
+// and clients differ in what they escape. A wider path gives nothing away, since the signature says what it covers.
 func cookiePath(folder string) string {
 	path := "/" + folder
-	if at := strings.IndexAny(path, spelledEitherWay); at >= 0 {
+	if at := strings.IndexFunc(path, isSpelledEitherWay); at >= 0 {
 		path = path[:strings.LastIndexByte(path[:at], '/')+1]
 	}
 	return (&url.URL{Path: path}).EscapedPath()
+}
+
+// isSpelledEitherWay is false of what no client escapes, and of the space, which all do.
+func isSpelledEitherWay(r rune) bool {
+	isAlphanumeric := r < utf8.RuneSelf && (unicode.IsLetter(r) || unicode.IsDigit(r))
+	return !isAlphanumeric && !strings.ContainsRune("-._~/ ", r)
 }
 
 // inCookies gives the links that say they cover a name, or else the first. A player sends one for each playlist that it

@@ -83,8 +83,8 @@ type listed struct {
 func (c *call) newListing() (l listing, err error) {
 	l = listing{
 		Name:         c.bucket,
-		Prefix:       c.encode(c.query.Get("prefix")),
-		Delimiter:    c.encode(c.query.Get("delimiter")),
+		Prefix:       c.echo(c.query.Get("prefix")),
+		Delimiter:    c.echo(c.query.Get("delimiter")),
 		EncodingType: c.query.Get("encoding-type"),
 	}
 	if l.EncodingType != "" && l.EncodingType != "url" {
@@ -133,13 +133,19 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 
 // encode gives a key as a listing is to show it. If it can't be shown, the listing will be refused.
 func (c *call) encode(key string) string {
-	if c.query.Get("encoding-type") == "url" {
-		return sigv4.Escape(key, "/")
-	}
-	if strings.ContainsAny(key, beyondXML) {
+	shown := c.echo(key)
+	if strings.ContainsAny(shown, beyondXML) {
 		c.unlistable = object.Refuse(object.Malformed, "XML can't carry the key %+q; ask for the listing with encoding-type=url", key)
 	}
-	return key
+	return shown
+}
+
+// echo is encode for what the request itself said, which names no object. A marker may end in U+FFFF, to skip a folder.
+func (c *call) echo(text string) string {
+	if c.query.Get("encoding-type") == "url" {
+		return sigv4.Escape(text, "/")
+	}
+	return text
 }
 
 // listObjects answers both ListObjects and ListObjectsV2.
@@ -169,7 +175,7 @@ func (c *call) listObjects() error {
 			listing
 			Marker     string
 			NextMarker string `xml:",omitempty"`
-		}{listing: l, Marker: c.encode(c.query.Get("marker")), NextMarker: c.encode(last)})
+		}{listing: l, Marker: c.echo(c.query.Get("marker")), NextMarker: c.encode(last)})
 	}
 	return c.send("ListBucketResult", struct {
 		listing
@@ -178,7 +184,7 @@ func (c *call) listObjects() error {
 	}{
 		listing:               l,
 		KeyCount:              l.count(),
-		StartAfter:            c.encode(c.query.Get("start-after")),
+		StartAfter:            c.echo(c.query.Get("start-after")),
 		ContinuationToken:     token,
 		NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(last)),
 	})
@@ -224,7 +230,7 @@ func (c *call) listVersions() error {
 		NextVersionIDMarker string `xml:"NextVersionIdMarker,omitempty"`
 	}{
 		listing:             l,
-		KeyMarker:           c.encode(keyMarker),
+		KeyMarker:           c.echo(keyMarker),
 		VersionIDMarker:     c.query.Get("version-id-marker"),
 		NextKeyMarker:       c.encode(lastKey),
 		NextVersionIDMarker: lastVersion,

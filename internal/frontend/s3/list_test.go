@@ -130,3 +130,13 @@ func TestAKeyThatXMLCannotCarryIsNeverListedAsAnother(t *testing.T) {
 		t.Errorf("with URL encoding it listed %s", got)
 	}
 }
+
+func TestAMarkerThatXMLCannotCarryStillSkipsAFolder(t *testing.T) {
+	r := newRig(t)
+	r.put("a/1", "")
+	r.put("b/1", "")
+	page := must(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket, StartAfter: new("a/\uFFFF")}))
+	if got := fmt.Sprint(names(page.Contents, nil)); got != "[b/1]" {
+		t.Errorf("it listed %s", got)
+	}
+}

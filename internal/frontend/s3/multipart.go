@@ -152,8 +152,8 @@ func (c *call) listUploads() (err error) {
 	}
 	afterKey := c.query.Get("key-marker")
 	afterID := c.query.Get("upload-id-marker")
-	result.Prefix = c.encode(c.query.Get("prefix"))
-	result.KeyMarker = c.encode(afterKey)
+	result.Prefix = c.echo(c.query.Get("prefix"))
+	result.KeyMarker = c.echo(afterKey)
 	result.UploadIDMarker = afterID
 	for _, plan := range c.Parts.Plans() {
 		key := plan.Name.Key()
