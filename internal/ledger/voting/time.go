@@ -74,7 +74,8 @@ func uncounted(statuses map[roster.Box]voterStatus, elapsedMs int64, voters int)
 			since[box] = reading{UptimeMs: s.Sighted.UptimeMs}
 		}
 	}
-	return agree(since, clocksOf(statuses), voters).ElapsedMs
+	// The rest of MaxStep is for the records that are committed between these readings and their entry.
+	return min(agree(since, clocksOf(statuses), voters).ElapsedMs, LedgerTick.Milliseconds())
 }
 
 // dating is how far a new leader has got with the date. It takes no proposal until that is in its log, and confirms

@@ -31,3 +31,19 @@ func TestTheVotersTimeIsWhatAMajorityVouchFor(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderMakesUpNoMoreThanATick(t *testing.T) {
+	const elapsedMs = 70_000
+	saw := func(elapsedMs, agoMs int64) voterStatus {
+		return voterStatus{Clocks: reading{UptimeMs: 100_000}, Sighted: &sighting{ElapsedMs: elapsedMs, UptimeMs: 100_000 - agoMs}}
+	}
+	for want, statuses := range map[int64]map[roster.Box]voterStatus{
+		4000:                      {"a": saw(elapsedMs, 9000), "b": saw(elapsedMs, 4000), "restarted": saw(elapsedMs, 100)},
+		0:                         {"a": saw(elapsedMs, 9000), "behind": saw(elapsedMs-10_000, 19_000), "earlier build": {}},
+		LedgerTick.Milliseconds(): {"a": saw(elapsedMs, 60_000), "b": saw(elapsedMs, 60_000)},
+	} {
+		if got := uncounted(statuses, elapsedMs, 3); got != want {
+			t.Errorf("it makes up %d ms, and not %d, from %v", got, want, statuses)
+		}
+	}
+}
