@@ -9,7 +9,7 @@ link's age.
 
 **Fix.** A bucket's history has the time of the last release that may have left old links standing, and no link expires
 as if it were older. That also covers a file which that release dropped, and the one before had left unchanged. A
-release made by an earlier build is dated when an expiry is set.
+release made by an earlier build is dated [at the next tick](upgrade-expiry-tears-a-release.md).
 
 **Test.** `TestAnExpiryCountsFromTheLastDeployOfAnUnchangedFile` in `internal/ledger`, which fails without the fix. The
 case prints "the whole release lasted".

@@ -47,9 +47,6 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 			return object.ConditionFailed
 		}
 	}
-	if change.ExpireAfterMs != nil {
-		s.dateRelease(name)
-	}
 	s.putBucket(name, b)
 	return 0
 }

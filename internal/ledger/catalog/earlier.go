@@ -96,16 +96,33 @@ var ErrFileReleased = object.Refuse(object.ConditionFailed, "a file of that rele
 
 // CarriedMs is the ledger's time until which a bucket's links count as having been published again: a deploy
 // publishes all of its files, but gives the unchanged ones new links only if the bucket has an expiry by then.
-func (c *Catalog) CarriedMs(bucket string) int64 {
-	return *cmp.Or(c.historyOf(bucket).CarriedMs, new(int64))
+// For an earlier build's release that is the present, until the next tick dates it.
+func (c *Catalog) CarriedMs(bucket string) (ms int64) {
+	c.store.View(func(v *tables.View) {
+		if h, deployed := get[dating](v, releases, bucket); deployed {
+			ms = *cmp.Or(h.CarriedMs, new(c.Summary().Time.ElapsedMs))
+		}
+	})
+	return ms
 }
 
-// dateRelease gives a release of an earlier build the latest time that it can have had, so that an expiry is not early.
-func (s *step) dateRelease(bucket string) {
-	h, deployed := get[history](&s.View, releases, bucket)
-	if deployed && h.CarriedMs == nil {
-		h.CarriedMs = new(s.Time.ElapsedMs)
-		s.Put(releases, bucket, wire.Encode(h))
+// dating is all of a history that a tick needs to decode.
+type dating struct {
+	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
+}
+
+// dateReleases gives each release of an earlier build the latest time that it can have had, so that an expiry is not early.
+// That build may have applied the entry that set the expiry too, so this can't be left to that entry.
+func (s *step) dateReleases() {
+	for bucket, b := range s.buckets.byName {
+		if b.ExpireAfterMs == 0 {
+			continue
+		}
+		if d, deployed := get[dating](&s.View, releases, bucket); deployed && d.CarriedMs == nil {
+			h, _ := get[history](&s.View, releases, bucket)
+			h.CarriedMs = new(s.Time.ElapsedMs)
+			s.Put(releases, bucket, wire.Encode(h))
+		}
 	}
 }
 

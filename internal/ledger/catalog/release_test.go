@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -254,4 +255,25 @@ func TestAnIdempotencyKeyThatIsNotTextStopsNoBox(t *testing.T) {
 	if (Command{Op: OpRollback, Key: "app", Value: []byte("caf\xe9")}).Check(roster.Member{Trusted: true}) == nil {
 		t.Error("a leader would take the key, which a box of an earlier release can't read back")
 	}
+}
+
+func TestAReleaseThatAnEarlierBuildMadeAndGaveAnExpiryIsNoOlderThanTheUpgrade(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.deploy(s.stage("logo", 1))
+	s.order(Command{Op: OpConfigure, Key: "app", Bucket: object.BucketChange{ExpireAfterMs: new(time.Hour.Milliseconds())}})
+	s.wait(time.Minute)
+	undated := s.historyOf("app")
+	undated.CarriedMs = nil // as that build wrote it
+	s.store.Update(func(edit *tables.Edit) { edit.Put(releases, "app", wire.Encode(undated)) })
+
+	isAsOf := func(want time.Duration) {
+		t.Helper()
+		if got := time.Duration(s.CarriedMs("app")) * time.Millisecond; got != want {
+			t.Errorf("its files count as published at %v, and not %v", got, want)
+		}
+	}
+	isAsOf(time.Minute)
+	s.wait(time.Minute)
+	s.wait(time.Hour)
+	isAsOf(2 * time.Minute)
 }
