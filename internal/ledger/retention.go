@@ -73,6 +73,8 @@ func lastPublishMs(r object.Record) int64 { return r.ElapsedMs - r.IdleMs }
 type retentionScan struct {
 	// isOldest reports whether a record's name has none before it.
 	isOldest func(object.Record) bool
+	// isSalvaged is Catalog.Salvaged.
+	isSalvaged func(object.Version) bool
 
 	newest, last object.Record // of the name at hand
 	newer        int           // versions of that name so far that have bytes
@@ -141,6 +143,9 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 	if s.expiredBehind(p, r) {
 		return true
 	}
+	if !s.newest.Deleted && s.isSalvaged(s.newest.Version) {
+		return false // that may have no bytes, and then these are all that the name has
+	}
 	if showsDeletion && !s.isOldest(r) {
 		return false // it goes last, or the count would keep any that a scan had missed
 	}
@@ -153,7 +158,7 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 
 // applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, with that policy, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy, []catalog.Command) bool) {
-	s := &retentionScan{isOldest: func(r object.Record) bool {
+	s := &retentionScan{isSalvaged: c.Salvaged, isOldest: func(r object.Record) bool {
 		_, hasOlder := c.Before(r.Name, r.Version)
 		return !hasOlder
 	}}

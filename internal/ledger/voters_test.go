@@ -447,6 +447,59 @@ func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {
 	})
 }
 
+// recoverOnADeposedLeader has a publish of a name go into the log of a leader that is cut off, and be called off by the next.
+// So its holders delete its bytes. Then the others are lost.
+func recoverOnADeposedLeader(n *network, name object.Name) *run {
+	deposed := n.status().Leader
+	next := n.at(without(n.status().Voters, deposed)[0])
+	upload := draft(name)
+	ticket := n.at(deposed).Ticket(time.Minute)
+	n.Isolate(deposed)
+	if _, err := n.at(deposed).Commit(n.Context(), upload, object.Condition{}, ticket); err == nil {
+		n.Fatal("it committed alone")
+	}
+	n.within(20*time.Second, "it is called off", func() bool {
+		_, err := next.Commit(n.Context(), upload, object.Never(), ticket)
+		return reason(err) == object.ConditionFailed
+	})
+	n.kill(n.all...)
+	n.recoverOn(deposed)
+	n.start(deposed)
+	return n.at(deposed)
+}
+
+func TestAPublishThatARecoverySalvagedPushesOutNoEarlierVersion(t *testing.T) {
+	simulate(t, threeVotersAndTwoOthers, func(n *network) {
+		leader := n.status().Leader
+		if err := n.at(leader).Set(n.Context(), ledger.RetentionKey("maps"), []byte(`{"keep_versions": 1}`)); err != nil {
+			n.Fatal(err)
+		}
+		acknowledged := n.publish(leader, "maps/a")
+		l := recoverOnADeposedLeader(n, "maps/a")
+		n.Heal()
+		n.start(without(n.all, leader)...)
+		time.Sleep(time.Minute)
+		if _, kept := l.Lookup(acknowledged.Version); !kept {
+			n.Fatal("the last version with bytes was released")
+		}
+
+		n.publish(leader, "maps/a")
+		time.Sleep(time.Minute)
+		if kept := l.Versions("maps/a", "", 0, 10); len(kept) != 1 {
+			n.Errorf("after another publish it keeps %d versions", len(kept))
+		}
+	})
+}
+
+// This is expected to fail: see journal/bugs/recovery-commits-a-publish-with-no-bytes.md.
+func TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff(t *testing.T) {
+	simulate(t, threeVotersAndTwoOthers, func(n *network) {
+		if _, committed := recoverOnADeposedLeader(n, "maps/a").Newest("maps/a"); committed {
+			n.Skip("known bug: recovery-commits-a-publish-with-no-bytes: it is the name's newest version")
+		}
+	})
+}
+
 // This is expected to fail: see journal/bugs/full-disk-voter-blocks-election.md.
 func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {

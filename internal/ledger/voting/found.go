@@ -27,11 +27,10 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	}
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
 	found := catalog.Command{Op: catalog.OpFound, Seat: seat}
-	enrol := catalog.Command{
-		Op:     catalog.OpEnrol,
-		ID:     catalog.NewRequestID(),
-		Until:  summary.Tick + uint64(len(entries)+len(doubtful)), // any of the salvaged entries may be a tick
-		Member: self,
+	until := summary.Tick + uint64(len(entries)+len(doubtful)) // any of the salvaged entries may be a tick
+	enrol := catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: until, Member: self}
+	if len(doubtful) > 0 {
+		doubtful = append(doubtful, wire.Encode(catalog.NoteSalvaged(epoch, len(doubtful), until)))
 	}
 	term := chain.FirstTerm(summary.Mark)
 	for i, command := range slices.Concat([][]byte{wire.Encode(found)}, doubtful, [][]byte{wire.Encode(enrol)}) {
