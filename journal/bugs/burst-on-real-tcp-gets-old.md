@@ -22,6 +22,8 @@ after 5 s or twice the queue. Before a queue could show, only four chunks are as
 
 One box that sends slowly looks like a thin link. So a rival is still tried, until a second box is seen to be as slow, and a read gains time only then, or once a chunk has been verified.
 
+A box that waits through a lead reminds it each second. At first it did so for readers who had left too, which brought [abandoned-reads-queue](abandoned-reads-queue.md) back.
+
 Starts are not held back. A burst on a link that has just become thin has been asked for before anything could be measured.
 
 **Test.** `queue_test.go` in `internal/read/fetch/machine`. In `internal/read/delivery`, `TestAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff` and

@@ -318,7 +318,7 @@ func (c *chooser) overdue(j *job, i int) {
 		return
 	}
 	a.due = c.now + min(max(slack, waited/2), renewAfter)
-	if a.Role == Lead && c.now-a.renewed >= renewAfter {
+	if a.Role == Lead && len(j.waiters) > 0 && c.now-a.renewed >= renewAfter {
 		a.renewed = c.now
 		c.send(j, a.Source)
 	}

@@ -223,7 +223,7 @@ func (c *chooser) isLost(j *job, a *attempt) bool {
 	case !isQueued:
 		return c.now-a.sent >= lostAfter
 	case a.Mate:
-		return false
+		return len(j.waiters) == 0 && c.now-a.renewed >= lostAfter // by when the lead has dropped it
 	case contact.Suspect && c.isOvertaken(a):
 		return rested >= min(2*c.flow.took, lostAfter) // the link is full, but fast enough to show that this box has stopped
 	}

@@ -88,3 +88,28 @@ func TestASiteMatesReportIsBelievedAndNotPassedOn(t *testing.T) {
 		t.Error("a question is not taken to be in the queue")
 	}
 }
+
+func TestALeadInAQueueIsRemindedOnlyOfWhatIsStillWanted(t *testing.T) {
+	s := play(t, lead, near)
+	s.want("ann", Rest, 0).then("ask lead for 0")
+	inQueue := func() (asks int) {
+		for range 2 * lostAfter / reportGap {
+			s.Reported(Report{Proven: true}, s.now)
+			for _, a := range s.after(reportGap).Flush(s.now).Asks {
+				if a.To != lead {
+					t.Fatalf("it asked %s", a.To.Box)
+				}
+				asks++
+			}
+		}
+		return asks
+	}
+	if inQueue() == 0 {
+		t.Error("the lead was left to think that nobody waits")
+	}
+	s.Leave("ann", s.rec.Version, 0)
+	if asks := inQueue(); asks > 0 {
+		t.Errorf("the lead was reminded %d times after the reader had left", asks)
+	}
+	s.idle()
+}
