@@ -15,3 +15,8 @@ test, where a join token's limits now are; every expectation is as it was. `Fuzz
 A later independent tester judged the deletion of `TestBoxesOfTwoBuildsMakeWayAlike`, and found it sound. That test could only skip or pass, and it fed the
 catalogue a field that nothing sets any more. Of [the two that replace it](../bugs/upgrade-splits-origin-buckets.md), one fails if the field is set, and the
 other without the entries that make way. Neither compares two builds, so that was done on real boxes, which agreed.
+
+Another judged the two tests that 3a4eebd5 replaced, for [the ledger's room](../bugs/deletions-take-the-ledgers-room.md). They changed only as far as the fix
+requires. The one that was expected to fail now binds, and covers publishes and deploys too. Of the other, the release at a full box is still demanded: the new
+test fails if that is refused. A lone full box's refusal of a deletion was given up on purpose, since every voter stores the record whichever box takes it. One
+small gap is left: only boxes with room are asked for a deletion while most voters are full, so the tests pass if a full box takes one.

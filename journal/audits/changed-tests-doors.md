@@ -42,3 +42,21 @@ An independent tester read bc9c194f and d5bb8328, and ran what is named here.
 |---|---|---|
 | `TestACopyInPartsThatWasCutForAShorterVersionIsRefused` | The refusal is wanted at completion, with no `HEAD`, where it was wanted at the first part after one. | As strict about what is published, and wider: it checks the destination, and both of its refusals fail without the fix. The early refusal went with the mechanism. It no longer shows that a refused tool can begin again; on real boxes, whole copies of sources that had grown were completed. |
 | `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld` | Its skip is gone. With stock TCP and loss the new version has 10 MB, and a box's first answer may be broken off. | As strict on every link where it ran before: the size and demands there are the same. On lossy links it replaces a skip, and excuses only what the guarantees allow: one unmarked answer for each box, within 10 s of the cut. It passed the one run made with 0.5% loss and 5 ms of jitter, and needed no excuse. |
+
+## The simulated overload's judge, and two tests that failed now and then
+
+An independent tester judged these, with the product broken on purpose.
+
+**`lab/scale`'s judge (f0c0a5d2): the old rule was wrong at its edge, and the new one is not as strict.** In four runs among 30 boxes, the old rule would have
+failed 11 reads that were asked in the overload and ran out of time within 0.6 s of the gate's lifting its limit. No promise forbids that. But the new rule
+excuses such a read for all of its 30 s. A box that never resumes a shed read passed it, with 7,657 refusals up to 25 s after the limit went, and broke
+`visible` 7,538 times under the old rule. `TestPatientReadsThatWereShedAddNothingToTheOverloadAndEndWithIt` does catch that box. To excuse only the first 2 s
+after the limit would cover those 11. The charge for a dropped request, in the same commit, is stricter. No run had 150 boxes.
+
+**[`TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy`](../bugs/runaway-test-flake.md): the old test was wrong, and the new one is slightly weaker.** Either
+limit may come first, so a 504 is a right answer. It still fails, after 90 s, if the memory limit is never the reason given. It would now pass a limit that
+stops the module only now and then.
+
+**[`TestAStartIsSharedAmongPacedLanesThoughOneHasRoomForIt`](../bugs/shared-start-flake.md): the same demands, of one thread only.** It passed 300 runs of 300,
+and failed 50 of 50 without the sharing by rate. It no longer sees a writer that begins before a start is all queued, which can happen on a real box. That costs
+only time, and nothing promises otherwise.

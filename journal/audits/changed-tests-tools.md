@@ -21,3 +21,6 @@ the same. But it is **less strict**. If `watch` is made to keep to its first box
 passes, as does every other JavaScript test. A watch of a name that exists still depends on asking the boxes in turn, so it needs a
 test of its own, with a stale 200 in place of the stale 404. It now has one, which the tester wrote: "a watch of a name that exists
 leaves a box that is out of touch". That fails if `watch` keeps to its first box.
+
+Another read two more. `TestAClientMayPauseInTheMiddleOfAnUpload` is stricter: it pauses for 59 s, where it was 40. So is
+`TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten`, which keeps its demands and adds a name that was published more than once.

@@ -12,3 +12,6 @@ So a publish whose holder dies just then is saved elsewhere too.
 **Test.** `TestADeletionNeedsOnlySomeOtherSiteInReach` in `internal/ledger`, which fails without the fix. The case passes.
 
 **Cost.** None while the voters that saved an entry are three, in two sites. Otherwise up to 24 requests, where it was 9.
+
+**Attack.** An independent tester paused ten of the eleven sites that had no voter, and all 16 deletions got 204 within about a second. With all eleven paused
+one got 503, as it must. The test fails if only the first four sites are asked.

@@ -15,3 +15,7 @@ In the case, deletions were refused after 670, with 32 MB free, and a release we
 
 **Cost.** While half or more of the voters' file systems are full, a publish gets 507 and a deploy 503, though other boxes have room for the bytes. A publish is refused only after its upload.
 A box of an earlier build neither writes the setting nor heeds it. A network that is full only by `--disk-mb` is not touched.
+
+**Attack.** An independent tester filled and freed a second voter's file system four times under 2,353 publishes: every 201 could be read, and no 507 left
+anything. With two of three full, a release, a purge and an expiry went through, and publishes came back once one had room or two more voters had joined.
+Meanwhile a rollback is refused, an origin's new key gets 507, and one that the origin has dropped is still served, marked stale.

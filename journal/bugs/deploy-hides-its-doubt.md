@@ -11,3 +11,6 @@
 **Test.** `TestAnOfferThatItsBoxDiedOnMayHaveHappened` in `internal/cli`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran the case again, and all three deploys said that they may have happened. The test fails without the count, and reading
+found nothing more.

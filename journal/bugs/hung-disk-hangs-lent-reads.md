@@ -11,3 +11,5 @@
 **Test.** `TestADiskThatHangsRefusesLoansAndHoldsNoRead` in `internal/ledger/borrowed`, which deadlocks without the limit. The case passes.
 
 **Cost.** A box that is behind, and whose syncs take over 2 s, refuses a changed name that it would have served late.
+
+**Attack.** An independent tester found nothing by reading, and hung no real disk. The test deadlocks without the limit.

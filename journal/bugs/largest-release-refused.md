@@ -11,3 +11,5 @@
 **Test.** `TestAnEntryHasRoomForTheLargestRelease` in `internal/ledger`, which fails without the fix. The case passes.
 
 **Cost.** None. A leader of an earlier build still refuses such an entry.
+
+**Attack.** An independent tester ran the case again, and the 19,999 files were released. The test fails with the old limit, and reading found nothing more.

@@ -11,3 +11,6 @@
 **Test.** `TestAPurgeThatABoxMayHaveBegunIsNotGivenToAnother` in `internal/cli`, which fails without the fix. In the case the command now fails with that message, so its scenario can't arise.
 
 **Cost.** A purge fails at a box that is paused or has no leader, where it went on to another.
+
+**Attack.** An independent tester ran the case again: the command stopped at the paused box, and said what the purge might yet undo. The test fails without the
+fix, and reading found nothing more.

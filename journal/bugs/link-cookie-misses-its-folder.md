@@ -11,3 +11,6 @@
 **Test.** `TestAPlaylistsCookieStopsShortOfAFolderThatClientsSpellInTwoWays` in `internal/auth/private`, which fails without the fix. The case passes.
 
 **Cost.** Such a cookie is also sent for the folder's siblings.
+
+**Attack.** An independent tester played streams in eight folders with ffmpeg and curl. As of 234370da the segments still got 401 in a folder with a letter
+beyond ASCII, such as `café/`, unless the URL had it escaped.

@@ -11,3 +11,6 @@
 **Test.** `TestAnOriginsRedirectKeepsTheLinkInsideTheBucket` in `internal/frontend/web`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester tried seven kinds of `Location` in each of the three forms, and the link never went to another host. One that begins
+`/%2e%2e/` passes for inside the bucket and keeps the link, though a browser would take it to another bucket of the same box.

@@ -11,3 +11,6 @@
 **Test.** `TestAFileThatIsDeletedWhileItsVolumeIsAwayIsGoneWhenThatIsBack` in `internal/box`, which fails without the fix. The case passes.
 
 **Cost.** One more `stat` for each deletion.
+
+**Attack.** An independent tester moved a box's data directory away and back several times a second while 200 versions were released. None of their files was
+left, and the 20 others were all there. The test fails without the fix.

@@ -14,3 +14,7 @@ to give every such thief the network. So the word has to come from a trusted box
 **Test.** `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` in `lab/e2e` is expected to fail. `TestAnOperatorGoesBackToTheLedgerOfAVoterThatWasRevoked` goes by the guide.
 
 **Cost.** None.
+
+**Attack.** An independent tester followed the guide's new section once on eight boxes, with ten publishes that only each history had. Every box then served the
+30 versions of the one that was kept, each had its floor, and the other's ten were set aside. The case with no trusted box that both histories accept was not
+tried.

@@ -11,3 +11,6 @@
 **Test.** `TestAKeyThatXMLCannotCarryIsNeverListedAsAnother` in `internal/frontend/s3`, which fails without the fix. The case passes.
 
 **Cost.** A tool that doesn't ask for that encoding can't list past such a key.
+
+**Attack.** An independent tester found that the fix, as of cb7beab2, also refused a listing of plain keys whose `start-after`, `marker` or `key-marker` ends in
+U+FFFF, which is a way to skip a folder. All three were answered before it.

@@ -13,3 +13,6 @@ The `HEAD` of another client with the same address and key still lets it through
 **Test.** `TestAfterARestartAPartThatWasCutForAShorterVersionIsRefused` in `internal/frontend/s3/splice` fails without the fix. Of the case's four wrong files, only that one is left.
 
 **Cost.** For a minute after a restart, more S3 ranges of overwritten names are refused: those that begin on a whole mebibyte, with no condition, from a reader that has not asked for the size.
+
+**Attack.** An independent tester ran the case again, and only another client's `HEAD` still gave a wrong file. The test fails if a part is known by its end. By
+reading, parts that begin on no whole mebibyte are still not refused after a restart.

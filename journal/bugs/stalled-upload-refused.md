@@ -11,3 +11,6 @@
 **Test.** `TestAClientMayPauseInTheMiddleOfAnUpload` in `internal/custody/publish` now pauses for 59 s, where it was 40, and fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester paused uploads for 57 s, and twice for 55 s, and both were published whole. One that paused for 70 s, and one whose publisher
+was paused for a minute, failed and left no bytes on any box. The test fails without the fix.
