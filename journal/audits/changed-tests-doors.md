@@ -60,3 +60,6 @@ stops the module only now and then.
 **[`TestAStartIsSharedAmongPacedLanesThoughOneHasRoomForIt`](../bugs/shared-start-flake.md): the same demands, of one thread only.** It passed 300 runs of 300,
 and failed 50 of 50 without the sharing by rate. It no longer sees a writer that begins before a start is all queued, which can happen on a real box. That costs
 only time, and nothing promises otherwise.
+
+`TestAPlaylistsCookieGoesToTheFolderThatWasSigned` lost the accent in its folder, as [the fix](../bugs/link-cookie-misses-an-accented-folder.md) requires. By reading it is as strict:
+it still demands the exact path, with an escape in it, and the test after it now has the accent.

@@ -11,3 +11,5 @@
 **Test.** `TestAPlaylistsCookieStopsShortOfAFolderThatClientsSpellInTwoWays` in `internal/auth/private` has two more folders, which fail without the fix. The test before it had an accent in its folder, and now has none. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester, who had found it, ran the case again, and every stream played in ffmpeg and curl.

@@ -11,3 +11,5 @@
 **Test.** `TestANewLeaderMakesUpNoMoreThanATick` in `internal/ledger/voting`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester, who had found it, ran the case four more times on the fix, and nothing expired early.

@@ -11,3 +11,5 @@
 **Test.** `TestAMarkerThatXMLCannotCarryStillSkipsAFolder` in `internal/frontend/s3`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester, who had found it, ran the case again, and all three listings were answered. A key with U+FFFF is still not listed as another.
