@@ -94,8 +94,9 @@ func TestALeadInAQueueIsRemindedOnlyOfWhatIsStillWanted(t *testing.T) {
 	s.want("ann", Rest, 0).then("ask lead for 0")
 	inQueue := func() (asks int) {
 		for range 2 * lostAfter / reportGap {
+			s.now += reportGap
 			s.Reported(Report{Proven: true}, s.now)
-			for _, a := range s.after(reportGap).Flush(s.now).Asks {
+			for _, a := range s.after(0).Flush(s.now).Asks {
 				if a.To != lead {
 					t.Fatalf("it asked %s", a.To.Box)
 				}
