@@ -28,3 +28,6 @@ who ask for little evict every honest film.
 answers` failed 3 runs of 9, and the other two failed all 6. Raising that priority [only moves the loss to reads](../strangers.md#what-still-fails).
 `TestStrangersDoNotStopTheRidersOfAStarvedBox` in `lab/faults`, run with `-starved`, shows it and is expected to fail. Beside eight busy
 loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 230 small calls timed out. In a later run it was 153 MB, 1 of 231 and 171 of 229.
+
+With everything on four cores, the last whole run passed 21 attacks, and failed `TLS reads that wait`: 23 of 447 calls timed out. Its strangers bring over 2,000 handshakes a second.
+Raising the workers' priority was tried against that, five runs each, and not kept. It failed 3 runs at their niceness of 10, 2 at 5, and 1 at the box's own.
