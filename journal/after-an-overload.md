@@ -72,7 +72,8 @@ At `3a4eebd5` the usual p99 was then back in 30 s among 30 boxes, and in **40 s*
 
 The judge was changed between two runs. It had come to hold every refusal against a box whose gate had no limit when it answered, and so failed 2 reads among 30 boxes and 37 among 150.
 Those that it printed ended about 20 s after the flood, shed or out of time. A patient read that is shed in an overload may wait out its time and end just after it, whatever the box does.
-So a refusal is now also excused if the gate had a limit when the read was asked. With that, none is left.
+At first a refusal was then also excused if the gate had a limit when the read was asked. An independent check found the old rule wrong, and that one too wide: it passed a box that never resumes a shed read.
+So a refusal is now excused for 2 s after the limit has gone. That fails such a box 6,615 times among 30 boxes, and passes the real one.
 
 ## Left open
 
