@@ -14,6 +14,7 @@ Releases, orders, and the settling of what was asked before still go through.
 In the case, deletions were refused after 670, with 32 MB free, and a release went through.
 
 **Cost.** While half or more of the voters' file systems are full, a publish gets 507 and a deploy 503, though other boxes have room for the bytes. A publish is refused only after its upload.
+An origin's new keys get 507 then too, and an object that it has dropped is still served, marked stale.
 A box of an earlier build neither writes the setting nor heeds it. A network that is full only by `--disk-mb` is not touched.
 
 **Attack.** An independent tester filled and freed a second voter's file system four times under 2,353 publishes: every 201 could be read, and no 507 left

@@ -6,7 +6,7 @@
 
 **Cause.** The `Location` was made from the origin's alone.
 
-**Fix.** A redirect that stays in the bucket has the link, in the form in which the reader sent it. One that leaves it never has.
+**Fix.** A redirect that stays in the bucket has the link, in the form in which the reader sent it. One that leaves it never has, nor one with escaped dots that a browser would follow out of it.
 
 **Test.** `TestAnOriginsRedirectKeepsTheLinkInsideTheBucket` in `internal/frontend/web`, which fails without the fix. The case passes.
 

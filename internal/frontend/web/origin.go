@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -63,6 +64,9 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 // placeInBucket gives a URL below a bucket as this reader would ask for it, with its link if it came by one.
 func (a *ask) placeInBucket(bucket, below string) string {
 	link := private.LinkIn(a.rawQuery)
+	if mayClimbOut(below) {
+		link = ""
+	}
 	switch {
 	case a.namesBucket:
 		return "/" + signedPrefix + url.PathEscape(cmp.Or(link, private.Parameter+"=")) + "/" + bucket + "/" + below
@@ -72,6 +76,13 @@ func (a *ask) placeInBucket(bucket, below string) string {
 		return "/./" + withParameter(below, link) // two slashes would begin another host's name
 	}
 	return "/" + withParameter(below, link)
+}
+
+// mayClimbOut reports whether a browser may take a URL below a bucket out of it. It resolves escaped dots, and backslashes, which Go doesn't.
+func mayClimbOut(below string) bool {
+	path := below[:strings.IndexAny(below+"#", "?#")]
+	path = strings.NewReplacer("%2e", ".", "%2E", ".", `\`, "/").Replace(path)
+	return slices.Contains(strings.Split(path, "/"), "..")
 }
 
 // withParameter puts a parameter, unless it is empty, first in a URL's query.
