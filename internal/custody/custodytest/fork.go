@@ -26,6 +26,15 @@ func (n *Network) Fork() *Log {
 	return fork
 }
 
+// Salvage commits another log's version here, under a new number, as a forced recovery may.
+func (l *Log) Salvage(rec object.Record) object.Record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rec.Version = object.Version(len(l.changes) + 1)
+	l.changes = append(l.changes, ledger.Change{Record: rec})
+	return rec
+}
+
 // Follow starts boxes again with their files, and an empty catalogue that they fill from a log.
 func (n *Network) Follow(log *Log, names ...roster.Box) {
 	for _, name := range names {

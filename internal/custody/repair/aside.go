@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -51,6 +52,19 @@ func (rp *Repairer) reviewDoubt(label store.Label, recorded bool) error {
 	return nil
 }
 
+// reinstate puts a file back in the floor. A recovery may have given its upload another number, and it would not be found by the old one.
+func (rp *Repairer) reinstate(label store.Label, rec object.Record) error {
+	as := label
+	if label.Version != 0 && label.Version != rec.Version {
+		as = store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
+		// A label of a history that lacks the record would have the file deleted.
+		if now, _ := rp.cfg.Ledger.Lookup(rec.Version); now.Upload != rec.Upload {
+			return errors.New("the catalogue has changed meanwhile")
+		}
+	}
+	return rp.cfg.Floor.Reinstate(label, as, rec)
+}
+
 // reviewAside takes back the files that have a record after all, and deletes those that their own history shows to be dead.
 func (rp *Repairer) reviewAside(ctx context.Context) {
 	inDoubt := rp.cfg.Floor.InDoubt()
@@ -79,7 +93,7 @@ func (rp *Repairer) reviewAside(ctx context.Context) {
 		case ctx.Err() != nil:
 			return
 		case found:
-			err = rp.cfg.Floor.Reinstate(label, rec)
+			err = rp.reinstate(label, rec)
 		case rp.outcome(label) == ledger.Never:
 			err = rp.cfg.Floor.RemoveAside(label)
 		}

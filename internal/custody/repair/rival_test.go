@@ -92,3 +92,24 @@ func TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt(t *testing.T) {
 		n.ExpectSettled()
 	})
 }
+
+func TestACopyThatWasMovedIsFoundUnderTheNumberThatARecoveryGaveIt(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		recovered := n.Fork()
+		rec := n.Publish(1, 1000)[0]
+		moveAll(t, n, rec) // so that its files are labelled with the number that is given up
+		time.Sleep(deadline)
+		for range 30 {
+			recovered.Edit(func(members []roster.Member) []roster.Member { return members })
+		}
+		for _, box := range rec.Holders {
+			n.Wipe(box) // or the restart would bring back the files that they let go of
+		}
+		n.Follow(recovered, n.Names()...)
+		time.Sleep(time.Minute) // they are set aside
+
+		salvaged := recovered.Salvage(rec)
+		time.Sleep(3 * time.Minute)
+		n.ExpectFloor(salvaged)
+	})
+}

@@ -110,8 +110,8 @@ func (f *Floor) forgetAside(label Label) {
 }
 
 // Reinstate makes a file that was set aside the floor copy of its version, if it hashes right. If
-// the box has another that does, this one is deleted. If neither does, both stay as they are.
-func (f *Floor) Reinstate(label Label, rec object.Record) error {
+// the box has another that does, this one is deleted. If neither does, both stay as they are. as is its label from now on.
+func (f *Floor) Reinstate(label, as Label, rec object.Record) error {
 	defer f.lockStripe(rec.Upload)()
 	old := f.find(rec.Upload)
 	if old != nil && f.Verify(rec) == nil {
@@ -121,7 +121,7 @@ func (f *Floor) Reinstate(label Label, rec object.Record) error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", asidePath(label), err)
 	}
-	c := &file{label: label}
+	c := &file{label: as}
 	if old != nil {
 		c.label = old.label
 	}

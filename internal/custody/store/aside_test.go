@@ -36,7 +36,7 @@ func TestOfTwoFilesForOneUploadTheGoodOneStays(t *testing.T) {
 
 		floor := open(t, mount, 1<<20)
 		for _, label := range floor.Aside() {
-			if err := floor.Reinstate(label, rec); err != nil {
+			if err := floor.Reinstate(label, label, rec); err != nil {
 				t.Fatal(err)
 			}
 		}

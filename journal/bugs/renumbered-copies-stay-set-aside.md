@@ -1,0 +1,13 @@
+# renumbered-copies-stay-set-aside: copies of a version that a recovery had renumbered were set aside again and again
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** Versions had been moved off their first holders, and a recovery on a deposed leader kept them under new numbers. They got 503. Every 30 s each file was put back in the floor, and at once set aside again.
+
+**Cause.** A file that is made by a move has the version's number in its name. It was put back because its upload had a record, and set aside because its number had none.
+
+**Fix.** It is put back under its record's number, in the present history.
+
+**Test.** `TestACopyThatWasMovedIsFoundUnderTheNumberThatARecoveryGaveIt` in `internal/custody/repair`, which fails without the fix. The case passes.
+
+**Cost.** None.
