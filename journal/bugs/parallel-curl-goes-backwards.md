@@ -17,6 +17,6 @@ One rule for every client was considered, and not built: a browser would hold th
 The tester's script passes, as do those of the bugs before it, with real curl and real Chromium.
 
 **Cost.** A curl that reads some 60 new names within two seconds, several at a time, is then refused every name by a box that is behind that position. If a recovery gives the position up, it is refused
-every name that has not been published since, until it forgets its cookies. Of 400 new names, real curl was refused none with 1, 5, 13 or 50 in flight, and 93 with 300.
+every name that has not been published since, until it forgets its cookies. Of 400 new names, real curl was refused none with 1, 5, 13 or 50 in flight, and about 95 with 300.
 Under another name it was refused one read, or one batch, once. A cookie file that earlier builds had filled is refused for a few seconds. Their spare is honoured, and merged away.
 A box of an earlier build sees the shared position only in the one cookie that has everything.
