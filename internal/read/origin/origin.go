@@ -76,7 +76,8 @@ type Reader struct {
 	// asked is this box's questions to pullers, and pulled its requests to origins.
 	asked, pulled *revalidations
 	// sentAgain has the latest fetch of each version whose bytes an origin has repeated, which makes no new record.
-	sentAgain *lru.Cache[object.Version, object.Origin]
+	// It goes by the upload, since two histories may give one number to different names.
+	sentAgain *lru.Cache[object.UploadID, object.Origin]
 
 	mu     sync.Mutex
 	limits map[string]*limits // by bucket
@@ -85,7 +86,7 @@ type Reader struct {
 // New makes a Reader. Call it before the network runs.
 func New(cfg Config) *Reader {
 	r := &Reader{cfg: cfg, asked: newInquiries(), pulled: newInquiries(), limits: map[string]*limits{}}
-	r.sentAgain, _ = lru.New[object.Version, object.Origin](rememberedNames) // fails only for a size below one
+	r.sentAgain, _ = lru.New[object.UploadID, object.Origin](rememberedNames) // fails only for a size below one
 	wire.Handle(cfg.Net, peer.KindPull, r.answer)
 	return r
 }

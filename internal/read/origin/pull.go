@@ -141,9 +141,13 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 	return v, nil
 }
 
+func (r *Reader) noteSentAgain(rec object.Record, fetch object.Origin) {
+	r.sentAgain.Add(rec.Upload, fetch)
+}
+
 // lastFetchOf is what the origin said when it last sent a version's bytes.
 func (r *Reader) lastFetchOf(rec object.Record) object.Origin {
-	again, found := r.sentAgain.Get(rec.Version)
+	again, found := r.sentAgain.Get(rec.Upload)
 	if found {
 		return again
 	}
@@ -249,7 +253,7 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 		return rec, nil
 	}
 	if body.turnsOutSame() {
-		r.sentAgain.Add(old.Version, fetch)
+		r.noteSentAgain(old, fetch)
 		return old, nil
 	}
 	if refusal := object.AsRefusal(err); refusal.Reason == object.Malformed || refusal.Reason == object.TooLarge {
