@@ -1,6 +1,7 @@
 package box
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -73,10 +74,31 @@ func (v *volume) Remove(path string) error {
 	return v.root.Remove(path)
 }
 
+// What the path has told is believed only if it still leads to the volume afterwards. So these return errDisplaced
+// in place of another folder's room, or of its lack of a file, which would pass for a deletion.
+
 // SyncDir implements store.Disk. It is the last step of every save.
 func (v *volume) SyncDir(dir string) error {
-	if err := v.Dir.SyncDir(dir); err != nil {
-		return err
+	err := v.Dir.SyncDir(dir)
+	return cmp.Or(v.checkInPlace(), err)
+}
+
+// List implements store.Disk.
+func (v *volume) List(dir string) ([]string, error) {
+	names, err := v.Dir.List(dir)
+	return names, cmp.Or(v.checkInPlace(), err)
+}
+
+// Available implements store.Disk.
+func (v *volume) Available() (int64, error) {
+	bytes, err := v.Dir.Available()
+	return bytes, cmp.Or(v.checkInPlace(), err)
+}
+
+// Rename implements store.Disk. One that has succeeded is reported so, since the caller must know where its file is.
+func (v *volume) Rename(from, to string) error {
+	if err := v.Dir.Rename(from, to); err != nil {
+		return cmp.Or(v.checkInPlace(), err)
 	}
-	return v.checkInPlace()
+	return nil
 }
