@@ -19,7 +19,8 @@ a version's own date for proof if an earlier one has it too, or if the version b
 A `Last-Modified` that is moved on a second for each such version was considered. It would move back when those are
 released, to a date that one of them had shown.
 
-**Limits.** A released version's date is taken to be no later than the newest's. A commit that came late can make that untrue.
+A released version may also have had a later date than the newest, if the newest's commit came late. It is taken to have had any date up to a minute later,
+which is a write's 20 s and the 30 s by which two boxes' dates may differ.
 
 **Test.** `TestAnEarlierVersionsDateDoesNotPassForTheNewests` and `TestNorDoesThatOfAVersionThatHasBeenReleased` in
 `internal/frontend/s3`, which fail without the fixes.

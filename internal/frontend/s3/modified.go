@@ -9,20 +9,23 @@ import (
 // datedBack is how many of a name's earlier versions are looked at. Only those that raced with a version can share or pass its date.
 const datedBack = 64
 
+// dateDisorder is how much later an earlier version's date may be: a write has 20 s to commit, and two boxes' dates may be 30 s apart.
+const dateDisorder = time.Minute
+
 // dates are what a condition on a date is tested against. Dates don't order versions: they are whole seconds, and each is
 // by the clock of the box that took the publish, from before its commit. So a client's date may be an earlier version's,
 // though it is no earlier than this one's.
 type dates struct {
 	own time.Time
-	// others is the latest date among the versions before it.
+	// others is the latest date that the versions before it have, or may have had: one that is released leaves none.
 	others time.Time
-	// isShared is set if one of those has its date too, or may have had: a version that is released leaves none.
+	// isShared is set if one of those has its date too, or may have had.
 	isShared bool
 }
 
 // unchangedSince is for If-Modified-Since. In doubt it is false, which costs only a transfer.
 func (d dates) unchangedSince(date time.Time) bool {
-	return !d.own.After(date) && d.others.Before(date) && !(d.isShared && date.Equal(d.own))
+	return !d.own.After(date) && d.others.Before(date)
 }
 
 // changedSince is for If-Unmodified-Since. A version passes by its own date only if no other's client could send the same.
@@ -44,6 +47,7 @@ func (c *call) datesOf(rec *object.Record) dates {
 		earlier, ok := c.Catalog.Before(rec.Name, version)
 		if version == rec.Version && earlier.Version < rec.Previous {
 			d.isShared = true
+			d.others = d.own.Add(dateDisorder)
 		}
 		if !ok {
 			break

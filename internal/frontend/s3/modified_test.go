@@ -92,7 +92,9 @@ func TestNorDoesThatOfAVersionThatHasBeenReleased(t *testing.T) {
 	}{
 		"a revalidation":          {dates: []int{2, 2}, header: "If-Modified-Since", date: 2, want: http.StatusOK},
 		"a download":              {dates: []int{2, 2}, header: "If-Unmodified-Since", date: 2, want: http.StatusPreconditionFailed},
-		"a later date":            {dates: []int{2, 2}, header: "If-Modified-Since", date: 3, want: http.StatusNotModified},
+		"its date was the later":  {dates: []int{5, 2}, header: "If-Modified-Since", date: 5, want: http.StatusOK},
+		"a download by that date": {dates: []int{5, 2}, header: "If-Unmodified-Since", date: 5, want: http.StatusPreconditionFailed},
+		"a much later date":       {dates: []int{2, 2}, header: "If-Modified-Since", date: 100, want: http.StatusNotModified},
 		"there never was another": {dates: []int{2}, header: "If-Modified-Since", date: 2, want: http.StatusNotModified},
 	} {
 		if got := statusByDate(t, c.dates, c.header, c.date, releasing); got != c.want {
