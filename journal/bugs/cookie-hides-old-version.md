@@ -13,7 +13,8 @@ ruled out the one before it. Promise 3 admits this only for names that are newer
 name to those that saw the newer, and serve it to the rest. So it must tell all 2^N clients apart, which takes N bits, and the cookie is all that it has: a box behind a cut can ask nobody. A cookie must therefore
 err for some N, and it errs towards a refusal. A larger one would only move the 60, at a cost to every request. The header and the `ETag` don't have the limit, since the client then keeps the N bits.
 
-After a forced recovery a cookie lists only 40 names, so it shows sooner than the guarantees say.
+After a forced recovery a cookie lists only 40 names, so it shows sooner than the guarantees say. So it does for a `curl -Z` that reads some 60 new names within two seconds,
+which [is then refused every name](parallel-curl-goes-backwards.md) by a box that is behind.
 
 **Test.** `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` in `internal/auth/session`, which is expected to fail.
 `old-served` in `lab/promises` shows it now and then. The fault check's judge excuses it, in `cookieRulesOut`.

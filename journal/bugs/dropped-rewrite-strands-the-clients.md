@@ -8,6 +8,10 @@
 
 **Fix.** At a host name, a box that has reached a client's least version, and knows the name to have been missing since before it, gives the 404 with that number.
 
-**Test.** `TestAClientThatSawARewriteIsToldThatItHasGone` in `internal/frontend/web`, which fails without the fix. The tester's script passes.
+**Open.** The 404 and the stand-in then have one number, so a box that has yet to hear of the deploy may give such a client the stand-in again. It is marked stale if that is after 10 s.
+The 404 could have the release's number. But a stand-in that came back unchanged, as when a bucket's fallback is set again, would then be refused to that client for good. That was not built.
 
-**Cost.** None. The 404 and the stand-in then have one number, so a box that has yet to hear of the deploy may still give such a client the stand-in.
+**Test.** `TestAClientThatSawARewriteIsToldThatItHasGone` in `internal/frontend/web`, which fails without the fix. The tester's script passes.
+`TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` is expected to fail.
+
+**Cost.** None.

@@ -26,12 +26,13 @@ Three narrower ones were mended after those:
 - A listing lacked a subfolder that its client knew only from reading a name below it. A cookie has no hash of the folders above a name's own. So a client that has lost a name is now refused every listing
   that does not account for it, and every file that a service looks for in vain, [until it has seen that name again](lost-cookie-never-ends.md).
 
-**Limits.** A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. A box that has not reached a cookie's tenure, or is still in it, can't tell: it has no sign
+**Open.** A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. A box that has not reached a cookie's tenure, or is still in it, can't tell: it has no sign
 that there is another ledger. A version that was lent to a box, ahead of its ledger, has no tenure.
+The first is a trade against the cookie's size. In the second the box has just what it would have if there were one ledger, and it were merely cut off, when it owes an answer.
 
 **Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp`, `TestAListingDoesNotLoseASubfolderToARecovery` and `TestNorOneThatItsClientKnowsOnlyByANameBelowIt` in `internal/service`, and
 `TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;
-of the later six, only the one-cookie client between two recovered ledgers was tried on them, and it got 503.
+of the later six, only the one-cookie client between two recovered ledgers was tried on them, and it got 503. `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` is expected to fail.
 
 **Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 10 to 22 bytes longer, or lists two names fewer, and every read scans them.
 A cookie with a dot may have 1,800 bytes, and a box of the first release takes it for damaged, and so for empty. No box of an earlier build tells two ledgers apart by these cookies. Each subfolder that a service lists takes a name's room.

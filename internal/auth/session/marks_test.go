@@ -129,3 +129,31 @@ func TestTheRecoveryThatAnOlderBoxNamedIsHonoured(t *testing.T) {
 		t.Errorf("its cookies are %s", c.header())
 	}
 }
+
+// A twin is a rival whose tenure has the id that it is given.
+type twin struct {
+	recovered
+	id uint64
+}
+
+func (w twin) Tenure(v object.Version) (from object.Version, id uint64) {
+	from, id = w.recovered.Tenure(v)
+	if v >= newEpoch {
+		id = w.id
+	}
+	return from, id
+}
+
+// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
+func TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart(t *testing.T) {
+	const saw = newEpoch + 7
+	_, id := recovered(0).Tenure(saw)
+	for bit := range 64 {
+		c := &client{history: recovered(0)}
+		c.ask("app/map", saw)()
+		c.history = twin{id: id ^ 1<<bit}
+		if c.minVersion("app/map") != saw {
+			t.Skipf("known bug: new-epoch-hides-a-lost-version: a ledger whose id differs only in bit %d passes for the same", bit)
+		}
+	}
+}

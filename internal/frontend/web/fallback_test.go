@@ -153,6 +153,19 @@ func TestAClientThatSawARewriteIsToldThatItHasGone(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/dropped-rewrite-strands-the-clients.md.
+func TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	seen := r.get("/cart", atSite).want(200).version()
+	behind := newRig(t, r.box.CutOff())
+	r.box.SetRules("app", object.SiteRules{})
+	gone := r.get("/cart", atSite, "Tidewater-Min-Version: "+seen).want(404).version()
+
+	if behind.get("/cart", atSite, "Tidewater-Min-Version: "+gone).StatusCode == 200 {
+		t.Skip("known bug: dropped-rewrite-strands-the-clients: a box that is behind gives the stand-in")
+	}
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")
