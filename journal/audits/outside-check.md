@@ -135,3 +135,52 @@ They found no violation.
 Three runs of that test failed by its older rules, of the 13 from `66085a0` to `283cfdf`. Each time a box in a third site refused, after 8.6 s, a version
 that had honest copies in reach. It had waited on the thief until its read's deadline, which was new.
 Six more at `3e48299` passed, with the cause still there. So did all eight at `1132891`, which searches sooner, though one read in a third site still took 7.1 s.
+
+## With narrower excuses, and an opening
+
+By a third tester, who wrote none of the product, and changed the check in `73e15a2c`. Each seed was drawn at random, and run once.
+The first two runs were recorded before that change. Their verdicts are the newer judge's.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `bfbcca63` | 83629 | 6x3, all the older faults, on three cores | 844,426 | 17,515 | **Broken:** 1,886 reads hung with their box's disk (P9), 3 spliced downloads (P38), and 8 refusals (P16). |
+| `bfbcca63` | 2642 | 50x2 with 7 trusted boxes, for 17 minutes of those faults | 526,165 | 12,972 | **Broken:** 1,320 such reads (P9), 2 answers that stopped short (P10) and 1 spliced download (P38). Also some 1,540 missed deadlines on a starved machine. |
+| `bfbcca63` | 37692 | 5x2, a trial of the new rules, on cores that it shared | 49,607 | 2,441 | **Broken:** 2 spliced downloads, and 3 parts refused by the guard (P38). |
+| `b346af1f` | 19911 | 6x3, by the check's first edition, on three cores | 336,044 | 4,717 | **Held.** |
+| `b346af1f` | 21049 | 6x3 with relays; the opening, and 13 other kinds of fault | 532,629 | 10,744 | **Broken:** 5 parts refused by the guard (P38). |
+| `99d80773` | 25893 | 50x2 with 7 trusted boxes, on seven cores; the opening, and 13 other kinds | 587,495 | 13,709 | **Broken:** 2 parts refused by the guard (P38), and 2 refusals of a full cookie (P16). |
+| `fcdf093f` | 59449 | 7x2 with relays, on seven cores; 11 kinds, and no opening | 304,230 | 6,202 | **Broken:** 2 parts refused by the guard (P38), and 5 refusals past a release (P16). |
+
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. Relays came from `TIDEWATER_WARM_PEERS=4`. There was no run of 50x4, for want of memory.
+
+- **New: [a hung disk held up every read that was lent a record](../bugs/hung-disk-hangs-lent-reads.md).** The stacks of seed 2642 show it. In seed 83629 the box kept none, so there it is inferred.
+  Its script passes at `99d80773`, and no read hung in the last two runs.
+- **New: [a restart spliced a download](../bugs/s3-restart-and-longer-version-splices.md).** The judge had excused every splice near a publish. Without that excuse, seeds 32062 and 39991 above have 3 and 1, so
+  **it was wrong to say that those runs spliced no download.** Three of the four followed a restart. The other did not, and its order of requests was refused when it was tried at `bfbcca63`.
+  At `99d80773` the script still gets one wrong file of its four: after another client's `HEAD`.
+- **New: [a far box sent only a clip's start](../bugs/far-box-sends-a-part.md),** long after its holders had stopped. Its script passes at `fcdf093f`.
+- **Known.** The refusals are by [the guard against splices](../bugs/s3-guard-refuses-a-reader.md), which says so in its words; [past a release](../bugs/release-hides-old-version.md); and of
+  [full cookies](../bugs/cookie-hides-old-version.md), 2 in seed 83629 and 2 in 25893. That last cause is inferred: each client had seen 55 to 67 names that were newer than a version after the one it was owed.
+- **Not traced.** Seed 2642's missed deadlines came in three minutes around a heal, while the trial of seed 37692 and another run shared its cores. Syncs took seconds then, and the check itself could not always run.
+  One more was a call refused while its service was compiled. Seed 25893 played the same episode on cores with time to spare, and missed none.
+
+**The verdict on each promise.** P9, P10, P16 and P38 were broken. P15, P19, P24, P43, P47 and P57 were late only on that starved machine. P12 and P14 were broken only as no system can avoid.
+P4, P29, P30, P49, P52, P56, P59 and P60 have rules for the first time, and held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked. The opening was played three times, so five
+of those rest on few trials: 36 traced publishes, and three each of floods, silences, rescues and demands. P51 is still not checked. All the others held.
+
+### What changed in the judge
+
+Nobody but their author has yet checked these changes. Each narrowing has a planted violation that the older judge misses.
+
+| before | now |
+| --- | --- |
+| A copy was known by its bytes. A failed try's files counted as the version's, and a file that was deployed twice was owed to nobody. | Files are told apart by their upload. Each published upload must have its own floor, and a failed try's files must go. This is the one change that also blames less: the false alarms of seed 32062 are gone, and 15 like them in seed 2642. |
+| A publish might count a copy that had rotted before it began. | Only one that the check destroyed meanwhile. |
+| A release that went unanswered freed its version from every rule. | Not if the version is still listed in the end. |
+| Any splice over S3 near a publish was excused, and for the rest of the run if that publish had no acknowledgement. | None is. |
+| No refusal of a download in parts was judged. | Each request is a read like any other. A part may be refused only if its box may have heard of a later version. |
+| A refusal was excused past any deletion that had a version after it. | Only if the box may have heard of that version. Seed 6393 has 11 refusals past a release by the newer judge, and not 5. |
+| A running box might hang up without a word, if no version was owed. | It may not. |
+| Any 4xx was a good answer to a put in a calm network. | Only a 412 to a condition is, and a 507 has its own rule. Older records have `put`'s 507 as 400, and so get false alarms from this. |
+| A full box that had the copy didn't count towards a repair's floor. | It does. |
+| An unanswered release passed for a deletion though its version had been replaced. | It doesn't. |
