@@ -42,12 +42,13 @@ type Network struct {
 	t       *testing.T
 	running sync.WaitGroup
 
-	mu       sync.Mutex
-	boxes    map[roster.Box]*Box
-	contents map[object.Name][]byte
-	random   *rand.ChaCha8
-	step     func(box roster.Box, op, path string)
-	blind    []roster.Box
+	mu        sync.Mutex
+	boxes     map[roster.Box]*Box
+	contents  map[object.Name][]byte
+	random    *rand.ChaCha8
+	step      func(box roster.Box, op, path string)
+	blind     []roster.Box
+	downlinks map[roster.Box]*Downlink
 }
 
 // A Box is one run of a box.
@@ -83,7 +84,7 @@ func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Networ
 func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 	n := &Network{
 		World: peertest.New(seed), Log: &Log{members: roster.New(members), announced: map[roster.Box][]object.Version{}}, t: t,
-		boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
+		downlinks: map[roster.Box]*Downlink{}, boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
 	}
 	n.SetJitter(10 * time.Millisecond)
 	for _, m := range members {
@@ -110,7 +111,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	}
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
 	cfg := repair.Config{
-		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: b.pull,
+		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: n.throttled(m.Box, b.pull),
 		Census: census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor}),
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	}

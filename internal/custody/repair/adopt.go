@@ -20,15 +20,25 @@ const (
 	maxAdopting = 64
 	// maxRecruits is how many boxes one attempt asks in turn.
 	maxRecruits = 12
-	// An adoption yields to reads and may wait its turn, so it is given adoptTimeout, plus its bytes at adoptBytesPerS.
+	// An adoption yields to reads and may wait its turn, so its asker waits for adoptTimeout, plus its bytes at adoptBytesPerS.
 	adoptTimeout   = time.Minute
 	adoptBytesPerS = 200_000
+	// maxPatienceDoublings bounds how long boxes that never make a copy can keep a version waiting.
+	maxPatienceDoublings = 3
 )
 
 func adoptionTime(bytes int64) time.Duration { return adoptTimeout + transferTime(bytes) }
 
 func transferTime(bytes int64) time.Duration {
 	return time.Duration(bytes/adoptBytesPerS) * time.Second
+}
+
+// A patience is how long each of the boxes that are asked in turn for one copy is waited for. It doubles with each that runs
+// out of time, since that one goes on fetching. If the thin link is the source's, every box that is added slows the others.
+type patience struct{ timeouts int }
+
+func (p *patience) wait(bytes int64) time.Duration {
+	return adoptionTime(bytes) << min(p.timeouts, maxPatienceDoublings)
 }
 
 // recruits lists the boxes worth asking for one more copy. After failures it
@@ -53,16 +63,22 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 
 // recruit asks the boxes in turn, until one has made a floor copy, or some find that none is needed.
 // A repair never waits for the ledger, so the name comes afterwards.
-func (rp *Repairer) recruit(ctx context.Context, h *holding, boxes, from []roster.Member, fillPercent int) error {
+func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes, from []roster.Member, fillPercent int) error {
+	h := t.h
+	var waits patience
 	err := errNoRecruit(h)
 	needless := 0
 	for i, m := range rp.recruitedLast(h, boxes) {
-		patience := adoptionTime(h.size)
-		if i == 0 && len(boxes) > 1 && rp.isUntriedStandIn(h, m.Box) {
-			patience = firstPatience + transferTime(h.size)
+		err = rp.charge(t, m.Box)
+		if err != nil {
+			break
 		}
-		asking, cancel := context.WithTimeout(ctx, patience)
-		err = rp.askToAdopt(asking, h, m.Box, from, fillPercent)
+		limit := waits.wait(h.size)
+		if i == 0 && len(boxes) > 1 && rp.isUntriedStandIn(h, m.Box) {
+			limit = firstPatience + transferTime(h.size)
+		}
+		asking, cancel := context.WithTimeout(ctx, limit)
+		err = rp.askToAdopt(asking, h, m.Box, from, fillPercent, &waits)
 		cancel()
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
@@ -112,10 +128,13 @@ func errNoRecruit(h *holding) error {
 }
 
 // askToAdopt returns once a box has made a floor copy.
-func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int) error {
+func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int, waits *patience) error {
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h)}
 	began := time.Now()
-	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, adoptionTime(h.size))
+	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, waits.wait(h.size))
+	if time.Since(began) >= waits.wait(h.size) {
+		waits.timeouts++
+	}
 	rp.timeAnswer(box, began, h.size)
 	if err == nil {
 		rp.heard(box)
@@ -198,6 +217,7 @@ func (rp *Repairer) wouldOverfill(fillPercent int, bytes int64) bool {
 }
 
 // fetchCopy fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
+// ctx bounds only the wait to begin.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
 	label := store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
@@ -227,7 +247,9 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	}
 	if rec.Size > 0 {
 		urgent := fillPercent == custody.WholeDiskPercent
-		err = rp.cfg.Pull(ctx, rec, from, urgent, io.NewOffsetWriter(stage, 0))
+		pulling, w, end := rp.beginTransfer(rec.Version, io.NewOffsetWriter(stage, 0))
+		err = rp.cfg.Pull(pulling, rec, from, urgent, w)
+		end()
 	}
 	if err == nil {
 		err = stage.Seal(label, rec.Size, rec.Root)

@@ -121,6 +121,7 @@ func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients ch
 	}
 	staying := slices.DeleteFunc(slices.Clone(plan.Vouching), isSelf)
 	err := errNoRecruit(m.h)
+	var waits patience
 	for _, recipient := range m.inOrder(recipients(s, staying)) {
 		err = rp.sponsor(ctx, m.h.version, recipient.Box, fillPercent)
 		if err != nil {
@@ -132,7 +133,7 @@ func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients ch
 			rp.timeAnswer(recipient.Box, asked, 0) // the fault is probably the ledger's, but its consent may have been false
 			return err
 		}
-		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent)
+		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent, &waits)
 		if err == nil {
 			m.countedOn = append(staying, recipient)
 			return nil

@@ -294,8 +294,10 @@ func (rp *Repairer) sponsorOrphan(ctx context.Context, orphan roster.Box, v obje
 			return nothing{}, object.Refuse(object.NotNow, "%s is named for version %d, and has it", report.Box, v)
 		}
 	}
+	ctx, discard, end := rp.beginTransfer(v, io.Discard)
+	defer end()
 	if rec.Size > 0 {
-		err := rp.cfg.Pull(ctx, rec, []roster.Box{orphan}, true, io.Discard)
+		err := rp.cfg.Pull(ctx, rec, []roster.Box{orphan}, true, discard)
 		if err != nil {
 			return nothing{}, err
 		}

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -16,11 +15,11 @@ import (
 )
 
 const (
-	// maxReconciling is how many versions a box works on at once. A repair is several round
-	// trips, so this makes about a hundred a second over the longest link.
-	maxReconciling = 32
-	// reconcileBatch is how many versions are started before the rest are ranked again.
-	reconcileBatch = 1024
+	// maxReconciling is how many versions a box works on at once, of which one recipient may have half. A repair
+	// is several round trips, so this makes about a hundred a second for that box over the longest link.
+	maxReconciling = 64
+	// An agenda is kept for reconcileTick, and rankingPause for each version on it, so that a box with many has time for more than ranking.
+	rankingPause = 20 * time.Microsecond
 	// settleDelay lets a move that is under way finish before anyone else looks into it.
 	settleDelay = 2 * time.Second
 	// recheckInterval is how often a version is reconsidered while it waits. That sends nothing.
@@ -47,6 +46,7 @@ type workItem struct {
 	reportedHolders []roster.Box // said by others to hold it
 	recruited       []roster.Box // have said that they made a copy
 	emptied         roster.Box   // found to have lost it
+	inLineFor       roster.Box   // the recipient that it waits for, until something changes
 	dueSince        time.Time    // when a repair was first seen to be due
 	polled          time.Time    // when the other holders were last asked, or else when the item was made
 }
@@ -72,6 +72,7 @@ func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
 		item.next = next
 	}
 	item.changes++
+	item.inLineFor = ""
 	return item
 }
 
@@ -89,6 +90,7 @@ func (rp *Repairer) retryAllLocked() {
 	soon := time.Now().Add(settleDelay)
 	for _, item := range rp.work {
 		item.failures = 0
+		item.inLineFor = ""
 		if soon.Before(item.next) {
 			item.next = soon
 		}
@@ -99,66 +101,51 @@ func (rp *Repairer) retryAllLocked() {
 func (rp *Repairer) reconcileAll(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	slots := make(chan struct{}, maxReconciling)
 	for {
-		due, wait := rp.workDue()
-		for _, h := range due {
-			leave, err := acquireSlot(ctx, slots)
-			if err != nil {
-				return
-			}
-			release, changes := rp.startReconciling(h)
-			if release == nil {
-				leave()
+		due, count, idle := rp.workDue()
+		stale := time.Now().Add(reconcileTick + time.Duration(count)*rankingPause)
+		for len(due) > 0 && time.Now().Before(stale) && ctx.Err() == nil {
+			t := rp.startTurn(due)
+			if t == nil {
+				sleep.OrWake(ctx, time.Until(stale), rp.turnEnded)
 				continue
 			}
 			workers.Go(func() {
-				defer leave()
-				defer release()
-				rp.finishReconciling(h, changes, rp.reconcile(ctx, h))
+				defer rp.endTurn(t)
+				rp.finishReconciling(t, rp.reconcile(ctx, t))
 			})
 		}
-		if !sleep.OrWake(ctx, wait, rp.reconcileWake) {
+		wait := min(time.Until(stale), reconcileTick)
+		if idle {
+			wait = idleWait
+		}
+		if ctx.Err() != nil || !sleep.OrWake(ctx, wait, rp.reconcileWake) {
 			return
 		}
 	}
 }
 
-func (rp *Repairer) workDue() (due []*holding, wait time.Duration) {
+// workDue ranks the versions that are due, and counts them. The box is idle if it has no work item, due or not.
+func (rp *Repairer) workDue() (due agenda, count int, idle bool) {
+	due = agenda{}
+	defer due.rank() // with the lock let go
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if len(rp.work) == 0 {
-		return nil, idleWait
-	}
 	now := time.Now()
-	copies := map[*holding]int{}
 	for v, item := range rp.work {
-		h := rp.copies[v]
-		if !now.Before(item.next) && rp.claims[v] == nil {
-			due = append(due, h)
-			for _, box := range rp.countedLocked(h) {
-				if !rp.coHolders[box].silent() {
-					copies[h]++
-				}
+		if now.Before(item.next) || rp.claims[v] != nil {
+			continue
+		}
+		entry := dueVersion{h: rp.copies[v]}
+		for _, box := range rp.countedLocked(entry.h) {
+			if !rp.coHolders[box].silent() {
+				entry.copies++
 			}
 		}
+		due[item.inLineFor] = append(due[item.inLineFor], entry)
+		count++
 	}
-	slices.SortFunc(due, func(a, b *holding) int { return cmp.Or(copies[a]-copies[b], cmp.Compare(a.size, b.size)) })
-	if len(due) > reconcileBatch {
-		return due[:reconcileBatch], 0
-	}
-	return due, reconcileTick
-}
-
-// startReconciling claims a version, unless its work item is gone or other work has it.
-func (rp *Repairer) startReconciling(h *holding) (release func(), changes int) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	item := rp.work[h.version]
-	if item == nil || rp.copies[h.version] != h || rp.claims[h.version] != nil {
-		return nil, 0
-	}
-	return rp.claimLocked(h.version), item.changes
+	return due, count, len(rp.work) == 0
 }
 
 // An outcome says when a version should be reconciled again.
@@ -168,21 +155,26 @@ const (
 	settled  outcome = iota // not until something changes
 	advanced                // at once: it is nearer to its floor
 	waiting                 // soon: nothing was tried
+	inLine                  // when its recipient has room
 	failed                  // after a backoff, with jitter, so that rivals fall out of step
 	stuck                   // after a backoff that grows longer: the disk would not remove the file, or a rival will not move
 )
 
-func (rp *Repairer) finishReconciling(h *holding, changes int, o outcome) {
+func (rp *Repairer) finishReconciling(t *turn, o outcome) {
+	h := t.h
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	item := rp.work[h.version]
 	if item == nil {
 		return
 	}
+	item.inLineFor = ""
 	var wait time.Duration
 	switch {
-	case o == settled && item.changes == changes:
+	case o == settled && item.changes == t.changes:
 		delete(rp.work, h.version)
+	case o == inLine && item.changes == t.changes:
+		item.inLineFor = t.wanted
 	case o == advanced:
 		item.failures = 0
 		item.emptied = ""
@@ -201,7 +193,8 @@ func (rp *Repairer) finishReconciling(h *holding, changes int, o outcome) {
 
 // reconcile takes one step toward a version's floor. It decides first from what it believes,
 // and most often there is nothing to do. Before it acts it asks the other holders, and decides again.
-func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
+func (rp *Repairer) reconcile(ctx context.Context, t *turn) outcome {
+	h := t.h
 	if rp.cfg.Floor.Stalled() {
 		return waiting // it can neither give its copy nor remove it, so the other holders must act
 	}
@@ -217,6 +210,9 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	}
 	if !rp.isTimeToAsk(h, believed, expected) {
 		return waiting
+	}
+	if expected.Action == custody.Restore && believed.Emptied != "" && rp.charge(t, believed.Emptied) != nil {
+		return inLine // before the holders are asked, or a refill would ask them twice about each version
 	}
 	s := rp.pollFor(ctx, h, expected)
 	plan := rp.decide(h, s)
@@ -239,18 +235,24 @@ func (rp *Repairer) reconcile(ctx context.Context, h *holding) outcome {
 	case custody.LetGo:
 		err = rp.letGo(ctx, rec, h, plan.Staying)
 	case custody.Heal:
-		err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+		err = rp.charge(t, rp.self.Box)
+		if err == nil {
+			err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+		}
 	case custody.Restore, custody.Replace:
 		paid := expected.Action == custody.Replace
 		if plan.Action == custody.Replace && !paid && !rp.mayReplace(h, s, plan) {
 			return waiting
 		}
 		recruits := rp.slowLast(rp.recruits(s, plan.Vouching), s.Emptied)
-		err = rp.recruit(ctx, h, recruits, plan.Vouching, s.FillPercent(plan))
-		copiedNothing := isNeedless(err) || err == nil && s.IsSpare(recruits[0].Box)
+		err = rp.recruit(ctx, t, recruits, plan.Vouching, s.FillPercent(plan))
+		copiedNothing := isNeedless(err) || errors.Is(err, errInLine) || err == nil && s.IsSpare(recruits[0].Box)
 		if plan.Action == custody.Replace && copiedNothing {
 			rp.refundPace(h, len(plan.Vouching))
 		}
+	}
+	if errors.Is(err, errInLine) {
+		return inLine
 	}
 	if errors.Is(err, errStuck) {
 		return stuck

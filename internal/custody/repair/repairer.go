@@ -72,8 +72,12 @@ type Repairer struct {
 	cfg     Config
 	self    roster.Member
 	started time.Time
+	// life ends with Run.
+	life context.Context
+	stop context.CancelFunc
 
 	reconcileWake, collectWake, drainWake, announceWake chan struct{}
+	turnEnded                                           chan struct{}
 	adopting, verifying                                 chan struct{} // slots for work that other boxes ask of this one
 	drainPass                                           chan struct{} // one slot
 	// bound is set once the files found at the start have been matched with their records.
@@ -86,6 +90,8 @@ type Repairer struct {
 	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 
 	losses *losses
+	// arrived is when any transfer last brought bytes.
+	arrived arrival
 
 	// disputed has the copies that are to be handed on by lot.
 	disputed chan *holding
@@ -103,6 +109,8 @@ type Repairer struct {
 	claims     map[object.Version]chan struct{}
 	debts      map[object.Version]debt
 	released   []object.Record // whose files are still to be removed
+	turns      int             // under way
+	shares     shares
 	pace       custody.Pace
 	share      custody.Share
 	// tidyFrom is when surplus copies may next be looked into. They come last after a heal.
@@ -123,6 +131,8 @@ func New(cfg Config) *Repairer {
 		collectWake:   make(chan struct{}, 1),
 		drainWake:     make(chan struct{}, 1),
 		announceWake:  make(chan struct{}, 1),
+		turnEnded:     make(chan struct{}, 1),
+		shares:        shares{of: map[roster.Box]int{}},
 		adopting:      make(chan struct{}, maxAdopting),
 		verifying:     make(chan struct{}, maxVerifying),
 		disputed:      make(chan *holding, maxDisputes),
@@ -136,6 +146,7 @@ func New(cfg Config) *Repairer {
 		debts:         map[object.Version]debt{},
 		claims:        map[object.Version]chan struct{}{},
 	}
+	rp.life, rp.stop = context.WithCancel(context.Background())
 	handle(rp, peer.KindAsk, rp.answer)
 	handle(rp, peer.KindAdopt, rp.adopt)
 	handle(rp, peer.KindCompare, rp.compare)
@@ -151,6 +162,7 @@ func New(cfg Config) *Repairer {
 
 // Run keeps the floor until ctx ends.
 func (rp *Repairer) Run(ctx context.Context) error {
+	context.AfterFunc(ctx, rp.stop)
 	rp.bindFiles(rp.unboundFiles())
 	rp.bound.Store(true)
 	var parts sync.WaitGroup

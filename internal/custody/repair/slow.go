@@ -15,7 +15,7 @@ const (
 	// slowAnswer is how long a box may take over a question, or over a copy besides the time for its bytes, before it is slow.
 	slowAnswer = 5 * time.Second
 	// firstPatience is how long a repair waits for its first choice of a stand-in, besides the time for the bytes. That box is then slow,
-	// and is given its full time if it is asked again. So a thin link costs one more try at the copies that were under way, and no more.
+	// and is given its full time if it is asked again. So a thin link costs a surplus of the copies that were under way, and no more.
 	firstPatience = 3 * slowAnswer
 	// slowFor is how long that is held against it.
 	slowFor = 10 * time.Minute

@@ -268,3 +268,17 @@ func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatIsWellUnderWayOutlastsABreakInItsLink(t *testing.T) {
+	l := line(4, 1)
+	uplink := &thinUplink{slower: 100 * time.Millisecond}
+	l.wrap = func(net peer.Network) peer.Network { return behindThinUplink{net, uplink} }
+	scenario(t, l, func(r *rig) {
+		rec := r.publish("b/clip", 600*object.ChunkBytes, "a0")
+		time.AfterFunc(30*time.Second, func() { r.world.IsolateSites("d") })
+		time.AfterFunc(55*time.Second, r.world.Heal)
+		if err := r.boxes["d0"].Pull(r.t.Context(), rec, rec.Holders, true, io.Discard); err != nil {
+			r.t.Error(err)
+		}
+	})
+}

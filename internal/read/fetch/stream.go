@@ -31,6 +31,8 @@ const (
 	// retryPause is the least time between a patient read's tries for a chunk, and busyPause the time if no event can say when to try.
 	retryPause = 250 * time.Millisecond
 	busyPause  = time.Second
+	// longestCopyPatience is how long a copy that is well under way waits for holders that have gone out of reach.
+	longestCopyPatience = time.Minute
 )
 
 // A stream is a span's verified bytes, fetched ahead of the reader. It implements api.Body.
@@ -105,12 +107,13 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
 // A copy with a deadline ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
+// It waits out a loss of every copy for as long as it has taken so far, which is what starting again would cost.
 func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
 	s.hasDeadline = hasDeadline
 	s.from = f.describe(nil, from, machine.Holder)
 	defer s.Close()
-	for s.next < s.end {
+	for began := time.Now(); s.next < s.end; s.patience = min(time.Since(began), longestCopyPatience) {
 		data, err := s.Next()
 		if err == nil {
 			_, err = w.Write(data)

@@ -1,0 +1,98 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+)
+
+const clipBytes = 4 * object.ChunkBytes
+
+// crossing is how long a link takes over so many clips, with a deadline to spare.
+func crossing(clips int, bytesPerS int64) time.Duration {
+	return time.Duration(int64(clips)*clipBytes/bytesPerS)*time.Second + deadline
+}
+
+func expectCarriedOnce(t *testing.T, link *custodytest.Downlink, clips int) {
+	t.Helper()
+	if got, want := link.Carried(), int64(clips)*clipBytes; got != want {
+		t.Errorf("the link carried %d bytes, for %d", got, want)
+	}
+}
+
+func TestAnEmptyDiskRefillsAtTheSpeedOfItsLinkHoweverThin(t *testing.T) {
+	for name, c := range map[string]struct {
+		clips     int
+		bytesPerS int64
+	}{
+		"many copies share it":                         {80, 100_000},
+		"one copy outlasts its asker":                  {1, 2000},
+		"each waits minutes for its turn with a chunk": {20, 5000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+				records := n.Publish(c.clips, clipBytes)
+				link := n.Throttle("s2-0", c.bytesPerS)
+				n.Wipe("s2-0")
+				time.Sleep(crossing(c.clips, c.bytesPerS))
+				for _, rec := range records {
+					n.ExpectFloor(rec)
+				}
+				expectCarriedOnce(t, link, c.clips)
+			})
+		})
+	}
+}
+
+func TestADrainToABoxOnAThinLinkEnds(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		const bytesPerS = 10_000
+		clips := 0
+		for _, rec := range n.Publish(40, clipBytes) {
+			if !slices.Contains(rec.Holders, "s3-0") {
+				clips++
+			}
+		}
+		link := n.Throttle("s3-0", bytesPerS)
+		expectDrained(t, n, "s1-0", crossing(clips, bytesPerS)+deadline)
+		expectCarriedOnce(t, link, clips)
+	})
+}
+
+func TestACopyThatBringsNothingIsGivenUpAndBegunAgain(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, clipBytes)[0]
+		n.Throttle("s2-0", 1)
+		n.Wipe("s2-0")
+		time.Sleep(deadline)
+		n.Throttle("s2-0", roomy) // the chunk that is on the old link stays there
+		time.Sleep(2 * deadline)
+		n.ExpectFloor(rec)
+	})
+}
+
+func TestBoxesThatRefillSlowlyHoldUpNoOtherRepair(t *testing.T) {
+	for name, thin := range map[string]int{"one": 1, "two": 2} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3+thin, 1, func(t *testing.T, n *custodytest.Network) {
+				rec := n.Publish(900, 4000)[0]
+				for _, box := range n.Names(rec.Holders...) {
+					n.Throttle(box, 6000)
+					n.Wipe(box)
+				}
+				time.Sleep(deadline)
+				n.Box(rec.Holders[0]).Disk.Rot(custodytest.Path(rec), 0)
+				if _, err := n.Box(rec.Holders[0]).Floor.Chunk(rec, 0); err == nil {
+					t.Fatal("the read met no rot")
+				}
+				time.Sleep(deadline / 4)
+				n.ExpectFloor(rec)
+				time.Sleep(10 * deadline)
+				n.ExpectSettled()
+			})
+		})
+	}
+}
