@@ -14,7 +14,7 @@ import (
 )
 
 // One publish gives up after this many boxes have failed it. Boxes are asked in order of
-// their believed room, and a refusal for room costs only a round trip, so those are allowed more.
+// their believed room, and a refusal for room or for a failing disk costs only a round trip, so those are allowed more.
 const (
 	maxFullBoxes   = 96
 	maxFailedBoxes = 16
@@ -124,13 +124,21 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 			lateSites[m.Site] = true
 		}
 	}
-	full, failed := u.failures()
-	askedEnough := len(full) >= maxFullBoxes || len(failed)+len(waiting) >= maxFailedBoxes
+	refusals := 0
+	failures := 0
+	for _, err := range u.outcomes {
+		if declined(err) {
+			refusals++
+		} else if err != nil {
+			failures++
+		}
+	}
+	askedEnough := refusals >= maxFullBoxes || failures+len(waiting) >= maxFailedBoxes
 	if custody.Whole(hoped) || askedEnough {
 		return nil
 	}
-	// The first three are free, and so is one for each that had no room.
-	isRetry := len(u.outcomes)+len(waiting)-len(full) >= custody.FloorBoxes
+	// The first three are free, and so is one for each that declined.
+	isRetry := len(u.outcomes)+len(waiting)-refusals >= custody.FloorBoxes
 	if isRetry && !u.retries.spend() {
 		return nil
 	}
@@ -200,6 +208,7 @@ func (u *upload) failed(m roster.Member) bool {
 // candidate is what this upload has learnt of a box, for custody to choose by.
 func (u *upload) candidate(m roster.Member) custody.Candidate {
 	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
+	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box)
 	for asked, err := range u.outcomes {
 		if err == nil {
 			continue
@@ -208,7 +217,7 @@ func (u *upload) candidate(m roster.Member) custody.Candidate {
 			p.RuledOut = true
 		}
 		// Sites are cut off whole, and each silent box costs two seconds.
-		if asked.Site == m.Site && err != errFull {
+		if asked.Site == m.Site && !declined(err) {
 			p.Suspect = true
 		}
 	}

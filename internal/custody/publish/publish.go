@@ -51,7 +51,7 @@ type Publisher struct {
 
 // New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
-	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}}, aborts: make(chan struct{}, maxAborts)}
+	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}, faults: map[roster.Box]time.Time{}}, aborts: make(chan struct{}, maxAborts)}
 	p.spareChunks = make(chan struct{}, spareChunks)
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)

@@ -114,6 +114,9 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	if r.end(a, err) == object.NoRoom {
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})
 	}
+	if r.floor.Fault() != nil {
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, Fault: err.Error()})
+	}
 	return nil, err
 }
 

@@ -139,13 +139,22 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 		return r, fmt.Errorf("decode the receipt from %s: %v", to, err)
 	}
 	u.disks.correct(to, r)
+	if r.Fault != "" {
+		return r, fmt.Errorf("%w: %.200q", errFaulty, r.Fault)
+	}
 	if r.Full {
 		return r, errFull
 	}
 	return r, nil
 }
 
-var errFull = errors.New("the box has no room")
+var (
+	errFull   = errors.New("the box has no room")
+	errFaulty = errors.New("the box's disk is failing")
+)
+
+// declined reports whether a box has answered that its disk takes nothing. That is prompt, and says nothing of its site, or of any overload.
+func declined(err error) bool { return err == errFull || errors.Is(err, errFaulty) }
 
 func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

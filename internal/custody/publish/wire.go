@@ -47,6 +47,8 @@ type receipt struct {
 	Full       bool  `cbor:"2,keyasint,omitempty"`
 	// Taken says that a take succeeded. If not, the stage is as it was, and needs the bytes themselves.
 	Taken bool `cbor:"3,keyasint,omitempty"`
+	// Fault says why a disk that is failing took nothing. Full is set too, for a publisher that knows no better.
+	Fault string `cbor:"4,keyasint,omitempty"`
 }
 
 // An unstage is a KindUnstage request.
