@@ -189,3 +189,22 @@ func TestAKeptLoanOutlastsARestartAndEndsWhenTheCatalogueHasIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeptLoanOfAForgottenNameRevivesNoOldRecordWhenTheSettingsChange(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		_, late := n.thiefAndVictim()
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		forgotten := &object.Loan{AsOf: n.at(late).Position() + 100} // on terms that are not the box's own
+		for _, name := range []object.Name{"maps/a", "maps/never"} {
+			if err := n.at(late).Keep(name, forgotten); err != nil {
+				n.Fatal(err)
+			}
+		}
+		if kept, err := n.at(late).Kept("maps/a"); len(kept) == 0 && err == nil {
+			n.Error("it would serve a record that it has said is gone")
+		}
+		if _, err := n.at(late).Kept("maps/never"); err != nil {
+			n.Errorf("a name that it never had is refused: %v", err)
+		}
+	})
+}

@@ -48,10 +48,20 @@ func (l *Ledger) Kept(name object.Name) ([]object.Loan, error) {
 	switch {
 	case other < 0:
 		return loans, nil
-	case other == 0 && loans[0].Newest.Version > l.Position():
+	case other == 0 && l.isReplacedBy(name, &loans[0]):
 		return nil, object.Refuse(object.NotNow, "this box has yet to hear the settings that go with the newest version of %s; try again, or try another box", name)
 	}
 	return loans[:other], nil
+}
+
+// isReplacedBy reports whether a loan shows this box's record of a name to be old. One with no version does
+// if the box has the name as published: that has been deleted for so long that the lender has forgotten it.
+func (l *Ledger) isReplacedBy(name object.Name, loan *object.Loan) bool {
+	if loan.Newest.Version != 0 {
+		return loan.Newest.Version > l.Position()
+	}
+	own, found := l.Newest(name)
+	return found && !own.Deleted
 }
 
 func (l *Ledger) dropLoans(ctx context.Context) { l.loans.Run(ctx, l.replica.Await) }
