@@ -11,6 +11,8 @@ Drains, moves, rescues, the mending of rot and a trusted box's check of an unnam
 The asker still moves on, since a stolen box could claim progress for ever. It waits twice as long after each box that runs out of time, so that few
 fetch at once from a thin source. A copy whose sources go out of reach waits for as long as it has taken so far, up to a minute.
 
+The tester's case then had all 70 back after 306 s, and the link had carried 367 MB for their 350.
+
 **Test.** `TestAnEmptyDiskRefillsAtTheSpeedOfItsLinkHoweverThin` and `TestADrainToABoxOnAThinLinkEnds` in `internal/custody/repair`, and
 `TestACopyThatIsWellUnderWayOutlastsABreakInItsLink` in `internal/read/delivery`, fail without it. `TestACopyThatBringsNothingIsGivenUpAndBegunAgain` shows that silence still ends one.
 
