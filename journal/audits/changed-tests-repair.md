@@ -41,3 +41,10 @@ An independent tester judged the two changes in ec928e58.
   effect depend on lineages. `TestALineageLeavesRoomForOthersUnlessTheyAreAllSilent` demands the same six names of the leader, and fails if the limit is dropped or raised by one.
 - `custodytest` tests the limit in `view.Sponsor`, and no longer in `rename`: **as strict for every existing scenario.** A liar's `Sponsor` now passes the limit by, but no scenario with a thief reaches it.
   The harness is kinder than a real leader in one way: it takes the sponsor's word for who is silent, with no wait for a second request. On real boxes such drains ended within 20 s.
+
+## Stand-ins and a deleted directory
+
+An independent tester judged the changes in bfa9b127 and 1fa03700.
+
+- `TestRecruitsAreTheBoxThatLostItThenATrustedHoldersSiteMateThenANewSite`: **as strict.** It demands the old order when the missing holder is trusted, and the whole of the new one when it is not. It fails without the new rule.
+- `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain`: **as strict, and no longer narrow.** It deletes the folder that it only moved, and a twin deletes the whole data directory, with the same demands. Both pass.

@@ -31,3 +31,5 @@ A file in doubt takes room from demand copies. A version that was published with
 
 **Attack.** An independent tester copied three voters under 32 writers, put them back, and took the ledger from four holders. In three minutes none of 543
 acknowledged files was deleted everywhere, and 209 were set aside.
+
+**Attack.** An independent tester copied an ext4 image that held three voters, under 24 writers, and put it back, seven times. Every acknowledged version that the restored ledger lacked, and the image had a floor file of, was kept, and a late sign set those files aside. But [a volume that was away for 8 s](remount-drops-files-in-doubt.md) had them deleted or forgotten.

@@ -17,3 +17,5 @@ that, a record would have to say which name came by demand. No attempt was made.
 
 **Cost.** None where every box is trusted. Otherwise two distant crowds share one moving floor copy, where each could have had its own, and it moves only for a clear majority of both. Their clones are as before.
 A version whose dead holder has not been revoked follows no ordinary box. A claim may be two notices. A holder on an earlier build still follows any claim.
+
+**Attack.** An independent tester read steadily at honest ordinary boxes, with `--idle-after 10s`. Demand from one site drew a floor copy within 14 s, 36 times of 36, and equal demand from two sites drew none. None of 15 versions whose dead holder had not been revoked drew one in 90 s, which misses the contract's 60 s; with it revoked, all did.

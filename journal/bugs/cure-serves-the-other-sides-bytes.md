@@ -12,3 +12,5 @@
 Both fail without the fix.
 
 **Cost.** 32 bytes of memory for each version that has a demand copy, and for each chunk in memory.
+
+**Attack.** An independent tester read the code for other state that goes by a bare number, and found [an origin's validators](cure-keeps-the-other-sides-validators.md): after the cure, on real boxes, 23 of 24 names kept their old bytes, unmarked. That case passes since its fix. The cache's test fails without the check of the root.

@@ -11,3 +11,5 @@
 **Test.** `TestThreeCopiesInOneSiteAreStillShortAfterARestart` and `TestThreeNamesOfTwoLineagesAreStillShortAfterARestart` in `internal/custody/repair`, which fail without the fix.
 
 **Cost.** Three look-ups in the roster for each copy, when it is bound.
+
+**Attack.** An independent tester ran the case again, and all 30 versions were in two sites 10 s after the new one joined. Among ten boxes that were killed in pairs, emptied and restarted, 120 versions came back to three copies in two sites each time. Both tests fail without the fix.

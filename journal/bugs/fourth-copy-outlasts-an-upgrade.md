@@ -11,3 +11,5 @@
 **Test.** `TestADisputeEndsThoughOneSideWasNamedOnABuildFromBeforeLineages` in `internal/custody/repair`, which fails without the fix. It was not tried with real old builds.
 
 **Cost.** A few more entries for each dispute, and one an hour for as long as a rival won't move.
+
+**Attack.** An independent tester read the change, and found no fault: a dispute that never ends costs a request each time, with a backoff that grows to an hour. The test fails without that request. No upgrade was run.

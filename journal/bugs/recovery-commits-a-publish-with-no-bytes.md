@@ -17,3 +17,5 @@ takes a version away without leaving a deletion.
 **Test.** `TestAPublishThatARecoverySalvagedPushesOutNoEarlierVersion` in `internal/ledger`, which fails without the fix. `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` is expected to fail.
 
 **Cost.** One more entry in such a recovery. Those names keep their old versions until they are next published.
+
+**Attack.** An independent tester ran the case twice, and every name was readable. With the files in doubt deleted first, 42 names in one run of two gave the version before, marked stale, and none lost its acknowledged bytes. But older versions that the lost voters had released now stay in the catalogue, so `status` reported 97 to 244 versions as lost in all four runs.

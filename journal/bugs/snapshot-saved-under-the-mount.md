@@ -12,3 +12,5 @@
 `TestABoxWhoseDataDirectoryIsDeletedUnderItKeepsALedgerAgain` in `internal/box` shows that a whole directory that is deleted is still taken for a lost disk.
 
 **Cost.** One more system call for each such file. A snapshot that is refused may leave its unfinished file under the mount. Compiled services and borrowed records are still written by path.
+
+**Attack.** An independent tester read the change, and found no fault in it. Real voters whose data directories were displaced for 8 to 12 s went on afterwards, but no snapshot or S3 part was sent to them meanwhile.

@@ -16,3 +16,5 @@ and may be the stolen one. To count one box of each site was weighed and not tri
 **Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` is expected to fail.
 
 **Cost.** A dead ordinary box's copies leave its site, and come back only by demand or to even the disks out. During an upgrade an old holder and a new one may choose different stand-ins, which the lot settles.
+
+**Attack.** An independent tester tried only honest boxes, nine ordinary and one trusted, and killed two at a time, three times. All 120 versions were whole again in 47 s, had exactly three copies within 37 s of the boxes' return, and then the ledger was quiet. The test fails without the fix.

@@ -24,3 +24,5 @@ that one copy, which no challenge can prevent, since it can fetch the bytes to o
 
 **Attack.** An independent check read the count against `move.pml`. Each witness must be named and not resigning when it answers, as there. Its name
 must have spread both before the count and after it, which is no weaker.
+
+**Attack.** An independent tester had two holders repair 200 and 150 versions of 400 KB through one link of 4 Mbit/s, with 10 and 23 boxes to choose from. Both repairs ended, in 384 and 282 s, against 323 s each without the wait of 15 s. With it or without, the link carried 1.7 to 2 times the versions' bytes.

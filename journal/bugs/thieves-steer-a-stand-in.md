@@ -12,3 +12,5 @@ And the hash was of both boxes that stay, one of which the thief could swap for 
 **Test.** The three tests in `internal/custody/rules/odds_test.go`, which fail without the fix.
 
 **Cost.** None where every box is trusted. Otherwise one copyset's versions may go to two stand-ins and not one, since their names are in different orders. That makes more copysets. It was not measured.
+
+**Attack.** An independent tester ran no thief. Among honest ordinary boxes, repairs still ended at exactly three copies, in three rounds of kills. `TestThievesGainNothingByWhichOfThemHolds` fails when the key takes in the last name.

@@ -11,3 +11,5 @@
 **Test.** `TestAReleaseThatAnEarlierBuildMadeAndGaveAnExpiryIsNoOlderThanTheUpgrade` in `internal/ledger/catalog`, which fails without the fix. The case passes.
 
 **Cost.** Such a release lasts one whole period from the upgrade. Each tick reads one row for each bucket that has an expiry. A leader of the earlier build still deletes early.
+
+**Attack.** An independent tester set an expiry of 330 s in the middle of an upgrade from `903b918`, on real boxes. The unchanged file was there 325 s after the last deploy, and gone at 358 s. The test fails without the fix.
