@@ -19,7 +19,11 @@ Seed 46528 still showed it with that fix, on a busy machine: 5 reads at one box.
 - A read that joined a search with older evidence made another after it. Now only searches whose evidence is as new are merged.
 - A question keeps the longest time that late answers have given it, and the read went by the present one. Now a read always has time for one search.
 
-**Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its last two without the second.
+**Open.** The seed was then replayed with its 100 boxes on three cores, which were starved throughout. Of 42,702 reads in cuts, 3 broke the promise, and none was traced.
+One was refused after 8.6 s with its version's plain bytes on the box. By reading, a read whose time was up could turn to an older version, and not to another encoding. Now it can.
+Another was refused after 8.7 s, half a second into a cut, with an older version on its side. The third got the right version after 16 s. The seed has not been replayed since, and no test shows those two.
+
+**Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its next two without the second.
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s, and over 10 s if answers are queueing for half a second or more.

@@ -140,3 +140,21 @@ func TestAReadOutlastsASearchThatLateAnswersHaveLengthened(t *testing.T) {
 		}
 	})
 }
+
+// The holders of the compressed bytes are heard, and there is no sign of a cut, so the fetch takes all of the read's time.
+func TestAReadWhoseTimeIsUpTakesTheSameVersionInAnotherEncoding(t *testing.T) {
+	l := line(3, 1)
+	l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
+	scenario(t, l, func(r *rig) {
+		zipped := r.publish("b/times.gz", kb, "b0", "c0")
+		text := r.publishBytes("b/times", []byte("plain"), object.Encoded{Gzip: zipped.Version}, "a0")
+		time.Sleep(time.Hour)
+		lastAnswer := time.Now().Add(version.ScoutAfter - time.Millisecond)
+		r.world.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			return from != "a0" || m.Kind == peer.KindHave && time.Now().Before(lastAnswer)
+		})
+		if o := r.try("a0", api.Query{Name: text.Name, Encoding: object.Gzip}); o.err != nil || o.wait >= version.VisibleIn {
+			t.Errorf("after %v: %v", o.wait, o.err)
+		}
+	})
+}

@@ -374,14 +374,15 @@ func candidate(q Query, c Catalog, newest object.Record, v object.Version) (obje
 	return object.Record{}, false
 }
 
-// mayFallBack reports whether a read whose time is up may still turn to an older version. Cuts can make the first
-// fetch use all of that time, so a read is always allowed one search, and an older version that a search has found.
+// mayFallBack reports whether a read whose time is up may still turn to an older version, or another encoding. Cuts can make the first
+// fetch use all of that time, so a read is always allowed one search, and what else a search has found.
 func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
+	hasOtherWays := e.Stalled || missed.Encoded != object.Encoded{}
 	if s := e.Search; s != nil {
-		return s.Found != 0 && (s.Found < missed.Version || e.Stalled)
+		return s.Found != 0 && (s.Found < missed.Version || hasOtherWays)
 	}
 	_, hasOlder := Older(q, c, missed)
-	return (hasOlder || e.Stalled) && !e.Sought
+	return (hasOlder || hasOtherWays) && !e.Sought
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
