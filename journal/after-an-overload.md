@@ -77,7 +77,7 @@ So a refusal is now excused for 2 s after the limit has gone. That fails such a 
 
 ## Left open
 
-- **The simulated overload still fails, on recovery: 35 s of the 30 allowed.** The requests that queue to be taken up are a backlog too, and it lasts until
+- **The simulated overload still fails, on recovery: 40 s of the 30 allowed, among 150 boxes.** The requests that queue to be taken up are a backlog too, and it lasts until
   their clients give up. A real port has room for some 6,800 connections, which the simulation doesn't model. (Among 30 boxes the backlog is gone in 25 s, and one later step had 43 ms against a limit of 42.)
 - Only the fast path is rationed, so a flood over HTTP/2 or at the S3 port is not.
 - No real run has been seen to fall behind the ledger for want of rationing, nor is it known whether any of these runs began it.

@@ -53,6 +53,11 @@ excuses such a read for all of its 30 s. A box that never resumes a shed read pa
 `visible` 7,538 times under the old rule. `TestPatientReadsThatWereShedAddNothingToTheOverloadAndEndWithIt` does catch that box. To excuse only the first 2 s
 after the limit would cover those 11. The charge for a dropped request, in the same commit, is stricter. No run had 150 boxes.
 
+**Its replacement (6d6d6dda): sound, and as strict as the promise allows.** Another tester judged it, by reading and by [its author's figures](../after-an-overload.md#the-prices-once-more).
+It differs from the old rule only in excusing a refusal for 2 s after some read has ended under the gate's limit. That covers the 11 reads above, and fails the box that never
+resumes a shed read 6,615 times, where the old rule did 7,538. An old or wrong answer is still never excused, and the load, the seed and the 30 s for recovery are the same.
+In those 2 s it excuses any refusal, and not only that of a read which was shed. No run of it among 150 boxes is on record, where the old rule had failed 37 reads.
+
 **[`TestRunawaysAreStoppedAndTheirPublisherCanSeeWhy`](../bugs/runaway-test-flake.md): the old test was wrong, and the new one is slightly weaker.** Either
 limit may come first, so a 504 is a right answer. It still fails, after 90 s, if the memory limit is never the reason given. It would now pass a limit that
 stops the module only now and then.

@@ -24,3 +24,25 @@ leaves a box that is out of touch". That fails if `watch` keeps to its first box
 
 Another read two more. `TestAClientMayPauseInTheMiddleOfAnUpload` is stricter: it pauses for 59 s, where it was 40. So is
 `TestABoxThatHasJustRestartedDoesNotGoOnWithADownloadThatItHasForgotten`, which keeps its demands and adds a name that was published more than once.
+
+## The outside check's judge
+
+Someone who didn't write commit 73e15a2c read it, and judged planted records with the judge before it and after. No real record was judged again.
+**It is stricter in most of [what it changed](outside-check.md#what-changed-in-the-judge), but not as strict in two cases.**
+
+- **`joined` is weaker for S3.** It holds the file to the version of its last range, where it was its `HEAD`'s. So a download whose ranges are all of another version
+  than its `HEAD` passes: a later one across a heal, or even an earlier one. The older judge failed three such planted records, and the newer passes all three. A replay of seed 46528
+  was failed for just that. Such a file is still one whole version. To allow only a later version, published during the download or in the 10 s before it,
+  fails all three again, and passes the judge's own tests.
+- **A failed try can be taken for the published upload.** Unless a repair or a move has numbered a file, the judge picks the upload whose files last longest.
+  So if a version is released before its failed try's files go, it judges the wrong files. A planted refusal in a cut, with the version's own copy in reach,
+  failed `old-served` before, and now passes. It takes a put that was sent twice, and a release within about a minute.
+
+Every other change to an older rule only narrows an excuse. Each row of that table has a planted violation that the older judge misses, but that of
+the parts, whose requests were not recorded before. The load and the faults were only added to, though a seed no longer gives its clients the same draws.
+
+**Each of the ten new rules can fail:** each has a planted violation that is found. Only `in-parts` has failed on real boxes. Three gaps are left, and the older judge had them too.
+
+- `saved` is content with any one of a content's uploads. A deploy that sends a file again, and is acknowledged with two copies of it, passes if an earlier release has three.
+- A version whose own files are all deleted passes, if a failed try's three stay to the end.
+- `bounded` judges only a rider who was given headers, so one who is turned out before that passes. By reading, so does a box whose memory could not be read.

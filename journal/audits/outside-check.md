@@ -170,14 +170,14 @@ of those rest on few trials: 36 traced publishes, and three each of floods, sile
 
 ### What changed in the judge
 
-Nobody but their author has yet checked these changes. Each narrowing has a planted violation that the older judge misses.
+[An independent check](changed-tests-tools.md#the-outside-checks-judge) found two cases in which these changes blame less than they should. Each narrowing has a planted violation that the older judge misses.
 
 | before | now |
 | --- | --- |
-| A copy was known by its bytes. A failed try's files counted as the version's, and a file that was deployed twice was owed to nobody. | Files are told apart by their upload. Each published upload must have its own floor, and a failed try's files must go. This is the one change that also blames less: the false alarms of seed 32062 are gone, and 15 like them in seed 2642. |
+| A copy was known by its bytes. A failed try's files counted as the version's, and a file that was deployed twice was owed to nobody. | Files are told apart by their upload. Each published upload must have its own floor, and a failed try's files must go. This change also blames less: the false alarms of seed 32062 are gone, and 15 like them in seed 2642. |
 | A publish might count a copy that had rotted before it began. | Only one that the check destroyed meanwhile. |
 | A release that went unanswered freed its version from every rule. | Not if the version is still listed in the end. |
-| Any splice over S3 near a publish was excused, and for the rest of the run if that publish had no acknowledgement. | None is. |
+| Any splice over S3 near a publish was excused, and for the rest of the run if that publish had no acknowledgement. | None is. But an S3 download that is all of one version now passes, though that is not its `HEAD`'s. |
 | No refusal of a download in parts was judged. | Each request is a read like any other. A part may be refused only if its box may have heard of a later version. |
 | A refusal was excused past any deletion that had a version after it. | Only if the box may have heard of that version. Seed 6393 has 11 refusals past a release by the newer judge, and not 5. |
 | A running box might hang up without a word, if no version was owed. | It may not. |
