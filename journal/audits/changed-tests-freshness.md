@@ -60,3 +60,20 @@ An independent tester judged two changed helpers.
 An independent tester judged `TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts`, which replaced `TestABrowserThatWasMistakenForSuchAJarIsGivenPartsAgain`.
 **It is stricter for browsers.** The old test demanded the mistake itself. The new one has the same cookies and the same browsing, demands that six answers in flight lose nothing, and fails without the fix.
 **One check was lost.** If `setSeen` no longer ends the receipt of a jar that brought its parts back, the old test fails, but now no test of the package does. That line now serves only a client that gives the name of curl.
+
+## The jar without its spare, and the clients
+
+An independent tester read each of these changes, and planted the bugs that are named.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestNorDoesItWhenARecoveryHasGivenAVersionUp` | A client that has lost a name had to be given a listing of another folder. Now it must be given a file there, and the listing only once it has seen the name again. | **Looser about refusals, and as strict about wrong answers.** That refusal is the recorded cost of [the fix](../bugs/new-epoch-hides-a-lost-version.md). |
+| The model of curl in `jar_test.go` | Cookies of one second expire, only 50 headers are heeded, the oldest 150 cookies are sent, and a request that is cut short shows nothing. | Fair to the new design. It always sends the whole when it has too many cookies, which real curl need not. |
+| `TestAJarThatBringsEndedPartsBackAndLeavesCookiesOutForgetsNothing`, `…NeverHasMoreCookiesThanCurlSends` | Moved, with the same text. | The same limits. A refused request would now escape their check, but neither has one. Both pass if parts are not emptied, which four other tests catch. |
+| `TestABrowserWhoseLateAnswersHaveBroughtEveryPartBackIsStillGivenParts` | It counts 48 cookies, where it looked for the receipt. | As strict: it fails if such a jar is given no more parts. |
+| `TestACookieOfOneLedgerDoesNotPassForAnothersOfTheSameEpoch`, `TestNothingOfANewEpochHidesAVersionThatWasGivenUp`, `TestSimpleJarsThatSendOneRequestAtATime…` | More kinds of jar. The first takes the place of the known issue for a jar of one cookie. | Stricter. The first fails without the marks. |
+| `TestAReleaseThatWasGivenUpHoldsItsBucketBackUntilTheNext`, `TestTwoRecoveriesIntoOneEpochAreToldApart` | They ask the methods that replaced the old ones. | As strict, and the second checks more. |
+| The known issues of parallel curl, a lost name seen again, a subfolder known by a name below it, a given-up fallback's tag, a lent release's redirect, and two versions of one second | Each now fails where it was skipped. | Stricter. The first has 58 workloads of up to 399 polls for one of 300, and the last is a row of the table above it. |
+| `TestASitesHeadersReplaceThePublishersOnEveryWayToAFile` | It revalidates with the host name's tag, and not the `PUT`'s. | As strict about a 304's headers. The 304 for the other tag was [the bug](../bugs/rollback-leaves-a-header.md). |
+| "a redirect may go back to an older target…" in `client/js` | The box answers by path, since a redirected read is made twice. | As strict: it fails if the client takes an older version. |
+| `TestAnOriginsRedirectKeepsTheLinkInsideTheBucket`, `statusByDate`, and the fake histories | Named fields, an optional argument, and the interface's new methods. | No check changed. |

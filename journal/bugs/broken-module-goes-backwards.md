@@ -11,3 +11,6 @@
 **Test.** `TestAClientThatHasSeenANewModuleFailIsNotGivenTheOldOne` in `internal/service`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester replaced a service with junk, then with an empty module, and then deleted it, calling it at four boxes each time. A cut-off box refused
+all twelve answers' cookies and numbers, and still ran the old version for a client with neither.

@@ -11,3 +11,5 @@
 **Test.** "a stale mark that only a browser's cache still has is not passed on" in `client/js`, which fails without the fix. The tester's script passes.
 
 **Cost.** One more round trip for each stale read in a browser. A script that uses `fetch` by itself still sees the kept mark.
+
+**Attack.** An independent tester read the change, and ran the first script again in Chromium. Neither found anything.

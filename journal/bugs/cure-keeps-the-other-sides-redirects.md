@@ -11,3 +11,5 @@
 **Test.** `TestTheRulesOfAHistoryThatWasGivenUpAreNotTakenForThoseAtTheSamePosition` in `internal/frontend/web`, which fails if they are known by position. The case passes.
 
 **Cost.** A read at a site with rules compares up to 48 KiB.
+
+**Attack.** An independent tester read the change, and found nothing. On real boxes each of several deploys changed the rules at once; two ledgers were not tried.

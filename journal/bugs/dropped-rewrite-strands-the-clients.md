@@ -15,3 +15,6 @@ The 404 could have the release's number. But a stand-in that came back unchanged
 `TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` is expected to fail.
 
 **Cost.** None.
+
+**Attack.** An independent tester changed the rule in other ways on real boxes. Both clients were still stranded when it was pointed at an object that had been put
+earlier, or at a missing file. So was the JavaScript client when it was dropped in a bucket with an origin.

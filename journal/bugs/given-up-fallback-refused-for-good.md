@@ -15,3 +15,6 @@ they have the same records, and their clients send the same request. The second 
 **Test.** `TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` in `internal/frontend/web`, which fails without the fix. `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` is expected to fail.
 
 **Cost.** A route's tag is no longer spelt as the fallback's own, though the two still match. A box of an earlier build is bound by such a tag, but answers it with 200 in place of 304.
+
+**Attack.** An independent tester had a real recovery give up a fallback, a page's new version and a new page. Each tag and number was refused, and once the fallback was
+published again only the route's tag was served. Its test fails without the suffix.

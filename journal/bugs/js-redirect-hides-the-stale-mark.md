@@ -11,3 +11,6 @@
 **Test.** "a read is stale if a redirect on its way was" in `client/js`, and `TestAScriptMayAskForARedirectThatIsNotFollowed` in `internal/frontend/web`, which fail without the fix.
 
 **Cost.** A redirected read makes each of its requests twice, though it takes the bytes once. A box of an earlier build ignores the query, and its mark stays hidden.
+
+**Attack.** An independent tester followed chains, fragments and queries with Node on real boxes, and all were right. But the fix broke a site whose `_headers` has its
+own `Access-Control-Expose-Headers`: in Chromium, from another origin, the client could not see `Location`, fetched `null`, and gave the home page as the file.

@@ -11,3 +11,5 @@
 **Test.** `TestAListingDoesNotLackANameOnlyBecauseItsBoxIsBehind` in `client`, which fails without the fix.
 
 **Cost.** A new header, which a box of an earlier build doesn't send. A listing at a box that is behind the client takes another try.
+
+**Attack.** An independent tester read the change, and saw its test fail without it. It was not tried on real boxes.

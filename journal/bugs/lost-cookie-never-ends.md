@@ -13,3 +13,5 @@ So it still bounds reads of those names, but holds back no listing.
 
 **Cost.** A box of an earlier build takes a settled position for a dropped one. Positions that had been folded, as when more than about 60 names were lost, name nothing and are never settled.
 Nor is a name that comes back only in a release.
+
+**Attack.** An independent tester read the change, and found no way to unbind a name by settling it. Its test fails if nothing is settled. It was not tried on real boxes.

@@ -41,3 +41,6 @@ Services that list, in any bucket, give 503 to a client that has lost a name whi
 **Attack.** An independent tester ran four kinds of jar, two of which keep one cookie, through real recoveries, and each was refused a lost page,
 deletion and release after reading 400 other names. But at a site with a fallback a given-up page got the fallback, once the client had read on or the
 fallback was published again. And between two ledgers of one epoch, a name that only the other had got 404; listings were not tried.
+
+**Attack.** An independent tester later had 18 cookie files of real curl see twelve versions that a recovery gave up, and then read 600 names with 1 to 300 in flight.
+None was given a version before those, though each was served other names. Eight killed leaders made no jar take its ledger for another; two real ledgers were not tried.

@@ -20,3 +20,8 @@ The tester's script passes, as do those of the bugs before it, with real curl an
 every name that has not been published since, until it forgets its cookies. Of 400 new names, real curl was refused none with 1, 5, 13 or 50 in flight, and about 95 with 300.
 Under another name it was refused one read, or one batch, once. A cookie file that earlier builds had filled is refused for a few seconds. Their spare is honoured, and merged away.
 A box of an earlier build sees the shared position only in the one cookie that has everything.
+
+**Attack.** An independent tester ran ten kinds of client, with cookies, tags or numbers, through cuts and killed leaders, on this build and on a mix with the one before:
+none went backwards in some 53,000 answers, where a client that kept nothing did 610 times. But after `curl -Z` had been given the shared position, the one cookie that
+has everything could lack it and was no longer kept up, so a cut-off box of the earlier build took 7 such jars of 34 backwards. With 150 in flight, 317 reads of 600 were
+refused in one run.

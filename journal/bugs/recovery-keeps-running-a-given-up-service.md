@@ -12,3 +12,5 @@ What is known of modules is kept by the hash too.
 **Test.** `TestAModuleThatARecoveryHasGivenUpIsNoLongerRun` and the test after it in `internal/service`, which fail without the fix. The tester's script passes, in both its forms.
 
 **Cost.** One more look at the catalogue for each call while a new version compiles.
+
+**Attack.** An independent tester read the change, and ran the first script again with one recovery. Neither found anything.

@@ -12,3 +12,5 @@ If that box had a shorter version, the read failed with 416.
 **Test.** `TestAResumeAtASiteThatIsBehindCostsOnlyATry` in `client`, which fails without the fix. The tester's script passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester read the change and ran the first script again, and found nothing. Its test fails without the `If-Range`.

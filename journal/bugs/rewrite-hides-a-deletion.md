@@ -14,3 +14,6 @@ the fallback's own number gets that 404. The Go client resumes only under the sa
 and one in `client/js`, which fail without the fix. The tester's script passes.
 
 **Cost.** A new header. Tidewater's clients get no stand-in for a deleted name until that is published again, or the deletion forgotten. Another client that sees the stand-in first must send the deletion's number, and not the stand-in's.
+
+**Attack.** An independent tester ran the first script again, which passes, and saw the box's test fail without the header. By reading, a site whose `_headers` has its
+own `Access-Control-Expose-Headers` hides that header from a script on another origin.

@@ -12,3 +12,6 @@
 `TestASitesHeadersReplaceThePublishersOnEveryWayToAFile` revalidated with the tag of the `PUT`, which now gets 200 there. It uses the tag that the host name gave.
 
 **Cost.** Those tags are ten characters longer, and such objects are sent again once after each change to `_headers`. A box of an earlier build gives no 304 for such a tag.
+
+**Attack.** An independent tester revalidated with the new tags, plain and compressed, at cut-off boxes of this build and the one before, and never went backwards. But
+Chromium still kept the header on a file that a release had dropped, and on an object that was read under `/-/signed/`, whose tags have no such hash.

@@ -30,3 +30,6 @@ date in `If-Unmodified-Since`. In a bucket that keeps one version, that is every
 
 **Attack.** An independent tester revalidated by date on real boxes after 36 quick overwrites: at any of three boxes, across
 a deletion, and in a bucket that keeps one version. None got a 304.
+
+**Attack.** An independent tester later overwrote a name 30 times more, at once after reading its date, and released the earlier version in half of those.
+`If-Modified-Since` got 200 and `If-Unmodified-Since` 412 every time.

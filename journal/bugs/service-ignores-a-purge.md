@@ -11,3 +11,6 @@
 **Test.** "is seen by a service, though nobody reads the name itself" in `TestAPurge`, in `lab/e2e/buckets`, which fails without the fix. The tester's script passes.
 
 **Cost.** A service that opens an overdue file waits up to a second for its origin, as a reader does.
+
+**Attack.** An independent tester found that the fix made a service depend on its origin's speed, since the waits add up and count against its 5 s. One that opened 40
+overdue files got 504 from an origin that took 0.2 s, and one that opened 12 from an origin that hung. The build before answered both in 0.02 s.

@@ -11,3 +11,5 @@
 **Test.** `files_test.go` in `internal/service`, whose two tests fail without the fix. The tester's script passes.
 
 **Cost.** A long listing makes seven more, small, reads of the catalogue.
+
+**Attack.** An independent tester ran the first script again, and had a service walk 25 random trees with a third of their 873 keys deleted. No listing lacked anything.

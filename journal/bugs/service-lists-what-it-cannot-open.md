@@ -11,3 +11,6 @@
 **Test.** `TestWhatIsListedCanBeOpenedAndToldApart` in `internal/service`, which fails without the fix. The tester's script passes.
 
 **Cost.** A program that keeps to one device, as `find -xdev` does, enters no subfolder.
+
+**Attack.** An independent tester had a service walk 25 random trees on real boxes, with folder markers, objects that hide folders, and deletions. It was shown exactly
+the files that it should be, and could `stat` every entry.
