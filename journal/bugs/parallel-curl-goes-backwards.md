@@ -22,6 +22,6 @@ Under another name it was refused one read, or one batch, once. A cookie file th
 A box of an earlier build sees the shared position only in the one cookie that has everything.
 
 **Attack.** An independent tester ran ten kinds of client, with cookies, tags or numbers, through cuts and killed leaders, on this build and on a mix with the one before:
-none went backwards in some 53,000 answers, where a client that kept nothing did 610 times. But after `curl -Z` had been given the shared position, the one cookie that
+none went backwards in some 61,000 answers, where a client that kept nothing did 610 times. But after `curl -Z` had been given the shared position, the one cookie that
 has everything could lack it and was no longer kept up, so a cut-off box of the earlier build took 7 such jars of 34 backwards. With 150 in flight, 317 reads of 600 were
 refused in one run.
