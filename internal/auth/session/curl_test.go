@@ -138,3 +138,17 @@ func TestACurlThatGivesAnotherNameIsFoundOutOnce(t *testing.T) {
 		t.Errorf("it was refused %d times, and has %d cookies", c.refused, len(c.cookies))
 	}
 }
+
+// A box of an earlier build understands the whole, and not the part that covers every name.
+func TestTheWholeIsToldOfWhatOnlyTheSharedPositionCovered(t *testing.T) {
+	var early Versions
+	early.Note("a/first", 700)
+	names := Jar{network: network}
+	shared := table{width: 1}.with(everythingKey, 1024).join()
+	c := &client{isCurl: true, cookies: []string{names.name("") + "=" + string(early), names.nameOf(shared) + "=" + string(shared)}}
+
+	c.ask("b/fare", 1000)()
+	if whole := c.jar().whole; whole.Highest() < 1000 {
+		t.Errorf("the whole has seen nothing beyond %d", whole.Highest())
+	}
+}

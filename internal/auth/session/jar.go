@@ -144,7 +144,8 @@ func (j *Jar) SetCookies() []string {
 	if lost != "" && lost != j.lostAsSent {
 		headers = append(headers, j.set(j.name(lostSuffix), lost))
 	}
-	if news == "" && len(headers) == 0 {
+	// A part may cover what the whole doesn't, and an older box may not understand that part.
+	if news == "" && len(headers) == 0 && j.uncoveredBy(j.whole) == "" {
 		return nil
 	}
 	whole := j.set(j.name(""), j.newWhole(lost))
@@ -212,11 +213,16 @@ func (j *Jar) news() Versions {
 	if len(j.parts) == 0 {
 		return j.Shown
 	}
+	return j.uncoveredBy(valuesOf(j.parts)...)
+}
+
+// uncoveredBy is what none of some values covers of what is shown.
+func (j *Jar) uncoveredBy(values ...Versions) Versions {
 	shown := j.Shown.split()
 	news := table{width: shown.width, cells: shown.cells}
 	for key, version := range shown.eachPair {
-		covers := func(p part) bool { return p.value.split().position(key) >= version }
-		if !slices.ContainsFunc(j.parts, covers) {
+		covers := func(v Versions) bool { return v.split().position(key) >= version }
+		if !slices.ContainsFunc(values, covers) {
 			news = news.with(key, version)
 		}
 	}
