@@ -52,6 +52,8 @@ type Query struct {
 	OnlySettings bool
 	// Patience is how long the client would rather wait than be refused, or broken off, while no copy can be reached.
 	Patience time.Duration
+	// RefreshBy, if set, is when the read stops waiting for an origin to confirm an overdue copy, and takes that, marked stale.
+	RefreshBy time.Time
 	// Interim, if set, is how a patient client is told that its read is in hand.
 	Interim Interim
 	// Proof matters only in a private bucket.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
@@ -19,6 +20,8 @@ const (
 	maxListed = 50_000
 	// maxQuestions bounds the rest of that work: it allows for reading a gigabyte.
 	maxQuestions = 4096
+	// originWait is how long into a call its files may wait for an origin. The waits count against the call's time, and it may open many.
+	originWait = time.Second
 )
 
 // files is /objects for one call. Its reads are ordinary reads at this box, on the client's behalf.
@@ -29,6 +32,8 @@ type files struct {
 	seen, shown session.Versions
 	lost        session.Lost
 	stale       bool
+	// refreshBy is when the call stops waiting for its bucket's origin.
+	refreshBy time.Time
 	// newest is the highest version that the call has come across, deletions included.
 	newest object.Version
 	// opened is the first few files that the call opened.
@@ -100,8 +105,9 @@ func (f *files) isOnlyAFolder(name object.Name) bool {
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
 	query := api.Query{
-		Name: name,
-		Peek: q.Op == guest.Stat,
+		Name:      name,
+		RefreshBy: f.refreshBy,
+		Peek:      q.Op == guest.Stat,
 		Span: func(r object.Record) object.Span {
 			offset := min(max(q.Offset, 0), r.Size)
 			return object.Span{Offset: offset, Length: min(guest.WindowBytes, r.Size-offset)}

@@ -83,7 +83,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	}
 	defer s.leave(h)
 	v, stale, err := s.versionFor(ctx, h, c)
-	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen, lost: c.Lost}
+	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
 	if err != nil {
 		return files.noService(c.Name, v, stale, err)
 	}

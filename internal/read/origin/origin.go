@@ -162,7 +162,7 @@ func (r *Reader) backs(q *api.Query) bool {
 // What the origin said stands in only for the ledger's 404, so it takes no client back from a version.
 func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error) {
 	for range maxFetches {
-		v, stale, err := r.consult(ctx, q.Name)
+		v, stale, err := r.consult(ctx, q.Name, q.RefreshBy)
 		if err != nil {
 			return api.Answer{}, err
 		}
@@ -192,7 +192,7 @@ func (r *Reader) meantToBeMissing(name object.Name) bool {
 
 // consult has a name brought up to date, if it is due. stale says that this failed, and that there is a copy to fall back on.
 // The verdict has a Version only if the read must wait for that one.
-func (r *Reader) consult(ctx context.Context, name object.Name) (v verdict, stale bool, err error) {
+func (r *Reader) consult(ctx context.Context, name object.Name, refreshBy time.Time) (v verdict, stale bool, err error) {
 	q := r.questionOf(name)
 	rec, known := r.cfg.Ledger.Newest(name)
 	if known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
@@ -200,7 +200,7 @@ func (r *Reader) consult(ctx context.Context, name object.Name) (v verdict, stal
 	}
 	in := r.asked.about(q, rec.Version, r.ask)
 	if known && !rec.Deleted {
-		v, err = in.awaitBriefly(ctx)
+		v, err = in.awaitBriefly(ctx, refreshBy)
 		if err != nil {
 			return verdict{}, true, nil
 		}

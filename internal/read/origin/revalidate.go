@@ -38,14 +38,17 @@ func (in *revalidation) await(ctx context.Context) (verdict, error) {
 	}
 }
 
-// awaitBriefly is await for a reader who has a copy to fall back on.
-func (in *revalidation) awaitBriefly(ctx context.Context) (verdict, error) {
+// awaitBriefly is await for a reader who has a copy to fall back on, and may have a deadline of its own.
+func (in *revalidation) awaitBriefly(ctx context.Context, deadline time.Time) (verdict, error) {
 	select {
 	case <-in.done:
 		return in.verdict, in.err
 	default:
 	}
-	ctx, cancel := context.WithDeadline(ctx, in.patientUntil)
+	if deadline.IsZero() || in.patientUntil.Before(deadline) {
+		deadline = in.patientUntil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	return in.await(ctx)
 }

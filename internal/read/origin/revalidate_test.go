@@ -27,3 +27,18 @@ func TestAFailureStandsOnlyBrieflyHoweverLongItsAnswerMightHaveBeenKept(t *testi
 		}
 	})
 }
+
+func TestAReaderWhoseTimeIsUpTakesItsCopyAndLeavesTheRefreshToGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newInquiries().about(question{name: "old/map"}, 0, func(context.Context, question) (verdict, error) {
+			time.Sleep(200 * time.Millisecond)
+			return verdict{For: time.Hour}, nil
+		})
+		if _, err := in.awaitBriefly(t.Context(), time.Now()); err == nil {
+			t.Error("it waited for the origin")
+		}
+		if _, err := in.awaitBriefly(t.Context(), time.Time{}); err != nil {
+			t.Errorf("a reader with time to wait got %v", err)
+		}
+	})
+}
