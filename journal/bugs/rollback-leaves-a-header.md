@@ -6,7 +6,7 @@
 
 **Cause.** A 304 can't take a header away. A release's own files get new versions when the rules change, but other objects keep theirs.
 
-**Fix.** At a host name, the `ETag` of such an object ends in a hash of `_headers`, if there is one. `If-None-Match` holds only if that is the same. `If-Match` and `If-Range` ignore it.
+**Fix.** At a host name, [an `ETag`](header-stays-on-dropped-and-signed.md) ends in a hash of `_headers`, if there is one. `If-None-Match` holds only if that is the same. `If-Match` and `If-Range` ignore it.
 
 **Test.** `TestACopyThatCameWithOtherHeadersIsSentAgain` in `internal/frontend/web`, which fails without the fix. The case passes in Chromium.
 `TestASitesHeadersReplaceThePublishersOnEveryWayToAFile` revalidated with the tag of the `PUT`, which now gets 200 there. It uses the tag that the host name gave.

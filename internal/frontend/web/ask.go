@@ -37,6 +37,8 @@ type ask struct {
 	redirect *rules.Route
 	// headers are what the site's rules add to the answer.
 	headers []rules.Header
+	// headersMark stands for the host name's _headers, which hold under /-/signed/ too.
+	headersMark string
 	// The request's headers, empty when absent.
 	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
 }

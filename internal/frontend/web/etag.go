@@ -18,7 +18,7 @@ const tagRootBytes = 4
 const fallbackSuffix = "-f"
 
 // headersPrefix begins the part of a tag that says which _headers its answer had. A 304 can't take a header away, so a copy
-// that came with other rules is sent again. A release's own files need none: they get new versions when the rules change.
+// that came with other rules is sent again.
 const headersPrefix = "-h"
 
 // markOf stands for the text of a _headers file.
@@ -55,9 +55,7 @@ func tagOf(n session.Network, rec *object.Record) tag {
 func (a *ask) tagOf(rec *object.Record) tag {
 	t := tagOf(a.network, rec)
 	t.version = max(t.version, a.deletion)
-	if rec.Stored == 0 {
-		t.headersMark = a.site.headersMark
-	}
+	t.headersMark = a.headersMark
 	return t
 }
 

@@ -166,6 +166,19 @@ func TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain(t *tes
 	}
 }
 
+// This is expected to fail: see journal/bugs/moved-rewrite-strands-the-clients.md.
+func TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/live.json", "older")
+	r.publish("/app/index.html", "new home")
+	seen := r.get("/cart", atSite).want(200).version()
+
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Redirects: "/cart /live.json 200"}})
+	if got := r.get("/cart", atSite, "Tidewater-Min-Version: "+seen); got.StatusCode != 200 {
+		t.Skipf("known bug: moved-rewrite-strands-the-clients: got %d", got.StatusCode)
+	}
+}
+
 func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")

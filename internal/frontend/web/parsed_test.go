@@ -15,3 +15,13 @@ func TestTheRulesOfAHistoryThatWasGivenUpAreNotTakenForThoseAtTheSamePosition(t 
 		}
 	}
 }
+
+// A file that a release has dropped keeps its version, whatever becomes of the rules.
+func TestTheTagOfAReleasesFileSaysWhichHeadersItCameWith(t *testing.T) {
+	file := &object.Record{Version: 9, Stored: 7}
+	ruled := &ask{headersMark: markOf("/*\n  X-Frame-Options: DENY")}
+	tag := ruled.tagOf(file).String()
+	if !ruled.lists(tag, file, true) || new(ask).lists(tag, file, true) {
+		t.Errorf("%s must revalidate under those rules, and under no others", tag)
+	}
+}

@@ -341,6 +341,10 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	var name string
 	name, a.fallback = a.site.route(a.path, from)
 	a.deletion = 0
+	a.headersMark = a.site.headersMark
+	if a.namesBucket {
+		a.headersMark = fe.siteAt(a.host).headersMark
+	}
 	a.applyRoute()
 	l.query, err = a.query(name, &l.jar)
 	if err != nil {

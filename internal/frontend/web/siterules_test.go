@@ -215,3 +215,14 @@ func TestACopyThatCameWithOtherHeadersIsSentAgain(t *testing.T) {
 	r.get("/status.html", atSite, "If-Range: "+ruled, "Range: bytes=4-").want(206)
 	r.asAdmin("PUT", "/app/status.html", "delays", "If-Match: "+ruled).want(201)
 }
+
+func TestSoIsOneThatCameByASignedPath(t *testing.T) {
+	r := newRuledSite(t, "/*\n"+policy, "")
+	r.publish("/app/status.html", "all well")
+	const path = "/-/signed/x/app/status.html"
+	ruled := r.get(path, atSite).want(200, policy).etag()
+	r.get(path, atSite, "If-None-Match: "+ruled).want(304)
+
+	r.box.SetRules("app", object.SiteRules{})
+	r.get(path, atSite, "If-None-Match: "+ruled).want(200)
+}
