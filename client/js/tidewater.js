@@ -258,7 +258,9 @@ async function fetchFollowing(url, request, patienceMs, signal) {
     const answer = await fetchCurrent(to.href, request, patienceMs, signal);
     if (answer.response.status !== 300) return { ...answer, staleOnTheWay, redirected: step > 0 || answer.response.redirected };
     staleOnTheWay ||= isStale(answer.response);
-    url = new URL(answer.response.headers.get("Location"), answer.response.url);
+    const location = answer.response.headers.get("Location");
+    if (location === null) throw new Error(`${to.href} is redirected, and this page may not see where to`);
+    url = new URL(location, answer.response.url);
     request = { ...request, headers: {} }; // a least version is only for the name's own
   }
   throw new Error(`${url} is too many redirects away`);

@@ -43,6 +43,17 @@ test("an answer that is behind is not asked of the browser's cache again", async
   assert.deepEqual(only.asked.map((r) => r.headers["cache-control"]), [undefined, "max-age=0"]);
 });
 
+test("a redirect whose Location is hidden is not followed", async (t) => {
+  const answer = (response) => {
+    if (!response.req.url.startsWith("/b/k")) return serve(1)(response);
+    if (response.req.url.includes("manual")) return response.writeHead(300).end();
+    redirect("/b/target")(response);
+  };
+  const only = await box(t, ...Array(100).fill(answer));
+  await assert.rejects(new Tidewater([only.url], patient).get("b/k"));
+  assert.ok(!only.asked.some((r) => r.url.includes("null")));
+});
+
 test("a deletion counts as seen", async (t) => {
   const deleted = refuse(404, { "Tidewater-Version": 5 });
   const [first, second] = [await box(t, deleted, serve(4)), await box(t, deleted)];

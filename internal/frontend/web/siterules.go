@@ -193,6 +193,9 @@ func without(headers []rules.Header, unwanted func(name string) bool) []rules.He
 
 func addHeaders(add adder, headers []rules.Header) {
 	for _, h := range headers {
+		if h.Name == "Access-Control-Expose-Headers" {
+			h.Value += "," + reply.OwnHeaders
+		}
 		add(h.Name, h.Value)
 	}
 }

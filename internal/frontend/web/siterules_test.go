@@ -226,3 +226,15 @@ func TestSoIsOneThatCameByASignedPath(t *testing.T) {
 	r.box.SetRules("app", object.SiteRules{})
 	r.get(path, atSite, "If-None-Match: "+ruled).want(200)
 }
+
+func TestASitesListOfExposedHeadersHidesNoneThatTheClientNeeds(t *testing.T) {
+	r := newRuledSite(t, "/*\naccess-control-expose-headers: X-Fare", "/old /new")
+	for _, path := range []string{"/old", "/index.html"} {
+		exposed := r.get(path, atSite, "Origin: https://b.example").Header.Get("Access-Control-Expose-Headers")
+		for _, name := range []string{"X-Fare", "Location", "Tidewater-Deletion", "Tidewater-Stale"} {
+			if !strings.Contains(exposed, name) {
+				t.Errorf("%s exposes %q, and not %s", path, exposed, name)
+			}
+		}
+	}
+}

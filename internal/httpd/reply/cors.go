@@ -9,8 +9,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// ownHeaders are exposed by every rule, since the JavaScript client needs them.
-const ownHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + ",Content-Encoding,Location"
+// OwnHeaders are exposed by every rule, since the JavaScript client needs them.
+const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + ",Content-Encoding,Location"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"
@@ -44,7 +44,7 @@ func CORS(set func(name, value string), rules []object.CORSRule, origin, method 
 		set("Access-Control-Allow-Credentials", "true")
 	}
 	set("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethod, ", "))
-	set("Access-Control-Expose-Headers", strings.Join(append(slices.Clip(rule.ExposeHeader), ownHeaders), ","))
+	set("Access-Control-Expose-Headers", strings.Join(append(slices.Clip(rule.ExposeHeader), OwnHeaders), ","))
 	return rule
 }
 
