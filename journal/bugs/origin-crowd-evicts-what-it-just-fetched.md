@@ -12,6 +12,9 @@ That was not enough for objects of an eighth or a quarter of a quota. A bucket t
 its first reader had it. So now no more commits for a bucket in half a second than it may keep (`read/origin/shelter.go`). The oldest makes way first, so each stays that long.
 On real boxes, four runs with such objects had no 503. Of two runs without it, one had 4.
 
+**Open.** An independent tester still had 1 to 3 of 432 reads refused, in four runs of five on a busy machine, with objects of an eighth of a quota. That was not traced. Each box that fetches keeps its own pace,
+and goes by a limit that falls as other buckets fill. The ledger itself keeps nothing for a reader, which `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` in `internal/ledger` shows. It is expected to fail.
+
 **Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, and
 `TestMoreFetchesAtOnceThanABucketMayKeepAreAllKeptForTheirReaders` in `internal/read/origin`. Each fails without its part of the fix.
 
