@@ -48,7 +48,11 @@ func (p *port) admit(ctx context.Context, token string, size int64, turn intake.
 
 // send begins a write, and has it do something once it is let in. As with net/http, its client's leaving ends its context only then.
 func (p *port) send(token string, name object.Name, size int64, hasLeft bool, letIn func(*Turn)) {
-	sender := apitest.Send(hasLeft)
+	p.sendFrom(apitest.Send(hasLeft), token, name, size, hasLeft, letIn)
+}
+
+// sendFrom is send for a client that may have arrived earlier, or whose leaving may lie behind its body.
+func (p *port) sendFrom(sender *apitest.Sender, token string, name object.Name, size int64, hasLeft bool, letIn func(*Turn)) {
 	p.writing.Go(func() {
 		sender.Handle(func(ctx context.Context) {
 			ctx, leave := context.WithCancel(ctx)
@@ -77,6 +81,7 @@ func (p *port) publish(name object.Name, number int) func(*Turn) {
 		ticketed := time.Now()
 		if turn.Await() == nil && time.Since(ticketed) < ticketTime {
 			p.commit(name, number)
+			turn.Committed()
 		}
 	}
 }
@@ -268,7 +273,7 @@ func TestRivalsWhoWaitForTheirAnswersAreNotKeptOutside(t *testing.T) {
 		var q Queue
 		for range 3 * savedAhead {
 			turn := q.Join(t.Context(), "b/k")
-			turn.WaitUnread()
+			turn.WaitUnread(encoder)
 			if turn.Behind() != nil {
 				t.Fatal("a rival has to wait")
 			}

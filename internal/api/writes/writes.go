@@ -5,6 +5,10 @@
 // writes of a name commit in the order of their arrival if the client of either has left. Rivals who
 // both wait for an answer are promised no order, and don't hold each other up.
 //
+// A client's leaving can't be seen while it lies behind a body that the box hasn't read. So a write that was parked may
+// have left, for its token's later ones, until it is whole. And one that is seen to have left only after a later one of its
+// token has committed is refused, since it would undo that.
+//
 // No write is dropped to make room: a long line waits unread, outside the gate that shares out the port's memory, and so
 // holds up no other name. Only one that has stalled is ever overtaken, and only by a later one that has been saved.
 //
@@ -53,7 +57,11 @@ type Turn struct {
 	gone    chan struct{} // closed when it has ended
 	// Under the queue's lock.
 	client      context.Context // ends when the client leaves; nil while the request is parked
+	token       string          // known once it has come to the gate
 	left        bool
+	wasParked   bool
+	isWhole     bool      // its body has been read
+	isOutdated  bool      // a later write of its token has committed
 	looked      time.Time // when peer was last asked
 	state       state
 	changed     chan struct{} // closed when the state next changes; made only if somebody waits for that
@@ -91,9 +99,10 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 }
 
 // WaitUnread says that it is the box that keeps the write waiting, until LetIn, so that it isn't taken for stalled.
-func (t *Turn) WaitUnread() {
+func (t *Turn) WaitUnread(token string) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
+	t.token = token
 	t.becomeLocked(unread)
 }
 
@@ -102,6 +111,18 @@ func (t *Turn) Behind() <-chan struct{} {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	return t.obstacleLocked(savedAhead, time.Now()).nextChangeLocked()
+}
+
+// IsAwaited reports whether this is its name's first unread write, and a later one that has been let in can't commit before it.
+func (t *Turn) IsAwaited() bool {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	turns := t.queue.byName[t.name]
+	first := slices.IndexFunc(turns, func(other *Turn) bool { return other.state == unread })
+	if first < 0 || turns[first] != t {
+		return false
+	}
+	return slices.ContainsFunc(turns[first:], func(later *Turn) bool { return later.state == inLine })
 }
 
 // LetIn says that the write's body may be read.
@@ -139,8 +160,23 @@ func (t *Turn) Await() error {
 	return t.wait(0, committing)
 }
 
+// Committed says that the write has changed what its name holds.
+func (t *Turn) Committed() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	turns := t.queue.byName[t.name]
+	for _, earlier := range turns[:slices.Index(turns, t)] {
+		earlier.isOutdated = earlier.isOutdated || earlier.token == t.token
+	}
+}
+
+// settle is for a write that is whole, so that nothing hides its client's leaving.
 func (t *Turn) settle() {
 	t.queue.mu.Lock()
+	t.isWhole = true
+	if t.wasParked && !t.left {
+		t.left = t.peer.HungUp() // the request's context ends a moment later, and the next write may be waiting to know
+	}
 	left := t.hasLeftLocked(time.Now())
 	t.queue.mu.Unlock()
 	if left {
@@ -185,10 +221,17 @@ func (t *Turn) awaitSegments() {
 func (t *Turn) advance(ahead int, next state) (change <-chan struct{}, err error) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
+	now := time.Now()
+	if t.isOutdated && t.hasLeftLocked(now) {
+		t.becomeLocked(ended)
+	}
 	if t.state == ended {
 		return nil, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
 	}
-	obstacle := t.obstacleLocked(ahead, time.Now())
+	obstacle := t.obstacleLocked(ahead, now)
+	if obstacle == nil && next == committing {
+		obstacle = t.overtakerLocked(now)
+	}
 	if obstacle != nil {
 		next = inLine
 	}
@@ -210,9 +253,10 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 	for _, earlier := range slices.Backward(turns[:slices.Index(turns, t)]) {
 		isOwedOrder := earlier.state != ended && (t.hasLeftLocked(now) || earlier.hasLeftLocked(now))
 		hasStalled := earlier.state == working && min(now.Sub(earlier.resumed), now.Sub(t.firstWaited)) >= patience
+		mayBeOwedOrder := earlier.mayHaveLeftUnseenLocked(t.token) && (isToCommit || earlier.state == unread)
 		switch {
-		case !isOwedOrder:
-		case hasStalled && isToCommit:
+		case !isOwedOrder && !mayBeOwedOrder:
+		case hasStalled && isToCommit && isOwedOrder:
 			earlier.becomeLocked(ended)
 		case hasStalled: // it may yet finish, and t may not
 		case ahead == 0 || earlier.state == unread:
@@ -222,6 +266,22 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 		}
 	}
 	return nil
+}
+
+// overtakerLocked gives a later write that took t for a rival, and is committing. How that ends decides whether t may.
+func (t *Turn) overtakerLocked(now time.Time) *Turn {
+	turns := t.queue.byName[t.name]
+	for _, later := range turns[slices.Index(turns, t)+1:] {
+		if later.state == committing && later.token == t.token && t.hasLeftLocked(now) {
+			return later
+		}
+	}
+	return nil
+}
+
+// mayHaveLeftUnseenLocked reports whether the holder of a token may have sent all of this write, and gone on to its next.
+func (t *Turn) mayHaveLeftUnseenLocked(token string) bool {
+	return t.token == token && t.wasParked && !t.isWhole && t.state != ended
 }
 
 // hasLeftLocked reports whether the write's client has gone without its answer.
@@ -277,6 +337,7 @@ func (t *Turn) Stow() {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	t.client = nil
+	t.wasParked = true
 }
 
 // Abandon implements api.Belonging.

@@ -55,6 +55,9 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 	if err != nil && object.AsRefusal(err).Reason != object.NotFound {
 		return done, err
 	}
+	if c.turn != nil && version == 0 {
+		c.turn.Committed()
+	}
 	if marker.Deleted {
 		done.DeleteMarker = true
 		done.DeleteMarkerVersionID = reply.Decimal(marker.Version)

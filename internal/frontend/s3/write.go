@@ -107,6 +107,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	rec, err = c.Publisher.Publish(c.ctx, upload)
 	c.Tally.Write(err, time.Since(began))
 	if err == nil {
+		c.turn.Committed()
 		c.tellVersion(rec.Version)
 	}
 	return rec, err

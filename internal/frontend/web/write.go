@@ -71,6 +71,9 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		return err
 	}
 
+	if !staged && version == 0 {
+		turn.Committed()
+	}
 	if rec.Version != 0 {
 		// So that a publisher reads its own writes.
 		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {

@@ -48,8 +48,9 @@ type Ledger interface {
 // A Turn is an upload's place among the writes of its name: a *writes.Turn.
 type Turn interface {
 	api.Belonging
-	WaitUnread()
+	WaitUnread(token string)
 	Behind() <-chan struct{}
+	IsAwaited() bool
 	LetIn()
 }
 

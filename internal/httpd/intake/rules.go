@@ -118,12 +118,13 @@ func memoryFor(size int64) int64 {
 // books say who is being read, and who is next. They have no lock or clock.
 type books struct {
 	memory, disk pool
-	byBucket     map[string]int64 // disk
-	waiting      []*claim         // in order of arrival
+	byBucket     map[string]int64  // disk
+	waiting      []*claim          // in order of arrival
+	overdrawn    map[string]*claim // by token
 }
 
 func newBooks(diskBytes int64) books {
-	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}}
+	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}, overdrawn: map[string]*claim{}}
 }
 
 // join admits a claim, or puts it in line.
@@ -132,8 +133,30 @@ func (b *books) join(c *claim) {
 	b.advance()
 }
 
+// overdraw meets a claim whatever is left, since uploads that wait for it to commit may hold the very thing that it lacks.
+// A token has one such at a time. That is enough to keep its writes moving, and bounds what it can take this way.
+func (b *books) overdraw(c *claim) {
+	i := slices.Index(b.waiting, c)
+	if i < 0 || b.overdrawn[c.token] != nil {
+		return
+	}
+	b.overdrawn[c.token] = c
+	b.waiting = slices.Delete(b.waiting, i, i+1)
+	b.meet(c)
+}
+
+func (b *books) meet(c *claim) {
+	b.memory.add(c.memoryShare(), c.memoryBytes)
+	b.addDisk(c, c.diskBytes)
+	c.place.take()
+	close(c.admitted)
+}
+
 // leave ends a claim, whether it was met or not. Call advance next.
 func (b *books) leave(c *claim) {
+	if b.overdrawn[c.token] == c {
+		delete(b.overdrawn, c.token)
+	}
 	if i := slices.Index(b.waiting, c); i >= 0 {
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	} else {
@@ -170,10 +193,7 @@ func (b *books) advance() {
 		if !isMoving {
 			moving = append(moving, c.token)
 		}
-		b.memory.add(c.memoryShare(), c.memoryBytes)
-		b.addDisk(c, c.diskBytes)
-		c.place.take()
-		close(c.admitted)
+		b.meet(c)
 		return true
 	})
 }

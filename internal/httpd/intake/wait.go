@@ -49,7 +49,7 @@ func (p *Pass) enter(client api.Client) {
 	}
 	keep := []api.Belonging{p}
 	if turn := p.upload.Turn; turn != nil {
-		turn.WaitUnread()
+		turn.WaitUnread(p.upload.Token)
 		keep = append(keep, turn)
 	}
 	switch {
@@ -131,8 +131,12 @@ func (p *Pass) goToGate() (err error) {
 }
 
 func (p *Pass) lookAtGate() (change <-chan struct{}) {
+	isAwaited := !p.claim.isAdmitted() && p.upload.Turn != nil && p.upload.Turn.IsAwaited()
 	p.door.gate.mu.Lock()
 	defer p.door.gate.mu.Unlock()
+	if isAwaited {
+		p.door.gate.books.overdraw(p.claim)
+	}
 	switch {
 	case p.claim.isAdmitted():
 		p.stopWaitingLocked()
