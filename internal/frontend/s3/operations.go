@@ -44,6 +44,11 @@ func (op operation) public() bool { return op.needs == nothing }
 
 func (op operation) isRead() bool { return op.method == http.MethodGet || op.method == http.MethodHead }
 
+// ignoresBody reports whether a write reads no body, even if it is sent one.
+func (op operation) ignoresBody() bool {
+	return op.method == http.MethodDelete || op.parameter == "uploads"
+}
+
 // changesObject reports whether a write may make or delete a version of the request's object, and so must wait its turn.
 func (op operation) changesObject() bool {
 	return op.level == atObject && (op.parameter == "" || op.method == http.MethodPost)

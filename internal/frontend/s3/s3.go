@@ -34,7 +34,7 @@ type Config struct {
 	Keyring  *access.Keyring
 	Parts    *parts.Store
 	Tally    *tally.Tally
-	// Uploads admits every request that has a body, or copies one. It may be nil.
+	// Uploads admits every write. It may be nil.
 	Uploads *intake.Door
 	// Restarted says that the box has run before, and so may have forgotten downloads that are under way.
 	Restarted bool
@@ -72,7 +72,7 @@ type call struct {
 	grant       access.Grant
 	payloadHash string
 	chain       *sigv4.Chain
-	// pass is set once the request has been admitted as an upload.
+	// pass is set once the request has been admitted.
 	pass *intake.Pass
 	// unlistable is why the listing that is being made can't be sent.
 	unlistable error
@@ -127,13 +127,10 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err := c.understand(op); err != nil {
 		return err
 	}
+	defer func() { c.pass.Leave() }()
 	if !op.public() && at != atRoot {
-		if err := c.grant.MayPublish(c.bucket); err != nil {
+		if err := c.enter(op); err != nil {
 			return err
-		}
-		isUpload := c.r.ContentLength != 0 || c.r.Header.Get(headerCopySource) != ""
-		if !isUpload { // which is vouched for once it has a place in line
-			api.ClientOf(c.ctx).Vouch()
 		}
 	}
 	if err := c.needBucket(op.needs); err != nil {
@@ -142,8 +139,24 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if err := c.checkACL(); err != nil {
 		return err
 	}
-	defer func() { c.pass.Leave() }()
 	return op.serve(c)
+}
+
+// enter refuses a key that may not publish to the bucket, and admits a write that brings no bytes.
+// One that does is admitted as it opens them, when their length is known.
+func (c *call) enter(op operation) error {
+	if err := c.grant.MayPublish(c.bucket); err != nil {
+		return err
+	}
+	offersBytes := c.r.ContentLength != 0 || c.r.Header.Get(headerCopySource) != ""
+	switch {
+	case op.isRead() && !offersBytes:
+		api.ClientOf(c.ctx).Vouch()
+	case op.isRead():
+	case !offersBytes || op.ignoresBody():
+		return c.admit(intake.Upload{})
+	}
+	return nil
 }
 
 func (c *call) parsePath() (at level, err error) {
@@ -226,6 +239,9 @@ func (c *call) bearer() string {
 
 // admit returns when the request may begin to move bytes. u has only what is known of those.
 func (c *call) admit(u intake.Upload) (err error) {
+	if c.pass != nil { // its body is empty
+		return nil
+	}
 	u.Token = c.grant.ID
 	keyring := c.Keyring
 	grant := c.grant

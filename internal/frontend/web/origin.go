@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -33,7 +33,11 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	api.ClientOf(ctx).Vouch()
+	pass, err := fe.admit(w, r, grant, intake.Upload{})
+	if err != nil {
+		return err
+	}
+	defer pass.Leave()
 	err = fe.cfg.Purger.Purge(ctx, bucket, prefix)
 	if err != nil {
 		return err

@@ -20,11 +20,15 @@ import (
 
 const secret = "the trusted boxes' secret"
 
-func frontendOf(box *apitest.Box) *web.Frontend {
-	return web.New(web.Config{
+func frontendOf(box *apitest.Box, changes ...func(*web.Config)) *web.Frontend {
+	cfg := web.Config{
 		Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)),
 		Network: session.NetworkOf("test"), Tally: new(tally.Tally),
-	})
+	}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	return web.New(cfg)
 }
 
 // A rig is a frontend on a real socket, and a client of it.

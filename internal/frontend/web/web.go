@@ -119,7 +119,7 @@ func (fe *Frontend) authenticate(ctx context.Context, r *http.Request) (access.G
 	return fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 }
 
-// admit returns when a request's body may be read. u says what will become of it.
+// admit returns when a write may go ahead, and its body be read. u says what will become of that.
 func (fe *Frontend) admit(w http.ResponseWriter, r *http.Request, grant access.Grant, u intake.Upload) (*intake.Pass, error) {
 	u.Token = grant.ID
 	u.Recheck = func() error { return fe.cfg.Keyring.Recheck(grant) }

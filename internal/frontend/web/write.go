@@ -63,8 +63,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if r.Method == http.MethodPut {
 		rec, err = fe.publish(ctx, w, r, grant, turn, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	} else {
-		api.ClientOf(ctx).Vouch()
-		rec, err = fe.remove(ctx, name, version, condition, permit)
+		rec, err = fe.remove(ctx, w, r, grant, turn, removal{name: name, version: version, condition: condition, permit: permit})
 	}
 	fe.cfg.Tally.Write(err, time.Since(began))
 	if err != nil {
@@ -110,15 +109,27 @@ func checkWrite(r *http.Request, version object.Version, condition object.Condit
 	return nil
 }
 
-// remove deletes a name or, if version is set, releases that version.
-func (fe *Frontend) remove(ctx context.Context, name object.Name, version object.Version, condition object.Condition, permit func() error) (object.Record, error) {
-	if err := permit(); err != nil {
+// A removal deletes a name or, if version is set, releases that version.
+type removal struct {
+	name      object.Name
+	version   object.Version
+	condition object.Condition
+	permit    func() error
+}
+
+func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, turn *writes.Turn, order removal) (object.Record, error) {
+	pass, err := fe.admit(w, r, grant, intake.Upload{Turn: turn})
+	if err != nil {
 		return object.Record{}, err
 	}
-	if version == 0 {
-		return fe.cfg.Publisher.Delete(ctx, name, condition)
+	defer pass.Leave()
+	if err := order.permit(); err != nil {
+		return object.Record{}, err
 	}
-	return fe.cfg.Publisher.Release(ctx, name, version)
+	if order.version == 0 {
+		return fe.cfg.Publisher.Delete(ctx, order.name, order.condition)
+	}
+	return fe.cfg.Publisher.Release(ctx, order.name, order.version)
 }
 
 func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, turn *writes.Turn, u api.Upload) (_ object.Record, err error) {

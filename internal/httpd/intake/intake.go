@@ -1,4 +1,5 @@
-// Package intake is the one gate that an upload passes before its body is read.
+// Package intake is the one gate that an upload passes before its body is read. A write with no body, such as a deletion,
+// is an upload of no bytes: it too outlives its client, and holds its connection while it waits.
 //
 // The ledger judges a write at its commit, and the client chooses when that is. Until then the upload holds a connection that
 // is never evicted, memory here, and its declared length on three disks. So each of those is shared out by token, and a bucket's

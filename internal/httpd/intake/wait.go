@@ -34,7 +34,7 @@ func (d *Door) newPass(r *http.Request, u Upload) *Pass {
 		p.reading = place{pool: &d.places, share: u.Token + " reading", bytes: p.waiting.bytes}
 		p.waiting.bytes = int64(parked)
 	}
-	if r.ProtoMajor > 1 {
+	if r.ProtoMajor > 1 && r.ContentLength != 0 {
 		p.connection = r.RemoteAddr
 		p.bodyBytes = r.ContentLength
 	}
