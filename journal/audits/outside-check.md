@@ -170,7 +170,7 @@ of those rest on few trials: 36 traced publishes, and three each of floods, sile
 
 ### What changed in the judge
 
-[An independent check](changed-tests-tools.md#the-outside-checks-judge) found two cases in which these changes blame less than they should. Each narrowing has a planted violation that the older judge misses.
+[An independent check](changed-tests-tools.md#the-outside-checks-judge) found two cases in which these changes blamed less than they should. [Both are mended](#the-judge-made-strict-again). Each narrowing has a planted violation that the older judge misses.
 
 | before | now |
 | --- | --- |
@@ -184,3 +184,16 @@ of those rest on few trials: 36 traced publishes, and three each of floods, sile
 | Any 4xx was a good answer to a put in a calm network. | Only a 412 to a condition is, and a 507 has its own rule. Older records have `put`'s 507 as 400, and so get false alarms from this. |
 | A full box that had the copy didn't count towards a repair's floor. | It does. |
 | An unanswered release passed for a deletion though its version had been replaced. | It doesn't. |
+
+## The judge made strict again
+
+By a fourth tester, who wrote none of the product. Each row has a planted violation that the judge missed before, and now finds.
+
+| before | now |
+| --- | --- |
+| An S3 download passed if it was all of any one version. | It must be its `HEAD`'s, or a later one that was published during the download or in the 10 s before it. That one allowance is left from `73e15a2c`. |
+| Of a put's tries, the one whose files lasted longest was taken for the published one. A release could hide a refusal, and a failed try's files a loss. | It is the last try, by the tickets in the files' names, unless a file has the version's number. In the 65 puts of six records that were tried again, no earlier try was the one that stayed. |
+| A deploy that sent a file again could count an earlier release's copies as its own. | It can't. |
+| `bounded` passed a rider who was turned out before the headers, and a box whose memory could not be read. | It fails both. |
+
+The records of seeds 32062, 2642, 25893, 83629, 21049, 59449 and 55302 were judged again. Every rule has the same counts as before, so the false alarms on retried uploads have not come back.

@@ -15,6 +15,7 @@ const countedWithin = 25
 type floor struct {
 	files     map[[2]string]bool // the intact ones, by box and file
 	destroyed []*Copy            // by the check
+	began     float64            // when the first of them appeared
 	saved     bool
 	shortFrom *Copy // the loss that left it short, if it is
 }
@@ -46,7 +47,7 @@ func (all floors) of(upload uploadID) *floor {
 		all[upload.content] = map[string]*floor{}
 	}
 	if all[upload.content][upload.id] == nil {
-		all[upload.content][upload.id] = &floor{files: map[[2]string]bool{}}
+		all[upload.content][upload.id] = &floor{files: map[[2]string]bool{}, began: never}
 	}
 	return all[upload.content][upload.id]
 }
@@ -86,6 +87,7 @@ func (j *judge) judgeDisks() {
 			}
 		case c.What == "made", c.What == "restored":
 			f.files[file] = true
+			f.began = min(f.began, c.T)
 			if f.shortFrom != nil && j.isFloor(f.holders()) {
 				if v := versionOf[c.Content]; v != nil && j.judgeRepair(f.shortFrom, min(c.T, v.doomed), label[c.Content]) {
 					slowest = max(slowest, min(c.T, v.doomed)-f.shortFrom.T)
@@ -154,7 +156,7 @@ func (j *judge) judgeSettled(content int, f *floor, v *version, label string) {
 	}
 }
 
-// judgeSaved forgives only a copy that the check destroyed during the write.
+// judgeSaved forgives only a copy that the check destroyed during the write. A write that sent a content can't count an earlier upload of it.
 func (j *judge) judgeSaved(op *Op, all floors) {
 	if op == nil || !hasJudgedFloor(op.Name) {
 		return
@@ -163,11 +165,13 @@ func (j *judge) judgeSaved(op *Op, all floors) {
 		if content == 0 {
 			continue
 		}
+		isItsOwn := func(f *floor) bool { return op.T0 <= f.began && f.began != never }
+		wasSent := slices.ContainsFunc(slices.Collect(maps.Values(all[content])), isItsOwn)
 		isSaved := false
 		var found [][]string
 		for _, f := range all[content] {
 			isWhole := j.isFloor(f.with(op.T0))
-			isSaved = isSaved || isWhole
+			isSaved = isSaved || isWhole && (!wasSent || isItsOwn(f))
 			f.saved = f.saved || isWhole || len(all[content]) == 1
 			found = append(found, f.holders())
 		}

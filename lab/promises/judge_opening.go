@@ -30,15 +30,17 @@ func (j *judge) judgeOpening() {
 				j.fail("synced", broken, op, "by its acknowledgement, its bytes had been synced on %v, and a record after them on %v", op.Boxes, op.Logged)
 			}
 		case "ride":
-			if op.hasBytes() && !j.holds("bounded", op.Whole && op.Got > 0) {
-				j.fail("bounded", j.late(span{op.T0, op.T1}), op, "strangers broke off a rider who was making progress")
+			if !j.holds("bounded", op.hasBytes() && op.Whole && op.Got > 0) {
+				j.fail("bounded", j.late(span{op.T0, op.T1}), op, "strangers turned out a rider, or broke off one who was making progress")
 			}
 		}
 	}
 	for _, f := range j.Faults {
 		switch f.Kind {
 		case "flood":
-			if !j.holds("bounded", f.Used <= floodedBytes) {
+			if f.Used == 0 {
+				j.failAt("bounded", broken, f.T0, "the memory of %s could not be read in a flood", f.Box)
+			} else if !j.holds("bounded", f.Used <= floodedBytes) {
 				j.failAt("bounded", broken, f.T0, "%s took %s to %d MB", f.Note, f.Box, f.Used/1e6)
 			}
 		case "outage":

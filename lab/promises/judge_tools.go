@@ -70,14 +70,15 @@ func (j *judge) judgeListing(op *Op) {
 	}
 }
 
-// judgeJoin requires a download that ended well to be all of one version. With no condition, that may be a later one than its HEAD's.
+// judgeJoin requires a download that ended well to be all of one version. With no condition, that may be one that was published just after its HEAD's.
 func (j *judge) judgeJoin(op *Op) {
 	if !op.Whole {
 		return
 	}
 	number := op.Parts[0]
-	if op.S3 {
-		number = op.Parts[len(op.Parts)-1]
+	during := span{op.T0 - visibleIn, op.T1}
+	if v := j.version(op.Name, op.Parts[len(op.Parts)-1]); op.S3 && v != nil && v.number > number && during.overlaps(span{v.began(), v.acked}) {
+		number = v.number
 	}
 	if v := j.version(op.Name, number); !j.holds("joined", op.Got > 0 && (v == nil || v.content == op.Got)) {
 		j.fail("joined", broken, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)

@@ -74,6 +74,8 @@ var openingPlants = []plant{
 	}),
 	planted("rescued", broken, "the demand copy makes no floor in time", rescues(400)),
 	planted("bounded", broken, "a flood takes 400 MB", func(p *planter) { p.lasting(300, 310, Fault{Kind: "flood", Box: "c1", Used: 400e6}) }),
+	planted("bounded", broken, "or an amount that is not known", func(p *planter) { p.lasting(300, 310, Fault{Kind: "flood", Box: "c1"}) }),
+	planted("bounded", broken, "or turns a rider out before the headers", asks("ride", "main/x", Op{Err: "EOF"})),
 	planted("bounded", broken, "or breaks off a rider", asks("ride", "main/x", Op{Status: 200, Version: 2, Got: 2, Err: "EOF"})),
 }
 

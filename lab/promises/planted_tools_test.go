@@ -122,6 +122,9 @@ var toolPlants = []plant{
 		p.ask(320, "c1", "list", "main/x", Op{Status: 200, Listing: map[uint64]int{1: 1, 2: 2, 20: 20}})
 	}),
 	planted("joined", broken, "a heal splices an S3 download", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 203})),
+	planted("joined", broken, "or gives it only ranges of a later version", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 203})),
+	planted("joined", broken, "a cut gives it only ranges of an earlier one", asksAt(150, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{20, 2, 2}, Got: 2, T1: 153})),
+	planted("joined", broken, "or no fault does", asksAt(50, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 1, 1}, Got: 1, T1: 53})),
 	planted("joined", broken, "a publish splices one with If-Match", asksAt(109, "join", "main/x", Op{Status: 200, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
 	planted("joined", broken, "or one over S3", asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
 	planted("in-parts", broken, "a part of the newest version is refused", answers(50, "main/x", Op{Status: 412, Began: 2})),

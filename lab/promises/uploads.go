@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -22,28 +23,44 @@ func uploadOf(c *Copy) (upload uploadID, hasVersion bool) {
 	return uploadID{c.Content, id}, strings.HasPrefix(rest, "v")
 }
 
+// ticketOf is the ledger's position when a file's upload began, or 0 if its name has none.
+func ticketOf(c *Copy) uint64 {
+	_, rest, _ := strings.Cut(c.File, ".t")
+	digits, _, _ := strings.Cut(rest, "-")
+	position, _ := strconv.ParseUint(digits, 10, 64)
+	return position
+}
+
 type floorCopy struct {
 	span
 	box    string
 	upload uploadID
+	ticket uint64
 }
 
 // A trace is what the disks show of an upload.
 type trace struct {
 	span
 	upload     uploadID
+	ticket     uint64
 	hasVersion bool
 }
 
-// compareTraces puts the likelier of two uploads to have been published last.
-func compareTraces(a, b *trace) int {
-	switch {
-	case a.hasVersion == b.hasVersion:
-		return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.from, b.from))
-	case a.hasVersion:
-		return 1
+// byStart orders uploads as they were sent. The ticket comes first, since a paused holder may write its file long after.
+func byStart(a, b *trace) int {
+	return cmp.Or(cmp.Compare(a.ticket, b.ticket), cmp.Compare(a.from, b.from))
+}
+
+func byEnd(a, b *trace) int {
+	return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.from, b.from))
+}
+
+// surelyPublished is the last of the uploads in an order, and one that a file has the number of if there is any.
+func surelyPublished(traces []*trace, order func(a, b *trace) int) *trace {
+	if numbered := slices.DeleteFunc(slices.Clone(traces), func(t *trace) bool { return !t.hasVersion }); len(numbered) > 0 {
+		traces = numbered
 	}
-	return -1
+	return slices.MaxFunc(traces, order)
 }
 
 func (h *history) readCopies() {
@@ -58,7 +75,7 @@ func (h *history) readCopies() {
 		if (c.What == "made" || c.What == "restored") && c.Content > 0 {
 			upload, hasVersion := uploadOf(c)
 			numbered[upload] = numbered[upload] || hasVersion
-			open[key] = &floorCopy{span: span{c.T, never}, box: c.Box, upload: upload}
+			open[key] = &floorCopy{span: span{c.T, never}, box: c.Box, upload: upload, ticket: ticketOf(c)}
 			h.copies[c.Content] = append(h.copies[c.Content], open[key])
 		}
 	}
@@ -67,19 +84,25 @@ func (h *history) readCopies() {
 	}
 }
 
-// dropFailedTries leaves a content only the copies of uploads that became versions. A put becomes one version at most, whose files
-// outlast the others'. Of a deploy's uploads, those are versions too that a file has the number of, or that last to the end.
+// dropFailedTries leaves a content only the copies of uploads that became versions. A put becomes one version at most, by its last try,
+// since a box tries again only when it knows that it has failed. How long the files last says nothing: a release or a bug may take the version's first.
+// Of a deploy's uploads, those are versions too that a file has the number of, or that last to the end.
 func (h *history) dropFailedTries(content int, numbered map[uploadID]bool) {
 	traces := map[uploadID]*trace{}
 	for _, c := range h.copies[content] {
 		if traces[c.upload] == nil {
-			traces[c.upload] = &trace{span: c.span, upload: c.upload, hasVersion: numbered[c.upload]}
+			traces[c.upload] = &trace{span: c.span, upload: c.upload, ticket: c.ticket, hasVersion: numbered[c.upload]}
 		}
 		traces[c.upload].to = max(traces[c.upload].to, c.to)
 	}
-	ranked := slices.SortedFunc(maps.Values(traces), compareTraces)
-	for _, t := range ranked[:len(ranked)-1] {
-		h.failedTries[t.upload] = h.puts[content] != nil || !t.hasVersion && t.to != never
+	isPut := h.puts[content] != nil
+	order := byEnd
+	if isPut {
+		order = byStart
+	}
+	published := surelyPublished(slices.Collect(maps.Values(traces)), order)
+	for _, t := range traces {
+		h.failedTries[t.upload] = t != published && (isPut || !t.hasVersion && t.to != never)
 	}
 	h.copies[content] = slices.DeleteFunc(h.copies[content], func(c *floorCopy) bool { return h.failedTries[c.upload] })
 }
