@@ -23,6 +23,12 @@ type dates struct {
 	isShared bool
 }
 
+func (d *dates) noteOther(date time.Time) {
+	if date.After(d.others) {
+		d.others = date
+	}
+}
+
 // unchangedSince is for If-Modified-Since. In doubt it is false, which costs only a transfer.
 func (d dates) unchangedSince(date time.Time) bool {
 	return !d.own.After(date) && d.others.Before(date)
@@ -42,24 +48,22 @@ func (c *call) datesOf(rec *object.Record) dates {
 		return d
 	}
 	d := dates{own: published(rec)}
-	version := rec.Version
+	later := *rec
 	for range datedBack {
-		earlier, ok := c.Catalog.Before(rec.Name, version)
-		if version == rec.Version && earlier.Version < rec.Previous {
-			d.isShared = true
-			d.others = d.own.Add(dateDisorder)
+		earlier, ok := c.Catalog.Before(rec.Name, later.Version)
+		if earlier.Version < later.Previous { // one between them has been released
+			latest := published(&later).Add(dateDisorder)
+			d.isShared = d.isShared || !latest.Before(d.own)
+			d.noteOther(latest)
 		}
 		if !ok {
 			break
 		}
-		date := published(&earlier)
 		if !earlier.Deleted {
-			d.isShared = d.isShared || date.Equal(d.own)
-			if date.After(d.others) {
-				d.others = date
-			}
+			d.isShared = d.isShared || published(&earlier).Equal(d.own)
+			d.noteOther(published(&earlier))
 		}
-		version = earlier.Version
+		later = earlier
 	}
 	if c.dates == nil {
 		c.dates = map[object.Version]dates{}

@@ -102,3 +102,23 @@ func TestNorDoesThatOfAVersionThatHasBeenReleased(t *testing.T) {
 		}
 	}
 }
+
+// A keepsTwo is a box that has released the first version of each name, whose date is 5.
+type keepsTwo struct{ redated }
+
+func (k keepsTwo) Before(name object.Name, v object.Version) (object.Record, bool) {
+	if rec, _ := k.redated.Before(name, v); rec.Previous != 0 {
+		return rec, true
+	}
+	return object.Record{}, false
+}
+
+func TestNorThatOfOneReleasedBehindAVersionThatIsKept(t *testing.T) {
+	releasing := func(cfg *s3.Config) { cfg.Catalog = keepsTwo{cfg.Catalog.(redated)} }
+	if got := statusByDate(t, []int{5, 1, 2}, "If-Modified-Since", 5, releasing); got != http.StatusOK {
+		t.Errorf("the released version's date got %d", got)
+	}
+	if got := statusByDate(t, []int{5, 6, 500}, "If-Modified-Since", 500, releasing); got != http.StatusNotModified {
+		t.Errorf("the date of a version that came long after got %d", got)
+	}
+}
