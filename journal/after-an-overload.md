@@ -74,6 +74,7 @@ The judge was changed between two runs. It had come to hold every refusal agains
 Those that it printed ended about 20 s after the flood, shed or out of time. A patient read that is shed in an overload may wait out its time and end just after it, whatever the box does.
 At first a refusal was then also excused if the gate had a limit when the read was asked. An independent check found the old rule wrong, and that one too wide: it passed a box that never resumes a shed read.
 So a refusal is now excused for 2 s after the limit has gone. That fails such a box 6,615 times among 30 boxes, and passes the real one.
+Among 150 it fails 7 reads, which is [a bug](bugs/overload-outlasts-its-flood.md).
 
 ## Left open
 

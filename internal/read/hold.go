@@ -72,7 +72,7 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 			}
 		case errors.Is(err, admission.ErrShed):
 			if !r.queueShed(waiting) {
-				return err
+				return r.tryOnceMore(ctx, q, answer, err)
 			}
 			err = r.try(ctx, q, answer)
 			r.endTurn(waiting, err)
@@ -91,6 +91,15 @@ func mayPass(err error) bool {
 func (r *Reader) queueShed(ctx context.Context) bool {
 	defer r.shed.Add(-1)
 	return r.shed.Add(1) <= maxShed && r.takeTurn(ctx)
+}
+
+// tryOnceMore is for a shed read that got no turn. Those ahead of it may be waiting for other boxes,
+// and if this one is no longer overloaded, it must not refuse what it would give to a read that came now.
+func (r *Reader) tryOnceMore(ctx context.Context, q *api.Query, answer *api.Answer, refusal error) error {
+	if r.Gate.Limited() || ctx.Err() != nil {
+		return refusal
+	}
+	return r.try(ctx, q, answer)
 }
 
 // takeTurn waits for a place among the reads that are resuming. However many the gate has shed, only

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read"
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
@@ -90,5 +91,42 @@ func TestAnOverloadedBoxHoldsOnlySoManyPatientReads(t *testing.T) {
 			t.Errorf("it holds %d of %d reads", held, reads)
 		}
 		reading.Wait()
+	})
+}
+
+// A stuckFetcher is an overloadedFetcher whose reads of one version then wait for another box.
+type stuckFetcher struct {
+	overloadedFetcher
+	far      object.Version
+	answered chan struct{}
+}
+
+func (f *stuckFetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+	if f.relieved.Load() && want.Record.Version == f.far {
+		<-f.answered
+	}
+	return f.overloadedFetcher.Read(ctx, want, patience)
+}
+
+func TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded(t *testing.T) {
+	scenario(t, line(3, 2), func(r *rig) {
+		far := r.publish("b/far", kb, "a0", "b0")
+		near := r.publish("b/near", kb, "a0", "b0")
+		reader := r.boxes["c0"].Reader
+		fetcher := &stuckFetcher{far: far.Version, answered: make(chan struct{})}
+		fetcher.Fetcher = reader.Fetcher
+		reader.Fetcher = fetcher
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		defer close(fetcher.answered)
+		for range 50 {
+			reading.Go(func() { r.try("c0", api.Query{Name: far.Name, Patience: time.Minute}) })
+		}
+		time.Sleep(time.Second)
+
+		time.AfterFunc(100*time.Millisecond, func() { fetcher.relieved.Store(true) })
+		if o := r.try("c0", api.Query{Name: near.Name, Patience: 5 * time.Second}); o.err != nil {
+			t.Error(o.err)
+		}
 	})
 }

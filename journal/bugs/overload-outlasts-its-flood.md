@@ -1,0 +1,16 @@
+# overload-outlasts-its-flood: starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone
+
+**Found by** `lab/scale`, [once its judge was made stricter](../after-an-overload.md#the-prices-once-more).
+
+**Showed.** 150 simulated boxes, each with a tenth of a core, were flooded for 30 s. Their usual p99 was back 40 s later, where the aim is 30. And 7 patient reads were refused over 2 s after their box's gate had lost its limit. No answer was wrong.
+
+**Cause.** Reads that were shed try again eight at a time, and those eight may all be waiting for other boxes. One that got no turn was refused by a box that had room for it.
+
+**Fix.** Such a read is tried once more, unless the gate has a limit. In one run that left 2 refusals.
+
+**Open.** Those 2 were not traced. The 40 s are unchanged: what queued in the flood lasts until its clients give up, and no fix for that was tried.
+
+**Test.** `TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded` in `internal/read/delivery` fails without the fix. `TestKnownIssueStarvedBoxesGetOverAFloodInTime` in `lab/scale` is expected to fail.
+It takes 24 GB and some minutes, so it runs only with `-large`.
+
+**Cost.** At most one more try for a patient read.
