@@ -80,6 +80,11 @@ func TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease(t *testing.T) {
 				n.Errorf("of %s it was lent %+v, and not a run from %d", name, loan, want)
 			}
 		}
+		for name, want := range map[object.Name]object.Version{own.Name: 0, after.Name: after.Version} {
+			if loan := n.at(late).loanOf(name); loan == nil || loan.AfterRelease != want {
+				n.Errorf("of %s it was lent %+v, and not a release before %d", name, loan, want)
+			}
+		}
 	})
 }
 

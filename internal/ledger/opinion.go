@@ -128,7 +128,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 			loan.Staged = append(loan.Staged, staged)
 		}
 	}
-	loan.Unbroken = l.unbrokenFrom(loan.Newest, borrower.Position)
+	loan.Unbroken, loan.AfterRelease = l.traceBack(loan.Newest, borrower.Position)
 	bucket := l.Bucket(name.Bucket()) // last, so that a secret never goes with the setting from before it
 	if loan.Newest.Deleted && bucket.Origin != "" {
 		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
@@ -138,18 +138,21 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	return loan
 }
 
-// unbrokenFrom follows a name back from a record, to a version that a borrower has, or as near to that as it can without meeting a deletion or a release.
-func (l *Ledger) unbrokenFrom(rec object.Record, borrower object.Version) (from object.Version) {
+// traceBack follows a name back from a record, until it meets a deletion or a release. unbroken is the first
+// version on that way that a borrower has, or else the last. afterRelease is the last, if a release ended it.
+func (l *Ledger) traceBack(rec object.Record, borrower object.Version) (unbroken, afterRelease object.Version) {
 	for range maxTraced {
-		if rec.Version <= borrower || rec.Deleted {
+		if rec.Deleted || rec.Previous == 0 {
 			break
 		}
 		older, kept := l.At(rec.Name, rec.Previous)
-		if !kept || older.Deleted {
-			break
+		if !kept {
+			return unbroken, rec.Version
+		}
+		if rec.Version > borrower && !older.Deleted {
+			unbroken = older.Version
 		}
 		rec = older
-		from = older.Version
 	}
-	return from
+	return unbroken, 0
 }

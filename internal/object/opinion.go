@@ -23,6 +23,8 @@ type Loan struct {
 	Terms Hash `cbor:"5,keyasint"`
 	// Unbroken, if set, is an earlier version of the name from which every one up to Newest is kept, and none is a deletion.
 	Unbroken Version `cbor:"6,keyasint,omitempty"`
+	// AfterRelease, if set, is a version of the name whose predecessor has been released. Nothing earlier may stand in for it.
+	AfterRelease Version `cbor:"7,keyasint,omitempty"`
 }
 
 // TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.

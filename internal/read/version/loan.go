@@ -74,7 +74,11 @@ func (c *withLoans) lent(v object.Version) (object.Record, bool) {
 
 // before is the version to fall back on from a record. From a lent one that is the next that the box knows,
 // if the gap between them has no deletion or release, and the client can have seen nothing in it.
+// It is zero if a lender has said that the one before is released.
 func (c *withLoans) before(q Query, rec object.Record) object.Version {
+	if slices.ContainsFunc(c.loans, func(loan object.Loan) bool { return rec.Version <= loan.AfterRelease }) {
+		return 0
+	}
 	known, _ := c.Catalog.Newest(rec.Name)
 	knownAt := c.Catalog.Position()
 	for _, loan := range slices.Backward(c.loans) {
