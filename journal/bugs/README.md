@@ -10,43 +10,40 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | bug | what went wrong | mended | test |
 | --- | --- | --- | --- |
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
-| [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtTheBackup` |
+| [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | no | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault | no | `TestKnownIssueAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff` |
+| [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers | in part | `TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
-| [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach | no | `TestReadsGoRoundABrokenRelay` |
+| [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
-| [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room | in part | `TestNoDeletionIsTakenWhileMostVotersFileSystemsAreFull` |
+| [dropped-rewrite-strands-the-clients](dropped-rewrite-strands-the-clients.md) | a client that had read a path through a rewrite never took the 404 once the rule had gone | in part | `TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
-| [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | no | `TestKnownIssueARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` |
-| [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones | no | `TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest` |
-| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestAFloodThatBeginsInAPauseCostsNoMore`, now and then |
+| [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
+| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueAClientWithALentReleaseIsRedirected`, `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings`, `TestKnownIssueTheFirstReadOfALentVersionByItsNumberIsServed` |
-| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestALastHolderDoesNotCountWhomItsStandInHasNamed`, `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
-| [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole | no | `TestKnownIssueALoanWhoseBytesNeverCameLeavesTheOldCopyServed` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version is refused some listings for good | no | `TestKnownIssueAClientThatHasSeenALostNameAgainIsRefusedNothingForIt` |
-| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueHoldersThatAreHeardAgainInTurnDoNotUseUpARead` |
-| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueNorDoesThatOfAClientThatKeepsOnlyOne`, `TestKnownIssueNorOneThatItsClientKnowsOnlyByANameBelowIt` |
+| [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object | no | `TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor` |
+| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `old-served` in `lab/promises`, now and then on a starved machine |
+| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
-| [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file can go backwards | no | `TestKnownIssueAJarThatBringsEndedPartsBackMayHaveManyRequestsInFlight` |
-| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestAnImportOfAnyWidthWaitsItsTurn` |
+| [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
+| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
+| [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
-| [s3-date-hides-a-version](s3-date-hides-a-version.md) | If-Modified-Since got 304 for an object that had changed | in part | `TestKnownIssueIfUnmodifiedSinceCannotTellTwoVersionsOfOneSecondApart` |
+| [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
-| [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | no | `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` |
-| [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue | in part | `TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp` |
+| [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | in part | `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` |
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
-| [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants | no | `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` |
-| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueABurstThatOverfillsThePortDropsSupersededWrites`, `TestKnownIssueALineThatIsTooLongDropsSupersededWrites` |
+| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 
@@ -160,13 +157,25 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [blind-judges](blind-judges.md) | the fault check's judge excused far more than the promises do |
 | [board-cost-flake](board-cost-flake.md) | a test of announcements' cost failed now and then |
 | [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
+| [broken-module-goes-backwards](broken-module-goes-backwards.md) | a client whose call had failed on a new module was then given the old one |
+| [browser-keeps-the-stale-mark](browser-keeps-the-stale-mark.md) | in a browser, a version that was once stale stayed so after the cut had healed |
+| [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
+| [cure-keeps-the-other-sides-redirects](cure-keeps-the-other-sides-redirects.md) | after the cure for two ledgers, boxes went on applying the given-up side's rules |
+| [cure-keeps-the-other-sides-validators](cure-keeps-the-other-sides-validators.md) | after the cure for two ledgers, an origin was asked about one name with another's validator |
+| [cure-serves-the-other-sides-bytes](cure-serves-the-other-sides-bytes.md) | after two ledgers were made one, boxes served the other side's bytes under this side's numbers |
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
 | [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
+| [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach |
+| [deletion-needs-the-first-four-sites](deletion-needs-the-first-four-sites.md) | with three sites down, every deletion, release and deploy got 503 |
+| [deletions-pass-no-gate](deletions-pass-no-gate.md) | one token's deletions locked riders out, and took a gigabyte |
+| [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room |
+| [deploy-hides-its-doubt](deploy-hides-its-doubt.md) | `deploy` said "connection refused" of a release that was live |
 | [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
 | [duplicate-deleted-unread](duplicate-deleted-unread.md) | of two files for one upload, one was deleted at the start without being read |
+| [elections-stop-expiry](elections-stop-expiry.md) | while leaders kept changing, nothing expired |
 | [emptied-under-a-running-box](emptied-under-a-running-box.md) | a box whose data directory was emptied went on voting into deleted files |
 | [ended-cookies-pile-up](ended-cookies-pile-up.md) | a simple cookie jar grew without bound |
 | [expiry-early-after-delete](expiry-early-after-delete.md) | a version that had been deleted and published again expired early |
@@ -176,31 +185,53 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [fallback-at-a-box-that-is-behind](fallback-at-a-box-that-is-behind.md) | a box that had been told of a new page gave the fallback for it |
 | [fallback-hides-a-lost-page](fallback-hides-a-lost-page.md) | after a forced recovery, a client that had seen a given-up page got the site's fallback |
 | [fallback-refuses-min-version](fallback-refuses-min-version.md) | a deleted page at a site with a fallback got 503 for good |
+| [far-box-sends-a-part](far-box-sends-a-part.md) | long after a version's holders had stopped, a box said 200 and sent only the start |
 | [fleet-cannot-join](fleet-cannot-join.md) | boxes that joined at once by one token queued until most timed out |
+| [floor-stays-in-one-site](floor-stays-in-one-site.md) | after a restart, three copies in one site were taken for a floor |
+| [forgotten-loan-revives-a-record](forgotten-loan-revives-a-record.md) | a box that had said a name was gone could go back to its old record |
+| [fourth-copy-outlasts-an-upgrade](fourth-copy-outlasts-an-upgrade.md) | a stand-in that was named on an old build never learnt that its copy was disputed |
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
 | [get-replaces-a-link](get-replaces-a-link.md) | `get` replaced a symbolic link, and left its file old |
+| [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
+| [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
+| [hung-disk-hangs-lent-reads](hung-disk-hangs-lent-reads.md) | at a box whose disk hung, reads of names that had changed hung too |
 | [hung-last-copy-revoked](hung-last-copy-revoked.md) | `revoke` gave no warning of a last copy whose disk was hanging |
 | [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
 | [js-client-cors](js-client-cors.md) | in a browser, the JavaScript client failed against a healthy box in three ways |
+| [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
+| [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
+| [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
+| [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
 | [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
+| [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole |
 | [lineages-split-the-holders](lineages-split-the-holders.md) | an upgraded box and an old one could name different holders after the same entries |
+| [link-cookie-misses-an-accented-folder](link-cookie-misses-an-accented-folder.md) | the segments of a signed stream got 401 in a folder whose name is not ASCII |
+| [link-cookie-misses-its-folder](link-cookie-misses-its-folder.md) | a signed link opened a playlist and none of its segments, in a folder with punctuation in its name |
 | [link-cookies-crowd-out](link-cookies-crowd-out.md) | a player's ninth playlist in a folder had its segments refused |
+| [listing-lacks-a-seen-name](listing-lacks-a-seen-name.md) | the Go client's listing lacked a name that the client had seen, and was not marked |
+| [loan-falls-back-across-a-release](loan-falls-back-across-a-release.md) | a box that had been lent a name served a released version of it in a cut |
 | [loan-forgotten-in-a-cut](loan-forgotten-in-a-cut.md) | a box that was cut off again went back from the version that it had been lent |
+| [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version was refused some listings for good |
 | [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
+| [new-leader-expires-early](new-leader-expires-early.md) | a name that was published just after an election expired up to a second early |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
+| [origin-redirect-drops-the-link](origin-redirect-drops-the-link.md) | an origin's redirect within a private bucket lost the reader's signature |
 | [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
 | [origins-add-up-at-once](origins-add-up-at-once.md) | fetches that came at the same moment all saw the floor's room as free |
 | [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
 | [overlapping-uploads-take-the-ledgers-room](overlapping-uploads-take-the-ledgers-room.md) | on a small file system, two uploads were given the same room |
+| [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file went backwards |
+| [parked-write-lands-after-a-later-one](parked-write-lands-after-a-later-one.md) | an unanswered write replaced its client's later, confirmed one |
+| [parked-writes-deadlock-and-are-dropped](parked-writes-deadlock-and-are-dropped.md) | later writes held the memory that the earlier ones needed |
 | [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
 | [publisher-collapse](publisher-collapse.md) | among 4,000 boxes, a publisher that fell behind never caught up |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
@@ -208,12 +239,19 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [put-trusts-a-files-size](put-trusts-a-files-size.md) | `put` saved bytes that its file never had |
 | [queue-brings-old-version](queue-brings-old-version.md) | a burst of reads on a slow uplink got old versions, with no fault |
 | [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
+| [read-only-disks-stop-publishing](read-only-disks-stop-publishing.md) | publishes were refused though three sound boxes had room |
 | [recover-look-changes-the-format](recover-look-changes-the-format.md) | `tidewater recover` without `--force` relabelled an older release's disk |
 | [recovery-gives-a-number-twice](recovery-gives-a-number-twice.md) | a recovery on a deposed leader gave acknowledged numbers to other bytes |
+| [recovery-keeps-running-a-given-up-service](recovery-keeps-running-a-given-up-service.md) | a box went on running a version of a service that its ledger no longer had |
 | [recovery-leaves-a-floor-shut](recovery-leaves-a-floor-shut.md) | a box whose drain a recovery gave up took no copies, and looked healthy |
 | [recovery-strands-a-newcomer](recovery-strands-a-newcomer.md) | a box whose join a recovery gave up stayed out of the roster |
+| [refill-times-out-and-starts-again](refill-times-out-and-starts-again.md) | copies on a thin link ran out of time, and their bytes were thrown away |
+| [released-files-outlive-a-remount](released-files-outlive-a-remount.md) | a file that was released while its volume was away stayed on it |
+| [remount-drops-files-in-doubt](remount-drops-files-in-doubt.md) | while its volume was away, a box deleted or forgot the files that it kept in doubt |
+| [renumbered-copies-stay-set-aside](renumbered-copies-stay-set-aside.md) | copies of a version that a recovery had renumbered were set aside again and again |
 | [repair-deadline-flakes](repair-deadline-flakes.md) | a repair after two deaths sometimes took just over its 60 s |
 | [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
+| [resume-poisons-the-client](resume-poisons-the-client.md) | a resume at a cut-off box left the Go client asking for a version that doesn't exist |
 | [retention-outruns-its-lifting](retention-outruns-its-lifting.md) | versions were released after `retain --off` had been acknowledged |
 | [revoke-counts-a-rotten-copy](revoke-counts-a-rotten-copy.md) | `revoke` took a last intact copy, and the loss was never shown |
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
@@ -221,18 +259,25 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
+| [rewrite-hides-a-deletion](rewrite-hides-a-deletion.md) | a deleted file and its stand-in had one number, and the clients joined halves of the two |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |
+| [rollback-leaves-a-header](rollback-leaves-a-header.md) | a header that a rollback took away stayed in browsers, on pages that were of no release |
 | [runaway-test-flake](runaway-test-flake.md) | a test of a service's memory limit failed on a starved machine |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
 | [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
+| [s3-date-hides-a-version](s3-date-hides-a-version.md) | If-Modified-Since got 304 for an object that had changed |
+| [s3-date-hides-behind-a-kept-version](s3-date-hides-behind-a-kept-version.md) | a released version's date passed for the newest's, if another was kept between them |
 | [s3-download-refused-after-a-finished-read](s3-download-refused-after-a-finished-read.md) | with no fault, a read that had ended well held back the next version's download |
 | [s3-finished-download-hides-a-head](s3-finished-download-hides-a-head.md) | `aws s3 cp` exited 0 with a file of two versions, after another worker's download |
+| [s3-lists-another-key](s3-lists-another-key.md) | an S3 listing showed one key as another |
 | [s3-player-refused-after-a-sync](s3-player-refused-after-a-sync.md) | with no fault, a player was refused a new version for a minute |
 | [s3-recursive-move-truncated](s3-recursive-move-truncated.md) | `aws s3 mv --recursive` published the start of an object, and deleted the source |
+| [s3-restart-and-longer-version-splices](s3-restart-and-longer-version-splices.md) | a download in parts was spliced across a box's restart |
 | [s3-resumed-download-spliced](s3-resumed-download-spliced.md) | `rclone copy` resumed a broken transfer from another version |
 | [s3-retried-get-spliced](s3-retried-get-spliced.md) | `aws s3 cp` wrote an older, shorter version over the start of a newer one |
 | [s3-second-head-hides-the-first](s3-second-head-hides-the-first.md) | a download got the new version's parts, cut for the old one's size |
 | [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md) | a heal still spliced a download, after a second `HEAD`, after a restart, or in small parts |
+| [s3-start-after-is-refused](s3-start-after-is-refused.md) | an S3 listing was refused for a U+FFFF in its own marker |
 | [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md) | `aws s3 sync` exited 0 with a file of two versions when a cut began |
 | [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) | `aws s3 sync` exited 0 with a file of two versions, with no fault |
 | [scout-has-no-catalogue](scout-has-no-catalogue.md) | a read whose fetch was 2 s late could crash its box |
@@ -240,25 +285,38 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
 | [service-cache-control-empty](service-cache-control-empty.md) | a service's empty Cache-Control lines left its answer with no directive |
 | [service-cache-control-lines](service-cache-control-lines.md) | a service's second Cache-Control line was dropped |
+| [service-ignores-a-purge](service-ignores-a-purge.md) | a service went on reading an origin's old bytes, unmarked |
+| [service-listing-fails-silently](service-listing-fails-silently.md) | a service that had listed much was told that folders don't exist, and its caller got 200 |
+| [service-lists-what-it-cannot-open](service-lists-what-it-cannot-open.md) | a service was shown folders that it could not open, and took two files of a release for one |
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
+| [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
 | [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
 | [slow-module-keeps-a-compiler](slow-module-keeps-a-compiler.md) | two modules that were slow to fetch kept every other service from starting |
+| [slow-origin-stops-a-service](slow-origin-stops-a-service.md) | a service that opened a few files from a slow origin got 504 |
+| [slow-refill-holds-up-every-repair](slow-refill-holds-up-every-repair.md) | one box on a thin link took all of its co-holders' turns |
 | [slow-snapshots](slow-snapshots.md) | a snapshot stalled on a thin link, or at the will of its source |
 | [slow-text-upload-stalls-origin-reads](slow-text-upload-stalls-origin-reads.md) | one slow upload of large text held up the readers of another bucket's origin |
 | [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md) | a publish of 100 bytes waited 74 s behind its token's slow uploads |
+| [small-read-buried-in-the-queue](small-read-buried-in-the-queue.md) | a flood of large reads had a smaller one refused, if that was already waiting |
+| [snapshot-saved-under-the-mount](snapshot-saved-under-the-mount.md) | with its volume away, a box took a snapshot, its pages and S3 parts into the folder underneath |
 | [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
 | [stale-deletion-taken-as-final](stale-deletion-taken-as-final.md) | the word of a box that was cut off was taken as final, or lost its mark |
+| [stalled-upload-refused](stalled-upload-refused.md) | an upload that paused for 45 to 60 s was read to its end, and then refused |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
 | [thief-says-released](thief-says-released.md) | a stolen box made its site-mate refuse its own old copies in a cut, by saying that a newer one was released |
+| [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
+| [thieves-steer-a-stand-in](thieves-steer-a-stand-in.md) | a stolen holder could work out which accomplice honest holders would choose |
 | [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
+| [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants |
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |
 | [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
+| [upgrade-expiry-tears-a-release](upgrade-expiry-tears-a-release.md) | after an upgrade, an expiry that the earlier build had set deleted a release's unchanged files early |
 | [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
 | [upgrade-revoke-leaves-join-token](upgrade-revoke-leaves-join-token.md) | revoking a box that had joined before the upgrade did not end its join token |
 | [upgrade-splits-lineages](upgrade-splits-lineages.md) | a death during an upgrade left versions on four boxes, or copied and deleted for ever |
