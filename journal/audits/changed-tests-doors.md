@@ -68,3 +68,19 @@ only time, and nothing promises otherwise.
 
 `TestAPlaylistsCookieGoesToTheFolderThatWasSigned` lost the accent in its folder, as [the fix](../bugs/link-cookie-misses-an-accented-folder.md) requires. By reading it is as strict:
 it still demands the exact path, with an escape in it, and the test after it now has the accent.
+
+## Parked uploads, slow texts and an origin's crowd
+
+An independent tester judged these by reading b346af1f, 0f9705c4, af421f60, 83e01b61, 41f47e69 and 08f75b7b, unless a run is named.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestABurstThatOverfillsThePortKeepsItsNewest`, `TestACrowdedPortIsRidOfTheOldestWritesBeforeItRefusesTheNewest` | The first now wants all of its 200 writes, under a new name. The second is gone. | Stricter for those bursts, but **weaker for one that overfills the port.** Nothing demands any more that its newest write survive, and it doesn't. The bug's file gives that as a cost, and a test that is expected to fail still demands the order. |
+| `TestALineThatIsTooLongKeepsItsOrderAndItsNewest`, and the two known issues of superseded writes | `TestWholeWritesAllTakeEffectHoweverLongTheirLine` and the test above want every write, in order. | Stricter. |
+| `TestKnownIssueWritesThatAreGivenUpDropTheirOwnTokensNewest` | It must pass, with five times as many given up, and wants all 50. | Stricter. |
+| `TestRivalsWhoWaitForTheirAnswersAreNotKeptOutside` | It asks whether a rival has to wait, where it timed the wait. | As strict. |
+| The rig of `writes/gate_test.go` | Requests are parked, and a client's leaving shows at once to one who asks the socket. | No demand changed, but **the rig is kinder than a real port,** where that lies behind the body. So it missed [two](../bugs/parked-writes-deadlock-and-are-dropped.md) [bugs](../bugs/parked-write-lands-after-a-later-one.md), which have tests of their own now. |
+| `TestAnImportOfAnyWidthWaitsItsTurn` | It skipped at 2,000 wide. Now 3,000 must pass at the web port, and the skip is for the S3 port. | Stricter. |
+| `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` | It must pass, at its own pace and three others. | Stricter. Run without the fix, it fails at the old pace. |
+| `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` | 41f47e69 put a test with a model of a bucket in its place. | **That was weaker:** the bug still showed on real boxes. aa5233f5 has put the test back as it was. In doing so it took out the check of `RoomForFetched` against a real ledger. |
+| `origin/behind_test.go`, `web/rig_test.go`, `admission/gate_test.go` | A stub, an option and a new test. | No demand changed. |

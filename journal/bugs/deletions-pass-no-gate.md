@@ -17,3 +17,6 @@ the tester's two floods every read is now served, at 122 MB.
 
 **Cost.** A deletion can wait behind its token's small uploads, and gets 503 if that token's line is full. A client that waits
 for no answer [doesn't hear that](unanswered-writes-dropped.md).
+
+**Attack.** An independent tester reran both floods, and every read was served, at 121 MB or less. But S3's signed reads are kept from eviction with
+no share either: with 100 or 900 listings left unread, all of 100 other reads at that port failed, in each of three runs.

@@ -17,3 +17,6 @@ been saved. Before, one that was unread could do that too.
 `TestAWriteWhoseBodyNeverComesOvertakesNoSlowOne` is for the stalled write.
 
 **Cost.** A line that is full now refuses its newest write, where it dropped its oldest: see [unanswered-writes-dropped](unanswered-writes-dropped.md).
+
+**Attack.** An independent tester found, by reading, no rule left that drops a write for one that is unread, and did not repeat this case on real
+boxes. The parking that replaced those rules [dropped whole writes in another way](parked-writes-deadlock-and-are-dropped.md).

@@ -18,3 +18,6 @@ A box can't refuse for less than a read and a write, so some flood always takes 
 `TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
 
 **Cost.** None.
+
+**Attack.** There is no fix to attack. An independent tester ran `TestOverloadCostsOnlyTimeOrRefusals` once on a busy machine, and it passed, at 0.64
+and 1.43 of capacity.

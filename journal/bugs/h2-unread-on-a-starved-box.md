@@ -31,3 +31,6 @@ loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 23
 
 With everything on four cores, the last whole run passed 21 attacks, and failed `TLS reads that wait`: 23 of 447 calls timed out. Its strangers bring over 2,000 handshakes a second.
 Raising the workers' priority was tried against that, five runs each, and not kept. It failed 3 runs at their niceness of 10, 2 at 5, and 1 at the box's own.
+
+**Attack.** An independent tester ran `HTTP2 unread answers` once, on three cores of a busy machine, and it passed at 128 MB with no read or call
+lost. The starved form was not run.

@@ -24,3 +24,6 @@ As before, a transfer that outlasts its version is broken off (2 of 1,728 were),
 **Attack.** After the first part of the fix, an independent tester had all 432 reads served in three runs on real boxes, with objects of a thirteenth of a quota or less, and the test fails without the fix.
 With objects of an eighth or a quarter the bug still showed: 1 to 6 reads got 503 in six runs of six, a few were broken off, and a quarter or more got 507.
 Without the fix, two such runs had no 503, but more 507s.
+
+**Attack.** After the second part, an independent tester still had 1 to 3 of 432 reads get 503 in four runs of five, with objects of an eighth of a
+quota. With a quarter and a half, one run each, none got 503, but 62% and 87% got 507. The new test fails without the fix.

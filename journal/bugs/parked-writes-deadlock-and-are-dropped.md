@@ -19,3 +19,6 @@ handler. So the gate also lets in a write that one inside is waiting for, whatev
 
 **Cost.** A token can hold one upload more than its share. A short write no longer passes its own token's large one of the
 same name that waits at the gate.
+
+**Attack.** An independent tester reran the burst, and all 1,250 writes took effect in order. Behind 1,040 stalled uploads, 240 unanswered writes and
+deletions of mixed sizes among 20 names all took effect, and each name held its last. Each was one run.

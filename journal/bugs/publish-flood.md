@@ -36,3 +36,7 @@ Leaving the rest unaccepted would put the riders behind the import, since the ke
 
 **Attack.** An independent check held 34 uploads open on slow links, with others in line for 74 s, one of them after `Expect:
 100-continue`. All were saved, but it found [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md).
+
+**Attack.** An independent tester of the parking had all 11,294 uploads saved at 3,400 wide, at 140 MB, and eleven forms of upload came back from
+parking whole, plain and under TLS. Seven tokens with 6,600 uploads cost no rider a read, and a revocation ended them all, at 223 MB. But [deletions
+passed no gate](deletions-pass-no-gate.md), and one key's unread listings locked everyone out of the S3 port, both as before the fix.

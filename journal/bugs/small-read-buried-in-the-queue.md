@@ -13,3 +13,6 @@ first, and was dropped after half a second like any other. And sizes were counte
 **Test.** `TestASmallReadThatIsAlreadyQueuedOutlastsAFloodOfLargeOnes` in `internal/read/admission`, which fails without the fix.
 
 **Cost.** None. At most one waiting read in 32 goes ahead of the others.
+
+**Attack.** An independent tester read the change and found no fault in it, and its test fails without it. `readers who do not read` passed the one
+run made on real boxes, with none of 229 large reads refused. No new attack was tried.

@@ -16,3 +16,6 @@ follows it.
 
 **Cost.** None. An upload that has waited 30 s for a slower one, with no memory given back, still goes without variants, as the reference says.
 That may be what an independent tester saw on real boxes, with two uploads of 60 MB that had no length, which this doesn't change.
+
+**Attack.** An independent tester sent a real box two texts of 40 MB at once, with their lengths, at 1.5 and at 3 MB/s. Both had their variants in
+both runs, and the test fails without the fix.

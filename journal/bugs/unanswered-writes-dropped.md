@@ -31,3 +31,7 @@ line. A burst that overfills the line loses its newest, where a shorter one used
 about 118 of 400 chunked writes were dropped after 20 s when a `DELETE` or a short `PUT` followed them, since a write that
 waits to be let in counts as still working. And at the S3 port a burst of 401 lost its newest 12, as it did before the fix.
 [Those have a file of their own.](unanswered-writes-still-dropped.md)
+
+**Attack.** An independent tester of the parking had bursts of 900 and 1,200 take effect in order. With over 1,000 parked, writes of 600 KB [stood
+still for two minutes, and 58 or 59 of 100 were dropped](parked-writes-deadlock-and-are-dropped.md), which the parking caused. And of three writes
+sent ahead on one connection and a fourth on the next, the third ended as the newest, five times of five, as it did before.

@@ -31,3 +31,7 @@ it meets that limit sooner.
 **Attack.** An independent tester sent a burst among 64 clients that waited for their answers at one name; none of those was refused, though their rate was
 about half from then on, in the one run. The fix caused a new loss: a token with no place left began 70 writes of a name and sent no body, and 83 of another
 token's 101 whole writes were dropped for them, the newest too. That showed in 3 runs of 3, and not before the fix.
+
+**Attack.** An independent tester of the parking found that asking the socket misses a client whose leaving lies behind its body. Beside an import of
+1,100, such a write [replaced a later one that had been confirmed](parked-write-lands-after-a-later-one.md), in three runs of three. Beside 900 the
+order held, which it did not before.

@@ -12,3 +12,6 @@ since their folders could not be removed.
 **Test.** `TestNoWorkerIsStillStartingOnceTheSandboxHasStopped` in `internal/service/sandbox`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent tester stopped a real box eight times, once by a kill, from 0.02 to 3 s into a crowd of first calls to a new module. It
+stopped within 1.1 s, no worker outlived it, none of its files changed afterwards, and the service ran after each restart.
