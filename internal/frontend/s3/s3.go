@@ -143,20 +143,17 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 }
 
 // enter refuses a key that may not publish to the bucket, and admits a write that brings no bytes.
-// One that does is admitted as it opens them, when their length is known.
+// One that does is admitted as it opens them, when their length is known. A read has no share of the port,
+// so it is not kept from eviction: a key's unread answers could then take all of it.
 func (c *call) enter(op operation) error {
 	if err := c.grant.MayPublish(c.bucket); err != nil {
 		return err
 	}
 	offersBytes := c.r.ContentLength != 0 || c.r.Header.Get(headerCopySource) != ""
-	switch {
-	case op.isRead() && !offersBytes:
-		api.ClientOf(c.ctx).Vouch()
-	case op.isRead():
-	case !offersBytes || op.ignoresBody():
-		return c.admit(intake.Upload{})
+	if op.isRead() || offersBytes && !op.ignoresBody() {
+		return nil
 	}
-	return nil
+	return c.admit(intake.Upload{})
 }
 
 func (c *call) parsePath() (at level, err error) {

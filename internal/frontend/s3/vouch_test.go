@@ -26,3 +26,15 @@ func TestAKeyKeepsItsConnectionOnlyForWhatItMayDo(t *testing.T) {
 		t.Errorf("kept from eviction: with the bucket's key %v, and with another's %v", own, others)
 	}
 }
+
+func TestAKeysUnreadAnswersCanBeEvicted(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "makes the bucket")
+	head := must(sdk.NewPresignClient(r.Client).PresignHeadBucket(r.ctx, &sdk.HeadBucketInput{Bucket: r.bucket}))
+	client := &apitest.Client{Client: api.ClientOf(r.ctx)}
+	answer := httptest.NewRecorder()
+	r.server.Config.Handler.ServeHTTP(answer, httptest.NewRequestWithContext(api.WithClient(r.ctx, client), http.MethodHead, head.URL, nil))
+	if answer.Code != http.StatusOK || client.Vouched {
+		t.Errorf("a signed read got %d, and was kept from eviction: %v", answer.Code, client.Vouched)
+	}
+}
