@@ -53,7 +53,7 @@ var bugs = []bug{
 	{
 		name:    "fall-back-past-min-version",
 		checker: "forwards",
-		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || rec.Previous < q.MinVersion", new: ""},
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || previous < q.MinVersion", new: ""},
 	},
 	{
 		name:    "fall-back-past-position",
