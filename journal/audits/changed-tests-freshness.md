@@ -77,3 +77,22 @@ An independent tester read each of these changes, and planted the bugs that are 
 | `TestASitesHeadersReplaceThePublishersOnEveryWayToAFile` | It revalidates with the host name's tag, and not the `PUT`'s. | As strict about a 304's headers. The 304 for the other tag was [the bug](../bugs/rollback-leaves-a-header.md). |
 | "a redirect may go back to an older target…" in `client/js` | The box answers by path, since a redirected read is made twice. | As strict: it fails if the client takes an older version. |
 | `TestAnOriginsRedirectKeepsTheLinkInsideTheBucket`, `statusByDate`, and the fake histories | Named fields, an optional argument, and the interface's new methods. | No check changed. |
+
+## Queues, loans and relays
+
+An independent tester read each of these changes, and planted the bugs that are named. None is looser than it was.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestAHolderWhoseConnectionStallsInABurstIsNotTakenForCutOff` | It fails where it was skipped, with the same scenario. | Stricter. It fails if no silence is put down to a queue. |
+| `TestHoldersThatAreHeardAgainInTurnDoNotUseUpARead` | The same. | Stricter. It fails if a search waits for those holders. |
+| `TestTheFirstReadOfALentVersionByItsNumberIsServed` | The same. | Stricter. It fails without the wait. |
+| `TestALoanWhoseBytesNeverCameLeavesTheOldCopyServed` | The same, and it demands version 1, marked stale. Its fake lender now says how far back a name is unbroken. | Stricter. It fails if no gap is crossed. |
+| `TestABoxThatIsCutOffGoesByTheLoansThatItHasKept`, `TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease` | More cases. The old ones are as they were. | Stricter. |
+| `TestReadsGoRoundABrokenRelay` | It has lost its skip. | Stricter. |
+| `TestABoxWhoseSiteMateHasTakenAllOfTheUplinkIsNotTakenForCutOff`, `TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull` | Three holders are silent, where one was. | As strict. But the second's 10 s hold only for its one clip: with three downloads on 2 Mbit/s, real boxes took up to 18 s. |
+| `TestALeadInAQueueIsRemindedOnlyOfWhatIsStillWanted` | The site-mate's report comes after each step of time, and not before it. | It demands the same, and fails if a request that nobody waits for is never given up. |
+| The fakes and helpers of `machine`, `locate`, `origin` and `delivery`, and the other tests of a queue | New methods, arguments, and a report's form on the wire. | No check changed. |
+
+The new `TestAReadOutlastsASearchThatLateAnswersHaveLengthened` guards two changes. It failed with both taken out. Without the patience that an open question keeps, it failed in one run of two.
+Without a read's time for one search it passed, and `TestScripts` failed.

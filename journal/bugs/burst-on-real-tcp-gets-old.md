@@ -35,3 +35,6 @@ Each read pays that anew: an independent tester's reads of an old version waited
 Beyond the first four, chunks that were asked of a holder that has stopped move on a round trip later, or after 0.5 s in a cut. A chunk whose bytes keep trickling in is hedged after 1.2 s, and not sooner.
 A stolen box can report a queue that isn't there, and so have its site-mates' reads in a cut wait over 20 s for an old version. A burst that needs over 30 s is still refused in part.
 A box can't tell from a cut a link that others' traffic has filled so that none of the site's bytes come.
+
+**Attack.** An independent tester ran 11 bursts on real boxes with the kernel's cap, and 60 reads beside publishes or none, and got no old version and no broken transfer.
+One burst that needed 19 s had 4 of 24 reads refused after 30 s, which six repeats did not show. In a partial cut with a full uplink, old versions came right and marked, but after 7 to 22 s.

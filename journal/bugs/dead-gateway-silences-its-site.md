@@ -12,3 +12,5 @@ against the probe's addressee. The asker then probed the dead box, and two of a 
 **Test.** `TestACallThatTheFarGatewayTakesDownWithItGoesByAnotherWay` in `internal/transport/mesh`. `TestReadsGoRoundABrokenRelay` no longer skips.
 
 **Cost.** A relayed call may be handled twice, as any relay could already have it. Where a cut refuses connections, and doesn't drop them, a relay may dial two of a site's boxes where it dialled one.
+
+**Attack.** An independent tester found nothing by reading, and killed no real gateway. The new test fails if a relay tries only one way, and the old one passed 100 runs with the far gateway dead.

@@ -15,3 +15,6 @@ With none, and unless the site has all of it, the read asks while it fetches its
 
 **Cost.** Such a read, if its start is in the site and its rest is not, waits one round trip to the nearest copy, where it began at once. In a large network that is most such reads,
 unless the version is read at that box more often than every 8 s. Any such miss sends a few more small messages. A fault in the last 8 s can still break a transfer off.
+
+**Attack.** An independent tester reran the case, and all nine boxes gave the version before, whole. Bursts on a thin link with few warm connections got no old version from the new question.
+The test fails without the fix.

@@ -29,3 +29,5 @@ Site-mates that are behind can't share a lent version, so each fetches it over t
 and deletions were lent rightly, and a bucket that had turned private gave nothing away. But a loan is forgotten if the link fails again, so the box
 went back to the old version and served a deleted object, marked stale, and refused its own readers' cookies. A deleted page with a fallback, a
 redirect for a client with the lent release's cookie, and a first `?version=N` were refused.
+Another independent tester read redirects at a real box that was being lent, and then cut off and restarted. A client with a later release's cookie was redirected if the rules were the same, and refused if not.
+But where the rules had changed, a client with no cookie got the old redirect, marked stale, while the site's files were refused.

@@ -13,3 +13,5 @@
 **Cost.** A box that is behind, and whose syncs take over 2 s, refuses a changed name that it would have served late.
 
 **Attack.** An independent tester found nothing by reading, and hung no real disk. The test deadlocks without the limit.
+Another hung a real box's folder of loans, and then its whole data folder, under a mount that never answers. All 88 reads of changed names got 503 within 9.2 s, an unchanged name was served, and loans worked again
+once the mount was gone. Names whose loans were already on disk were refused too.

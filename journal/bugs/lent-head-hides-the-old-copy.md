@@ -15,3 +15,6 @@ and `TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease` in `internal/ledger`.
 
 **Cost.** A field in a loan, on the wire and on disk. An earlier build ignores it or leaves it out, and the read is then refused as before.
 A lender looks up at most 512 records for it, so a name that was published more often than that while the box was behind is still refused.
+
+**Attack.** An independent tester lent 28 histories of publishes, deletions and releases to a real box, cut it off and restarted it. It fell back across no gap with a deletion or release, marked
+every old answer, and took no client with a tag, cookie or least version backwards. Two histories with no gap [served a released version, or the one before](loan-falls-back-across-a-release.md), as they did before this fix.

@@ -11,3 +11,5 @@
 **Test.** Two cases of `TestABoxThatIsCutOffGoesByTheLoansThatItHasKept` in `internal/read/version` fail without the fix. `TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease` in `internal/ledger` has the lender. The case passes.
 
 **Cost.** A field in a loan, which an earlier build leaves out or ignores. A lender looks further back. Such a read gets 503.
+
+**Attack.** The tester who found it reran 28 histories of publishes, deletions and releases on a real box, through a cut and a restart. The two that had been wrong were refused, and the rest were answered as before.
