@@ -17,14 +17,21 @@ type Client interface {
 	Vouch()
 	// Unvouch undoes that, for a request that has been refused and stays only for its client's sake.
 	Unvouch()
-	// Kept ends if the connection is evicted, but not if the client leaves.
+	// Kept ends when the box evicts or closes the connection, which may be long after the client has left.
 	Kept() context.Context
 	// Peer is the other end of the connection. Unlike the Client, it may be kept while the request is parked.
 	Peer() Peer
+	// IsStream reports whether the connection's requests are handled at once, as in HTTP/2, so that none lies behind another.
+	IsStream() bool
 }
 
-// A Peer shows a client's leaving while its body is unread, which the request's context does not.
-type Peer interface{ HungUp() bool }
+// A Peer is a client's connection. Requests that share one have equal Peers.
+type Peer interface {
+	// HungUp shows a client's leaving while its body is unread, which the request's context does not.
+	HungUp() bool
+	// SinceData is how long ago the client's last bytes came, whether or not they have been read.
+	SinceData() time.Duration
+}
 
 type clientKey struct{}
 
@@ -49,7 +56,9 @@ func (unknownClient) Vouch()                               {}
 func (unknownClient) Unvouch()                             {}
 func (unknownClient) Kept() context.Context                { return context.Background() }
 func (c unknownClient) Peer() Peer                         { return c }
+func (unknownClient) IsStream() bool                       { return false }
 func (unknownClient) HungUp() bool                         { return false }
+func (unknownClient) SinceData() time.Duration             { return 0 }
 func (unknownClient) ParkedBytes() int                     { return 0 }
 func (unknownClient) Park(func(), ...Belonging)            { panic("this request can't be parked") }
 func (unknownClient) Parked() ([]Belonging, time.Duration) { return nil, 0 }

@@ -11,22 +11,38 @@ import (
 // parkedBytes is about what a real port reckons for a plain request.
 const parkedBytes = 11 << 10
 
-// A Sender is the client of one request at a port that parks requests.
+// A Sender is the client of one connection at a port that parks requests.
 type Sender struct {
 	api.Client
-	hasLeft bool
-	arrived time.Time
-	wait    func()
-	kept    []api.Belonging
+	hasLeft    bool
+	arrived    time.Time
+	sent       time.Time
+	connection context.Context
+	hangUp     func()
+	wait       func()
+	kept       []api.Belonging
 }
 
 // Send begins a request. As at a real port, a client that hasLeft shows only to one who looks at its Peer.
 func Send(hasLeft bool) *Sender {
-	return &Sender{Client: api.ClientOf(context.Background()), hasLeft: hasLeft, arrived: time.Now()}
+	s := &Sender{Client: api.ClientOf(context.Background()), hasLeft: hasLeft, sent: time.Now(), arrived: time.Now()}
+	s.connection, s.hangUp = context.WithCancel(context.Background())
+	return s
 }
 
-// Handle runs the request's handler, and runs it again if it parks the request.
-func (s *Sender) Handle(handler func(context.Context)) {
+// Handle runs the handlers of requests that were all sent at once on one connection, and closes that.
+func (s *Sender) Handle(handlers ...func(context.Context)) {
+	defer s.hangUp()
+	for _, handler := range handlers {
+		s.handleOne(handler)
+		s.arrived = time.Now()
+		s.wait = nil
+		s.kept = nil
+	}
+}
+
+// handleOne runs a request's handler, and runs it again if it parks the request.
+func (s *Sender) handleOne(handler func(context.Context)) {
 	s.try(handler)
 	if s.wait == nil {
 		return
@@ -67,6 +83,12 @@ func (*Sender) ParkedBytes() int { return parkedBytes }
 
 // Arrived implements api.Client.
 func (s *Sender) Arrived() time.Time { return s.arrived }
+
+// Kept implements api.Client.
+func (s *Sender) Kept() context.Context { return s.connection }
+
+// SinceData implements api.Peer.
+func (s *Sender) SinceData() time.Duration { return time.Since(s.sent) }
 
 // Peer implements api.Client.
 func (s *Sender) Peer() api.Peer { return s }

@@ -53,24 +53,26 @@ func (p *port) send(token string, name object.Name, size int64, hasLeft bool, le
 
 // sendFrom is send for a client that may have arrived earlier, or whose leaving may lie behind its body.
 func (p *port) sendFrom(sender *apitest.Sender, token string, name object.Name, size int64, hasLeft bool, letIn func(*Turn)) {
-	p.writing.Go(func() {
-		sender.Handle(func(ctx context.Context) {
-			ctx, leave := context.WithCancel(ctx)
-			defer leave()
-			turn := p.queue.Join(ctx, name)
-			defer turn.Done()
-			pass, err := p.admit(ctx, token, size, turn)
-			if err != nil {
-				return
-			}
-			defer pass.Leave()
-			if hasLeft {
-				leave()
-			}
-			letIn(turn)
-		})
-	})
+	p.writing.Go(func() { sender.Handle(p.handler(token, name, size, hasLeft, letIn)) })
 	time.Sleep(time.Millisecond)
+}
+
+func (p *port) handler(token string, name object.Name, size int64, hasLeft bool, letIn func(*Turn)) func(context.Context) {
+	return func(ctx context.Context) {
+		ctx, leave := context.WithCancel(ctx)
+		defer leave()
+		turn := p.queue.Join(ctx, name)
+		defer turn.Done()
+		pass, err := p.admit(ctx, token, size, turn)
+		if err != nil {
+			return
+		}
+		defer pass.Leave()
+		if hasLeft {
+			leave()
+		}
+		letIn(turn)
+	}
 }
 
 // publish is what a whole write does once it is let in.

@@ -7,7 +7,7 @@
 //
 // A client's leaving can't be seen while it lies behind a body that the box hasn't read. So a write that was parked may
 // have left, for its token's later ones, until it is whole. And one that is seen to have left only after a later one of its
-// token has committed is refused, since it would undo that.
+// token has committed is refused, since it would undo that. The same goes for requests that lie behind others on a connection (backlog.go).
 //
 // No write is dropped to make room: a long line waits unread, outside the gate that shares out the port's memory, and so
 // holds up no other name. Only one that has stalled is ever overtaken, and only by a later one that has been saved.
@@ -44,8 +44,10 @@ const (
 
 // A Queue holds the writes in progress at one port. The zero value is ready.
 type Queue struct {
-	mu     sync.Mutex
-	byName map[object.Name][]*Turn // in order of arrival
+	mu       sync.Mutex
+	byName   map[object.Name][]*Turn // in order of arrival
+	backlogs map[api.Peer]*backlog
+	commits  commits
 }
 
 // A Turn is one write's place. It is kept while its request is parked.
@@ -54,13 +56,17 @@ type Turn struct {
 	name    object.Name
 	peer    api.Peer
 	arrived time.Time
-	gone    chan struct{} // closed when it has ended
+	// seen is when the port came to it. That is later than it arrived if it is of a backlog.
+	seen        time.Time
+	isOfBacklog bool
+	gone        chan struct{} // closed when it has ended
 	// Under the queue's lock.
 	client      context.Context // ends when the client leaves; nil while the request is parked
 	token       string          // known once it has come to the gate
 	left        bool
 	wasParked   bool
 	isWhole     bool      // its body has been read
+	isSaved     bool      // its time in which to commit is running
 	isOutdated  bool      // a later write of its token has committed
 	looked      time.Time // when peer was last asked
 	state       state
@@ -76,6 +82,7 @@ const (
 	unread                  // the box has yet to let it in
 	inLine                  // it is whole, and waits only for earlier writes
 	committing              // it has had its turn
+	reserved                // it is no write, but a place for those that a backlog may bring
 	ended                   // it is done, or has been overtaken
 )
 
@@ -88,14 +95,33 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 		return t
 	}
 	from := api.ClientOf(client)
-	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), gone: make(chan struct{}), client: client}
+	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), gone: make(chan struct{}), client: client}
 	if q.byName == nil {
 		q.byName = map[object.Name][]*Turn{}
+		q.backlogs = map[api.Peer]*backlog{}
+		q.commits = newCommits()
 	}
-	turns := append(q.byName[name], t)
-	slices.SortStableFunc(turns, func(a, b *Turn) int { return a.arrived.Compare(b.arrived) })
-	q.byName[name] = turns
+	if b := q.backlogs[t.peer]; b != nil {
+		t.arrived = b.arrived
+		t.isOfBacklog = true
+		t.left = true
+	}
+	q.insertLocked(t)
 	return t
+}
+
+func (q *Queue) insertLocked(t *Turn) {
+	turns := append(q.byName[t.name], t)
+	slices.SortStableFunc(turns, func(a, b *Turn) int { return a.arrived.Compare(b.arrived) })
+	q.byName[t.name] = turns
+}
+
+func (q *Queue) removeLocked(t *Turn) {
+	q.byName[t.name] = slices.DeleteFunc(q.byName[t.name], func(other *Turn) bool { return other == t })
+	if len(q.byName[t.name]) == 0 {
+		delete(q.byName, t.name)
+	}
+	t.becomeLocked(ended)
 }
 
 // WaitUnread says that it is the box that keeps the write waiting, until LetIn, so that it isn't taken for stalled.
@@ -168,6 +194,7 @@ func (t *Turn) Committed() {
 	for _, earlier := range turns[:slices.Index(turns, t)] {
 		earlier.isOutdated = earlier.isOutdated || earlier.token == t.token
 	}
+	t.queue.commits.note(t)
 }
 
 // settle is for a write that is whole, so that nothing hides its client's leaving.
@@ -202,8 +229,12 @@ func (t *Turn) awaitSegments() {
 	var segments []*Turn
 	t.queue.mu.Lock()
 	for name, turns := range t.queue.byName {
-		if name != t.name && strings.HasPrefix(string(name), t.name.Folder()) && turns[0].arrived.Before(t.arrived) {
-			segments = append(segments, turns[0])
+		if name == t.name || !strings.HasPrefix(string(name), t.name.Folder()) {
+			continue
+		}
+		first := slices.IndexFunc(turns, func(segment *Turn) bool { return segment.state != reserved })
+		if first >= 0 && turns[first].arrived.Before(t.seen) {
+			segments = append(segments, turns[first])
 		}
 	}
 	t.queue.mu.Unlock()
@@ -222,9 +253,10 @@ func (t *Turn) advance(ahead int, next state) (change <-chan struct{}, err error
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	now := time.Now()
-	if t.isOutdated && t.hasLeftLocked(now) {
+	if t.isOutdated && t.hasLeftLocked(now) || t.isOfBacklog && t.mustGiveWayLocked(now) {
 		t.becomeLocked(ended)
 	}
+	t.isSaved = next == committing
 	if t.state == ended {
 		return nil, object.Refuse(object.NotNow, "a later write of %s has gone ahead of this one, which had no effect", t.name)
 	}
@@ -251,6 +283,12 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 	isToCommit := ahead == 0
 	turns := t.queue.byName[t.name]
 	for _, earlier := range slices.Backward(turns[:slices.Index(turns, t)]) {
+		if earlier.state == reserved {
+			if t.waitsForReservedLocked(earlier, now) {
+				return earlier
+			}
+			continue
+		}
 		isOwedOrder := earlier.state != ended && (t.hasLeftLocked(now) || earlier.hasLeftLocked(now))
 		hasStalled := earlier.state == working && min(now.Sub(earlier.resumed), now.Sub(t.firstWaited)) >= patience
 		mayBeOwedOrder := earlier.mayHaveLeftUnseenLocked(t.token) && (isToCommit || earlier.state == unread)
@@ -325,9 +363,10 @@ func (t *Turn) becomeLocked(next state) {
 // Done gives the place up, unless the request is being parked.
 func (t *Turn) Done() {
 	t.queue.mu.Lock()
-	isParked := t.client == nil
+	client := t.client
 	t.queue.mu.Unlock()
-	if !isParked {
+	if client != nil {
+		t.noteBacklog(api.ClientOf(client))
 		t.Abandon()
 	}
 }
@@ -342,12 +381,7 @@ func (t *Turn) Stow() {
 
 // Abandon implements api.Belonging.
 func (t *Turn) Abandon() {
-	q := t.queue
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.byName[t.name] = slices.DeleteFunc(q.byName[t.name], func(other *Turn) bool { return other == t })
-	if len(q.byName[t.name]) == 0 {
-		delete(q.byName, t.name)
-	}
-	t.becomeLocked(ended)
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.queue.removeLocked(t)
 }

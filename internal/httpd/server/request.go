@@ -135,6 +135,7 @@ type exchange struct {
 func (x *exchange) Arrived() time.Time    { return x.arrived }
 func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
 func (x *exchange) Peer() api.Peer        { return x.socket }
+func (x *exchange) IsStream() bool        { return x.request.ProtoMajor > 1 }
 
 func (x *exchange) Hold(bytes int) {
 	x.held += bytes
