@@ -6,43 +6,94 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Lineages says which of a record's holders have a name on one box's word alone. Such a name is of its sponsor's lineage,
-// and a holder counts only one name of each lineage but its own. So a stolen holder is one copy, whomever it has named.
+// Lineages says which of a record's holders have a name on one box's word alone, and on whose. Each lineage is a tree.
+// A holder takes its own word, and that of the boxes above it. Of each other branch it counts only one name.
+// So a stolen holder is one copy, whomever it has named.
 //
-// Only the juniors are listed. Every other name is the senior of a lineage, and most often all of it.
+// Only the juniors are listed, in the order of their names. Every other name heads a lineage, and most often is all of it.
+// An earlier build reads only a box's first entry, and takes that for its head. So a junior's junior is listed twice: see With.
 type Lineages []Junior
 
-// A Junior is a holder, and the one of its lineage that has been named longest.
+// A Junior is a holder, and the older name on whose word it stands.
 type Junior struct {
 	_           struct{} `cbor:",toarray"`
 	Box, Senior roster.Box
 }
 
-// GroupNames makes the Lineages in which those names are of one for which lineageOf gives the same.
-func GroupNames(names []roster.Box, lineageOf func(roster.Box) roster.Box) (juniors Lineages) {
-	for i, box := range names {
-		senior := slices.IndexFunc(names, func(name roster.Box) bool { return lineageOf(name) == lineageOf(box) })
-		if senior < i {
-			juniors = append(juniors, Junior{Box: box, Senior: names[senior]})
-		}
+// With gives the lineages with one more junior, whose name is the newest.
+func (l Lineages) With(box, senior roster.Box) Lineages {
+	l = slices.Clip(l)
+	if l.IsJunior(senior) {
+		l = append(l, Junior{Box: box, Senior: l.Of(senior)})
 	}
-	return juniors
+	return append(l, Junior{Box: box, Senior: senior})
 }
 
-// Of is the senior of a box's lineage, which may be the box itself.
+// Line lists a box, its senior, that one's senior, and so on.
+func (l Lineages) Line(box roster.Box) []roster.Box {
+	line := []roster.Box{box}
+	for _, junior := range slices.Backward(l) { // a senior comes before its juniors
+		if junior.Box == line[len(line)-1] {
+			line = append(line, junior.Senior)
+		}
+	}
+	return line
+}
+
+// Of is the head of a box's lineage, which may be the box itself.
 func (l Lineages) Of(box roster.Box) roster.Box {
-	for _, junior := range l {
-		if junior.Box == box {
-			return junior.Senior
-		}
-	}
-	return box
+	line := l.Line(box)
+	return line[len(line)-1]
 }
 
-// IsJunior reports whether another of a box's lineage has been named longer.
+// IsJunior reports whether a box's name stands on another's word.
 func (l Lineages) IsJunior(box roster.Box) bool { return l.Of(box) != box }
 
 // Sharing lists those of the names that are of a box's lineage, in their order.
 func (l Lineages) Sharing(names []roster.Box, box roster.Box) []roster.Box {
 	return slices.DeleteFunc(slices.Clone(names), func(name roster.Box) bool { return l.Of(name) != l.Of(box) })
+}
+
+// Branch is the name that a holder counts a box as one with: the highest above it whose word the holder doesn't take, or else the box itself.
+func (l Lineages) Branch(holder, box roster.Box) roster.Box {
+	believed := l.Line(holder)
+	branch := box
+	for _, senior := range l.Line(box)[1:] {
+		if !slices.Contains(believed, senior) {
+			branch = senior
+		}
+	}
+	return branch
+}
+
+// Seconded gives the lineages once a second holder has chosen a box too. It then stands on the word of
+// the lowest box that is above both of its sponsors, or heads a lineage if there is none. Its juniors go with it.
+func (l Lineages) Seconded(names []roster.Box, box, by roster.Box) (after Lineages) {
+	believed := l.Line(by)
+	for _, name := range names {
+		seniors := l.Line(name)[1:]
+		if name == box {
+			seniors = slices.DeleteFunc(seniors, func(senior roster.Box) bool { return !slices.Contains(believed, senior) })
+		}
+		if len(seniors) > 0 {
+			after = after.With(name, seniors[0])
+		}
+	}
+	return after
+}
+
+// Among gives the lineages when only some names are left. The oldest name below one that has gone takes its place, so no branch is split.
+func (l Lineages) Among(names []roster.Box) (after Lineages) {
+	inPlaceOf := map[roster.Box]roster.Box{}
+	for _, box := range names {
+		inPlaceOf[box] = box
+		for _, senior := range l.Line(box)[1:] {
+			if heir, taken := inPlaceOf[senior]; taken {
+				after = after.With(box, heir)
+				break
+			}
+			inPlaceOf[senior] = box
+		}
+	}
+	return after
 }

@@ -152,6 +152,47 @@ func TestTwoHoldersThatChooseDifferentStandInsEndWithThreeCopies(t *testing.T) {
 	})
 }
 
+// Box 0 is the last holder. Boxes 1, 2 and so on are named in turn, each by its entry in sponsors.
+func TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		sponsors []int
+		die      []int
+	}{
+		"a holder and its stand-in": {sponsors: []int{0, 1, 0}},
+		"two stand-ins":             {sponsors: []int{0, 0, 1, 2}, die: []int{0}},
+		"after a stand-in has died": {sponsors: []int{0, 0, 1, 2}, die: []int{2}},
+		"each chose the next":       {sponsors: []int{0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+				dead := slices.Clone(rec.Holders[1:])
+				boxes := append([]roster.Box{rec.Holders[0]}, n.Names(rec.Holders...)...)
+				for _, box := range dead {
+					n.Crash(box)
+				}
+				for i, sponsor := range c.sponsors {
+					n.Sponsor(rec, boxes[sponsor], boxes[i+1])
+					time.Sleep(time.Second)
+					n.Order(boxes[sponsor], boxes[i+1], rec)
+				}
+				time.Sleep(time.Second)
+				expectCopies(t, n, rec, len(c.sponsors)+1, dead...)
+				for _, i := range c.die {
+					n.Crash(boxes[i])
+					dead = append(dead, boxes[i])
+				}
+				time.Sleep(5 * deadline)
+				expectCopies(t, n, rec, custody.FloorBoxes, dead...)
+				made := adopted(n, n.Names(dead...)...)
+				time.Sleep(5 * deadline)
+				if more := adopted(n, n.Names(dead...)...) - made; more > 0 {
+					t.Errorf("%d more copies were made", more)
+				}
+			})
+		})
+	}
+}
+
 func TestDisputedCopiesMeetThoughEveryOtherBoxIsNearlyFull(t *testing.T) {
 	amongOrdinary(t, 30, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
 		dead := rec.Holders[0]
@@ -269,7 +310,6 @@ func TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.
 func TestALastHolderDoesNotCountWhomItsStandInHasNamed(t *testing.T) {
 	var honest []roster.Box
 	amongOrdinary(t, 8, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record) {
@@ -286,7 +326,7 @@ func TestALastHolderDoesNotCountWhomItsStandInHasNamed(t *testing.T) {
 		honest = without(n.Holding(rec), slices.Concat(stolen, rec.Holders[1:])...)
 	})
 	if len(honest) < custody.FloorBoxes-1 {
-		t.Skipf("known bug: holder-sponsors-accomplices: the only real copy is on %v", honest)
+		t.Errorf("the only real copy is on %v", honest)
 	}
 }
 

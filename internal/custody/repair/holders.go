@@ -306,7 +306,7 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 	if h.standing(rp.self.Box) == custody.Named {
 		lineage = rp.self.Box
 	}
-	s.Reports, s.Spares = custody.OnePerLineage(s.Reports, h.names, h.lineages, lineage)
+	s.Reports, s.Spares = custody.OnePerBranch(s.Reports, h.names, h.lineages, lineage)
 	work := rp.work[h.version]
 	if work != nil {
 		s.Emptied = work.emptied

@@ -35,7 +35,7 @@ type holding struct {
 	renamed chan struct{}
 	// sponsored are unnamed boxes that a named holder has had make a copy. This one may be among them.
 	sponsored []roster.Box
-	// lineages are the record's. seconded are juniors of other lineages that this box has chosen too, until the ledger records that.
+	// lineages are the record's. seconded are other holders' juniors that this box has chosen too, until the ledger records that.
 	lineages object.Lineages
 	seconded []roster.Box
 	// recruiter is the box that had this one make its copy, if that was since the start. Until it has a name, it counts as that one does.

@@ -81,9 +81,9 @@ func (h *holding) sponsor(box roster.Box) {
 	}
 }
 
-// isOthersJunior reports whether a box is named on the word of another lineage than a holder's.
+// isOthersJunior reports whether a box is named on a word that a holder doesn't take.
 func (h *holding) isOthersJunior(holder, box roster.Box) bool {
-	return h.lineages.IsJunior(box) && h.lineages.Of(box) != h.lineages.Of(holder)
+	return h.lineages.Branch(holder, box) != box
 }
 
 // countedLocked lists the other holders whose copies this box counts.

@@ -47,7 +47,7 @@ type Situation struct {
 	NamesFull bool
 	// Reports has one entry for this box, and one for each other that is thought to hold a copy that Counts.
 	Reports []Report
-	// Lineages are the record's. Spares are the named holders that have no Report, since another of their lineage counts.
+	// Lineages are the record's. Spares are the named holders that have no Report, since another of their branch counts.
 	Lineages object.Lineages
 	Spares   []Report
 	// Emptied is a holder that was found to have lost its copy without letting it go, if there is one.
@@ -225,6 +225,7 @@ func (s Situation) whoStays() []roster.Member {
 				before(a.CopyState != Leaving, b.CopyState != Leaving),
 				cmp.Compare(a.Standing, b.Standing),
 				before(!shares(keep, a.Member, lineageOf), !shares(keep, b.Member, lineageOf)),
+				before(s.isCountedBeside(keep, a.Box), s.isCountedBeside(keep, b.Box)),
 				cmp.Compare(slices.Index(s.Names, a.Box), slices.Index(s.Names, b.Box)),
 				before(!shares(keep, a.Member, siteOf), !shares(keep, b.Member, siteOf)),
 				cmp.Compare(s.score(b.Box), s.score(a.Box)))

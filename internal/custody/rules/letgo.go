@@ -47,7 +47,7 @@ type Report struct {
 	roster.Member
 	CopyState CopyState
 	Standing  Standing
-	// Seconded is set if it is a junior in another lineage, and the box that is deciding has chosen it too.
+	// Seconded is set if it is a junior in another holder's branch, and the box that is deciding has chosen it too.
 	Seconded bool
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool

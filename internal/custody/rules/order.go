@@ -38,7 +38,7 @@ func (o Order) Verdict() Verdict {
 	recruitNamed := slices.Contains(o.Names, o.Recruit)
 	var holders []roster.Member
 	askerLeaving := false
-	counted, _ := OnePerLineage(o.Reports, o.Names, o.Lineages, o.Asker)
+	counted, _ := OnePerBranch(o.Reports, o.Names, o.Lineages, o.Asker)
 	for _, r := range counted {
 		if r.CopyState.Has() || r.Box == o.Asker && askerNamed {
 			holders = append(holders, r.Member)

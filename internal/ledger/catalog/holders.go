@@ -45,7 +45,7 @@ func (n Naming) Changes(r object.Record, sponsorIsTrusted bool) bool {
 	if n.Resigns() {
 		return named && n.Seen >= max(r.Version, r.NamedAt)
 	}
-	seconds := r.Lineages.IsJunior(n.Box) && r.Lineages.Of(n.Box) != r.Lineages.Of(n.Sponsor)
+	seconds := r.Lineages.Branch(n.Sponsor, n.Box) != n.Box
 	return n.isSponsored(r, sponsorIsTrusted) && (!named || seconds)
 }
 
@@ -79,42 +79,49 @@ func (n Naming) Crowds(r object.Record, members *roster.Roster, isSilent func(ro
 	return len(kin) >= MaxPerLineage && (len(names) >= MaxHolders-1 || slices.ContainsFunc(names, needsRoom))
 }
 
-// Apply gives a record as it is after a naming at a position, unless that is not allowed. A new name takes its sponsor's lineage,
-// unless one of the two is trusted. When a second sponsor asks for it, it gets a lineage of its own, and shares that with
-// the later names of the old one, which it may have sponsored. Any other naming drops the names of boxes that have been removed.
+// Apply gives a record as it is after a naming at a position, unless that is not allowed. A new name is its sponsor's junior,
+// unless one of the two is trusted. When another sponsor asks for it, it is seconded. Any other naming drops the names of boxes that have been removed.
 //
-// Lineages must have no say in who is named, since some builds know nothing of them.
+// Neither Lineages nor Drawn may have a say in who is named, since some builds know nothing of them.
 func (n Naming) Apply(r object.Record, at object.Version, isTrusted, isRemoved func(roster.Box) bool) (after object.Record, allowed bool) {
 	if isRemoved(n.Sponsor) || !n.Changes(r, isTrusted(n.Sponsor)) {
 		return r, false
 	}
-	before := r.Lineages
 	if !n.Resigns() && slices.Contains(r.Holders, n.Box) {
-		sharing := before.Sharing(r.Holders, n.Box)
-		r.Lineages = object.GroupNames(r.Holders, regrouped(before, sharing[slices.Index(sharing, n.Box):], n.Box))
+		r.Lineages = r.Lineages.Seconded(r.Holders, n.Box, n.Sponsor)
 		return r, true
 	}
-	lineageOf := before.Of
+	before := r
 	r.Holders = slices.DeleteFunc(slices.Clone(r.Holders), func(box roster.Box) bool { return box == n.Box || isRemoved(box) })
 	if !n.Resigns() {
 		if !isTrusted(n.Sponsor) && !isTrusted(n.Box) {
-			lineageOf = regrouped(before, []roster.Box{n.Box}, before.Of(n.Sponsor))
+			r.Lineages = r.Lineages.With(n.Box, n.Sponsor)
 		}
 		r.Holders = append(r.Holders, n.Box)
 		r.NamedAt = at
 	}
-	r.Lineages = object.GroupNames(r.Holders, lineageOf)
+	r.Lineages = r.Lineages.Among(r.Holders)
+	r.Drawn = n.drawnAfter(before, r.Holders, isTrusted(n.Sponsor))
 	return r, n.Resigns() || len(r.Holders) <= MaxHolders
 }
 
-// regrouped gives each box's lineage, once some have gone over to another's.
-func regrouped(lineages object.Lineages, moved []roster.Box, to roster.Box) func(roster.Box) roster.Box {
-	return func(box roster.Box) roster.Box {
-		if slices.Contains(moved, box) {
-			return to
-		}
-		return lineages.Of(box)
+// drawnAfter is a record's Drawn once it has other names. An ordinary box keeps that mark while it is named, or a thief could pass it
+// on and keep its copy. It then leaves it to all its juniors, since any may be its accomplice. A trusted box has none, and passes it on at once.
+func (n Naming) drawnAfter(before object.Record, names []roster.Box, sponsorIsTrusted bool) (drawn []roster.Box) {
+	marked := before.MayBeDrawn()
+	if i := slices.Index(marked, n.Sponsor); i >= 0 && sponsorIsTrusted {
+		marked = slices.Replace(slices.Clone(marked), i, i+1, n.Box)
 	}
+	bequeaths := func(box roster.Box) bool { return slices.Contains(marked, box) && !slices.Contains(names, box) }
+	for _, box := range names {
+		if slices.Contains(marked, box) || slices.ContainsFunc(before.Lineages.Line(box), bequeaths) {
+			drawn = append(drawn, box)
+		}
+	}
+	if len(drawn) == 1 && drawn[0] == names[len(names)-1] {
+		return nil
+	}
+	return drawn
 }
 
 // name carries out an entry's namings, unless it came too late.
@@ -133,7 +140,7 @@ func (s *step) name(c Command) {
 // adoptKinship gives a record the leader's lineages, unless those are out of date.
 func (s *step) adoptKinship(k Kinship) {
 	r, found := get[object.Record](&s.View, records, numberKey(k.Version))
-	lineages := object.GroupNames(r.Holders, k.Lineages.Of)
+	lineages := k.Lineages.Among(r.Holders)
 	if found && r.NamedAt == k.NamedAt && !slices.Equal(lineages, r.Lineages) {
 		r.Lineages = lineages
 		s.putRenamed(Change{Renamed: r})
@@ -154,7 +161,7 @@ func (s *step) rename(n Naming, leaderKeepsLineages bool) {
 		return
 	}
 	if !leaderKeepsLineages {
-		r.Lineages = object.GroupNames(r.Holders, before.Lineages.Of)
+		r.Lineages = before.Lineages.Among(r.Holders)
 	}
 	s.putRenamed(Change{Renamed: r, Added: !slices.Contains(before.Holders, n.Box)})
 }

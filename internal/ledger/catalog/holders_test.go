@@ -77,6 +77,32 @@ func TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt(t *testing.T) {
 	}
 }
 
+func TestOnlyWhoeverTakesOverFromTheLastNameMayBeDrawn(t *testing.T) {
+	named := func(box, sponsor roster.Box) Naming { return Naming{Box: box, Sponsor: sponsor} }
+	resigns := func(box roster.Box) Naming { return Naming{Box: box, Seen: 1} }
+	for name, c := range map[string]struct {
+		namings []Naming
+		want    []roster.Box
+	}{
+		"it moves":                       {[]Naming{named("x", "c"), resigns("c")}, []roster.Box{"x"}},
+		"another moves":                  {[]Naming{named("x", "a"), resigns("a")}, []roster.Box{"c"}},
+		"both move at once":              {[]Naming{named("x", "c"), named("y", "a"), resigns("c"), resigns("a")}, []roster.Box{"x"}},
+		"it sponsors a stand-in":         {[]Naming{named("x", "c"), resigns("a")}, []roster.Box{"c"}},
+		"and leaves an accomplice too":   {[]Naming{named("x", "c"), named("y", "c"), resigns("c")}, []roster.Box{"x", "y"}},
+		"until the stand-in is seconded": {[]Naming{named("x", "c"), named("y", "c"), named("y", "b"), resigns("c")}, []roster.Box{"x"}},
+		"it is replaced":                 {[]Naming{resigns("c"), named("x", "a"), named("x", "b")}, []roster.Box{"b"}},
+		"a trusted box passes it on":     {[]Naming{named("trusted", "c"), resigns("c"), named("x", "trusted"), named("y", "a"), resigns("trusted")}, []roster.Box{"x"}},
+	} {
+		r := object.Record{Holders: []roster.Box{"a", "b", "c"}}
+		for _, n := range c.namings {
+			r, _ = n.Apply(r, 1, func(box roster.Box) bool { return box == "trusted" }, func(roster.Box) bool { return false })
+		}
+		if got := r.MayBeDrawn(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: of %v, %v may be drawn, not %v", name, r.Holders, got, c.want)
+		}
+	}
+}
+
 // spellNames lists a record's names, each junior with its senior.
 func spellNames(r object.Record) string {
 	var names []string

@@ -106,6 +106,7 @@ func (s *step) deploy(c Command) Result {
 		file.Holders = nil
 		file.NamedAt = 0
 		file.Lineages = nil
+		file.Drawn = nil
 		s.link(file, newest, predecessor)
 		links++
 	}

@@ -102,7 +102,7 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	e.claimSets.mu.Unlock()
 	notice := peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: wire.Encode(c)}
 	e.Net.Send(nearest.Box, notice)
-	rover := placement.Rover(rec.Holders, e.Catalog.Roster())
+	rover := placement.Rover(rec, e.Catalog.Roster())
 	if !e.self.Trusted && nearest.Site != e.self.Site && rover != "" && rover != nearest.Box && !e.Net.Link(rover).Suspect {
 		e.Net.Send(rover, notice)
 	}
@@ -157,7 +157,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 // mayFollow reports whether this box's floor copy may move on another box's word about its demand.
 func (e *Engine) mayFollow(v object.Version, to roster.Member) bool {
 	rec, _ := e.Catalog.Lookup(v)
-	return to.Trusted || placement.Rover(rec.Holders, e.Catalog.Roster()) == e.self.Box
+	return to.Trusted || placement.Rover(rec, e.Catalog.Roster()) == e.self.Box
 }
 
 // moveFloors has custody hand floor copies on.

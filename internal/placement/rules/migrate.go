@@ -49,17 +49,18 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 }
 
 // Rover is the holder whose copy may follow an ordinary box's demand, if there is one. Nothing can check a claim, so if every copy
-// followed them, three stolen boxes could draw all three. It is the last name, and whoever takes its copy is then the last.
+// followed them, three stolen boxes could draw all three. It is the one name that may have been drawn already.
 // There is none while a version has other names than its floor's, or a thief could fall silent and have its stand-in drawn too.
-func Rover(names []roster.Box, members *roster.Roster) roster.Box {
-	names = slices.DeleteFunc(slices.Clone(names), func(box roster.Box) bool {
+func Rover(rec object.Record, members *roster.Roster) roster.Box {
+	names := slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool {
 		_, enrolled := members.Lookup(box)
 		return !enrolled
 	})
-	if len(names) != floorNames {
+	drawn := rec.MayBeDrawn()
+	if len(names) != floorNames || len(drawn) != 1 || !slices.Contains(names, drawn[0]) {
 		return ""
 	}
-	return names[floorNames-1]
+	return drawn[0]
 }
 
 // A Claim is one box's steady demand for a version.

@@ -202,16 +202,29 @@ func TestAPlayerSoonFindsEachRangesStartOnItsOwnBoxAndNoByteCrossesTwice(t *test
 	})
 }
 
-// This is expected to fail: see journal/bugs/claimed-demand-draws-the-floor.md.
 func TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced(t *testing.T) {
-	var moves []string
 	scenario(t, brisk(6, 2), func(r *rig) {
-		// e0 has drawn one copy, and c0 has since taken that of a holder that was drained.
-		menu := r.publish("b/menu", 300*kb, "a0", "e0", "c0")
+		menu := r.publish("b/menu", 300*kb, "c0", "e0") // they have the bytes, for when they are named
+		menu.Holders = []roster.Box{"a0", "b0", "d0"}
+		r.recordMove(&menu, "d0", "c0") // drawn
+		r.recordMove(&menu, "b0", "e0") // drained
+		// The thief keeps the copy that it has drawn.
+		r.world.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != "c0" || m.Kind != peer.KindClaim })
 		r.demand("f1", menu.Name, 17*time.Second)
-		moves = r.moved()
+		if moves := r.moved(); len(moves) > 0 {
+			t.Errorf("moves: %v", moves)
+		}
 	})
-	if len(moves) > 0 {
-		t.Skipf("known bug: claimed-demand-draws-the-floor: moves %v", moves)
-	}
+}
+
+func TestDemandStillDrawsTheRoverAfterAnotherHolderIsReplaced(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "c0")
+		menu.Holders = []roster.Box{"a0", "b0", "c0"}
+		r.recordMove(&menu, "b0", "e0")
+		r.demand("f1", menu.Name, 17*time.Second)
+		if got := r.moved(); !slices.Equal(got, []string{"b/menu to f1"}) {
+			t.Errorf("moves: %v", got)
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
@@ -365,6 +366,17 @@ func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error 
 	defer r.mu.Unlock()
 	r.moves = append(r.moves, string(rec.Name)+" to "+string(to))
 	return nil
+}
+
+// recordMove changes a record as the ledger does for a move between ordinary boxes.
+func (r *rig) recordMove(rec *object.Record, from, to roster.Box) {
+	never := func(roster.Box) bool { return false }
+	for _, n := range []catalog.Naming{{Box: to, Sponsor: from}, {Box: from, Seen: rec.Version}} {
+		*rec, _ = n.Apply(*rec, rec.Version, never, never)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.records[rec.Version-1] = *rec
 }
 
 func (r *rig) moved() []string {
