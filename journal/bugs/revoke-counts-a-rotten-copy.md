@@ -11,7 +11,7 @@
 **Test.** `TestACopyIsALastOneIfTheOnlyOtherHasRottedUnseen` and `TestAVersionWhoseCopiesHaveAllRottedIsShownAsLost` in `internal/custody/repair`, which fail without the fix.
 
 **Cost.** A revocation soon after another may wait 12 s more. What a holder has no time to read in 5 s counts only if it came in the last day, so such a revocation may be refused until the repair is done.
-Where two other copies would be left, neither is read.
+Where two other copies would be left, [they are read as time allows](revoke-overlooks-last-copies.md).
 
 **Attack.** An independent tester read the change, found no fault in it, and saw the first test fail without it.
 On real boxes the same check missed last copies on the box that was being revoked, if they had just been unreadable, or if it was still fetching its ledger.

@@ -29,6 +29,8 @@ const (
 	scanRest = 5 * time.Millisecond
 	// maxLossesNamed is how many lost versions are logged at a time, or listed by a check.
 	maxLossesNamed = 100
+	// rereadTime is how long a revocation waits for copies to be read that would not be left alone. A census's holders stop after 5 s.
+	rereadTime = 6 * time.Second
 )
 
 // A plight is what was last found of a version that this box answers for, and lacks.
@@ -196,7 +198,7 @@ func (rp *Repairer) findLost(ctx context.Context) (first []object.Record, err er
 	logged := 0
 	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
 		missing := rp.stillMissing(page)
-		found := rp.findCopies(ctx, missing)
+		found := rp.findCopies(ctx, missing, "")
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -291,26 +293,26 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 // whereabouts are what the boxes that are listed for a version said of it. Those that are sure that they lack it are left out.
 type whereabouts struct{ have, unsure, silent []roster.Box }
 
-// endWith reports whether a version might be lost with a box, and whether it would be left with one other copy. A silent
+// endWith reports whether a version might be lost with a box, and how many other copies would be left if it may have one. A silent
 // box is hoped to come back. One that is unsure may have the last copy, and is no reason to do without any other.
-func (w whereabouts) endWith(box roster.Box) (lost, leftAlone bool) {
+func (w whereabouts) endWith(box roster.Box) (lost bool, left int) {
 	has := slices.Contains(w.have, box)
 	if !has && !slices.Contains(w.unsure, box) && !slices.Contains(w.silent, box) {
-		return false, false
+		return false, 0
 	}
 	isBox := func(b roster.Box) bool { return b == box }
 	others := slices.DeleteFunc(slices.Clone(w.have), isBox)
 	othersSilent := slices.DeleteFunc(slices.Clone(w.silent), isBox)
 	answered := !slices.Contains(w.silent, box)
-	return len(others) == 0 && (answered || len(othersSilent) == 0), len(others) == 1
+	return len(others) == 0 && (answered || len(othersSilent) == 0), len(others)
 }
 
-// findCopies asks each box that is listed for any of up to maxListed versions one question.
-func (rp *Repairer) findCopies(ctx context.Context, records []object.Record) map[object.Version]whereabouts {
+// findCopies asks each box that is listed for any of up to maxListed versions one question, except perhaps one.
+func (rp *Repairer) findCopies(ctx context.Context, records []object.Record, except roster.Box) map[object.Version]whereabouts {
 	lists := map[roster.Box][]object.Version{}
 	for _, rec := range records {
 		for _, box := range rp.cfg.Ledger.FloorHolders(rec) {
-			if !rp.isGone(box) {
+			if box != except && !rp.isGone(box) {
 				lists[box] = append(lists[box], rec.Version)
 			}
 		}
@@ -353,11 +355,12 @@ type Census interface {
 	NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool
 }
 
-// LastCopies counts the versions that would be lost with a box. A copy that would be left alone counts only if it has been read again.
+// LastCopies counts the versions that would be lost with a box, whether the ledger names its copies or it has only announced them.
+// A copy that would be left alone counts only if it has been read again. Where more would be left, they are read as time allows.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, err error) {
 	var held []object.Record
 	err = rp.eachRecord(ctx, func(rec object.Record) {
-		if needsCopies(rec) && slices.Contains(rec.Holders, box) {
+		if needsCopies(rec) && slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box) {
 			held = append(held, object.Record{Version: rec.Version, Holders: rec.Holders})
 		}
 	})
@@ -365,15 +368,43 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, e
 		return 0, err
 	}
 	var leftAlone []object.Version
+	var leftInCompany []object.Record
 	for page := range slices.Chunk(held, maxListed) {
-		for v, where := range rp.findCopies(ctx, page) {
-			lost, oneLeft := where.endWith(box)
-			if lost {
+		found := rp.findCopies(ctx, page, "")
+		for _, rec := range page {
+			lost, left := found[rec.Version].endWith(box)
+			switch {
+			case lost:
 				last++
-			} else if oneLeft {
-				leftAlone = append(leftAlone, v)
+			case left == 1:
+				leftAlone = append(leftAlone, rec.Version)
+			case left > 1:
+				leftInCompany = append(leftInCompany, rec)
 			}
 		}
 	}
-	return last + len(rp.cfg.Census.NowhereBut(ctx, box, leftAlone)), ctx.Err()
+	last += len(rp.cfg.Census.NowhereBut(ctx, box, leftAlone))
+	return last + rp.countRottenElsewhere(ctx, box, leftInCompany), ctx.Err()
+}
+
+// countRottenElsewhere has some versions' copies read again, and counts those that no other box than one has after that.
+// The census doesn't tell a rotten copy from one that there was no time for, but a holder that has found one rotten says that it lacks it.
+func (rp *Repairer) countRottenElsewhere(ctx context.Context, box roster.Box, records []object.Record) (rotten int) {
+	var versions []object.Version
+	for _, rec := range records {
+		versions = append(versions, rec.Version)
+	}
+	reading, cancel := context.WithTimeout(ctx, rereadTime)
+	defer cancel()
+	unread := rp.cfg.Census.NowhereBut(reading, box, versions)
+	records = slices.DeleteFunc(records, func(rec object.Record) bool { return !unread[rec.Version] })
+	for page := range slices.Chunk(records, maxListed) {
+		found := rp.findCopies(ctx, page, box)
+		for _, rec := range page {
+			if len(found[rec.Version].have) == 0 {
+				rotten++
+			}
+		}
+	}
+	return rotten
 }

@@ -134,6 +134,36 @@ func TestACopyIsALastOneIfTheOnlyOtherHasRottedUnseen(t *testing.T) {
 	})
 }
 
+func TestACopyIsALastOneIfBothOthersHaveRottedUnseen(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		for _, box := range rec.Holders[1:] {
+			n.Box(box).Disk.Rot("floor/", 5)
+		}
+		n.Crash(rec.Holders[0]) // or the others would be mended from it as soon as they were read
+		last, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
+		if err != nil || last != 1 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
+func TestACopyThatTheLedgerHasYetToNameCanBeALastOne(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Log.SetLeader(false)
+		n.Crash(rec.Holders[0])
+		time.Sleep(deadline)
+		standIn := without(n.Holding(rec), rec.Holders...)[0]
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		last, err := n.Box(n.Names(append(n.Holding(rec), rec.Holders...)...)[0]).Repairer.LastCopies(t.Context(), standIn)
+		if err != nil || last != 1 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
 func TestAVersionWhoseCopiesHaveAllRottedIsShownAsLost(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]

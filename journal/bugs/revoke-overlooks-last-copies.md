@@ -1,0 +1,16 @@
+# revoke-overlooks-last-copies: `revoke` missed a last copy that had no name, or whose two fellows had both rotted
+
+**Found by** an independent tester, by reading.
+
+**Showed.** In simulated time. A stand-in was made with no leader, and the named holders then died. Or both of a version's other copies had a flipped bit that nobody had read.
+Either way the box was found to have no last copy, so `revoke` would have gone ahead without `--force`.
+
+**Cause.** It looked only at the versions that the ledger names the box for. And it had a copy read again only if that would be left alone.
+
+**Fix.** It looks at the copies that the box has announced too. Where two or more would be left, their holders read them for up to 5 s, and are then asked again about any that none vouched for.
+
+**Open.** Two copies that there was no time to read still count. To insist on them would be to read all that the box holds before any revocation, which may take hours. The scrub bounds how long rot goes unseen.
+
+**Test.** `TestACopyThatTheLedgerHasYetToNameCanBeALastOne` and `TestACopyIsALastOneIfBothOthersHaveRottedUnseen` in `internal/custody/repair`, which fail without the fix.
+
+**Cost.** A revocation looks each record up once more, and may take 6 s longer, and one more question to the holders. `--force` asks nobody, as before.
