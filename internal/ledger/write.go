@@ -154,7 +154,8 @@ func (l *Ledger) RevokeIf(ctx context.Context, box roster.Box, check func() erro
 
 // sendAway removes or revokes a box. The leader takes a voter's seat away first, once the rest can do without it.
 func (l *Ledger) sendAway(ctx context.Context, op catalog.Op, box roster.Box, p catalog.Premise) error {
-	err := l.submit(ctx, catalog.Command{Op: op, Member: roster.Member{Box: box}, Premise: p})
+	now := object.Record{PublishedUnixMs: l.Now().UnixMilli()} // in case the box's join token is not known
+	err := l.submit(ctx, catalog.Command{Op: op, Member: roster.Member{Box: box}, Record: now, Premise: p})
 	if _, seated := l.catalog.Summary().VoterSet.SeatOf(box); errors.Is(err, errTimedOut) && seated {
 		return object.Refuse(object.NotNow, "the ledger can't yet do without the vote of %s; start or add another trusted box, and try again", box)
 	}
@@ -186,7 +187,7 @@ func explain(c catalog.Command, reason object.Reason) error {
 	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
 	case c.Op == catalog.OpEnrol && reason == object.Unauthenticated:
-		return object.Refuse(reason, "the join token is used up, or it or a box that it admitted was revoked; make another with `tidewater invite`")
+		return object.Refuse(reason, "the join token is used up, or it or a box that it may have admitted was revoked; make another with `tidewater invite`")
 	case reason == object.ConditionFailed:
 		return object.Refuse(reason, "another box is already called %s; choose another name, or remove that one", c.Member.Box)
 	case reason == object.Forbidden:

@@ -8,4 +8,6 @@ type Admission struct {
 	Boxes int `cbor:"2,keyasint,omitempty"`
 	// DiskBytes is the most that the box is believed to have. If it is zero, that is what the box says as it first joins.
 	DiskBytes int64 `cbor:"3,keyasint,omitempty"`
+	// MadeUnix is when the token was made, in seconds.
+	MadeUnix int64 `cbor:"4,keyasint,omitempty"`
 }

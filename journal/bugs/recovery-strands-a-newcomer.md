@@ -10,7 +10,7 @@
 
 **Test.** `TestABoxWhoseJoinARecoveryGaveUpComesBackIntoTheRoster` in `internal/ledger`, which fails without the fix.
 
-**Cost.** None. As after a restart, the recovered ledger doesn't know which join token the box came by, or what disk that allowed.
+**Cost.** None. As after a restart, the recovered ledger doesn't know [which join token the box came by](revoke-after-a-recovery-leaves-join-token.md), or what disk that allowed.
 
 **Attack.** An independent tester twice had a recovery give up a join, beside a box that had been revoked and one that had been drained. The newcomer came back
 by itself, and the other two stayed out.

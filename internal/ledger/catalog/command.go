@@ -21,7 +21,7 @@ const (
 	OpAnnounce                // Member says where it is and what disk it has
 	OpDrain                   // Member's Box and Draining
 	OpRemove                  // Member's Box
-	OpRevoke                  // Member's Box
+	OpRevoke                  // Member's Box, at Record's PublishedUnixMs
 	OpForget                  // Record's Name and Version, if that is a deletion and all that is left of the name
 	OpConfigure               // the bucket named by Key takes Bucket
 	OpStage                   // Record is saved, but does not become its name's newest

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -13,7 +14,12 @@ import (
 type tokenUse struct {
 	Admitted int  `cbor:"1,keyasint,omitempty"`
 	Ended    bool `cbor:"2,keyasint,omitempty"`
+	// EndedBeforeUnix, in the row of unknownToken, ends every token that was made earlier.
+	EndedBeforeUnix int64 `cbor:"3,keyasint,omitempty"`
 }
+
+// unknownToken stands for the token of a box whose join a recovery gave up. The box may be stolen, so it can't be asked which that was.
+const unknownToken = "?"
 
 // enrol carries out any of the commands that change the roster.
 func (s *step) enrol(c Command) object.Reason {
@@ -38,6 +44,9 @@ func (s *step) enrol(c Command) object.Reason {
 		}
 		if c.Op == OpAnnounce {
 			now.Member.Draining = was.Member.Draining
+			if !known && len(s.Gaps) > 0 {
+				now.Token = unknownToken
+			}
 		} else {
 			s.redeem(c.Admission, !known || was.Removed)
 			now.Token = c.Admission.Token
@@ -66,7 +75,11 @@ func (s *step) enrol(c Command) object.Reason {
 		now.Member.Box = c.Member.Box
 		now.Removed = true
 		now.Revoked = true
-		s.endToken(was.Token) // which may well have been left on it
+		if was.Token != unknownToken {
+			s.endToken(was.Token) // which may well have been left on it
+		} else if !was.Revoked {
+			s.endTokensBefore(max(c.Record.PublishedUnixMs, s.Time.UnixMs))
+		}
 	}
 	if now != was {
 		s.Put(boxes, string(c.Member.Box), wire.Encode(now))
@@ -96,7 +109,8 @@ func isUninvited(v *tables.View, c Command) bool {
 	use, _ := get[tokenUse](v, joinTokens, c.Admission.Token)
 	isNewcomer := !known || was.Removed
 	usedUp := c.Admission.Boxes > 0 && use.Admitted >= c.Admission.Boxes
-	return use.Ended || isNewcomer && usedUp
+	all, _ := get[tokenUse](v, joinTokens, unknownToken)
+	return use.Ended || c.Admission.MadeUnix < all.EndedBeforeUnix || isNewcomer && usedUp
 }
 
 // redeem counts a newcomer against its join token. A box that asks again is not counted twice.
@@ -112,4 +126,10 @@ func (s *step) endToken(id string) {
 	if id != "" {
 		s.Put(joinTokens, id, wire.Encode(tokenUse{Ended: true}))
 	}
+}
+
+func (s *step) endTokensBefore(unixMs int64) {
+	all, _ := get[tokenUse](&s.View, joinTokens, unknownToken)
+	all.EndedBeforeUnix = max(all.EndedBeforeUnix, time.UnixMilli(unixMs).Unix())
+	s.Put(joinTokens, unknownToken, wire.Encode(all))
 }

@@ -56,6 +56,36 @@ func TestAJoinTokenIsCountedAndCanBeEnded(t *testing.T) {
 	}
 }
 
+func TestRevokingABoxWhoseJoinWasGivenUpEndsEveryTokenThatItCouldHaveComeBy(t *testing.T) {
+	const revokedAt = 1000
+	c := open(t)
+	join := func(box roster.Box, madeUnix int64) Command {
+		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: roster.Admission{Token: string(box), MadeUnix: madeUnix}}
+	}
+	revoke := func(box roster.Box) Command {
+		return Command{Op: OpRevoke, Member: roster.Member{Box: box}, Record: object.Record{PublishedUnixMs: revokedAt * 1000}}
+	}
+	for _, step := range []struct {
+		what    string
+		command Command
+		want    object.Reason
+	}{
+		{what: "the first box needs no token", command: Command{Op: OpAnnounce, Member: roster.Member{Box: "first"}}},
+		{what: "a recovery", command: Command{Op: OpFound}},
+		{what: "the first box is revoked", command: revoke("first")},
+		{what: "which ends no token", command: join("a", revokedAt-1)},
+		{what: "a box whose join was given up comes back", command: Command{Op: OpAnnounce, Member: roster.Member{Box: "stolen"}}},
+		{what: "and restarts", command: Command{Op: OpAnnounce, Member: roster.Member{Box: "stolen", Addr: "elsewhere:1"}}},
+		{what: "it is revoked", command: revoke("stolen")},
+		{what: "the token that was left on it", command: join("clone", revokedAt-1), want: object.Unauthenticated},
+		{what: "one that has been made since", command: join("b", revokedAt)},
+	} {
+		if got := applyOne(c, step.command); got != step.want {
+			t.Errorf("%s: refused for %v, not %v", step.what, got, step.want)
+		}
+	}
+}
+
 func TestAnOrdinaryBoxIsBelievedAboutItsDiskOnlyAsFarAsItWasAllowed(t *testing.T) {
 	c := open(t)
 	says := func(op Op, box roster.Box, bytes int64) Command {
