@@ -112,6 +112,9 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
 		return found[0], Committed
 	}
+	if l.catalog.MayBeClaimed(upload) {
+		return object.Record{}, Foreign
+	}
 	return object.Record{}, l.ifAbsentAfter(t)
 }
 
@@ -136,11 +139,12 @@ func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known Place) UploadOutcome {
 	reached := l.Position() >= v // first, or a record that arrives meanwhile would look released
 	rec, found := l.Lookup(v)
+	claimed := l.catalog.MayBeClaimed(upload)
 	outcome := l.ifAbsent(known)
 	switch {
 	case found && rec.Upload == upload:
 		return Committed
-	case found || l.GivenUp(v):
+	case found || l.GivenUp(v) || claimed:
 		return Foreign
 	case outcome == Never && !reached:
 		return Pending
@@ -156,7 +160,7 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
 	relation := l.replica.RelateSince(since)
 	switch {
-	case relation == catalog.Foreign || l.catalog.RecoveredSince(since) || l.putBackSince(since):
+	case relation == catalog.Foreign || l.catalog.CutShortSince(since):
 		return Foreign
 	case relation == catalog.Ahead:
 		return Pending

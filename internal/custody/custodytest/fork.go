@@ -42,6 +42,19 @@ func (n *Network) Follow(log *Log, names ...roster.Box) {
 	}
 }
 
+// ReleaseUnclaimed releases a version as the ledger does a staged file whose deploy may have been given up.
+func (l *Log) ReleaseUnclaimed(rec object.Record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.changes = append(l.changes, ledger.Change{Record: rec, Released: true, MayBeClaimed: true})
+}
+
+func (l *Log) mayBeClaimed(upload object.UploadID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.changes, func(c ledger.Change) bool { return c.MayBeClaimed && c.Record.Upload == upload })
+}
+
 // The network's own log is one tenure, and a fork adds another.
 const (
 	firstTenure = iota + 1
@@ -73,7 +86,7 @@ func (v *view) VersionOutcome(upload object.UploadID, version object.Version, kn
 		return ledger.Committed
 	case !reached:
 		return ledger.Pending
-	case found || !v.Shares(context.Background(), known):
+	case found || !v.Shares(context.Background(), known) || v.log.mayBeClaimed(upload):
 		return ledger.Foreign
 	}
 	return ledger.Never

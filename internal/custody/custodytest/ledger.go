@@ -172,6 +172,7 @@ func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
 }
 
 func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.UploadOutcome) {
+	claimed := v.log.mayBeClaimed(upload)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, rec := range v.records {
@@ -179,7 +180,7 @@ func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, 
 			return rec, ledger.Committed
 		}
 	}
-	if v.heardAt > t.Until && v.PlaceOf(t.Since) != t.Place() {
+	if v.heardAt > t.Until && (claimed || v.PlaceOf(t.Since) != t.Place()) {
 		return object.Record{}, ledger.Foreign
 	} else if v.heardAt > t.Until {
 		return object.Record{}, ledger.Never

@@ -26,6 +26,9 @@ func (rp *Repairer) observe(c ledger.Change) {
 	case c.Renamed.Version != 0:
 		rp.observeRenaming(c.Renamed, c.Added)
 	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep
+	case c.MayBeClaimed: // its file is not to be deleted, and the review finds that
+		rp.recheck.Store(true)
+		wake(rp.collectWake)
 	case c.Released:
 		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
 			rp.mu.Lock()

@@ -113,3 +113,17 @@ func TestACopyThatWasMovedIsFoundUnderTheNumberThatARecoveryGaveIt(t *testing.T)
 		n.ExpectFloor(salvaged)
 	})
 }
+
+func TestAStagedFileWhoseDeployMayHaveBeenGivenUpIsSetAside(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 1000)[0]
+		time.Sleep(deadline)
+		n.Log.ReleaseUnclaimed(rec)
+		time.Sleep(3 * time.Minute)
+		for _, box := range rec.Holders {
+			if len(n.Box(box).Disk.Files(fmt.Sprintf("set-aside/%x", rec.Upload))) == 0 {
+				t.Errorf("%s has not set it aside", box)
+			}
+		}
+	})
+}

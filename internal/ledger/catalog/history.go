@@ -3,6 +3,8 @@ package catalog
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
+	"strings"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -72,7 +74,33 @@ func (c *Catalog) GivenUp(position object.Version) bool {
 
 // RecoveredSince reports whether there has been a forced recovery since a position.
 func (c *Catalog) RecoveredSince(position object.Version) bool {
-	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return position < g.Before })
+	return c.summary.Load().recoveredSince(position)
+}
+
+func (s *Summary) recoveredSince(position object.Version) bool {
+	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return position < g.Before })
+}
+
+// PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
+const PutBackPrefix = "put-back/"
+
+// CutShortSince reports whether the history may have lost entries since a position, by a forced recovery or a restore from a backup.
+func (c *Catalog) CutShortSince(position object.Version) (cut bool) {
+	c.store.View(func(v *tables.View) { cut = c.summary.Load().cutShortSince(v, position) })
+	return cut
+}
+
+func (s *Summary) cutShortSince(v *tables.View, position object.Version) bool {
+	putBack := false
+	v.Ascend(settings, PutBackPrefix, func(key string, value []byte) bool {
+		if !strings.HasPrefix(key, PutBackPrefix) {
+			return false
+		}
+		noted, err := strconv.ParseUint(string(value), 10, 64)
+		putBack = err != nil || position < object.Version(noted)
+		return !putBack
+	})
+	return putBack || s.recoveredSince(position)
 }
 
 // Interrupted reports whether the tenure that has a position ended no later than a tick. Histories part only

@@ -277,3 +277,13 @@ func TestAReleaseThatAnEarlierBuildMadeAndGaveAnExpiryIsNoOlderThanTheUpgrade(t 
 	s.wait(time.Hour)
 	isAsOf(2 * time.Minute)
 }
+
+func TestHoldersAreToldToKeepAFileThatWaitedForItsDeployThroughARecovery(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.stage("index.html", 1)
+	s.order(Command{Op: OpFound})
+	s.wait(25 * time.Hour)
+	if len(s.changes) != 1 || !s.changes[0].Released || !s.changes[0].MayBeClaimed {
+		t.Errorf("they are told %+v", s.changes)
+	}
+}

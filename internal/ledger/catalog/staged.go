@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -85,9 +86,31 @@ func (s *step) endGrace() {
 		if newest, _ := before(&s.View, name, anyVersion); newest.Version == v {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		} else {
-			s.discard(name, v)
+			s.discardUnclaimed(name, v)
 		}
 	}
+}
+
+// discardUnclaimed is discard for a version that has waited in vain. If the history was cut short meanwhile, it may have lost a deploy
+// that claimed the file and was acknowledged. Every build must release the record, so a setting says that the bytes are to be kept.
+func (s *step) discardUnclaimed(name object.Name, v object.Version) {
+	release := len(s.changes)
+	if !s.discard(name, v) {
+		return
+	}
+	upload := s.changes[release].Record.Upload
+	if !upload.IsEncoded() && s.cutShortSince(&s.View, v) {
+		s.Put(settings, claimedKey(upload), []byte(present))
+		s.changes[release].MayBeClaimed = true
+	}
+}
+
+func claimedKey(upload object.UploadID) string { return "claimed/" + hex.EncodeToString(upload[:]) }
+
+// MayBeClaimed reports whether an upload was released for want of a deploy that another history may have.
+func (c *Catalog) MayBeClaimed(upload object.UploadID) bool {
+	_, noted := c.Setting(claimedKey(upload))
+	return noted
 }
 
 // Staged returns a name's latest staged versions, newest first.
