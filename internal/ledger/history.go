@@ -125,7 +125,9 @@ func (l *Ledger) Doubts(t Ticket) bool {
 
 // ifAbsentAfter is what it means that the catalogue has no record of an upload whose ticket has ended.
 func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
-	if l.catalog.Interrupted(t.Since, t.Until) {
+	// A box that was upgraded after the last election knows no tenure. If the catalogue has one there, it may have been written since.
+	mayBeWrittenOver := t.Tenure == 0 && l.PlaceOf(t.Since).Tenure != 0
+	if mayBeWrittenOver || l.catalog.Interrupted(t.Since, t.Until) {
 		doubtEnded := l.catalog.Summary().Tick > t.Until+uint64(cmp.Or(l.config.DoubtFor, usualDoubt)/voting.LedgerTick)
 		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != InDoubt || !doubtEnded {
 			return outcome

@@ -209,3 +209,36 @@ func TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed(t *testing.T) {
 		n.expectOutcome(box, "an upload that had failed before the backup", failed, ledger.Never)
 	})
 }
+
+// A box that was upgraded after the last election gives tickets with no tenure.
+func TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		box := n.all[0]
+		n.kill(n.all...)
+		for _, box := range n.all {
+			n.backUp(box)
+		}
+		n.start(n.all...)
+		n.settle(3)
+		for range 30 {
+			n.publish(box, "maps/filler")
+		}
+		acknowledged := n.hold(box, "maps/lost")
+		acknowledged.ticket.Tenure = 0
+
+		n.kill(n.all...)
+		for _, box := range n.all {
+			n.restore(box)
+		}
+		n.history = nil // the fork is meant
+		n.start(n.all...)
+		n.settle(3)
+		for range 60 {
+			n.publish(box, "maps/filler")
+		}
+		time.Sleep(ticketsEnd)
+		if _, got := n.at(box).Outcome(acknowledged.upload, acknowledged.ticket); got != ledger.InDoubt && got != ledger.Foreign {
+			n.Errorf("its outcome is %d", got)
+		}
+	})
+}

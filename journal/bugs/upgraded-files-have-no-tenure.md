@@ -1,0 +1,17 @@
+# upgraded-files-have-no-tenure: after an upgrade and a restore, an acknowledged upload could be taken for a failed one
+
+**Found by** an independent tester, by reading.
+
+**Showed.** Only in a test. A box that is upgraded from `903b918` knows no tenure until the next election, so the tickets of its files have none. The ledger then went back to before such a ticket, and elected.
+Once it had passed the ticket, it said that the upload's bytes would never be wanted.
+
+**Cause.** With no tenure there was only the epoch to go by, and a restore keeps that.
+
+**Fix.** A restore is followed by an election, whose tenure is recorded. So a ticket with no tenure, at a position where the catalogue has one, is treated as one that an election cut short.
+Its file is kept in doubt, or set aside if there is a sign of a restore. A file that is labelled with its version was already kept.
+
+**Open.** By reading, a file that has a version and no tenure has no ticket from which to count its 30 days. It stays in doubt until a floor copy needs its room, or the operator deletes it.
+
+**Test.** `TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows` in `internal/ledger`, which fails without the fix.
+
+**Cost.** Some uploads that fail during an upgrade are kept in doubt, where they were deleted.
