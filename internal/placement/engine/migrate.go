@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -102,10 +103,19 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	e.claimSets.mu.Unlock()
 	notice := peer.Message{Kind: peer.KindClaim, Class: peer.Background, Body: wire.Encode(c)}
 	e.Net.Send(nearest.Box, notice)
-	rover := placement.Rover(rec, e.Catalog.Roster())
-	if !e.self.Trusted && nearest.Site != e.self.Site && rover != "" && rover != nearest.Box && !e.Net.Link(rover).Suspect {
-		e.Net.Send(rover, notice)
+	if e.self.Trusted || nearest.Site == e.self.Site {
+		return
 	}
+	for _, rover := range placement.Rovers(rec, e.isInReach) { // the holders know better than this box which of them are dead
+		if rover != nearest.Box {
+			e.Net.Send(rover, notice)
+		}
+	}
+}
+
+func (e *Engine) isInReach(box roster.Box) bool {
+	_, enrolled := e.Catalog.Roster().Lookup(box)
+	return box == e.self.Box || enrolled && !e.Net.Link(box).Suspect
 }
 
 // confirmClaim says whether this box has lately claimed a version.
@@ -157,7 +167,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 // mayFollow reports whether this box's floor copy may move on another box's word about its demand.
 func (e *Engine) mayFollow(v object.Version, to roster.Member) bool {
 	rec, _ := e.Catalog.Lookup(v)
-	return to.Trusted || placement.Rover(rec, e.Catalog.Roster()) == e.self.Box
+	return to.Trusted || slices.Index(placement.Rovers(rec, e.isInReach), e.self.Box) == 0
 }
 
 // moveFloors has custody hand floor copies on.

@@ -48,19 +48,17 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 	return float64(reads) / took.Seconds()
 }
 
-// Rover is the holder whose copy may follow an ordinary box's demand, if there is one. Nothing can check a claim, so if every copy
-// followed them, three stolen boxes could draw all three. It is the one name that may have been drawn already.
-// There is none while a version has other names than its floor's, or a thief could fall silent and have its stand-in drawn too.
-func Rover(rec object.Record, members *roster.Roster) roster.Box {
-	names := slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool {
-		_, enrolled := members.Lookup(box)
-		return !enrolled
-	})
-	drawn := rec.MayBeDrawn()
-	if len(names) != floorNames || len(drawn) != 1 || !slices.Contains(names, drawn[0]) {
-		return ""
+// Rovers lists, in order, the holders whose copy may follow an ordinary box's demand. Only the first that is in reach does, and is the rover.
+// Nothing can check a claim, so if every copy followed them, three stolen boxes could draw all three. Those that may have been drawn already come first.
+// Stand-ins come after them, since a dead box stays named, and must not keep demand from drawing a copy.
+func Rovers(rec object.Record, inReach func(roster.Box) bool) (rovers []roster.Box) {
+	standIns := rec.Holders[min(floorNames, len(rec.Holders)):]
+	for _, box := range slices.Backward(slices.Concat(standIns, rec.MayBeDrawn())) {
+		if inReach(box) && !slices.Contains(rovers, box) {
+			rovers = append(rovers, box)
+		}
 	}
-	return drawn[0]
+	return rovers
 }
 
 // A Claim is one box's steady demand for a version.

@@ -370,10 +370,18 @@ func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error 
 
 // recordMove changes a record as the ledger does for a move between ordinary boxes.
 func (r *rig) recordMove(rec *object.Record, from, to roster.Box) {
+	r.record(rec, catalog.Naming{Box: to, Sponsor: from})
+	r.record(rec, catalog.Naming{Box: from, Seen: rec.Version})
+}
+
+// ignoreClaims has a box keep its copy, as a thief would.
+func (r *rig) ignoreClaims(box roster.Box) {
+	r.world.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != box || m.Kind != peer.KindClaim })
+}
+
+func (r *rig) record(rec *object.Record, n catalog.Naming) {
 	never := func(roster.Box) bool { return false }
-	for _, n := range []catalog.Naming{{Box: to, Sponsor: from}, {Box: from, Seen: rec.Version}} {
-		*rec, _ = n.Apply(*rec, rec.Version, never, never)
-	}
+	*rec, _ = n.Apply(*rec, rec.Version, never, never)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.records[rec.Version-1] = *rec
