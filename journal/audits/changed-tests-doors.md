@@ -84,3 +84,7 @@ An independent tester judged these by reading b346af1f, 0f9705c4, af421f60, 83e0
 | `TestKnownIssueTwoSlowUploadsWithALengthEachKeepAPart` | It must pass, at its own pace and three others. | Stricter. Run without the fix, it fails at the old pace. |
 | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` | 41f47e69 put a test with a model of a bucket in its place. | **That was weaker:** the bug still showed on real boxes. aa5233f5 has put the test back as it was. In doing so it took out the check of `RoomForFetched` against a real ledger. |
 | `origin/behind_test.go`, `web/rig_test.go`, `admission/gate_test.go` | A stub, an option and a new test. | No demand changed. |
+
+**[`TestNorDoesThatOfAVersionThatHasBeenReleased`](../bugs/s3-date-hides-a-version.md), in a4681744: the old case was wrong, and the test is stricter about wrong answers.** "A later date" demanded
+a 304 for a date one second after the newest's, which a released version may have had: on real boxes one had a date 7 s later. The two new cases fail without the fix. A 304 is still demanded, 98 s
+later, and that fails if the minute is made a hundred. No case lies at the minute's edge.

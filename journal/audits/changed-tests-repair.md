@@ -48,3 +48,10 @@ An independent tester judged the changes in bfa9b127 and 1fa03700.
 
 - `TestRecruitsAreTheBoxThatLostItThenATrustedHoldersSiteMateThenANewSite`: **as strict.** It demands the old order when the missing holder is trusted, and the whole of the new one when it is not. It fails without the new rule.
 - `TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain`: **as strict, and no longer narrow.** It deletes the folder that it only moved, and a twin deletes the whole data directory, with the same demands. Both pass.
+
+## A displaced volume, and a new label
+
+An independent tester judged the changes in c057d3cb and fcdf093f, by reading.
+
+- `TestAFileThatIsDeletedWhileItsVolumeIsAwayIsGoneWhenThatIsBack`: **as strict.** Only its setting up has moved, to a function that a new test shares.
+- `TestOfTwoFilesForOneUploadTheGoodOneStays`: **as strict.** It passes the same label as the new argument, and demands what it did.

@@ -11,3 +11,6 @@
 **Test.** `TestWhatAnOriginSaidOfOneHistorysVersionIsNotSaidOfAnothers` in `internal/read/origin`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester had both sides pull the same 24 names, which the origin then touched and changed twice while only the other side asked. After the
+cure none of 768 reads gave the old bytes unmarked.

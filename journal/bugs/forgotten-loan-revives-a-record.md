@@ -13,3 +13,5 @@ The same mistake in `withLoans.Newest`, which the tester named, had been mended 
 **Test.** `TestAKeptLoanOfAForgottenNameRevivesNoOldRecordWhenTheSettingsChange` in `internal/ledger`.
 
 **Cost.** Such a read gets 503 until the catalogue has caught up.
+
+**Attack.** An independent tester read the change, and found nothing. Its test fails without it. Nothing was run on real boxes.

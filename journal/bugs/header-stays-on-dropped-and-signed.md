@@ -11,3 +11,6 @@
 **Test.** `TestSoIsOneThatCameByASignedPath` and `TestTheTagOfAReleasesFileSaysWhichHeadersItCameWith` in `internal/frontend/web`, which fail without the fix. The case passes.
 
 **Cost.** At such a site, a tag from a listing or from the bucket's own address gets 200, and not 304. After the upgrade browsers fetch its files once more.
+
+**Attack.** An independent tester changed, removed and rolled back `_headers` on real boxes, and revalidated a release's files, a dropped file, a fallback and signed
+paths by every earlier tag, after 280 reads. None got a 304 that would have kept a header, and the new tags worked in `If-None-Match`, `If-Range` and `If-Match`.

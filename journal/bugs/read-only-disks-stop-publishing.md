@@ -13,3 +13,6 @@ remembered none of them, and preferred them as stand-ins, since a disk that take
 
 **Cost.** A receipt has a new field, 4. An older publisher takes such a receipt for a full disk, and so may say 507 where a newer one says 503.
 One publish still asks at most 96 such boxes. A disk that is mended may get no new versions from a publisher for ten minutes.
+
+**Attack.** An independent tester made the folders of 20 of 23 real boxes unwritable, then those of another 20, then all, and then none. All 180 publishes that had
+three sound boxes were saved on three, and the 6 that had none got 503.

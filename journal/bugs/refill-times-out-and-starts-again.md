@@ -18,3 +18,7 @@ The tester's case then had all 70 back after 306 s, and the link had carried 367
 
 **Cost.** A box that was too slow for its asker now finishes its copy, which may by then be a surplus. So may a move for balance or demand that outlasts
 the wait. A copy still starts again after a restart, or a minute of silence. No change of format or protocol.
+
+**Attack.** An independent tester refilled a real box behind 3 Mbit/s, with deletions and a drain of another box or of itself meanwhile: every version ended with
+exactly three copies, and stayed so. With the thin link at the source and stand-ins to ask, 7 of 64 versions were still short after 720 s, though the link needed 256
+s and was full throughout. No stolen box was tried.

@@ -11,3 +11,6 @@
 **Test.** `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/box`, which fails without the fix. The case passes, in both ways.
 
 **Cost.** One more `stat` for each of those.
+
+**Attack.** An independent tester swapped a real box's data directory for a tiny file system and back 765 times in 40 s, and left it away for 45 s while a sign of
+another history came. All six files in doubt were kept, and then set aside.

@@ -11,3 +11,6 @@
 **Test.** `TestACopyThatWasMovedIsFoundUnderTheNumberThatARecoveryGaveIt` in `internal/custody/repair`, which fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran the case on real boxes, then killed and restarted all of them, and recovered a second time with one box's ledger deleted. All
+nine versions that the ledger kept stayed readable, with as many files as before. In another run all twelve came back to three copies.

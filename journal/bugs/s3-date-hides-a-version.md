@@ -33,3 +33,6 @@ a deletion, and in a bucket that keeps one version. None got a 304.
 
 **Attack.** An independent tester later overwrote a name 30 times more, at once after reading its date, and released the earlier version in half of those.
 `If-Modified-Since` got 200 and `If-Unmodified-Since` 412 every time.
+
+**Attack.** An independent tester then made publishes commit 7 s late on real boxes, and released the version that had been read meanwhile. With one late publish the
+conditions held. With two they [did not](s3-date-hides-behind-a-kept-version.md).

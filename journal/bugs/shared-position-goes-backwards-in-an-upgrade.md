@@ -11,3 +11,6 @@
 **Test.** `TestTheWholeIsToldOfWhatOnlyTheSharedPositionCovered` in `internal/auth/session`, which fails without the fix. The case passes.
 
 **Cost.** One more `Set-Cookie`, once.
+
+**Attack.** An independent tester looked for a jar that never settles, with curl reading from 20 to 600 names five times over at a real box. From the third pass on
+no answer set a cookie. No box of the earlier build was run.

@@ -11,3 +11,6 @@
 **Test.** `TestAReaderWhoseTimeIsUpTakesItsCopyAndLeavesTheRefreshToGoOn` in `internal/read/origin`, which fails without the deadline. Only the case shows that a service sets it, and that passes.
 
 **Cost.** A long call may read a purged file once more, marked stale.
+
+**Attack.** An independent tester called a service that opens 40 files 22 times on real boxes, while the origin changed them all and took from no time to 100 s.
+Every call was answered in about a second or less, and each that had an old file was marked stale.

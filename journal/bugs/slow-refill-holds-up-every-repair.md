@@ -12,3 +12,6 @@ so that one recipient alone still has 32. The work is ranked again by the clock,
 **Test.** `TestBoxesThatRefillSlowlyHoldUpNoOtherRepair` in `internal/custody/repair`, with one slow box and with two.
 
 **Cost.** A box may have twice as many repairs under way. A version that is put in line for a stand-in has its holders asked again when its turn comes.
+
+**Attack.** An independent tester corrupted copies at idle boxes while another refilled from a thin source, and they were mended within a second or so. At a box that
+was itself refilling behind 4 Mbit/s, three of four corrupt copies of 3 kB were not mended in 120 s, where without this change all took 7 s or less.
