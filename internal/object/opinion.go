@@ -29,3 +29,6 @@ type Loan struct {
 
 // TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.
 const TokenPrefix = "token/"
+
+// ErrTooFarBehind refuses a read at a box that has been told of a change which bears on it, and has not got that in time.
+var ErrTooFarBehind = Refuse(NotNow, "this box is too far behind to know the newest version; try again, or try another box")

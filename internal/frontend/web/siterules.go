@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -71,7 +72,8 @@ func (a *ask) applyRoute() {
 }
 
 // awaitRules stands in for opening a name that is redirected. It refuses whoever could not read the name, and a client
-// that has seen a later release. It doesn't ask whether the name exists, so a box that is cut off still redirects.
+// that has seen a later release, and everyone if the box has been told of one.
+// It doesn't ask whether the name exists, so a box that is cut off still redirects.
 func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Jar) (stale bool, err error) {
 	catalog := fe.cfg.Catalog
 	err = catalog.CaughtUp(ctx)
@@ -79,18 +81,22 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 		return false, err
 	}
 	seen := max(q.MinVersion, q.MinPosition)
+	var vouching error
 	isVouchedFor := false
 	if !catalog.Fresh(ctx) || seen > catalog.Position() {
 		// The reader knows how long to wait for the ledger, and whether the box has been lent the word that its rules still hold.
 		q.Peek = true
 		q.OnlySettings = true
 		q.Span = func(object.Record) object.Span { return object.Span{} }
-		_, err = fe.cfg.Reader.Open(ctx, q)
-		isVouchedFor = err == nil || isNotFound(err)
+		_, vouching = fe.cfg.Reader.Open(ctx, q)
+		isVouchedFor = vouching == nil || isNotFound(vouching)
 	}
 	err = fe.cfg.Gate.Admit(q.Name, q.Proof)
 	if err != nil {
 		return false, err
+	}
+	if errors.Is(vouching, object.ErrTooFarBehind) {
+		return false, vouching
 	}
 	if seen > catalog.Position() && !isVouchedFor {
 		return false, object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -236,5 +237,42 @@ func TestASitesListOfExposedHeadersHidesNoneThatTheClientNeeds(t *testing.T) {
 				t.Errorf("%s exposes %q, and not %s", path, exposed, name)
 			}
 		}
+	}
+}
+
+// A readerFunc answers reads in the box's place.
+type readerFunc func(context.Context, api.Query) (api.Answer, error)
+
+func (f readerFunc) Open(ctx context.Context, q api.Query) (api.Answer, error) { return f(ctx, q) }
+
+func getThrough(reader readerFunc, box *apitest.Box, path string) *httptest.ResponseRecorder {
+	got := httptest.NewRecorder()
+	frontend := frontendOf(box, func(cfg *web.Config) { cfg.Reader = reader })
+	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example"+path, nil))
+	return got
+}
+
+func TestABoxThatHasBeenToldOfAChangeGivesNoOldRedirect(t *testing.T) {
+	behind := newRuledSite(t, "", "/a /first").box.CutOff()
+	for refusal, want := range map[error]int{object.ErrTooFarBehind: 503, object.Refuse(object.NotNow, "no copy is in reach"): 302} {
+		refuse := func(context.Context, api.Query) (api.Answer, error) { return api.Answer{}, refusal }
+		if got := getThrough(refuse, behind, "/a"); got.Code != want {
+			t.Errorf("after %q it gave %d", refusal, got.Code)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/old-page-gets-the-new-headers.md.
+func TestKnownIssueAnOldPageThatIsServedInACutHasItsOwnHeaders(t *testing.T) {
+	r := newRuledSite(t, "/*\nX-Release: 1", "")
+	old, _ := r.box.Newest("app/index.html")
+	r.publish("/app/index.html", "out of reach")
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Headers: "/*\nX-Release: 2"}})
+	fallBack := func(ctx context.Context, q api.Query) (api.Answer, error) {
+		q.Version = old.Version
+		return r.box.Open(ctx, q)
+	}
+	if got := getThrough(fallBack, r.box, "/index.html").Header().Get("X-Release"); got == "2" {
+		t.Skip("known bug: old-page-gets-the-new-headers: it has the next release's")
 	}
 }

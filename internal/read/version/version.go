@@ -217,7 +217,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 			return Step{Action: Wait, Position: position}
 		}
 		if e.knowsBetter(position) {
-			return behind(position, "this box is too far behind to know the newest version; try again, or try another box")
+			return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 		}
 	}
 	if seen := max(q.MinVersion, q.MinPosition); seen > position {
