@@ -245,9 +245,18 @@ type readerFunc func(context.Context, api.Query) (api.Answer, error)
 
 func (f readerFunc) Open(ctx context.Context, q api.Query) (api.Answer, error) { return f(ctx, q) }
 
+// A staleCatalog is that of a box that has not heard from the ledger lately.
+type staleCatalog struct{ *apitest.Box }
+
+func (staleCatalog) Fresh(context.Context) bool { return false }
+
+// getThrough asks a box that is out of touch, and whose reads are answered by reader.
 func getThrough(reader readerFunc, box *apitest.Box, path string) *httptest.ResponseRecorder {
 	got := httptest.NewRecorder()
-	frontend := frontendOf(box, func(cfg *web.Config) { cfg.Reader = reader })
+	frontend := frontendOf(box, func(cfg *web.Config) {
+		cfg.Reader = reader
+		cfg.Catalog = staleCatalog{box}
+	})
 	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example"+path, nil))
 	return got
 }
