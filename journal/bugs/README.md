@@ -12,30 +12,35 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | no | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers | in part | `TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced` |
+| [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers | in part | `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part |  |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [dropped-rewrite-strands-the-clients](dropped-rewrite-strands-the-clients.md) | a client that had read a path through a rewrite never took the 404 once the rule had gone | in part | `TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
+| [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted | in part |  |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestALastHolderDoesNotCountWhomItsStandInHasNamed`, `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
+| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object | no | `TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `old-served` in `lab/promises`, now and then on a starved machine |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` |
+| [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers | no | `TestKnownIssueAnOldPageThatIsServedInACutHasItsOwnHeaders` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
+| [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
+| [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted | in part |  |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
@@ -45,6 +50,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
+| [upgraded-files-have-no-tenure](upgraded-files-have-no-tenure.md) | after an upgrade and a restore, an acknowledged upload could be taken for a failed one | in part |  |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 
 ## The reviews of `903b918`, and their cases
@@ -154,6 +160,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [a-skip-hid-a-cut-off-site](a-skip-hid-a-cut-off-site.md) | a fault test was skipped on lossy links, where it could be set up and sometimes failed |
 | [announced-trailers-take-memory](announced-trailers-take-memory.md) | one line of a header took a box to 1.5 GB |
 | [away-then-blind](away-then-blind.md) | a box that had been away while its disk was changed, and then could not get the ledger, was replaced late |
+| [behind-box-gives-an-old-redirect](behind-box-gives-an-old-redirect.md) | a box that knew that a site had changed gave the old release's redirect |
 | [blind-judges](blind-judges.md) | the fault check's judge excused far more than the promises do |
 | [board-cost-flake](board-cost-flake.md) | a test of announcements' cost failed now and then |
 | [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
@@ -226,8 +233,8 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-redirect-drops-the-link](origin-redirect-drops-the-link.md) | an origin's redirect within a private bucket lost the reader's signature |
 | [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
-| [origins-add-up-at-once](origins-add-up-at-once.md) | fetches that came at the same moment all saw the floor's room as free |
 | [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
+| [origins-add-up-at-once](origins-add-up-at-once.md) | fetches that came at the same moment all saw the floor's room as free |
 | [overlapping-uploads-take-the-ledgers-room](overlapping-uploads-take-the-ledgers-room.md) | on a small file system, two uploads were given the same room |
 | [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file went backwards |
 | [parked-write-lands-after-a-later-one](parked-write-lands-after-a-later-one.md) | an unanswered write replaced its client's later, confirmed one |
@@ -253,6 +260,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
 | [resume-poisons-the-client](resume-poisons-the-client.md) | a resume at a cut-off box left the Go client asking for a version that doesn't exist |
 | [retention-outruns-its-lifting](retention-outruns-its-lifting.md) | versions were released after `retain --off` had been acknowledged |
+| [revoke-after-a-recovery-leaves-join-token](revoke-after-a-recovery-leaves-join-token.md) | revoking a box whose join was given up did not end its join token |
 | [revoke-counts-a-rotten-copy](revoke-counts-a-rotten-copy.md) | `revoke` took a last intact copy, and the loss was never shown |
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
@@ -315,6 +323,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |
+| [unread-listings-lock-the-s3-port](unread-listings-lock-the-s3-port.md) | one key's unread listings locked everyone out of the S3 port |
 | [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
 | [upgrade-expiry-tears-a-release](upgrade-expiry-tears-a-release.md) | after an upgrade, an expiry that the earlier build had set deleted a release's unchanged files early |
 | [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
