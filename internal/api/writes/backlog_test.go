@@ -106,3 +106,16 @@ func TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne(t *testing.T) {
 		})
 	}
 }
+
+// net/http ends a request's context when it reads the end of the connection, and so not if another request lies before that.
+func TestTheFirstWriteOfABacklogDoesNotReplaceALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		p.sendFrom(apitest.Send(true), encoder, "b/k", short, false, func(turn *Turn) {
+			time.Sleep(time.Second)
+			p.publish("b/k", 0)(turn)
+		})
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 1))
+		p.expect(t, 0, 1)
+	})
+}

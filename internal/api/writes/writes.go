@@ -201,7 +201,7 @@ func (t *Turn) Committed() {
 func (t *Turn) settle() {
 	t.queue.mu.Lock()
 	t.isWhole = true
-	if t.wasParked && !t.left {
+	if !t.left {
 		t.left = t.peer.HungUp() // the request's context ends a moment later, and the next write may be waiting to know
 	}
 	left := t.hasLeftLocked(time.Now())
@@ -325,7 +325,7 @@ func (t *Turn) mayHaveLeftUnseenLocked(token string) bool {
 // hasLeftLocked reports whether the write's client has gone without its answer.
 func (t *Turn) hasLeftLocked(now time.Time) bool {
 	t.left = t.left || t.client != nil && t.client.Err() != nil
-	if !t.left && t.state == unread && now.Sub(t.looked) >= settleTime { // it is a system call, and thousands may ask
+	if !t.left && now.Sub(t.looked) >= settleTime { // it is a system call, and thousands may ask
 		t.looked = now
 		t.left = t.peer.HungUp()
 	}

@@ -1,0 +1,15 @@
+# first-pipelined-write-replaces-a-confirmed-one: the first write on a closed connection replaced a later, confirmed one
+
+**Found by** an independent check of the fix for [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md).
+
+**Showed.** With no fault, a client sent three writes of a name on one connection and closed it. A fourth, on a new connection,
+was confirmed. Then the first committed, and stayed the newest: 30 times of 30 if it had 900 KB, and 6 of 30 if it had 20 KB.
+
+**Cause.** The socket was asked whether the client had left only for a write that had been kept waiting. For the others that was
+left to the request's context, which net/http doesn't end while another request lies before the connection's end.
+
+**Fix.** The socket is asked for every write.
+
+**Test.** `TestTheFirstWriteOfABacklogDoesNotReplaceALaterOne` in `internal/api/writes`. On real boxes, none of 90 is replaced.
+
+**Cost.** Two more system calls for each write, and up to ten a second for one that has rivals.
