@@ -28,6 +28,8 @@ type Catalog interface {
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.
 	Bucket(name string) object.Bucket
+	// HeadersOf is the text of the _headers that one of a bucket's releases had, if that is still known.
+	HeadersOf(bucket string, release object.Version) (text string, known bool)
 	// Newest is a name's newest record, which may be a deletion.
 	Newest(object.Name) (object.Record, bool)
 	// Before is a name's newest unreleased record below a version.

@@ -53,6 +53,11 @@ func (l *Ledger) Repeat(ctx context.Context, bucket, request string) (object.Ver
 // Earlier describes the last of a bucket's releases that differs from its present one.
 func (l *Ledger) Earlier(bucket string) (object.Release, error) { return l.catalog.Earlier(bucket) }
 
+// HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.
+func (l *Ledger) HeadersOf(bucket string, release object.Version) (text string, known bool) {
+	return l.catalog.HeadersOf(bucket, release)
+}
+
 // explainDeploy puts the refusal of a release into words.
 func explainDeploy(bucket string, reason object.Reason) error {
 	switch reason {

@@ -6,9 +6,13 @@
 
 **Cause.** Headers come from the bucket's present rules, whichever version a read falls back on.
 
-**Open.** No fix has been tried yet. To refuse such a page would take the site away in a cut, which the brief forbids. The catalogue has the rules of the release before, for a rollback,
-but not the position from which they held, and nothing of earlier ones. With that position a read could be given the right rules, or else be refused.
+**Fix.** A release that changes the rules leaves the old `_headers` in the catalogue, with the releases between which they held. A release's file that stands in for a later version
+is sent with its own release's, and with the tag that it had then. So it is as a fallback, as `404.html` and by a signed path. If those headers are no longer known, it is refused.
+A file that was published by hand belongs to no release, and gets the present ones.
 
-**Test.** `TestKnownIssueAnOldPageThatIsServedInACutHasItsOwnHeaders` in `internal/frontend/web`, which is expected to fail.
+**Test.** `TestAnOldPageThatIsServedInACutHasItsOwnHeaders` and the three after it in `internal/frontend/web`, which fail without the fix, and
+`TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes` in `internal/ledger/catalog`. The first replaces the test that was expected to fail, whose page was no release's.
+On real boxes, a cut-off one served pages of four releases, each with its own headers.
 
-**Cost.** None.
+**Cost.** Up to 32 rows in the catalogue for a bucket, of a kind that earlier builds ignore. An old page is refused in a cut if the rules have changed more than 32 times since, or if
+the box applied that change with an earlier build. If such a change took all the rules away, it left no trace, and the old page goes without its headers.

@@ -57,3 +57,12 @@ func (b *Box) SetRules(bucket string, rules object.SiteRules) {
 	settings.Release = b.position
 	b.buckets[bucket] = settings
 }
+
+// HeadersOf implements api.Catalog. It knows only the present rules.
+func (b *Box) HeadersOf(bucket string, release object.Version) (string, bool) {
+	rules := b.Bucket(bucket).Rules
+	if rules == nil {
+		return "", true
+	}
+	return rules.Headers, release >= rules.Since
+}

@@ -37,8 +37,9 @@ type ask struct {
 	redirect *rules.Route
 	// headers are what the site's rules add to the answer.
 	headers []rules.Header
-	// headersMark stands for the host name's _headers, which hold under /-/signed/ too.
-	headersMark string
+	// presentMark stands for the host name's _headers, which hold under /-/signed/ too.
+	// headersMark stands for the answer's, which are others if it is of an earlier release.
+	presentMark, headersMark string
 	// The request's headers, empty when absent.
 	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
 }

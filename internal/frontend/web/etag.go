@@ -117,7 +117,8 @@ func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
 	want := a.tagOf(rec)
 	for t := range tags(a.network, header) {
-		if !weakWillDo {
+		// The reader brings no bytes for a tag that has the present mark, so that must match whichever the answer has.
+		if !weakWillDo || t.headersMark == a.presentMark {
 			t.headersMark = want.headersMark
 		}
 		encoding := t.encoding

@@ -134,6 +134,9 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
 		}
 	}
+	if err == nil {
+		err = fe.useOwnHeaders(a, &l.answer, isPrivate)
+	}
 	a.fellBack = err == nil && a.redirect == nil && l.answer.Record.Name != l.query.Name
 	if a.fellBack && !isPrivate {
 		a.headers = fallbackHeaders(a, l.answer.Stale)
@@ -220,6 +223,9 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		if held, ok := a.listed(a.ifNoneMatch, rec, true); ok {
 			answer.Encoding = held
 		}
+		discard(answer) // it has bytes if the tag is of an earlier release's headers
+		answer.First = nil
+		answer.Rest = nil
 	case http.StatusPreconditionFailed:
 		discard(answer)
 		return &object.Refusal{
@@ -341,10 +347,8 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	var name string
 	name, a.fallback = a.site.route(a.path, from)
 	a.deletion = 0
-	a.headersMark = a.site.headersMark
-	if a.namesBucket {
-		a.headersMark = fe.siteAt(a.host).headersMark
-	}
+	a.presentMark = fe.hostOf(a).headersMark
+	a.headersMark = a.presentMark
 	a.applyRoute()
 	l.query, err = a.query(name, &l.jar)
 	if err != nil {

@@ -144,6 +144,10 @@ func (fe *Frontend) openNotFoundPage(ctx context.Context, a *ask, from source, m
 	}
 	jar.Bound(&q)
 	page, err := fe.cfg.Reader.Open(ctx, q)
+	if err == nil {
+		err = fe.useOwnHeaders(a, &page, page.Private)
+		a.headers = without(a.headers, isCORSHeader)
+	}
 	return page, err == nil
 }
 
@@ -166,22 +170,56 @@ func sendNotFoundPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer
 	reply.Body(w, page)
 }
 
-// headersOf gives what _headers adds to a read's answer. A signed path gets its key's, or it would be a way round the site's policy.
-func (fe *Frontend) headersOf(a *ask, isPrivate bool) []rules.Header {
-	at := a.site
-	path := a.path
+// hostOf is the site whose _headers a read gets. A signed path gets its key's, or it would be a way round the site's policy.
+func (fe *Frontend) hostOf(a *ask) site {
 	if a.namesBucket {
-		at = fe.siteAt(a.host)
-		path = object.Name(path).Key()
+		return fe.siteAt(a.host)
 	}
-	if at.rules == nil {
+	return a.site
+}
+
+// headersOf gives what the present _headers add to a read's answer.
+func (fe *Frontend) headersOf(a *ask, isPrivate bool) []rules.Header {
+	return a.headersBy(fe.hostOf(a).rules, isPrivate)
+}
+
+// headersBy gives what some rules, which may be nil, add to a read's answer.
+func (a *ask) headersBy(from *rules.Rules, isPrivate bool) []rules.Header {
+	if from == nil {
 		return nil
 	}
-	headers := at.rules.Headers("/" + path)
+	path := a.path
+	if a.namesBucket {
+		path = object.Name(path).Key()
+	}
+	headers := from.Headers("/" + path)
 	if isPrivate {
 		return without(headers, private.SpeaksToCaches)
 	}
 	return headers
+}
+
+// useOwnHeaders is for a release's file that stands in for a later version. A policy that lists the later one's scripts would
+// break it, so it goes with the _headers of its own release. If those are forgotten, it is closed and refused.
+func (fe *Frontend) useOwnHeaders(a *ask, answer *api.Answer, isPrivate bool) error {
+	rec := &answer.Record
+	if !answer.Stale || rec.Stored == 0 {
+		return nil
+	}
+	bucket := fe.hostOf(a).bucket
+	newest, _ := fe.cfg.Catalog.Newest(rec.Name)
+	if bucket == "" || newest.Version <= rec.Version {
+		return nil
+	}
+	text, known := fe.cfg.Catalog.HeadersOf(bucket, rec.Version)
+	if !known {
+		discard(answer)
+		return object.Refuse(object.NotNow, "only version %d of %s can be reached from this box, and the headers that went with it are no longer known; try again, or try another box", rec.Version, rec.Name)
+	}
+	own := fe.formerRules.of(bucket, &object.SiteRules{RuleFiles: object.RuleFiles{Headers: text}})
+	a.headers = a.headersBy(own.rules, isPrivate)
+	a.headersMark = own.headersMark
+	return nil
 }
 
 // withoutFileHeaders is for an answer that is not the path's file. A 404 that was kept for a year would hide the file when it came.

@@ -271,17 +271,83 @@ func TestABoxThatHasBeenToldOfAChangeGivesNoOldRedirect(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/old-page-gets-the-new-headers.md.
-func TestKnownIssueAnOldPageThatIsServedInACutHasItsOwnHeaders(t *testing.T) {
-	r := newRuledSite(t, "/*\nX-Release: 1", "")
-	old, _ := r.box.Newest("app/index.html")
+// A redeployedBox has heard of a release whose files it can't reach, and gives those of the one before.
+type redeployedBox struct {
+	*apitest.Box
+	old *apitest.Box
+	// oldHeaders are empty if they have been forgotten.
+	oldHeaders string
+}
+
+func newRedeployedBox(t *testing.T, oldHeaders string, now object.SiteRules) redeployedBox {
+	r := newRuledSite(t, oldHeaders, "")
+	old := r.box.CutOff()
+	r.box.SetRules("app", now)
 	r.publish("/app/index.html", "out of reach")
-	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Headers: "/*\nX-Release: 2"}})
-	fallBack := func(ctx context.Context, q api.Query) (api.Answer, error) {
-		q.Version = old.Version
-		return r.box.Open(ctx, q)
+	r.publish("/app/404.html", "out of reach")
+	return redeployedBox{Box: r.box, old: old, oldHeaders: oldHeaders}
+}
+
+func (b redeployedBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	answer, err := b.old.Open(ctx, q)
+	answer.Record.Stored = 1
+	answer.Stale = true
+	return answer, err
+}
+
+func (b redeployedBox) HeadersOf(string, object.Version) (string, bool) {
+	return b.oldHeaders, b.oldHeaders != ""
+}
+
+func (b redeployedBox) get(path string, headers ...string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest("GET", "http://app.example"+path, nil)
+	for _, line := range headers {
+		name, value, _ := strings.Cut(line, ": ")
+		request.Header.Set(name, value)
 	}
-	if got := getThrough(fallBack, r.box, "/index.html").Header().Get("X-Release"); got == "2" {
-		t.Skip("known bug: old-page-gets-the-new-headers: it has the next release's")
+	got := httptest.NewRecorder()
+	frontendOf(b.Box, func(cfg *web.Config) {
+		cfg.Reader = b
+		cfg.Catalog = b
+	}).ServeHTTP(got, request)
+	return got
+}
+
+const firstHeaders = "/*\nX-Release: 1"
+
+var secondRules = object.SiteRules{
+	RuleFiles:       object.RuleFiles{Headers: "/*\nX-Release: 2", Redirects: "/cart /index.html 200"},
+	HasNotFoundPage: true,
+}
+
+func TestAnOldPageThatIsServedInACutHasItsOwnHeaders(t *testing.T) {
+	box := newRedeployedBox(t, firstHeaders, secondRules)
+	for path, want := range map[string]string{"/": "home", "/cart": "home", "/-/signed/x/app/index.html": "home", "/never": "lost?"} {
+		got := box.get(path, asBrowser)
+		if got.Body.String() != want || got.Header().Get("X-Release") != "1" {
+			t.Errorf("%s gave %d %s, with %v", path, got.Code, got.Body, got.Header())
+		}
+	}
+}
+
+func TestSoItHasIfTheNextReleaseHasNoRules(t *testing.T) {
+	box := newRedeployedBox(t, firstHeaders, object.SiteRules{})
+	if got := box.get("/"); got.Header().Get("X-Release") != "1" {
+		t.Errorf("got %d, with %v", got.Code, got.Header())
+	}
+}
+
+func TestAnOldPageHasTheTagThatItHadInItsOwnRelease(t *testing.T) {
+	box := newRedeployedBox(t, firstHeaders, secondRules)
+	tag := newRig(t, box.old).get("/", atSite).want(200).etag()
+	got := box.get("/", "If-None-Match: "+tag)
+	if got.Code != 304 || got.Body.Len() != 0 || got.Header().Get("Etag") != tag {
+		t.Errorf("%s got %d %s, with %v", tag, got.Code, got.Body, got.Header())
+	}
+}
+
+func TestAnOldPageWhoseHeadersAreForgottenIsRefused(t *testing.T) {
+	if got := newRedeployedBox(t, "", secondRules).get("/"); got.Code != 503 {
+		t.Errorf("got %d, with %v", got.Code, got.Header())
 	}
 }

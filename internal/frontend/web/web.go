@@ -57,6 +57,8 @@ type Frontend struct {
 	cfg    Config
 	writes writes.Queue
 	rules  parsedRules
+	// formerRules are apart, so that an old page does not make the next read parse the present ones again.
+	formerRules parsedRules
 }
 
 // New makes a Frontend.

@@ -25,7 +25,7 @@ const (
 	buckets    tables.Table = 'k' // bucket → object.Bucket
 	staged     tables.Table = 'g' // as names → how many records refer to that staged version
 	due        tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
-	releases   tables.Table = 'l' // bucket → history
+	releases   tables.Table = 'l' // bucket → history; bucket, zero byte, release → the formerRules that it ended
 	usages     tables.Table = 'u' // bucket → Usage
 	pulled     tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
 	withheld   tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object

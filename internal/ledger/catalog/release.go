@@ -112,6 +112,9 @@ func (s *step) deploy(c Command) Result {
 	}
 	s.countLinks(bucket, links)
 	s.noteRelease(was, plan, c)
+	if !plan.sameRules() {
+		s.retireRules(bucket, plan.oldRules)
+	}
 	settings.Rules = succeedRules(plan.oldRules, plan.rules, s.Mark.Position)
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)

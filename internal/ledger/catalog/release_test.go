@@ -287,3 +287,37 @@ func TestHoldersAreToldToKeepAFileThatWaitedForItsDeployThroughARecovery(t *test
 		t.Errorf("they are told %+v", s.changes)
 	}
 }
+
+func TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	page := s.stage("index.html", 1)
+	had := map[object.Version]string{}
+	deploy := func(headers string) object.Version {
+		rules := object.SiteRules{RuleFiles: object.RuleFiles{Headers: headers}}
+		release := s.order(Command{Op: OpDeploy, Key: "app", Files: FilesOf([]object.Version{page}), Rules: rules}).Previous
+		had[release] = headers
+		return release
+	}
+	check := func(firstKnown object.Version) {
+		t.Helper()
+		for _, c := range []*Catalog{s.Catalog, copyOf(t, s.Catalog)} {
+			for release, want := range had {
+				got, known := c.HeadersOf("app", release)
+				if known != (release >= firstKnown) || known && got != want {
+					t.Errorf("release %d had %q, and is said to have had %q (known: %t)", release, want, got, known)
+				}
+			}
+		}
+	}
+	for _, headers := range []string{"", "a", "a", "b"} {
+		deploy(headers)
+	}
+	bare := deploy("")
+	deploy("")
+	check(0)
+
+	for i := range maxFormerRules {
+		deploy(fmt.Sprint(i))
+	}
+	check(bare)
+}
