@@ -25,6 +25,9 @@ const (
 	headerStale      = "Tidewater-Stale"
 	// headerDeletion is on a site's fallback if it stands in for a deletion that is newer than itself.
 	headerDeletion = "Tidewater-Deletion"
+	// headerRerouted is on a site's stand-in if that is older than the rule which chose it. It is on the refusal of
+	// one too, which is then to be asked for with no least version.
+	headerRerouted = "Tidewater-Rerouted"
 	// headerPosition is on a listing, which has every version up to that.
 	headerPosition = "Tidewater-Position"
 	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
@@ -102,6 +105,7 @@ type Info struct {
 }
 
 // Seen is the newest version or deletion of a name that the Client has seen, or zero.
+// For a path that a site rewrites, it may be the number of the release that made the rule.
 func (c *Client) Seen(name string) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -153,6 +157,12 @@ func versionQuery(version uint64) url.Values {
 func versionOf(resp *http.Response) uint64 {
 	version, _ := strconv.ParseUint(resp.Header.Get(headerVersion), 10, 64)
 	return version
+}
+
+// rankOf orders an answer among the others to its name. At a site, rules can make that stand for several objects in turn.
+func rankOf(resp *http.Response) uint64 {
+	rule, _ := strconv.ParseUint(resp.Header.Get(headerRerouted), 10, 64)
+	return max(versionOf(resp), rule)
 }
 
 func isStale(resp *http.Response) bool { return resp.Header.Get(headerStale) != "" }

@@ -155,10 +155,10 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return r.startAgain(fmt.Errorf("version %d was no longer there to resume", r.info.Version))
 	case resuming && resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return r.startAgain(errors.New("the box has a shorter version"))
-	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(name, version):
+	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(name, rankOf(resp)):
 		return errOvertaken
 	case errors.Is(err, ErrStale):
-		r.deletion = Info{Name: name, Version: version}
+		r.deletion = Info{Name: name, Version: rankOf(resp)}
 		return err
 	case err != nil:
 		return err
@@ -183,7 +183,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return err
 	}
 	// Tested last, so that the order in which callers get their answers never goes backwards.
-	if !r.client.Remember(name, version) && r.opts.Version == 0 {
+	if !r.client.Remember(name, rankOf(resp)) && r.opts.Version == 0 {
 		return r.startAgain(errOvertaken)
 	}
 	return nil

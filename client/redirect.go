@@ -31,6 +31,12 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 		return nil
 	}
 	resp, err := via.Do(req)
+	if err == nil && isOutranked(resp) {
+		resp.Body.Close()
+		again := resp.Request.Clone(req.Context())
+		again.Header.Del(headerMinVersion)
+		resp, err = via.Do(again)
+	}
 	if err == nil && stale {
 		resp.Header.Set(headerStale, "1") // the name may lead elsewhere by now
 	}
@@ -38,6 +44,11 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 		takeForDeletion(resp)
 	}
 	return resp, name, err
+}
+
+// isOutranked reports whether a read was refused only because its least version is above that of a site's present stand-in.
+func isOutranked(resp *http.Response) bool {
+	return resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get(headerRerouted) != ""
 }
 
 // takeForDeletion makes a 404 of a site's fallback. Its own number can't be told from that of the file that it stands in for.

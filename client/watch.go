@@ -69,7 +69,7 @@ func succeeds(now, shown Info) bool {
 	if now.Deleted {
 		return !shown.Deleted
 	}
-	return now.Version > shown.Version || now.Name != shown.Name // a redirect may go back to an older target
+	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name // a redirect or a rewrite may go back to an older target
 }
 
 // poll is Head, but takes it for an answer that the name doesn't exist.
@@ -100,7 +100,7 @@ func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts
 		return false
 	}
 	resp.Body.Close()
-	if answered != name || versionOf(resp) < wanted {
+	if answered != name || rankOf(resp) < wanted {
 		return false
 	}
 	c.boxes.prefer(box)

@@ -16,6 +16,7 @@ const LEAST_LOOK_MS = 1000; // between a watch's looks that bring nothing new
 const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
+const REROUTED = "Tidewater-Rerouted";
 const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
@@ -150,7 +151,10 @@ export class Tidewater {
         signal?.throwIfAborted();
         let judge;
         try {
-          const answer = await fetchFollowing(box + path, { ...request, ...insistence }, this.#patienceMs << round, signal);
+          const ask = (how) => fetchFollowing(box + path, { ...request, ...how }, this.#patienceMs << round, signal);
+          let answer = await ask(insistence);
+          // Only the least version kept the box from giving a site's present stand-in.
+          if (answer.response.status === 503 && answer.response.headers.has(REROUTED)) answer = await ask({ cache: "no-cache" });
           judge = () => this.#judge(nameOf(answer, box, name), version, answer);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
@@ -192,8 +196,10 @@ export class Tidewater {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
     }
     if (response.ok || response.status === 404) {
-      if (!exact && version < this.#newest(name)) throw new Behind(name, version);
-      if (version > this.#newest(name)) this.#seen.set(name, version);
+      // A site's rules can make a name stand for several objects in turn. One that is older than its rule ranks as that.
+      const rank = Math.max(version, Number(response.headers.get(REROUTED)));
+      if (!exact && rank < this.#newest(name)) throw new Behind(name, version);
+      if (rank > this.#newest(name)) this.#seen.set(name, rank);
     }
     if (deletion) throw new Refusal(404, `${name} was deleted`, stale);
     if (!response.ok) {

@@ -193,3 +193,13 @@ test("a fallback that stands in for a deletion is taken for that", async (t) => 
   await assert.rejects(tidewater.get("tiles/7"), { status: 404 });
   await assert.rejects(tidewater.get("tiles/7"), { status: 404 });
 });
+
+test("a rewrite is followed to an older object, and never back", async (t) => {
+  const rerouted = (response) => response.writeHead(200, { "Tidewater-Version": 19, "Tidewater-Rerouted": 30 }).end("older");
+  const outranked = (response) => response.writeHead(503, { "Tidewater-Rerouted": 30 }).end();
+  const only = await box(t, serve(23), rerouted, serve(23), outranked, rerouted);
+  const tidewater = new Tidewater([only.url], patient);
+  assert.equal((await tidewater.get("cart")).version, 23);
+  assert.equal((await tidewater.get("cart")).version, 19);
+  assert.equal((await tidewater.get("cart")).version, 19);
+});

@@ -84,7 +84,8 @@ func (l *Ledger) newOpinions() *consult.Service {
 func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	newest, _ := l.Newest(name)
 	bucket := l.Bucket(name.Bucket())
-	bucket.Rules = nil // they are long, and Release stands for them
+	bucket.Rules = nil       // they are long, and Release stands for them
+	bucket.FallbackSince = 0 // not every box has it
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
 }
 
@@ -109,6 +110,7 @@ func (l *Ledger) termsOf(bucket object.Bucket) object.Hash {
 	}
 	bucket.Rules = nil
 	bucket.Release = 0
+	bucket.FallbackSince = 0 // not every box has it
 	facts = append(facts, bucket)
 	return object.Sum(wire.Encode(append(facts, l.tokensOf(bucket)...)))
 }

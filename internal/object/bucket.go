@@ -25,6 +25,8 @@ type Bucket struct {
 	Release Version `cbor:"20,keyasint,omitempty" json:"release,omitempty"`
 	// Rules are that release's, or nil if it has none. They must not be modified, and are never shown, since they may be private.
 	Rules *SiteRules `cbor:"21,keyasint,omitempty" json:"-"`
+	// FallbackSince is the position at which a site's Fallback last changed. An earlier build left it zero.
+	FallbackSince Version `cbor:"22,keyasint,omitempty" json:"-"`
 	// NoCookie keeps the bucket's answers from setting the session cookie.
 	NoCookie bool `cbor:"9,keyasint,omitempty" json:"no_cookie,omitempty"`
 	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
@@ -53,6 +55,14 @@ func (b Bucket) Quota(defaultBytes int64) int64 {
 		return defaultBytes
 	}
 	return b.QuotaBytes
+}
+
+// Rerouted is a position since which no rewrite or fallback of the bucket has changed. It never falls while the bucket is a site.
+func (b Bucket) Rerouted() Version {
+	if b.Rules != nil && b.Rules.Since != 0 {
+		return max(b.FallbackSince, b.Rules.Since)
+	}
+	return max(b.FallbackSince, b.Release)
 }
 
 // IndexKey is the document that stands for a folder.
@@ -100,6 +110,18 @@ func (b Bucket) With(c BucketChange) Bucket {
 	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
 	b.Origin = strings.TrimRight(b.Origin, "/")
 	return b
+}
+
+// WithAt is With, for a change that the ledger has given a position.
+func (b Bucket) WithAt(c BucketChange, position Version) Bucket {
+	changed := b.With(c)
+	switch {
+	case len(b.Hosts) == 0 || len(changed.Hosts) == 0:
+		changed.FallbackSince = 0
+	case changed.Fallback != b.Fallback:
+		changed.FallbackSince = position
+	}
+	return changed
 }
 
 func set[T any](field, to *T) {

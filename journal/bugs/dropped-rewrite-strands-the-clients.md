@@ -8,13 +8,15 @@
 
 **Fix.** At a host name, a box that has reached a client's least version, and knows the name to have been missing since before it, gives the 404 with that number.
 
-**Open.** The 404 and the stand-in then have one number, so a box that has yet to hear of the deploy may give such a client the stand-in again. It is marked stale if that is after 10 s.
-The 404 could have the release's number. But a stand-in that came back unchanged, as when a bucket's fallback is set again, would then be refused to that client for good. That was not built.
+At first that was all, so the 404 and the stand-in had one number, and a box that had yet to hear of the deploy gave such a client the stand-in again.
+Now the 404 has the position at which the rules or the fallback last changed. So it has if the rule leads to no file, if the bucket has an origin, or if the client has asked to wait.
+A stand-in that comes back unchanged is then below the client's number, which [the sibling's fix](moved-rewrite-strands-the-clients.md) sees to.
 
-**Test.** `TestAClientThatSawARewriteIsToldThatItHasGone` in `internal/frontend/web`, which fails without the fix. The tester's script passes.
-`TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` is expected to fail.
+**Test.** `TestAClientThatSawARewriteIsToldThatItHasGone` and `TestAClientThatWasToldThatAStandInHasGoneIsNotGivenItAgain` in `internal/frontend/web`, which fail without the fix.
+The first used to expect the stand-in's number, and now expects the release's. The second was expected to fail. On real boxes, one that was cut off with the old rule refused the 404's number.
 
-**Cost.** None.
+**Cost.** A field in a bucket's settings, which earlier builds ignore, and which `TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket` now expects. A box that applied a change of fallback with such a build
+still gives the stand-in's number for that change. A client that has had the 404, and knows nothing of `Tidewater-Rerouted`, is refused a stand-in that comes back unchanged, until that is published again.
 
 **Attack.** An independent tester changed the rule in other ways on real boxes. Both clients were still stranded when it was pointed at an object that had been put
 earlier, or at a missing file. So was the JavaScript client when it was dropped in a bucket with an origin.

@@ -7,9 +7,13 @@ led to no file, or that was dropped in a bucket with an origin.
 
 **Cause.** The clients keep one number for a path, and a stand-in's number is that of its own name.
 
-**Open.** No fix was built. The answer would need a second number, that of the rules which chose it, and the clients would have to order by both. To give version 19 under another number would be a wrong answer where this is a refusal.
-A new client, or a publish of the target, ends it. Browsers and cookies are not touched.
+**Fix.** The answers at a path are ordered by when they became its answer, which is no earlier than the rule that chose them. New rules already gave a release's own files a new number.
+Any other stand-in keeps its version, and has the rule's position in `Tidewater-Rerouted`, which the clients remember in its place. `Tidewater-Min-Version` still never gets a lower version:
+the refusal has that header too, and the clients then ask again without, and judge the answer themselves. The 404s are [the sibling's](dropped-rewrite-strands-the-clients.md).
 
-**Test.** `TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor` in `internal/frontend/web`, which is expected to fail.
+**Test.** `TestAClientFollowsARewriteToAnOlderObjectAndNeverBack`, `TestAnOlderStandInIsNeverGivenForALeastVersion` and `TestAnotherNamesForgottenDeletionDoesNotEndARoute` in `internal/frontend/web`,
+and one in `client/js`, which fail without the fix. They replace the test that was expected to fail, which asked for version 19 in answer to a least version of 23.
+On real boxes both clients' watches followed a path through seven changes of its rule.
 
-**Cost.** None.
+**Cost.** A new header. The Go client makes two requests for each read of such a stand-in. Once a client has had it, a box that lacks the last change of the rules refuses it, as it does a release's files, and so does a box of an earlier build.
+A stand-in from before a forced recovery gets no number from rules that came after, since a later version of it may have been given up. So it is refused to such a client until it is published again.

@@ -16,7 +16,7 @@ func (b *Box) Configure(_ context.Context, bucket string, change object.BucketCh
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.position++
-	b.buckets[bucket] = b.buckets[bucket].With(change)
+	b.buckets[bucket] = b.buckets[bucket].WithAt(change, b.position)
 	return nil
 }
 

@@ -33,6 +33,8 @@ type ask struct {
 	fellBack bool
 	// deletion is the name's, if the fallback answers for one that was deleted.
 	deletion object.Version
+	// least is minVersion as a number, or zero if that only bounds the ledger's position.
+	least object.Version
 	// redirect, if set, is the answer whether or not the name exists.
 	redirect *rules.Route
 	// headers are what the site's rules add to the answer.
@@ -74,6 +76,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	if err != nil {
 		return q, err
 	}
+	a.least = q.MinVersion
 	if q.Version == 0 {
 		tagged := a.tagged()
 		if a.site.bucket == "" {

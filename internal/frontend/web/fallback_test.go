@@ -2,10 +2,14 @@ package web_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/session"
@@ -149,33 +153,123 @@ func TestAClientThatSawARewriteIsToldThatItHasGone(t *testing.T) {
 
 	r.box.SetRules("app", object.SiteRules{})
 	for _, path := range []string{"/cart", "/offer.html"} {
-		r.get(path, atSite, "Tidewater-Min-Version: "+seen).want(404, "Tidewater-Version: "+seen)
+		r.get(path, atSite, "Tidewater-Min-Version: "+seen).want(404, "Tidewater-Version: "+r.position())
 	}
 }
 
-// This is expected to fail: see journal/bugs/dropped-rewrite-strands-the-clients.md.
-func TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain(t *testing.T) {
-	r := newRuledSite(t, "", everyRoute)
-	seen := r.get("/cart", atSite).want(200).version()
-	behind := newRig(t, r.box.CutOff())
-	r.box.SetRules("app", object.SiteRules{})
-	gone := r.get("/cart", atSite, "Tidewater-Min-Version: "+seen).want(404).version()
+func (r rig) position() string { return fmt.Sprint(r.box.Position()) }
 
-	if behind.get("/cart", atSite, "Tidewater-Min-Version: "+gone).StatusCode == 200 {
-		t.Skip("known bug: dropped-rewrite-strands-the-clients: a box that is behind gives the stand-in")
+func (r rig) rewrite(redirects string) {
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Redirects: redirects}})
+}
+
+func TestAClientThatWasToldThatAStandInHasGoneIsNotGivenItAgain(t *testing.T) {
+	withRule := func(t *testing.T) rig { return newRuledSite(t, "", everyRoute) }
+	for name, c := range map[string]struct {
+		site   func(*testing.T) rig
+		change func(rig)
+	}{
+		"the rule is dropped":       {site: withRule, change: func(r rig) { r.rewrite("") }},
+		"it leads to no file":       {site: withRule, change: func(r rig) { r.rewrite("/cart /missing.html 200") }},
+		"the fallback is taken off": {site: newSite, change: func(r rig) { r.configure(object.BucketChange{Fallback: new("")}) }},
+		"the bucket has an origin": {site: withRule, change: func(r rig) {
+			r.configure(object.BucketChange{Origin: new("https://origin.example")})
+			r.rewrite("")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := c.site(t)
+			seen := "Tidewater-Min-Version: " + r.get("/cart", atSite, asBrowser).want(200).version()
+			behind := newRig(t, r.box.CutOff())
+			c.change(r)
+
+			gone := "Tidewater-Version: " + r.position()
+			r.get("/cart", atSite, asBrowser, seen).want(404, gone)
+			r.get("/cart", atSite, asBrowser, seen, "Prefer: wait=5").want(404, gone)
+			r.get("/cart", atSite, asBrowser, "Tidewater-Min-Version: "+r.position()).want(404, gone)
+			behind.get("/cart", atSite, asBrowser, "Tidewater-Min-Version: "+r.position()).want(503)
+		})
 	}
 }
 
-// This is expected to fail: see journal/bugs/moved-rewrite-strands-the-clients.md.
-func TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor(t *testing.T) {
+// riderOf is Tidewater's own client, at the site's host name of whichever box is pointed to when it asks.
+func riderOf(t *testing.T, box **apitest.Box) *client.Client {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Host = "app.example"
+		frontendOf(*box).ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	rider, err := client.New(client.Config{Boxes: []string{server.URL}, NoDiscovery: true, Patience: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rider
+}
+
+func TestAClientFollowsARewriteToAnOlderObjectAndNeverBack(t *testing.T) {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/live.json", "older")
 	r.publish("/app/index.html", "new home")
-	seen := r.get("/cart", atSite).want(200).version()
+	behind := r.box.CutOff()
+	box := r.box
+	rider := riderOf(t, &box)
+	gets := func(want string) {
+		t.Helper()
+		got, _, err := rider.Get(t.Context(), "cart", client.ReadOptions{})
+		if string(got) != want {
+			t.Fatalf("got %q and %v, want %q", got, err, want)
+		}
+	}
+	gets("new home")
 
-	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{Redirects: "/cart /live.json 200"}})
-	if got := r.get("/cart", atSite, "Tidewater-Min-Version: "+seen); got.StatusCode != 200 {
-		t.Skipf("known bug: moved-rewrite-strands-the-clients: got %d", got.StatusCode)
+	r.rewrite("/cart /live.json 200")
+	gets("older")
+	gets("older")
+	box = behind
+	gets("")
+
+	box = r.box
+	r.rewrite("")
+	gets("")
+	r.rewrite(everyRoute)
+	gets("new home")
+}
+
+func TestAnOlderStandInIsNeverGivenForALeastVersion(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/live.json", "older")
+	r.publish("/app/index.html", "new home")
+	seen := r.get("/cart", atSite).want(200, "Tidewater-Rerouted: ").version()
+
+	r.rewrite("/cart /live.json 200")
+	r.get("/cart", atSite, "Tidewater-Min-Version: "+seen).want(503, "Tidewater-Rerouted: "+r.position())
+	r.get("/cart", atSite).want(200, "Tidewater-Rerouted: "+r.position()).wantBody("older")
+}
+
+// A tidyBox has lately forgotten some deletion.
+type tidyBox struct{ *apitest.Box }
+
+func (b tidyBox) Forgotten(object.Name) object.Version { return b.Position() }
+
+func TestAnotherNamesForgottenDeletionDoesNotEndARoute(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	request := httptest.NewRequest("GET", "http://app.example/cart", nil)
+	request.Header.Set("Tidewater-Min-Version", r.position())
+	r.publish("/app/other", "later")
+	got := httptest.NewRecorder()
+	frontendOf(r.box, func(cfg *web.Config) { cfg.Catalog = tidyBox{r.box} }).ServeHTTP(got, request)
+	if got.Code != 503 || got.Header().Get("Tidewater-Rerouted") == "" {
+		t.Errorf("got %d, with %v", got.Code, got.Header())
+	}
+}
+
+func TestAStandInThatWasReplacedBeforeItsRuleCameDoesNotRankAsThat(t *testing.T) {
+	r := newRuledSite(t, "", "")
+	old := r.box.CutOff()
+	r.publish("/app/index.html", "out of reach")
+	r.rewrite(everyRoute)
+	if got := getThrough(old.Open, r.box, "/cart"); got.Body.String() != "home" || got.Header().Get("Tidewater-Rerouted") != "" {
+		t.Errorf("got %d %s, with %v", got.Code, got.Body, got.Header())
 	}
 }
 

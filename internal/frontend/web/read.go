@@ -177,6 +177,9 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 		l.setCookies(add)
 	}
 	refusal := object.AsRefusal(err)
+	if errors.Is(err, errOutranked) {
+		add(reply.HeaderRerouted, reply.Decimal(a.site.rerouted))
+	}
 	if refusal.Reason != object.NotFound && refusal.Redirect == nil {
 		return err
 	}
@@ -213,6 +216,10 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 
 	if a.deletion > rec.Version && fe.isDeleted(l.query.Name) {
 		add(reply.HeaderDeletion, reply.Decimal(a.deletion)) // which a client that goes by numbers could not tell from the fallback's
+	}
+
+	if a.fellBack && fe.ranksAsItsRule(a, rec) {
+		add(reply.HeaderRerouted, reply.Decimal(a.site.rerouted))
 	}
 
 	status, span := a.decide(rec)
@@ -366,10 +373,8 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		err = session.ErrCutShort
 	case a.redirect != nil:
 		l.answer.Stale, err = fe.awaitRules(ctx, l.query, &l.jar)
-	case a.fallback == "" && fe.sawAStandIn(a, l.query, position):
-		l.answer, err = fe.openPastStandIn(ctx, l.query)
-	case a.fallback == "" || l.query.Version != 0:
-		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
+	case fe.mayHaveSeenAStandIn(a, l.query, position):
+		l.answer, err = fe.openPastStandIn(ctx, a, l.query, &l.jar)
 	default:
 		l.answer, err = fe.openOrFallBack(ctx, a, l.query, &l.jar)
 	}

@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
-	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -20,6 +19,8 @@ type site struct {
 	rules           *rules.Rules
 	headersMark     string
 	hasNotFoundPage bool
+	// rerouted is a position since which no rewrite or fallback has changed.
+	rerouted object.Version
 }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
@@ -37,6 +38,7 @@ func (fe *Frontend) siteAt(header string) site {
 		rules:           parsed.rules,
 		headersMark:     parsed.headersMark,
 		hasNotFoundPage: settings.Rules != nil && settings.Rules.HasNotFoundPage,
+		rerouted:        settings.Rerouted(),
 	}
 }
 
@@ -82,10 +84,12 @@ func acceptsHTML(accept string) bool {
 	return weight > 0
 }
 
-// openOrFallBack reads a name or, if that doesn't exist, the fallback.
+// openOrFallBack reads a name or, if that doesn't exist, the fallback, if it has one.
 func (fe *Frontend) openOrFallBack(ctx context.Context, a *ask, q api.Query, jar *session.Jar) (answer api.Answer, err error) {
-	asked, _ := reply.MinVersion(a.minVersion) // it was checked when q was made
-	jar.BoundByAddress(&q, a.fallback, asked)
+	if a.fallback == "" {
+		return fe.cfg.Reader.Open(ctx, q)
+	}
+	jar.BoundByAddress(&q, a.fallback, a.least)
 	jar.BoundByAddress(&q, a.fallback, a.taggedAsPage())
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.
 	if deletion, ok := fe.isRoute(q); ok && !fe.isFallbackTooOld(a, q.Name, deletion) {
@@ -135,7 +139,7 @@ func (fe *Frontend) isRoute(q api.Query) (deletion object.Version, ok bool) {
 // isFallbackTooOld reports whether a client has asked for a least version that its page's deletion has, and the fallback lacks.
 // No retry would help, so it gets the deletion. So does one that may have seen the page under the fallback's number, as in one release.
 func (fe *Frontend) isFallbackTooOld(a *ask, page object.Name, deletion object.Version) bool {
-	least, _ := reply.MinVersion(a.minVersion)
+	least := a.least
 	if least == 0 || least > deletion {
 		return false
 	}
@@ -147,31 +151,6 @@ func (fe *Frontend) isFallbackTooOld(a *ask, page object.Name, deletion object.V
 func (fe *Frontend) isDeleted(name object.Name) bool {
 	newest, _ := fe.cfg.Catalog.Newest(name)
 	return newest.Deleted
-}
-
-// sawAStandIn reports whether a read's least version can only have been that of a fallback or a rewrite, which has since been taken away:
-// the box has got that far, and the name has been missing since before. One that waits is asking for a version to come.
-func (fe *Frontend) sawAStandIn(a *ask, q api.Query, position object.Version) bool {
-	if a.site.bucket == "" || q.MinVersion == 0 || q.MinVersion > position || q.SawLost || q.Patience != 0 {
-		return false
-	}
-	deletion, isRoute := fe.isRoute(q)
-	history := fe.cfg.Network.History
-	return isRoute && deletion < q.MinVersion && (history == nil || !history.GivenUp(q.MinVersion))
-}
-
-// openPastStandIn gives the 404 the stand-in's number, since the client would take any lower for a box that is behind.
-func (fe *Frontend) openPastStandIn(ctx context.Context, q api.Query) (api.Answer, error) {
-	seen := q.MinVersion
-	q.MinPosition = max(q.MinPosition, seen)
-	q.MinVersion = 0
-	answer, err := fe.cfg.Reader.Open(ctx, q)
-	if !isNotFound(err) {
-		return answer, err
-	}
-	absence := *object.AsRefusal(err)
-	absence.Version = max(absence.Version, seen)
-	return answer, &absence
 }
 
 // confirmAbsent makes as sure that a name doesn't exist as a 404 does. It may have been published a moment ago.
@@ -192,7 +171,7 @@ func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *
 	q.StandsFor = q.Name
 	q.Name = a.fallback
 	q.MinPosition = max(q.MinPosition, q.MinVersion)
-	q.MinVersion, _ = reply.MinVersion(a.minVersion)
+	q.MinVersion = a.least
 	q.SawLost = false
 	q.Span = a.span()
 	jar.Bound(&q)

@@ -16,6 +16,7 @@ const (
 	HeaderSource     = "Tidewater-Source"
 	HeaderStale      = "Tidewater-Stale"
 	HeaderDeletion   = "Tidewater-Deletion"
+	HeaderRerouted   = "Tidewater-Rerouted"
 )
 
 // Status is the HTTP status for a reason.

@@ -40,7 +40,7 @@ func (c *Catalog) BucketAt(host string) (name string, ok bool) {
 func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.buckets.Load().byName) }
 
 func (s *step) configure(name string, change object.BucketChange) object.Reason {
-	b := s.buckets.byName[name].With(change)
+	b := s.buckets.byName[name].WithAt(change, s.Mark.Position)
 	for _, host := range b.Hosts {
 		owner, taken := s.buckets.byHost[host]
 		if taken && owner != name {
