@@ -33,7 +33,7 @@ On real boxes, with the kernel's cap and with the proxy, from 0.25 to 20 Mbit/s,
 **Cost.** A new notice inside a site, four times a second while its uplink has a queue. Earlier builds drop it. On a full uplink, a holder beyond a cut is given up after 5 s or more, and not 1 s.
 Each read pays that anew: an independent tester's reads of an old version waited 7 to 22 s in a partial cut, while downloads filled 0.5 to 2 Mbit/s. They had taken 2 s, when most of the downloads failed.
 Beyond the first four, chunks that were asked of a holder that has stopped move on a round trip later, or after 0.5 s in a cut. A chunk whose bytes keep trickling in is hedged after 1.2 s, and not sooner.
-A stolen box can report a queue that isn't there, and so have its site-mates' reads in a cut wait over 20 s for an old version. A burst that needs over 30 s is still refused in part.
+A stolen box can report a queue that isn't there, and so have its site-mates' reads in a cut wait over 20 s for an old version, which is [an open bug](false-queue-holds-a-read.md). A burst that needs over 30 s is still refused in part.
 A box can't tell from a cut a link that others' traffic has filled so that none of the site's bytes come.
 
 **Attack.** An independent tester ran 11 bursts on real boxes with the kernel's cap, and 60 reads beside publishes or none, and got no old version and no broken transfer.

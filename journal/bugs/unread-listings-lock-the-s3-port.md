@@ -10,5 +10,5 @@
 
 **Test.** `TestAKeysUnreadAnswersCanBeEvicted` in `internal/frontend/s3`, which fails without the fix. The case passes.
 
-**Cost.** At a full port a key's slowest download or listing can be broken off. SECURITY.md had said that it never was, and also that there is always room for another token; both could not hold.
-The admin port still keeps every request that has a token. That was not tried.
+**Cost.** At a full port a key's slowest download or listing can be broken off. SECURITY.md says that it never is, so that is [an open bug](signed-read-is-evicted.md).
+The admin port [had the same fault](observer-locks-the-admin-port.md).

@@ -200,23 +200,27 @@ func (fe *Frontend) whenFresh(next http.Handler) http.Handler {
 }
 
 // admit refuses a request unless its token is allowed, and may see the name in its path.
-func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) error {
+func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) (access.Grant, error) {
 	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 	if err != nil {
-		return err
+		return grant, err
 	}
-	return cmp.Or(allowed(grant), fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name"))))
+	return grant, cmp.Or(allowed(grant), fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name"))))
 }
 
 // guard lets a request through if it is admitted.
 func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := fe.admit(allowed, r)
+		grant, err := fe.admit(allowed, r)
 		if err != nil {
 			reply.Problem(w, err)
 			return
 		}
-		api.ClientOf(r.Context()).Vouch()
+		// Nobody has a share of this port, so whoever is kept from eviction can fill it, and shut out the order that would revoke them.
+		// That is left to those who may take the box out of service anyway.
+		if grant.MayMaintain(fe.cfg.Self.Box) == nil {
+			api.ClientOf(r.Context()).Vouch()
+		}
 		next.ServeHTTP(w, r)
 	})
 }
@@ -227,7 +231,8 @@ func (fe *Frontend) answer(allowed func(access.Grant) error, work func(*http.Req
 		result, err := work(r)
 		if r.Method == http.MethodGet || r.Method == http.MethodHead {
 			// Again, since the box hears of a revocation, or that a bucket is private, no later than of the secrets that follow.
-			err = cmp.Or(fe.admit(allowed, r), err)
+			_, refusal := fe.admit(allowed, r)
+			err = cmp.Or(refusal, err)
 		}
 		switch {
 		case err != nil:

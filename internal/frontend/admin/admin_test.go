@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
@@ -106,4 +107,26 @@ func TestADoubtfulOrderIsRefused(t *testing.T) {
 	r.want(200, "POST /v1/tokens", admin, `{"role": "admin"}`)
 	r.ledger.fresh = false
 	r.want(503, "POST /v1/tokens", admin, `{"role": "admin"}`)
+}
+
+func TestAnObserverCannotKeepThePortFromAnAdmin(t *testing.T) {
+	r := newRig(t)
+	for who, c := range map[string]struct {
+		grant  access.Grant
+		isKept bool
+	}{
+		"an observer":              {grant: access.Grant{Role: access.Observer}},
+		"another box's maintainer": {grant: access.Grant{Role: access.Observer, Box: "s9-9"}},
+		"this box's maintainer":    {grant: access.Grant{Role: access.Observer, Box: "s0-0"}, isKept: true},
+		"an admin":                 {grant: access.Grant{Role: access.Admin}, isKept: true},
+	} {
+		client := &apitest.Client{Client: api.ClientOf(t.Context())}
+		request := httptest.NewRequestWithContext(api.WithClient(t.Context(), client), http.MethodGet, "/copies/b/k", nil)
+		request.Header.Set("Authorization", "Bearer "+r.tokenOf(c.grant))
+		answer := httptest.NewRecorder()
+		r.ServeHTTP(answer, request)
+		if answer.Code != http.StatusOK || client.Vouched != c.isKept {
+			t.Errorf("%s got %d, and was kept from eviction: %v", who, answer.Code, client.Vouched)
+		}
+	}
 }

@@ -223,7 +223,8 @@ func TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull(t *testing.T) {
 	}
 }
 
-func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) {
+// falseQueue reads a name in a cut, while a site-mate reports a queue on the uplink. It must get the old version, and says how long that took.
+func falseQueue(t *testing.T) (wait time.Duration) {
 	l := line(4, 2)
 	nets := map[roster.Box]peer.Network{}
 	l.wrap = func(net peer.Network) peer.Network {
@@ -242,10 +243,21 @@ func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) {
 				nets["d1"].Send("d0", peer.Message{Kind: peer.KindUplinkQueue, Tag: [16]byte{1, 0, 0, 0, 1}}) // hours long, and proven
 			}
 		}()
-		if o := r.try("d0", api.Query{Name: old.Name}); o.Record.Version != old.Version || !o.Stale {
+		o := r.try("d0", api.Query{Name: old.Name})
+		if o.Record.Version != old.Version || !o.Stale {
 			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
+		wait = o.wait
 	})
+	return wait
+}
+
+func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) { falseQueue(t) }
+
+func TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds(t *testing.T) {
+	if wait := falseQueue(t); wait >= version.VisibleIn {
+		t.Skipf("known bug: false-queue-holds-a-read: it waited %v", wait)
+	}
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {

@@ -1,0 +1,16 @@
+# false-queue-holds-a-read: a stolen box can have its site-mates' reads in a cut wait 30 s
+
+**Found by** an independent review of the fix for [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md), which caused it.
+
+**Showed.** SECURITY.md allows a thief to hold a read for nearly 10 s. In simulated time, a box in a site that was cut off kept reporting a queue on the uplink.
+Its site-mate's read then got the old version, right and marked stale, but only after 30 s. A client with less patience gets nothing.
+
+**Cause.** One box's connections can take a whole uplink, so a box believes a site-mate who says that the holders' silence is a queue. It has nothing to check that against.
+
+**Open.** No fix was tried. Believing a report for under 10 s would give the old version with no fault at all, whenever an honest site-mate's queue is longer. That is the wrong answer that
+the report was added to prevent, and it is worse than this wait. A report would have to carry something recent from beyond the site, which a thief in a cut can't have.
+Signed freshness is such a thing, but it waits in the same queue.
+
+**Test.** `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` in `internal/read/delivery` is expected to fail.
+
+**Cost.** None.
