@@ -10,14 +10,28 @@ read and write, and a served read about 280. So at a capacity of 900, refusing t
 then slows by a quarter, that falls to about 0.26, by arithmetic. Both failures had measured such a capacity. A debugging log that made each refusal about 12 µs dearer
 brought the failure on in all eight runs that had it, with shares of 0.13 to 0.37. Without it, six runs of the two tests' floods gave 0.58 to 1.24.
 
-**Open.** One attempt failed. A refusal was given a ready-made body, and only one in eight asked the kernel how long its request had lain. That took 30 to 41 µs, against 36 to 44
-without, in four runs of each. It is too little to tell from the noise, and was not kept. Preferring reads that are in memory was only reasoned about: a box keeps 8 MB there.
-A box can't refuse for less than a read and a write, so some flood always takes all of its CPU.
+A later trace of the gate's state found one more cost. [Rationing](../after-an-overload.md#refusals-can-take-the-whole-cpu) makes a refusal about a fifth dearer, and is the last resort. It began at a lag of 0.5 s,
+as a pause or one collection brings, but went on while anyone waited 0.1 s, which on a starved box is always. So it lasted to the end of the flood.
 
-**Test.** `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs.
+**Fix.** In part. Rationing goes on only while the wait is as long as the lag that begins it. A gate that has no room doesn't ask the kernel how long a request has lain, and the refusal's body is written once.
+The last two had been tried before, and dropped as too small to tell from the noise. But goodput is a remainder, so a tenth off a refusal is worth much more than a tenth.
+
+To bring the failure on, a copy of the tests was told that capacity was 1.3 to 1.7 times what it had measured, as if the machine had then slowed. The two builds ran side by side:
+
+| reads a second that were of use | needed | before | after |
+| --- | --- | --- | --- |
+| one site, without the ready body | 200 | **127** | **159** |
+| after a pause | 375 | **368**, 512 | 492, 543 |
+
+**Open.** A box can't refuse for less than a read and a write, so some flood always takes all of its CPU, and a machine that slows enough in mid-test still fails.
+A crowd that asks again as soon as it is refused is such a flood: its requests are all late, so next to no large read is served. Giving every eighth turn to the newest request was only reasoned about.
+It would keep a share of goodput, but have every refusal, and every small read, wait for seconds.
+
+**Test.** `TestRationingEndsThoughAnOrdinaryOverloadGoesOn` and `TestAReadThatWouldBeRefusedAnywayCostsNoLookAtItsSocket` in `internal/read/admission` fail without the fix.
+`TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs.
 `TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
 
 **Cost.** None.
 
-**Attack.** There is no fix to attack. An independent tester ran `TestOverloadCostsOnlyTimeOrRefusals` once on a busy machine, and it passed, at 0.64
+**Attack.** Before the fix, an independent tester ran `TestOverloadCostsOnlyTimeOrRefusals` once on a busy machine, and it passed, at 0.64
 and 1.43 of capacity.

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/express"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
 )
 
 // usualHeaders is as many as the box adds to nearly any answer.
@@ -48,7 +49,11 @@ func (fe *Frontend) TakeUp() time.Duration {
 func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
 	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
-	if err := fe.read(ctx, w, w.Add, &a, r); err != nil {
+	switch err := fe.read(ctx, w, w.Add, &a, r); err {
+	case nil:
+	case admission.ErrShed:
+		fe.shed.Send(w)
+	default:
 		reply.Problem(w, err)
 	}
 }

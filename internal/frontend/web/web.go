@@ -59,10 +59,12 @@ type Frontend struct {
 	rules  parsedRules
 	// formerRules are apart, so that an old page does not make the next read parse the present ones again.
 	formerRules parsedRules
+	// shed is nearly every answer of a flooded box, whose reads have only the CPU that it leaves.
+	shed reply.Prepared
 }
 
 // New makes a Frontend.
-func New(cfg Config) *Frontend { return &Frontend{cfg: cfg} }
+func New(cfg Config) *Frontend { return &Frontend{cfg: cfg, shed: reply.Prepare(admission.ErrShed)} }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")

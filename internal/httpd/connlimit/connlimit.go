@@ -46,6 +46,7 @@ type Limiter struct {
 	bySize  [sizeClasses]atomic.Int64 // held, by sizeOf each connection
 	open    atomic.Int64              // len(slots), for those who can't wait for the lock
 	evicted atomic.Uint64
+	repeats atomic.Uint64
 
 	mu    sync.Mutex
 	slots map[*Slot]struct{}
@@ -80,6 +81,9 @@ func (c *Limiter) Stats() (connections int, bytes int64, evicted uint64) {
 	defer c.mu.Unlock()
 	return len(c.slots), c.held.Load(), c.evicted.Load()
 }
+
+// Repeats counts the requests that were begun on connections which had already had an answer.
+func (c *Limiter) Repeats() uint64 { return c.repeats.Load() }
 
 // Churning reports whether connections are being evicted before they have had a fair chance.
 func (c *Limiter) Churning() bool {

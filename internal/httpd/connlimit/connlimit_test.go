@@ -89,6 +89,12 @@ func TestWhoIsEvicted(t *testing.T) {
 			victim.Begin()
 			time.Sleep(grace / 4)
 		},
+		"not one whose first bytes the box has yet to read, however long it takes": func(victim, other *Slot) {
+			other.FirstBytesCame()
+			time.Sleep(2 * grace)
+			victim.Begin()
+			time.Sleep(grace / 4)
+		},
 		"one that waits for what may never come, before an older handshake": func(victim, _ *Slot) {
 			time.Sleep(grace / 4)
 			victim.Begin()

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -114,6 +115,13 @@ func (s *Slot) ForfeitGrace() {
 	s.since = min(s.since, s.limiter.now()-grace)
 }
 
+// FirstBytesCame says that the connection has spoken. Until the box has dealt with that, the wait is the box's, however long it is.
+func (s *Slot) FirstBytesCame() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.excusedUntil = math.MaxInt64
+}
+
 // FirstBytesRead says that the box has dealt with the connection's first bytes, and asks for more.
 // If those began no request, the wait is the client's from now on.
 func (s *Slot) FirstBytesRead() {
@@ -132,6 +140,9 @@ func (s *Slot) Begin() (first bool) {
 	s.requests++
 	if s.requests == 1 {
 		s.since = s.limiter.now()
+	}
+	if s.served {
+		s.limiter.repeats.Add(1)
 	}
 	return !s.served
 }

@@ -46,54 +46,84 @@ func Status(reason object.Reason) int {
 	return http.StatusServiceUnavailable
 }
 
+const problemType = "application/problem+json"
+
 // Problem sends a refusal as RFC 9457 describes.
-func Problem(w http.ResponseWriter, err error) {
+func Problem(w http.ResponseWriter, err error) { Prepare(err).Send(w) }
+
+// A Prepared is a refusal whose body has been written, so that a box can send it thousands of times a second.
+type Prepared struct {
+	refusal *object.Refusal
+	body    document
+}
+
+// Prepare does the part of Problem that is the same for every client.
+func Prepare(err error) Prepared {
 	refusal := object.AsRefusal(err)
-	status := Status(refusal.Reason)
+	return Prepared{refusal: refusal, body: problem(Status(refusal.Reason), refusal.Detail)}
+}
+
+// Send does the rest.
+func (p Prepared) Send(w http.ResponseWriter) {
+	status := Status(p.refusal.Reason)
 	switch status {
 	case http.StatusServiceUnavailable:
 		set(w, "Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("Www-Authenticate", `Bearer realm="tidewater"`)
 	}
-	if refusal.Version != 0 {
-		w.Header().Set(HeaderVersion, Decimal(refusal.Version))
+	if p.refusal.Version != 0 {
+		w.Header().Set(HeaderVersion, Decimal(p.refusal.Version))
 	}
-	if refusal.Stale {
+	if p.refusal.Stale {
 		w.Header().Set(HeaderStale, "1")
 	}
-	problem(w, status, refusal.Detail)
+	p.body.send(w, status, problemType)
 }
 
 // WrongMethod refuses a method that the path does not have.
 func WrongMethod(w http.ResponseWriter, allowed string) {
 	w.Header().Set("Allow", allowed)
-	problem(w, http.StatusMethodNotAllowed, "use one of: "+allowed)
+	problem(http.StatusMethodNotAllowed, "use one of: "+allowed).send(w, http.StatusMethodNotAllowed, problemType)
 }
 
-func problem(w http.ResponseWriter, status int, detail string) {
-	send(w, status, "application/problem+json", struct {
+func problem(status int, detail string) document {
+	body, _ := encode(struct { // strings and a number can't fail
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Detail string `json:"detail"`
 	}{Title: http.StatusText(status), Status: status, Detail: detail})
+	return body
 }
 
 // JSON sends a value.
-func JSON(w http.ResponseWriter, status int, value any) { send(w, status, "application/json", value) }
-
-func send(w http.ResponseWriter, status int, contentType string, value any) {
-	body, err := json.Marshal(value)
+func JSON(w http.ResponseWriter, status int, value any) {
+	body, err := encode(value)
 	if err != nil {
 		Problem(w, err)
 		return
 	}
-	body = append(body, '\n')
+	body.send(w, status, "application/json")
+}
+
+// A document is a body in JSON, with its Content-Length.
+type document struct {
+	text   []byte
+	length string
+}
+
+func encode(value any) (document, error) {
+	text, err := json.Marshal(value)
+	text = append(text, '\n')
+	return document{text: text, length: strconv.Itoa(len(text))}, err
+}
+
+func (d document) send(w http.ResponseWriter, status int, contentType string) {
 	set(w, "Content-Type", contentType)
-	set(w, "Content-Length", strconv.Itoa(len(body)))
+	set(w, "Content-Length", d.length)
 	set(w, "Cache-Control", "no-store")
 	w.WriteHeader(status)
-	w.Write(body)
+	w.Write(d.text)
 }
 
 // set gives a header that the answer doesn't have yet. Package express can do that without a

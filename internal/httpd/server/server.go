@@ -34,9 +34,11 @@ const (
 	acceptPause = 100 * time.Millisecond
 	// floodPause is how long a newcomer waits before it looks for room again.
 	floodPause = time.Millisecond
-	// beginBatch connections are begun before they are given a turn to run. A turn after each one puts
+	// At least leastBatch connections are begun before they are given a turn to run. A turn after each one puts
 	// the queue behind every other goroutine, and its wait then nears a rider's patience in a flood.
-	beginBatch = 16
+	leastBatch = 16
+	// largestBatch connections hold 12 MB before any of them has been read.
+	largestBatch = 1024
 	// silentBytes is roughly the memory of a connection in the lobby.
 	silentBytes = 1 << 10
 )
@@ -166,7 +168,8 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *express.FastPath) {
 	waiting := newQueue(s.limiter, newcomers, silent)
 	defer waiting.close()
-	for begun := 1; ; begun++ {
+	batch := leastBatch
+	for {
 		n, ok := waiting.next()
 		if !ok {
 			return
@@ -175,15 +178,26 @@ func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *ex
 			n.slot.Close()
 			continue
 		}
-		n.slot.WaitsForBox(true) // its first bytes are here, and the box has yet to read them
+		n.slot.FirstBytesCame()
 		n.slot.Hold(express.ConnectionBytes - silentBytes)
 		go s.begin(n, fastPath)
 		if s.limiter.Churning() {
 			time.Sleep(floodPause)
-		} else if begun%beginBatch == 0 {
-			runtime.Gosched()
+			continue
+		}
+		batch--
+		if batch == 0 {
+			batch = s.yield()
 		}
 	}
+}
+
+// yield lets all else that is ready run once, and says how many newcomers may be begun next: one for each request that the older
+// connections had meanwhile. Were it a fixed number, a crowd that keeps asking would shut the others out, who would give up and come again.
+func (s *Server) yield() (batch int) {
+	before := s.limiter.Repeats()
+	runtime.Gosched()
+	return int(min(max(s.limiter.Repeats()-before, leastBatch), largestBatch))
 }
 
 func (s *Server) begin(n pendingConn, fastPath *express.FastPath) {

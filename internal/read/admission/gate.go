@@ -129,30 +129,50 @@ func (g *Gate) Shedding() bool { return g.shedding.Load() }
 
 // Screen refuses a read that Enter would, so that nothing need be spent on getting that far.
 func (g *Gate) Screen(ctx context.Context, bytes int64) error {
-	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.isShutLocked() { // however long the read has lain, and finding that out is a system call
+		return g.shedLocked(bytes)
+	}
+	g.mu.Unlock()
+	unread, _ := ctx.Value(Unread{}).(time.Duration)
+	g.mu.Lock()
 	return g.screenLocked(unread, bytes)
+}
+
+// isShutLocked reports whether a lasting overload leaves no room even for a read that has only just come.
+func (g *Gate) isShutLocked() bool {
+	isFull := g.inside >= g.limit && g.waiting.Len() >= g.limit/4
+	return g.Shedding() && g.limit > 0 && (isFull || g.inside >= leastLimit/8 && g.drainingLocked())
 }
 
 // screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.
 func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
 	g.noteLocked(unread)
-	behind := g.Shedding() && (unread > 2*targetLag || g.inside >= leastLimit/8 && g.drainingLocked())
-	if g.limit == 0 || g.inside < g.limit && !behind {
+	switch {
+	case g.limit == 0:
 		return nil
-	}
-	g.lastFull = time.Now()
-	g.excess.add(bytes)
-	if behind || g.fullLocked(g.waiting.Len()) || g.Shedding() && g.waiting.Len() >= g.limit/4 {
+	case g.isShutLocked() || g.Shedding() && unread > 2*targetLag:
+		return g.shedLocked(bytes)
+	case g.inside < g.limit:
+		return nil
+	case g.fullLocked(g.waiting.Len()):
 		return g.shedLocked(bytes)
 	}
+	g.noteExcessLocked(bytes)
 	return nil
+}
+
+// noteExcessLocked counts a read that can't enter at once.
+func (g *Gate) noteExcessLocked(bytes int64) {
+	g.lastFull = time.Now()
+	g.excess.add(bytes)
 }
 
 // shedLocked refuses a read that there is no time or room for, unless nearly all such reads are larger. Then it is
 // they that overload the box, and refusing this one too would do next to nothing to end that.
 func (g *Gate) shedLocked(bytes int64) error {
+	g.noteExcessLocked(bytes)
 	g.shedding.Store(true)
 	if bytes < g.excess.sparedBelow() && g.waiting.Len() < pauseRoom {
 		return nil

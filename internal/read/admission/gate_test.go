@@ -388,3 +388,33 @@ func TestASmallReadThatIsAlreadyQueuedOutlastsAFloodOfLargeOnes(t *testing.T) {
 		}
 	})
 }
+
+// A socketReader counts how often the gate asks how long its request lay unread.
+type socketReader struct {
+	context.Context
+	asked int
+}
+
+func (r *socketReader) Value(key any) any {
+	if key == (Unread{}) {
+		r.asked++
+		return 2 * pause
+	}
+	return r.Context.Value(key)
+}
+
+func TestAReadThatWouldBeRefusedAnywayCostsNoLookAtItsSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads = 100
+		g := full(t)
+		late := &socketReader{Context: t.Context()}
+		for range reads {
+			if g.Screen(late, clipBytes) == nil {
+				t.Fatal("a late read passed a full gate")
+			}
+		}
+		if late.asked != 1 {
+			t.Errorf("%d refusals took %d looks, where the first showed that there was no time for any", reads, late.asked)
+		}
+	})
+}

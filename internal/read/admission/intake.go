@@ -19,20 +19,24 @@ func (g *Gate) TakeUp() (waited time.Duration) {
 	}
 	arrived := time.Now()
 	g.intake <- struct{}{}
+	// The place is kept until the lock has been had. Otherwise, whenever its holder was kept from running, the whole queue would move on to it.
+	defer func() { <-g.intake }()
 	runtime.Gosched()
-	<-g.intake
 
-	waited = time.Since(arrived)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	waited = now.Sub(arrived)
 	if waited > targetLag {
-		g.mu.Lock()
-		g.rationedAt = time.Now() // the queue that stands here causes no lag, but the overload goes on
-		g.lastFull = g.rationedAt
-		g.mu.Unlock()
+		g.lastFull = now // the queue that stands here causes no lag, but the overload goes on
+	}
+	if waited >= shortWait {
+		g.rationedAt = now // and this would be the lag without it
 	}
 	return waited
 }
 
-// rationLocked begins the rationing when the lag has twice running been longer than a read may wait, and ends it when nobody has queued for a while.
+// rationLocked begins the rationing when the lag has twice running been longer than a read may wait, and ends it when nobody has queued so long for a while.
 func (g *Gate) rationLocked(lag time.Duration) {
 	again := g.stalled
 	g.stalled = lag >= shortWait

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/express"
+)
+
+// aCrowd is a frontend that gives each connection one answer in each round of the scheduler, as a starved box does.
+type aCrowd struct {
+	http.Handler
+	riders int
+	// allHeard gets how many answers had been given when the last rider had its first.
+	allHeard chan int
+
+	mu      sync.Mutex
+	heard   map[string]bool
+	answers int
+}
+
+func (c *aCrowd) Takes(string) bool { return true }
+
+func (c *aCrowd) TakeUp() time.Duration {
+	runtime.Gosched()
+	return 0
+}
+
+func (c *aCrowd) ServeRead(_ context.Context, w *express.Response, r *express.Request) {
+	w.Add("Content-Length", "0")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answers++
+	if c.heard[r.Path] {
+		return
+	}
+	c.heard[r.Path] = true
+	if len(c.heard) == c.riders {
+		c.allHeard <- c.answers
+	}
+}
+
+func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
+	const (
+		riders   = 800
+		requests = 100
+		// With batches that grow, each rider has had about three answers by then. With batches of 16 it is 25.
+		fairAnswers = 10 * riders
+	)
+	if runtime.GOOS != "linux" {
+		t.Skip("the kernel must queue all the riders before the port is served")
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 2 * riders, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range riders {
+		io.WriteString(dial(t, s.Addr().String()), strings.Repeat(get("/"+strconv.Itoa(i)), requests))
+	}
+	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
+	stopped := make(chan error)
+	go func() { stopped <- s.Serve(t.Context(), crowd) }()
+	t.Cleanup(func() { <-stopped })
+
+	if answers := <-crowd.allHeard; answers > fairAnswers {
+		t.Errorf("the last of %d riders was heard only after %d answers to the others", riders, answers)
+	}
+}
