@@ -151,10 +151,9 @@ export class Tidewater {
         signal?.throwIfAborted();
         let judge;
         try {
-          const ask = (how) => fetchFollowing(box + path, { ...request, ...how }, this.#patienceMs << round, signal);
-          let answer = await ask(insistence);
-          // Only the least version kept the box from giving a site's present stand-in.
-          if (answer.response.status === 503 && answer.response.headers.has(REROUTED)) answer = await ask({ cache: "no-cache" });
+          const seenAt = (url) => (version ? 0 : this.#newest(nameAt(url, box, name)));
+          const answer = await fetchFollowing(box + path, { ...request, ...insistence }, seenAt, this.#patienceMs << round, signal);
+          for (const { url, deletion } of answer.redirects) this.#note(nameAt(url, box, name), deletion);
           judge = () => this.#judge(nameOf(answer, box, name), version, answer);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
@@ -185,12 +184,16 @@ export class Tidewater {
     return Number(this.#seen.get(name) ?? 0);
   }
 
-  #judge(name, exact, { response, bytes, staleOnTheWay }) {
+  #note(name, version) {
+    if (version > this.#newest(name)) this.#seen.set(name, version);
+  }
+
+  #judge(name, exact, { response, bytes, redirects }) {
     const text = () => new TextDecoder().decode(bytes);
     // A site's fallback may have the number of the file that it stands in for, so then the deletion is the answer.
     const deletion = response.headers.get("Tidewater-Deletion");
     const version = Number(deletion ?? response.headers.get("Tidewater-Version")); // a deletion's, in a 404
-    const stale = Boolean(staleOnTheWay) || isStale(response);
+    const stale = redirects.some((redirect) => redirect.stale) || isStale(response);
     if (response.ok && !(response.status === 200 && version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
     if (response.ok && exact && version !== Number(exact)) {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
@@ -199,7 +202,7 @@ export class Tidewater {
       // A site's rules can make a name stand for several objects in turn. One that is older than its rule ranks as that.
       const rank = Math.max(version, Number(response.headers.get(REROUTED)));
       if (!exact && rank < this.#newest(name)) throw new Behind(name, version);
-      if (rank > this.#newest(name)) this.#seen.set(name, rank);
+      this.#note(name, rank);
     }
     if (deletion) throw new Refusal(404, `${name} was deleted`, stale);
     if (!response.ok) {
@@ -227,9 +230,12 @@ function pathOf(name, { version, signature }) {
 
 /** The name that an answer is of. After a redirect, as from a bucket's origin, that is another, with versions of its own. */
 function nameOf({ response, redirected }, box, asked) {
-  if (!redirected) return asked;
+  return redirected ? nameAt(response.url, box, asked) : asked;
+}
+
+function nameAt(url, box, asked) {
   const base = new URL(`${box}/`, globalThis.location?.href);
-  const to = new URL(response.url);
+  const to = new URL(url);
   const path = decodeURIComponent(to.pathname);
   if (to.host === base.host && path.startsWith(base.pathname)) return path.slice(base.pathname.length);
   return path.endsWith(`/${asked}`) ? asked : to.origin + path; // a proxy's, as to HTTPS; or else beyond the network
@@ -253,23 +259,34 @@ function isStale(response) {
   return response.headers.has("Tidewater-Stale");
 }
 
-/** fetch hides a redirect's headers, and so its stale mark. So a read that was redirected is made again, a step at a time. */
-async function fetchFollowing(url, request, patienceMs, signal) {
-  const direct = await fetchCurrent(url, { ...request, onlyDirect: true }, patienceMs, signal);
-  if (!direct.response.redirected) return direct;
-  let staleOnTheWay = false;
+/**
+ * fetch hides a redirect's headers: its stale mark, and the deletion that it may stand for. So a read that was redirected is
+ * made again, a step at a time. A redirect need have no version to judge it by, so each step tells the box what seenAt gives for its URL.
+ */
+async function fetchFollowing(url, request, seenAt, patienceMs, signal) {
+  const redirects = [];
+  const direct = await fetchPresent(url, { ...request, onlyDirect: true }, patienceMs, signal);
+  if (!direct.response.redirected) return { ...direct, redirects };
   for (let step = 0; step <= MAX_REDIRECTS; step++) {
     const to = new URL(url, globalThis.location?.href);
     if (!to.search.includes(MANUAL)) to.search += to.search ? `&${MANUAL}` : MANUAL;
-    const answer = await fetchCurrent(to.href, request, patienceMs, signal);
-    if (answer.response.status !== 300) return { ...answer, staleOnTheWay, redirected: step > 0 || answer.response.redirected };
-    staleOnTheWay ||= isStale(answer.response);
-    const location = answer.response.headers.get("Location");
+    const headers = seenAt(to) ? { "Tidewater-Min-Version": String(seenAt(to)) } : {};
+    const answer = await fetchPresent(to.href, { ...request, headers }, patienceMs, signal);
+    const { response } = answer;
+    if (response.status !== 300) return { ...answer, redirects, redirected: step > 0 || response.redirected };
+    redirects.push({ url: to, stale: isStale(response), deletion: Number(response.headers.get("Tidewater-Version")) });
+    const location = response.headers.get("Location");
     if (location === null) throw new Error(`${to.href} is redirected, and this page may not see where to`);
-    url = new URL(location, answer.response.url);
-    request = { ...request, headers: {} }; // a least version is only for the name's own
+    url = new URL(location, response.url);
   }
   throw new Error(`${url} is too many redirects away`);
+}
+
+/** Asks again if only the least version kept the box from giving a site's present stand-in. */
+async function fetchPresent(url, request, patienceMs, signal) {
+  const answer = await fetchCurrent(url, request, patienceMs, signal);
+  const isOutranked = answer.response.status === 503 && answer.response.headers.has(REROUTED);
+  return isOutranked ? fetchCurrent(url, { ...request, headers: {} }, patienceMs, signal) : answer;
 }
 
 /** A browser's cache keeps a stale mark with its copy, and no 304 takes that away. So a mark is checked with the box. */

@@ -203,3 +203,13 @@ test("a rewrite is followed to an older object, and never back", async (t) => {
   assert.equal((await tidewater.get("cart")).version, 19);
   assert.equal((await tidewater.get("cart")).version, 19);
 });
+
+test("a redirect that stands for a deletion is remembered as that", async (t) => {
+  const moved = redirect("/b/new", { "Tidewater-Version": 34 });
+  const only = await box(t, serve(30), moved, serve(35), moved, serve(35), serve(30), refuse(404, { "Tidewater-Version": 34 }));
+  const tidewater = new Tidewater([only.url], patient);
+  assert.equal((await tidewater.get("b/k")).version, 30);
+  assert.equal((await tidewater.get("b/k")).version, 35);
+  await assert.rejects(tidewater.get("b/k"), { status: 404 });
+  assert.equal(only.asked[3].headers["tidewater-min-version"], "30", "a redirect from before that version would be refused");
+});
