@@ -28,6 +28,8 @@ type Box struct {
 	Undated bool
 	// Lag is how far Now may be behind.
 	Lag time.Duration
+	// Horizon is what Forgotten gives for every name.
+	Horizon object.Version
 
 	mu       sync.Mutex
 	position object.Version
@@ -177,7 +179,7 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 }
 
 // Forgotten implements api.Catalog.
-func (*Box) Forgotten(object.Name) object.Version { return 0 }
+func (b *Box) Forgotten(object.Name) object.Version { return b.Horizon }
 
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }

@@ -10,6 +10,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/object"
 )
@@ -204,6 +205,14 @@ func TestACopyInPartsThatWasCutForAShorterVersionIsRefused(t *testing.T) {
 			r.reads(r.getting("copy"), want)
 		})
 	}
+}
+
+func TestSoIsOneWhoseSourceMayHaveBeenForgottenAndHaveComeAgain(t *testing.T) {
+	r := newRig(t, func(cfg *s3.Config) { cfg.Catalog.(*apitest.Box).Horizon = 1 })
+	r.put("fares", "NNNNNN")
+	r.refused("PreconditionFailed")(r.copyInHalves("copy", "clips/fares", func(int) {}))
+	r.put("times", "NNNN")
+	must(r.copyInHalves("copy", "clips/times", func(int) {}))
 }
 
 // This is expected to fail: see journal/bugs/s3-download-spliced.md.

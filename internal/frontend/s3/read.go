@@ -112,7 +112,9 @@ func (c *call) client() splice.Client {
 	return splice.Client{Address: address, Key: c.grant.ID}
 }
 
-func (c *call) reader() splice.Reader { return splice.Reader{Client: c.client(), Name: c.name} }
+func (c *call) reader() splice.Reader {
+	return splice.Reader{Client: c.client(), Name: c.name, Agent: c.r.UserAgent()}
+}
 
 // openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
 func (c *call) openAtHost(q api.Query) (api.Answer, error) {

@@ -30,6 +30,7 @@ type sighting struct {
 	version object.Version
 	size    int64
 	stale   bool
+	program uint64
 	at      time.Time
 }
 
@@ -68,12 +69,13 @@ type transfer struct {
 var endSeed = maphash.MakeSeed()
 
 // endsOf stands for where a part begins and ends. Parts that meet cancel there, so in whatever order they come, they sum to zero once they are whole files.
-func endsOf(part object.Span, size int64) uint64 {
+// Those of two programs don't, since neither has the other's.
+func (s sighting) endsOf(part object.Span) uint64 {
 	end := func(offset int64) uint64 {
-		if offset == 0 || offset == size {
+		if offset == 0 || offset == s.size {
 			return 0
 		}
-		return maphash.Comparable(endSeed, offset)
+		return maphash.Comparable(endSeed, [...]uint64{uint64(offset), s.program})
 	}
 	return end(part.Offset) - end(part.End())
 }
@@ -165,7 +167,7 @@ func (s sighting) cutsShort(asked string, next sighting) bool {
 // be a new read, which is owed the new version, so then it must look in every way like a tool's.
 func (d download) goesOnWith(asked string, next sighting) bool {
 	span := d.spanOf(asked)
-	if replacesAll := next.size == d.size && endsOf(span, d.size) == d.looseEnds; replacesAll {
+	if replacesAll := next.size == d.size && next.endsOf(span) == d.looseEnds; replacesAll {
 		return false
 	}
 	if d.stale || next.stale {
@@ -256,7 +258,7 @@ func (h *history) noteProgress(t *transfer, bytes int, now time.Time) {
 func (h *history) noteSent(t *transfer) {
 	h.transfers = slices.DeleteFunc(h.transfers, func(other *transfer) bool { return other == t })
 	if i := h.downloadOf(t.version); i >= 0 && t.mayBePart(t.span) {
-		h.downloads[i].looseEnds += endsOf(t.span, t.size)
+		h.downloads[i].looseEnds += t.endsOf(t.span)
 		if h.downloads[i].looseEnds == 0 && !h.owesPartOf(t.version) {
 			h.downloads = slices.Delete(h.downloads, i, i+1)
 		}

@@ -9,6 +9,7 @@
 package splice
 
 import (
+	"hash/maphash"
 	"io"
 	"strings"
 	"sync"
@@ -38,6 +39,14 @@ type Client struct {
 type Reader struct {
 	Client
 	Name object.Name
+	// Agent is the request's User-Agent. It parts no history, since a tool may ask for the size by one library and for the bytes by another.
+	Agent string
+}
+
+// program stands for the product that a reader's Agent begins with. The rest may differ between one tool's requests.
+func (who Reader) program() uint64 {
+	product, _, _ := strings.Cut(who.Agent, " ")
+	return maphash.String(endSeed, product)
 }
 
 // A lister is a client of one bucket.
@@ -68,6 +77,7 @@ func New(restarted bool) *Guard {
 func (g *Guard) update(who Reader, change func(*history)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	who.Agent = ""
 	h, known := g.readers.Get(who)
 	if !known {
 		h = new(history)
@@ -81,13 +91,13 @@ func (g *Guard) update(who Reader, change func(*history)) {
 	}
 }
 
-func sightingOf(answer *api.Answer) sighting {
-	return sighting{version: answer.Record.Version, size: answer.Record.Size, stale: answer.Stale, at: time.Now()}
+func sightingOf(who Reader, answer *api.Answer) sighting {
+	return sighting{version: answer.Record.Version, size: answer.Record.Size, stale: answer.Stale, program: who.program(), at: time.Now()}
 }
 
 // Sized notes the answer to a HEAD.
 func (g *Guard) Sized(who Reader, answer *api.Answer) {
-	s := sightingOf(answer)
+	s := sightingOf(who, answer)
 	if s.size <= object.ChunkBytes {
 		s = sighting{} // it comes in one piece
 	}
@@ -103,7 +113,7 @@ func (g *Guard) Listed(who Client, bucket string) {
 
 // Admit refuses the answer to a GET with no condition, if the reader would join it to bytes of another version. asked is the Range header.
 func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) {
-	next := sightingOf(answer)
+	next := sightingOf(who, answer)
 	span := next.spanOf(asked)
 	g.update(who, func(h *history) {
 		before, isSpliced := h.splicedBy(asked, next)
@@ -124,7 +134,7 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 
 // mayHaveForgotten reports whether a download may have begun with another version than an answer's, just before the box restarted.
 func (g *Guard) mayHaveForgotten(answer *api.Answer) bool {
-	mayHaveAnother := answer.Record.Previous != 0 || answer.Stale
+	mayHaveAnother := answer.Record.Previous != 0 || answer.Stale || answer.Record.Origin != nil // which may have made way
 	return g.restarted && time.Since(g.began) <= shortPause && mayHaveAnother
 }
 
@@ -138,7 +148,7 @@ func refusal(sinceLastBytes time.Duration) error {
 
 // Watch remembers an answer until all of it has been sent. One that comes in a single piece is not broken off by anything here.
 func (g *Guard) Watch(who Reader, answer *api.Answer) {
-	t := &transfer{sighting: sightingOf(answer), span: answer.Span, reached: answer.Span.Offset + int64(len(answer.First))}
+	t := &transfer{sighting: sightingOf(who, answer), span: answer.Span, reached: answer.Span.Offset + int64(len(answer.First))}
 	if answer.Rest == nil {
 		g.update(who, func(h *history) { h.noteSent(t) })
 		return

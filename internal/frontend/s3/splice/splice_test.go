@@ -27,6 +27,8 @@ type box struct {
 	now   api.Answer
 	// breaks has each transfer broken off after its first mebibyte.
 	breaks bool
+	// agent is the User-Agent of the next GETs.
+	agent string
 }
 
 func scenario(t *testing.T, play func(*box)) {
@@ -67,6 +69,8 @@ var firstPiece = make([]byte, mb)
 func (b *box) get(asked string, want object.Reason) {
 	b.Helper()
 	answer := b.now
+	who := who
+	who.Agent = b.agent
 	if err := b.guard.Admit(who, asked, &answer); err != nil {
 		if object.AsRefusal(err).Reason != want {
 			b.Errorf("%q was refused for reason %d, and not %d", asked, object.AsRefusal(err).Reason, want)
@@ -157,6 +161,29 @@ func TestTwoHalvesOfDownloadsDoNotPassForOneWhole(t *testing.T) {
 		b.download(0, 1)
 		b.serve(2, 8*mb)
 		b.get(part(1), object.NotNow)
+	})
+}
+
+func TestAnotherProgramsRangeDoesNotFinishADownload(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.agent = "aws-cli/2.9.19 m/A"
+		b.download(0, 1)
+		b.agent = "curl/8.5.0"
+		b.get(part(2), served)
+		b.serve(2, 12*mb)
+		b.agent = "aws-cli/2.9.19 m/B"
+		b.get(part(2), object.NotNow)
+	})
+}
+
+func TestOneProgramsRequestsNeedNotHaveQuiteTheSameAgent(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.agent = "aws-cli/2.9.19 m/A"
+		b.download(0, 1)
+		b.agent = "aws-cli/2.9.19 m/B"
+		b.get(part(2), served)
+		b.serve(2, 12*mb)
+		b.download(0, 1, 2)
 	})
 }
 
@@ -407,6 +434,12 @@ func TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced(t *testing.T) {
 			b.serve(2, 12*mb)
 			b.head()
 			return part(1)
+		},
+		"another copy of the tool asks for just what this one lacks": func(b *box) string {
+			b.get(part(0), served)
+			b.get(part(1), served)
+			b.get(part(2), served) // by the other
+			return part(2)
 		},
 		"bytes are lost after they were sent": func(b *box) string {
 			b.get("", served)

@@ -1,0 +1,17 @@
+# s3-neighbours-range-ends-the-guard: another reader's range let a download be spliced
+
+**Found by** the outside check, seed 70411.
+
+**Showed.** A tool had the first part of a file. Another reader at its address asked for just the rest. After a publish, the tool was given its last part from the new version.
+
+**Cause.** The parts of all who share an address and a key went into one sum. Those two made a whole file, so the download was forgotten.
+
+**Fix.** Parts make a whole file only if one program asked for them, going by the first word of `User-Agent`.
+
+**Open.** If the other reader is the same program, no fix is possible. The box is then sent just what it is by one tool that finishes, and a reader that comes after the publish and is owed the new version.
+That is the ninth way of [s3-download-spliced](s3-download-spliced.md).
+
+**Test.** `TestAnotherProgramsRangeDoesNotFinishADownload` in `internal/frontend/s3/splice`, which fails without the fix, and the one after it. On real boxes the last part is now refused, if the other reader is curl.
+`TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` there is expected to fail.
+
+**Cost.** A download that one program begins and another finishes holds back later parts of a new version, as one that is left unfinished does.
