@@ -7,6 +7,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -43,13 +44,18 @@ const (
 	dateSlack = time.Second
 	// askAgainPause lets a puller hear of a purge, which spreads in about a tenth of a second.
 	askAgainPause = 50 * time.Millisecond
+	// heldPause is how often a held read looks at whether a failure still stands.
+	heldPause = retryAfter / 4
 )
+
+var errNoPuller = object.Refuse(object.NotNow, "no trusted box can fetch this from its origin now; try again, or try another box")
 
 // A Ledger is what origins need of *ledger.Ledger.
 type Ledger interface {
 	Position() object.Version
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
+	Forgotten(object.Name) object.Version
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	RoomForFetched(bucket string) int64
@@ -126,48 +132,108 @@ func (v verdict) refusal(name object.Name, notFound *object.Refusal) error {
 }
 
 // Open implements api.Reader.
-func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
-	if r.backs(&q) {
-		return r.openBacked(ctx, q)
+func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	return r.open(ctx, q, (*Reader).backs)
+}
+
+// open reads through the origin if a test says so.
+func (r *Reader) open(ctx context.Context, q api.Query, isBacked func(*Reader, api.Query) bool) (answer api.Answer, err error) {
+	if isBacked(r, q) {
+		return r.openPatiently(ctx, q)
 	}
 	answer, err = r.cfg.Next.Open(ctx, q)
-	// A box that was behind has caught up to say that a name doesn't exist, and may have heard of the origin only then.
-	if err != nil && object.AsRefusal(err).Reason == object.NotFound && r.backs(&q) {
-		return r.openBacked(ctx, q)
+	// A box that was behind has caught up to answer, and may have heard of the origin only then.
+	if isOriginsToSay(&answer, err) && isBacked(r, q) {
+		discard(&answer)
+		return r.openPatiently(ctx, q)
 	}
 	return answer, err
 }
 
-// Fetched is a reader that has nothing fetched for the first time, but keeps up to date what has been. It is for
+// isOriginsToSay reports whether an origin might overrule the ledger's answer.
+func isOriginsToSay(answer *api.Answer, err error) bool {
+	if err != nil {
+		return object.AsRefusal(err).Reason == object.NotFound
+	}
+	return answer.Record.Origin != nil
+}
+
+func discard(answer *api.Answer) {
+	if answer.Rest != nil {
+		answer.Rest.Close()
+	}
+}
+
+// Fetched is a reader that asks the origin only for names that it may have given before. It is for
 // services, which look for many names in vain, and can do nothing with a redirect.
 func (r *Reader) Fetched() api.Reader { return fetched{r} }
 
 type fetched struct{ all *Reader }
 
 func (f fetched) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if f.all.backs(&q) {
-		if rec, known := f.all.cfg.Ledger.Newest(q.Name); known && !rec.Deleted {
-			return f.all.openBacked(ctx, q)
-		}
+	answer, err := f.all.open(ctx, q, (*Reader).mayHaveFetched)
+	if err != nil && object.AsRefusal(err).Redirect != nil {
+		missing := *object.AsRefusal(err)
+		missing.Reason = object.NotFound
+		missing.Redirect = nil
+		return answer, &missing
 	}
-	return f.all.cfg.Next.Open(ctx, q)
+	return answer, err
 }
 
-func (r *Reader) backs(q *api.Query) bool {
+// mayHaveFetched goes by the whole bucket for a name with no record, since one that has made way or expired may leave none.
+func (r *Reader) mayHaveFetched(q api.Query) bool {
+	if !r.backs(q) {
+		return false
+	}
+	_, known := r.cfg.Ledger.Newest(q.Name)
+	return known || r.cfg.Ledger.Forgotten(q.Name) != 0
+}
+
+func (r *Reader) backs(q api.Query) bool {
 	return q.Version == 0 && !q.OnlySettings && r.cfg.Ledger.Bucket(q.Name.Bucket()).Origin != ""
+}
+
+// openPatiently is openBacked, but holds a read that would rather wait while no puller is in reach.
+func (r *Reader) openPatiently(ctx context.Context, q api.Query) (api.Answer, error) {
+	until := time.Now().Add(q.Patience)
+	for {
+		answer, err := r.openBacked(ctx, q)
+		if !errors.Is(err, errNoPuller) || time.Until(until) <= 0 {
+			return answer, err
+		}
+		// In a cut the next reader can't tell whether the name exists, so it holds this at no cost until the heal, and keeps the client informed.
+		vigil := q
+		vigil.Peek = true
+		vigil.Patience = time.Until(until)
+		_, _ = r.cfg.Next.Open(ctx, vigil)
+		q.Patience = time.Until(until) - heldPause
+		if q.Patience <= 0 || !sleep.For(ctx, heldPause) {
+			return answer, err
+		}
+	}
 }
 
 // openBacked reads from a bucket that has an origin. It is apart from Open to keep other reads' stacks small.
 // A name may expire or be evicted at any moment, and that must not pass for the origin's 404.
 // What the origin said stands in only for the ledger's 404, so it takes no client back from a version.
 func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error) {
-	for range maxFetches {
+	for round := range maxFetches {
+		consulted := r.questionOf(q.Name)
+		newest, _ := r.cfg.Ledger.Newest(q.Name)
 		v, stale, err := r.consult(ctx, q.Name, q.RefreshBy)
 		if err != nil {
 			return api.Answer{}, err
 		}
 		q.MinVersion = max(q.MinVersion, v.Version) // or a box that has yet to hear of it would say 404
 		answer, err := r.cfg.Next.Open(ctx, q)
+		if isOriginsToSay(&answer, err) && r.hasFallenDue(consulted, newest.Version, v) {
+			if err != nil || round < maxFetches-1 {
+				discard(&answer)
+				continue
+			}
+			stale = true
+		}
 		answer.Stale = answer.Stale || stale
 		if err == nil || object.AsRefusal(err).Reason != object.NotFound {
 			return answer, err
@@ -180,7 +246,19 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 			return answer, err
 		}
 	}
-	return api.Answer{}, object.Refuse(object.NotNow, "%s made way for other objects as soon as it was fetched; try again, or raise the bucket's quota", q.Name)
+	return api.Answer{}, object.Refuse(object.NotNow, "%s made way for other objects, or was purged, as soon as it was fetched; try again, or raise the bucket's quota", q.Name)
+}
+
+// hasFallenDue reports whether a box has heard, since it consulted on a name's version, of a purge or of another version that is overdue.
+// One that was behind catches up only as it reads.
+func (r *Reader) hasFallenDue(consulted question, version object.Version, v verdict) bool {
+	now := r.questionOf(consulted.name)
+	if now != consulted {
+		return true
+	}
+	rec, _ := r.cfg.Ledger.Newest(now.name)
+	wasAsked := v != verdict{}
+	return !wasAsked && rec.Version != version && rec.Origin != nil && r.freshFor(rec, now) <= 0
 }
 
 // meantToBeMissing reports whether a name was deleted by a publisher or for the origin's 404, or has no origin any more.
@@ -282,5 +360,5 @@ func (r *Reader) askPullers(ctx context.Context, name object.Name) (verdict, err
 		}
 		return reply.Verdict, nil
 	}
-	return verdict{}, object.Refuse(object.NotNow, "no trusted box can fetch %s from its origin now; try again, or try another box", name)
+	return verdict{}, errNoPuller
 }
