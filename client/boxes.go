@@ -161,6 +161,9 @@ func (c *Client) discoverAt(ctx context.Context, box *url.URL, _ func()) error {
 		c.boxes.forget() // at a box's own URL, a site's path would name another bucket
 		return nil
 	}
+	if isStale(resp) {
+		return fmt.Errorf("%s can't tell whether that is a site's host name: %w", box, ErrStale)
+	}
 	var answer struct{ Boxes []listedBox }
 	if json.NewDecoder(io.LimitReader(resp.Body, maxListBytes)).Decode(&answer) != nil || len(answer.Boxes) == 0 {
 		return fmt.Errorf("%s names no box that is ready", box)

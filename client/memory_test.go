@@ -111,3 +111,15 @@ func TestAtASitesHostNameNoOtherVersionAndNoOtherBucketStandsIn(t *testing.T) {
 		t.Errorf("version %d passed for version 4", info.Version)
 	}
 }
+
+func TestNoBoxesAreLearnedFromOneThatMayNotKnowThatItIsAtASitesHostName(t *testing.T) {
+	cutOff := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerStale, "1")
+		fmt.Fprint(w, `{"boxes": [{"site": "quay", "url": "http://quay-1.example"}]}`)
+	})
+	rider := patientClientOf(t, cutOff)
+	err := rider.Discover(t.Context())
+	if err == nil || len(rider.forReads()) != 1 {
+		t.Errorf("reads would go to %v (%v)", rider.forReads(), err)
+	}
+}

@@ -69,6 +69,7 @@ export class Tidewater {
           this.#favoured = box;
           return false;
         }
+        if (isStale(response)) continue; // it may be a site's host name, unknown to this box
         const allowed = box.startsWith("https:") ? /^https:\/\// : /^https?:\/\//;
         const [mates, ...others] = shuffleSites(JSON.parse(new TextDecoder().decode(bytes)).boxes.filter(({ url }) => allowed.test(url)));
         if (!mates) continue;

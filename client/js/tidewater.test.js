@@ -158,6 +158,12 @@ test("at a site's host name, no other version and no other bucket stands in", as
   await assert.rejects(tidewater.get("maps/north", { version: 4 }), { status: 400 });
 });
 
+test("no boxes are learned from one that may not know that it is at a site's host name", async (t) => {
+  const list = (response) => response.writeHead(200, { "Tidewater-Stale": 1 }).end(JSON.stringify({ boxes: [{ site: "quay", url: "http://quay-1.example" }] }));
+  const cutOff = await box(t, list);
+  assert.equal(await new Tidewater([cutOff.url], patient).discover(), false);
+});
+
 test("a watch of a name that exists leaves a box that is out of touch", async (t) => {
   const cutOff = await box(t, (response) => response.writeHead(200, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }).end("v5"));
   const inTouch = await box(t, serve(6));

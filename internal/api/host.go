@@ -14,9 +14,14 @@ type Hosts interface {
 
 // BucketAtHost is the bucket whose host name is in a Host header, or "" if it is no bucket's.
 func BucketAtHost(hosts Hosts, header string) string {
-	host, _, _ := strings.Cut(header, ":")
-	bucket, _ := hosts.BucketAt(object.CanonicalHost(host))
+	bucket, _ := hosts.BucketAt(HostIn(header))
 	return bucket
+}
+
+// HostIn gives the name in a Host header, spelt as settings hold it.
+func HostIn(header string) string {
+	host, _, _ := strings.Cut(header, ":")
+	return object.CanonicalHost(host)
 }
 
 // CheckHost refuses to serve a bucket at another bucket's host name, where a browser would give its pages the other's

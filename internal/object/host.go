@@ -32,15 +32,15 @@ func checkHosts(hosts []string) error {
 		return Refuse(Malformed, "a bucket may have at most %d host names", maxHosts)
 	}
 	for _, host := range hosts {
-		if !isHostName(host) {
+		if !IsHostName(host) {
 			return Refuse(Malformed, "a host is a DNS name such as app.example.com, with no scheme or port, and %q is not", host)
 		}
 	}
 	return nil
 }
 
-// isHostName excludes addresses, by which every bucket must stay within reach.
-func isHostName(host string) bool {
+// IsHostName reports whether a bucket could be given host. It excludes addresses, by which every bucket must stay within reach.
+func IsHostName(host string) bool {
 	for label := range strings.SplitSeq(host, ".") {
 		if label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != "" {
 			return false

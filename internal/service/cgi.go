@@ -169,7 +169,7 @@ func (r response) keepUnder(scriptName, pathInfo string) {
 	r.header.Set("Location", script.EscapedPath()+location)
 }
 
-func (r response) write(w http.ResponseWriter) {
+func (r response) write(w http.ResponseWriter, method string) {
 	h := w.Header()
 	for name, values := range r.header {
 		switch name {
@@ -186,7 +186,10 @@ func (r response) write(w http.ResponseWriter) {
 	// A cache that guessed a lifetime would hide new versions.
 	directives := strings.Trim(strings.Join(h.Values("Cache-Control"), ", "), ", \t")
 	h.Set("Cache-Control", cmp.Or(directives, "no-cache"))
-	h.Set("Content-Length", strconv.Itoa(len(r.body)))
+	// A HEAD's length is that of the GET, which only the service knows if it has left the body out.
+	if method != http.MethodHead || len(r.body) > 0 {
+		h.Set("Content-Length", strconv.Itoa(len(r.body)))
+	}
 	w.WriteHeader(r.status)
 	w.Write(r.body)
 }

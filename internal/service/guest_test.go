@@ -325,3 +325,13 @@ func TestEmptyLinesOfCacheControlSayNothing(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAHeadHasTheLengthThatItsServiceGives(t *testing.T) {
+	n := probing(t)
+	for output, want := range map[string]string{"Content-Length: 500\n\n": "500", "Content-Length: 500\n\nfive.": "5", "X-Fare: 2\n\n": ""} {
+		got := n.do("south-0", "HEAD", "/-/run/app/probe.wasm/raw", output).header.Get("Content-Length")
+		if got != want {
+			t.Errorf("for %q the length is %q, want %q", output, got, want)
+		}
+	}
+}

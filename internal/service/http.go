@@ -131,7 +131,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err := admit(); err != nil {
 		return err
 	}
-	return s.answer(w, &c, &jar, pathInfo, result, source)
+	return s.answer(w, r.Method, &c, &jar, pathInfo, result, source)
 }
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.
@@ -177,7 +177,7 @@ func idempotent(method string) bool {
 	return false
 }
 
-func (s *Services) answer(w http.ResponseWriter, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
+func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
@@ -199,7 +199,7 @@ func (s *Services) answer(w http.ResponseWriter, c *call, jar *session.Jar, path
 		private.Uncacheable(response.header)
 	}
 	response.keepUnder(runPrefix+string(c.Name), pathInfo)
-	response.write(w)
+	response.write(w, method)
 	return nil
 }
 

@@ -89,6 +89,11 @@ func (d *Directory) Boxes() []Box {
 	}
 }
 
+// Lists reports whether one of the boxes that Boxes gives has a host name in its URL.
+func (d *Directory) Lists(host string) bool {
+	return slices.ContainsFunc(d.Boxes(), func(b Box) bool { return b.host() == host })
+}
+
 // Named finds the ready box whose URL has a host name. If the name's first label is a box's name, then only that box
 // can have it, so that no other can draw its riders. That box is found anywhere, and any other only if it is nearby.
 func (d *Directory) Named(host string) (Box, bool) {

@@ -42,7 +42,7 @@ type Config struct {
 	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.
 	Services http.Handler
 	// Boxes answers /-/boxes. It may be nil.
-	Boxes http.Handler
+	Boxes Directory
 	// Admission is the gate that Reader's costly reads pass. It may be nil.
 	Admission *admission.Gate
 	// Uploads admits every request whose body is read. It may be nil.
@@ -84,8 +84,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, signedPrefix):
 		err = fe.serveSigned(w, r, path)
 	case path == "-/boxes" && fe.cfg.Boxes != nil:
-		fe.tellSite(w, r)
-		fe.cfg.Boxes.ServeHTTP(w, r)
+		fe.serveBoxes(w, r)
 	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
 		r.Host = "" // the path has the bucket
 		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
