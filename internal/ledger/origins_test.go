@@ -191,3 +191,33 @@ func crowdAtFullOrigins(t *testing.T, atOnce int, madeWay func(*network, object.
 		}
 	})
 }
+
+func TestAnOriginThatHasBeenTakenAwayChangesNothing(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1, diskBytes: 30 << 20}, func(n *network) {
+		l := n.at("s0-0")
+		setOrigin := func(url string) {
+			err := l.Configure(n.Context(), "old", object.BucketChange{Origin: &url})
+			if err != nil {
+				n.Fatal(err)
+			}
+		}
+		fetch := func(r object.Record) (object.Record, error) {
+			r.Origin = &object.Origin{LifetimeMs: 1000}
+			return l.Commit(n.Context(), r, object.Condition{}, l.Ticket(time.Minute))
+		}
+		setOrigin("http://origin.test")
+		kept, err := fetch(draft("old/map"))
+		if err != nil {
+			n.Fatal(err)
+		}
+
+		setOrigin("")
+		for _, late := range []object.Record{{Name: "old/map", Deleted: true}, draft("old/map")} {
+			_, err = fetch(late)
+			newest, _ := l.Newest("old/map")
+			if err == nil || newest.Version != kept.Version {
+				n.Errorf("a late answer (%v) left %+v", err, newest)
+			}
+		}
+	})
+}

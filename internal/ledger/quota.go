@@ -108,6 +108,9 @@ func isFetch(c catalog.Command) bool { return addsRecord(c) && c.Record.Origin !
 // that is left. Fetches are too many to be vetted in turn: each counts those before it as if they had been taken.
 func (l *Ledger) proposeFetch(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	bucket := c.Record.Name.Bucket()
+	if l.Bucket(bucket).Origin == "" { // it was taken away during the fetch, so nothing would ever correct this answer
+		return l.voter.Propose(ctx, c.Vetoed(object.NotNow))
+	}
 	earlier := l.fetches.enter(bucket, c.Record.Size)
 	defer l.fetches.leave(bucket, c.Record.Size)
 	c.DefaultQuota = l.defaultQuotaForFetch(bucket, earlier)

@@ -44,7 +44,8 @@ type Retention struct {
 // A bucketPolicy is all that decides what a bucket keeps, at one moment of the ledger's time.
 type bucketPolicy struct {
 	Retention
-	expiry time.Duration // zero is none
+	expiry    time.Duration // zero is none
+	hasOrigin bool
 	// carriedMs is as Catalog.CarriedMs.
 	carriedMs, elapsedMs int64
 }
@@ -75,6 +76,8 @@ type retentionScan struct {
 	isOldest func(object.Record) bool
 	// isSalvaged is Catalog.Salvaged.
 	isSalvaged func(object.Version) bool
+	// withholds is Catalog.Withholds.
+	withholds func(object.Record) bool
 
 	newest, last object.Record // of the name at hand
 	newer        int           // versions of that name so far that have bytes
@@ -102,8 +105,7 @@ func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command
 		due = s.outlived(p, r)
 	case r.Deleted:
 		c.Op = catalog.OpForget
-		keptLongEnough := p.ruled() && p.age(r) >= forgetAfter
-		due = (p.expired(r) || keptLongEnough) && s.isOldest(r)
+		due = s.mayForget(p, r) && s.isOldest(r)
 	default:
 		due = p.expired(r)
 		if r.Origin != nil {
@@ -115,6 +117,16 @@ func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command
 		s.newer++
 	}
 	return c, due
+}
+
+// mayForget reports whether a deletion has served its time. A name that is forgotten is the origin's again, if there is one.
+// So there a publisher's deletion stays, unless an expiry ends it along with the publisher's own versions.
+func (s *retentionScan) mayForget(p bucketPolicy, deletion object.Record) bool {
+	if p.hasOrigin && deletion.Origin == nil {
+		return p.expired(deletion) && !s.withholds(deletion)
+	}
+	keptLongEnough := p.ruled() && p.age(deletion) >= forgetAfter
+	return p.expired(deletion) || keptLongEnough
 }
 
 // noteSuccessor looks for a publish between a record and the one that was shown before it, which may have been released since.
@@ -158,7 +170,7 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 
 // applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, with that policy, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy, []catalog.Command) bool) {
-	s := &retentionScan{isSalvaged: c.Salvaged, isOldest: func(r object.Record) bool {
+	s := &retentionScan{isSalvaged: c.Salvaged, withholds: c.Withholds, isOldest: func(r object.Record) bool {
 		_, hasOlder := c.Before(r.Name, r.Version)
 		return !hasOlder
 	}}
@@ -188,6 +200,7 @@ func policyOf(c *catalog.Catalog, bucket string) (p bucketPolicy, limited bool) 
 		return p, false
 	}
 	p.expiry = c.Bucket(bucket).ExpireAfter()
+	p.hasOrigin = c.Bucket(bucket).Origin != ""
 	if p.expiry > 0 {
 		p.carriedMs = c.CarriedMs(bucket)
 	}

@@ -252,3 +252,49 @@ func TestSettingAnExpiryAgainDoesNotPutItOff(t *testing.T) {
 	s.wait(11 * time.Minute)
 	s.keeps("b/")
 }
+
+func (s shelf) setOrigin(url string) {
+	s.do(catalog.Command{Op: catalog.OpConfigure, Key: "b", Bucket: object.BucketChange{Origin: &url}})
+}
+
+func (s shelf) remembers(name object.Name, want bool) {
+	s.t.Helper()
+	newest, known := s.Newest(name)
+	if known != want || known && newest.Origin != nil {
+		s.t.Errorf("%s is known: %v, want %v, and its newest record is %+v", name, known, want, newest)
+	}
+}
+
+func TestARuleDoesNotGiveADeletedNameBackToTheOrigin(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 1})
+	s.setOrigin("http://origin.test")
+	s.delete("b/the-origins")
+	s.publish("b/the-publishers", 1)
+	s.delete("b/the-publishers")
+	s.wait(2 * forgetAfter)
+	s.keeps("b/")
+	s.remembers("b/the-origins", true)
+	s.remembers("b/the-publishers", true)
+
+	s.setOrigin("")
+	s.wait(0)
+	s.remembers("b/the-origins", false)
+	s.remembers("b/the-publishers", false)
+}
+
+func TestAnExpiryDoesNotEndTheDeletionOfAnOriginsObjectUntilItIsPurged(t *testing.T) {
+	s := newShelf(t, Retention{})
+	s.setOrigin("http://origin.test")
+	s.expireAfter(time.Hour)
+	s.delete("b/the-origins")
+	s.publish("b/segment", 1)
+	s.wait(2 * time.Hour)
+	s.wait(2 * time.Hour)
+	s.remembers("b/the-origins", true)
+	s.remembers("b/segment", false)
+
+	s.do(catalog.Command{Op: catalog.OpPurge, Key: "b"})
+	s.wait(2 * time.Hour)
+	s.wait(2 * time.Hour)
+	s.remembers("b/the-origins", false)
+}

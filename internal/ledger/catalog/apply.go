@@ -238,7 +238,7 @@ func (s *step) remove(r object.Record) {
 	if tags := r.TagsKey(); s.Get(settings, tags) != nil {
 		s.Delete(settings, tags)
 	}
-	if s.isWithheld(r) {
+	if isWithheld(&s.View, r) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present

@@ -3,6 +3,7 @@ package catalog
 import (
 	"strings"
 
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -15,13 +16,19 @@ func (s *step) noteWithheld(r, previous object.Record) {
 		return
 	}
 	neverFetched := previous.Version == 0
-	if neverFetched || previous.Origin != nil || s.isWithheld(previous) {
+	if neverFetched || previous.Origin != nil || isWithheld(&s.View, previous) {
 		s.Put(withheld, nameKey(r.Name, r.Version), []byte(present))
 	}
 }
 
-func (s *step) isWithheld(r object.Record) bool {
-	return r.Deleted && s.Get(withheld, nameKey(r.Name, r.Version)) != nil
+func isWithheld(v *tables.View, r object.Record) bool {
+	return r.Deleted && v.Get(withheld, nameKey(r.Name, r.Version)) != nil
+}
+
+// Withholds reports whether a record is a publisher's deletion of an origin's object.
+func (c *Catalog) Withholds(r object.Record) (is bool) {
+	c.store.View(func(v *tables.View) { is = isWithheld(v, r) })
+	return is
 }
 
 // purge carries out an OpPurge. It changes no pulled record, however many there are: readers compare theirs with the bucket's Purges.

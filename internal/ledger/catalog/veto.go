@@ -66,8 +66,13 @@ func (c *Catalog) Vet(request Command) Command {
 		request.Premise = Premise{}
 		return request
 	}
-	// It has the request's identity, so if an earlier try is in the log, that one stands, and no later one can.
-	return Command{Op: OpPublish, ID: request.ID, Until: request.Until, Record: object.Record{Name: "-"}, Condition: object.Never(), Veto: veto}
+	return request.Vetoed(veto)
+}
+
+// Vetoed gives the entry that stands for a request which the leader refuses.
+// It has the request's identity, so if an earlier try is in the log, that one stands, and no later one can.
+func (c Command) Vetoed(reason object.Reason) Command {
+	return Command{Op: OpPublish, ID: c.ID, Until: c.Until, Record: object.Record{Name: "-"}, Condition: object.Never(), Veto: reason}
 }
 
 // VetTogether is Vet for the first of some requests, and for as many more as have a verdict that no order among them would change.
