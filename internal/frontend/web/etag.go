@@ -113,23 +113,23 @@ func (a *ask) lists(header string, rec *object.Record, weakWillDo bool) bool {
 	return ok
 }
 
-// listed is lists, and gives the encoding that the header names. Only those that the client could be sent count.
-func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (object.Encoding, bool) {
+// listed is lists, and gives the tag as the header has it. Only the encodings that the client could be sent count.
+func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (tag, bool) {
 	want := a.tagOf(rec)
-	for t := range tags(a.network, header) {
+	for held := range tags(a.network, header) {
+		t := held
 		// The reader brings no bytes for a tag that has the present mark, so that must match whichever the answer has.
 		if !weakWillDo || t.headersMark == a.presentMark {
 			t.headersMark = want.headersMark
 		}
-		encoding := t.encoding
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
 		t.ofFallback = false
-		if t == want && (encoding == object.Plain || encoding == a.encoding) {
-			return encoding, true
+		if t == want && (held.encoding == object.Plain || held.encoding == a.encoding) {
+			return held, true
 		}
 	}
-	return object.Plain, false
+	return tag{}, false
 }
 
 // highest is the newest version that a header shows the client to have seen.

@@ -228,12 +228,16 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	}
 
 	status, span := a.decide(rec)
+	etag := a.tagOf(rec)
+	etag.ofFallback = a.fellBack && a.deletion <= rec.Version
 	switch status {
 	case http.StatusOK:
 		span = answer.Span // which is of the encoding that is sent
 	case http.StatusNotModified:
 		if held, ok := a.listed(a.ifNoneMatch, rec, true); ok {
-			answer.Encoding = held
+			// A cache applies a 304 only to the copy whose tag it spells.
+			answer.Encoding = held.encoding
+			etag.ofFallback = held.ofFallback
 		}
 		discard(answer) // it has bytes if the tag is of an earlier release's headers
 		answer.First = nil
@@ -258,6 +262,8 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	}
 
 	exact := l.query.Version != 0
+	etag.encoding = answer.Encoding
+	addOwn("Etag", etag.String())
 	a.describe(answer, status, span, exact, addOwn)
 	addHeaders(add, a.headers)
 	if status != http.StatusNotModified {
@@ -386,13 +392,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	return err
 }
 
-// describe gives the box's own headers for a 200, 206 or 304.
+// describe gives the rest of the box's own headers for a 200, 206 or 304.
 func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact bool, set adder) {
 	rec := &answer.Record
-	tag := a.tagOf(rec)
-	tag.encoding = answer.Encoding
-	tag.ofFallback = a.fellBack && a.deletion <= rec.Version
-	set("Etag", tag.String())
 	set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	if answer.Private {

@@ -188,3 +188,15 @@ func TestARefusalThatAStaleVersionDecidedIsMarked(t *testing.T) {
 		}
 	}
 }
+
+// A cache may apply a 304 only to a copy that has the same tag (RFC 9111, 4.3.4).
+func TestA304GivesTheTagBackAsTheClientSpeltIt(t *testing.T) {
+	r := newSite(t)
+	addresses := []string{"/", "/trains/42"}
+	for _, from := range addresses {
+		held := r.get(from, atSite, asBrowser).want(200).etag()
+		for _, to := range addresses {
+			r.get(to, atSite, asBrowser, "If-None-Match: "+held).want(304, "ETag: "+held)
+		}
+	}
+}
