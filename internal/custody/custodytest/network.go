@@ -48,7 +48,8 @@ type Network struct {
 	random    *rand.ChaCha8
 	step      func(box roster.Box, op, path string)
 	blind     []roster.Box
-	downlinks map[roster.Box]*Downlink
+	downlinks map[roster.Box]*Link
+	uplinks   map[roster.Box]*Link
 }
 
 // A Box is one run of a box.
@@ -84,7 +85,8 @@ func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Networ
 func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 	n := &Network{
 		World: peertest.New(seed), Log: &Log{members: roster.New(members), announced: map[roster.Box][]object.Version{}}, t: t,
-		downlinks: map[roster.Box]*Downlink{}, boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
+		downlinks: map[roster.Box]*Link{}, uplinks: map[roster.Box]*Link{},
+		boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
 	}
 	n.SetJitter(10 * time.Millisecond)
 	for _, m := range members {
@@ -122,7 +124,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	b.Repairer = repair.New(cfg)
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
 	publish.Receive(b.Net, b.Floor, b.view)
-	b.Net.Handle(peer.KindAskChunks, b.serve)
+	b.Net.Handle(peer.KindAskChunks, n.overUplink(m.Box, b.serve))
 	n.mu.Lock()
 	n.boxes[m.Box] = b
 	n.mu.Unlock()

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxAdopting is how many copies a box fetches at once. Links are shared out by Pull.
-	maxAdopting = 64
 	// maxRecruits is how many boxes one attempt asks in turn.
 	maxRecruits = 12
 	// An adoption yields to reads and may wait its turn, so its asker waits for adoptTimeout, plus its bytes at adoptBytesPerS.
@@ -216,13 +214,23 @@ func (rp *Repairer) wouldOverfill(fillPercent int, bytes int64) bool {
 	return fillPercent < custody.WholeDiskPercent && usage.Floor+bytes > usage.Limit/100*int64(fillPercent)
 }
 
+func (rp *Repairer) needFor(rec object.Record, from []roster.Box) need {
+	switch {
+	case rp.copyState(rec) == custody.Rotten:
+		return mending
+	case len(from) == 1:
+		return secondCopy
+	}
+	return anotherCopy
+}
+
 // fetchCopy fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
 // ctx bounds only the wait to begin.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
 	label := store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
-	leave, err := acquireSlot(ctx, rp.adopting)
+	leave, err := rp.fetching.acquire(ctx, rp.needFor(rec, from), rec.Size)
 	if err != nil {
 		return err
 	}

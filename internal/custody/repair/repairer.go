@@ -78,8 +78,9 @@ type Repairer struct {
 
 	reconcileWake, collectWake, drainWake, announceWake chan struct{}
 	turnEnded                                           chan struct{}
-	adopting, verifying                                 chan struct{} // slots for work that other boxes ask of this one
+	verifying                                           chan struct{} // slots for work that other boxes ask of this one
 	drainPass                                           chan struct{} // one slot
+	fetching                                            *copySlots
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
 	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
@@ -133,7 +134,7 @@ func New(cfg Config) *Repairer {
 		announceWake:  make(chan struct{}, 1),
 		turnEnded:     make(chan struct{}, 1),
 		shares:        shares{of: map[roster.Box]int{}},
-		adopting:      make(chan struct{}, maxAdopting),
+		fetching:      newCopySlots(),
 		verifying:     make(chan struct{}, maxVerifying),
 		disputed:      make(chan *holding, maxDisputes),
 		drainPass:     make(chan struct{}, 1),

@@ -16,8 +16,8 @@ import (
 const (
 	// transferSilence is how long a box's transfers may bring nothing at all.
 	transferSilence = time.Minute
-	// They share a link, so one of them may bring nothing for as long as all the others could take over a chunk each.
-	longestTransferSilence = maxAdopting * transferSilence
+	// They share a link, so one of them may bring nothing for about as long as all the others could take over a chunk each.
+	longestTransferSilence = sharedSlots * transferSilence
 	// transferCheckInterval is how often that is looked at.
 	transferCheckInterval = 5 * time.Second
 )

@@ -12,6 +12,9 @@ import (
 // turn only while it has fewer than are left over. One alone gets half of them, and each of two a third.
 // A version whose recipient has its share waits in line for that box, which takes no turn and sends nothing.
 
+// pressingLeeway is how many more turns count as left over for a pressing version. Otherwise it would wait for a long copy to end.
+const pressingLeeway = 4
+
 // errInLine ends a turn whose version must wait in line.
 var errInLine = errors.New("the box that is to make the copy has its share of this box's turns")
 
@@ -22,8 +25,12 @@ type shares struct {
 }
 
 // hasRoom is true of "", which is no recipient.
-func (s *shares) hasRoom(box roster.Box) bool {
-	return box == "" || s.of[box] < maxReconciling-s.total
+func (s *shares) hasRoom(box roster.Box, isPressing bool) bool {
+	leftOver := maxReconciling - s.total
+	if isPressing {
+		leftOver += pressingLeeway
+	}
+	return box == "" || s.of[box] < leftOver
 }
 
 func (s *shares) add(box roster.Box, turns int) {
@@ -39,7 +46,7 @@ func (s *shares) add(box roster.Box, turns int) {
 
 // A turn is one step of work on a version. It has the version's claim.
 type turn struct {
-	h       *holding
+	dueVersion
 	changes int // of the work item, as the turn began
 	release func()
 	// awaited is the recipient that the version was in line for. It is charged to the end, or its whole line would be let in.
@@ -56,7 +63,7 @@ func (rp *Repairer) charge(t *turn, box roster.Box) error {
 	if box == t.awaited {
 		return nil
 	}
-	if !rp.shares.hasRoom(box) {
+	if !rp.shares.hasRoom(box, t.isPressing()) {
 		t.wanted = box
 		return errInLine
 	}
@@ -73,11 +80,13 @@ type dueVersion struct {
 	copies int // at other boxes that answer
 }
 
+// isPressing is true of a last copy, and of one that is over as soon as it has begun.
+func (v dueVersion) isPressing() bool { return v.copies == 0 || sizeClass(v.h.size) == 0 }
+
 // next takes the version that is most at risk, of those whose recipients have room.
-func (a agenda) next(s *shares) (h *holding, recipient roster.Box) {
-	var first *dueVersion
+func (a agenda) next(s *shares) (first *dueVersion, recipient roster.Box) {
 	for box, line := range a {
-		if s.hasRoom(box) && (first == nil || byRisk(line[0], *first) < 0) {
+		if s.hasRoom(box, line[0].isPressing()) && (first == nil || byRisk(line[0], *first) < 0) {
 			first = &line[0]
 			recipient = box
 		}
@@ -89,7 +98,7 @@ func (a agenda) next(s *shares) (h *holding, recipient roster.Box) {
 	if len(a[recipient]) == 0 {
 		delete(a, recipient)
 	}
-	return first.h, recipient
+	return first, recipient
 }
 
 func (a agenda) rank() {
@@ -108,17 +117,18 @@ func (rp *Repairer) startTurn(due agenda) *turn {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	for rp.turns < maxReconciling {
-		h, recipient := due.next(&rp.shares)
-		if h == nil {
+		v, recipient := due.next(&rp.shares)
+		if v == nil {
 			break
 		}
+		h := v.h
 		item := rp.work[h.version]
 		if item == nil || rp.copies[h.version] != h || rp.claims[h.version] != nil {
 			continue // it is settled, or other work has it
 		}
 		rp.turns++
 		rp.shares.add(recipient, 1)
-		return &turn{h: h, changes: item.changes, release: rp.claimLocked(h.version), awaited: recipient}
+		return &turn{dueVersion: *v, changes: item.changes, release: rp.claimLocked(h.version), awaited: recipient}
 	}
 	return nil
 }

@@ -1,0 +1,19 @@
+# thin-source-refill-never-ends: stand-ins crowd a source's thin link, and a refill's last versions stay at two copies
+
+**Found by** an independent check of the fix for refill-times-out-and-starts-again.
+
+**Showed.** A site behind 2 Mbit/s had two copies of each of 64 clips of 1 MB. The box with the third came back empty, and three others were idle.
+Seven clips were still short after 720 s and 178 MB, where the link needs 256 s. With 20 clips and 1 Mbit/s, three were short after 301 s, where it needs 160.
+With no stand-ins to ask, those 20 took 176 s. No byte was lost.
+
+**Cause.** Known in part. An asker can't tell a thin link from a lie, so after a minute it asks a stand-in as well. Up to four boxes then fetch each version over the one link.
+By reading, and not traced: a box whose requests wait behind the others' takes that for silence, and drops its transfers. What it had asked for still crosses the link.
+The refilling box also logged that no floor copy could be found of 34 versions, whose other two holders were up and had them.
+
+**Open.** No fix was tried. An asker would have to see that its own site's link is the thin one, and then ask no more boxes. That is not a small change,
+since a stolen recipient must not be able to keep a version waiting by fetching slowly.
+
+**Test.** `TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk` in `internal/custody/repair` skips while it shows. With its stand-ins left down, it passes.
+It shows the crowding only, since it does not use the real read path.
+
+**Cost.** None.
