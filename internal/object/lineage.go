@@ -68,15 +68,24 @@ func (l Lineages) Branch(holder, box roster.Box) roster.Box {
 
 // Seconded gives the lineages once a second holder has chosen a box too. It then stands on the word of
 // the lowest box that is above both of its sponsors, or heads a lineage if there is none. Its juniors go with it.
-func (l Lineages) Seconded(names []roster.Box, box, by roster.Box) (after Lineages) {
+func (l Lineages) Seconded(names []roster.Box, box, by roster.Box) Lineages {
 	believed := l.Line(by)
-	for _, name := range names {
-		seniors := l.Line(name)[1:]
-		if name == box {
-			seniors = slices.DeleteFunc(seniors, func(senior roster.Box) bool { return !slices.Contains(believed, senior) })
+	for _, senior := range l.Line(box)[1:] {
+		if slices.Contains(believed, senior) {
+			return l.Under(names, box, senior)
 		}
-		if len(seniors) > 0 {
-			after = after.With(name, seniors[0])
+	}
+	return l.Under(names, box, box)
+}
+
+// Under gives the lineages once a box stands on the word of an older name, or on its own. Its juniors go with it.
+func (l Lineages) Under(names []roster.Box, box, senior roster.Box) (after Lineages) {
+	for _, name := range names {
+		switch {
+		case name == box && senior != box:
+			after = after.With(name, senior)
+		case name != box && l.IsJunior(name):
+			after = after.With(name, l.Line(name)[1])
 		}
 	}
 	return after

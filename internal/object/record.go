@@ -56,17 +56,8 @@ type Record struct {
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 	// Lineages has those of the Holders that were named on the word of one ordinary box.
 	Lineages Lineages `cbor:"31,keyasint,omitempty"`
-	// Drawn is what MayBeDrawn returns, unless that is just the last name.
+	// Drawn has those of the Holders that may have come by an ordinary box's claim of demand, or may follow one. See MayBeDrawn.
 	Drawn []roster.Box `cbor:"32,keyasint,omitempty"`
-}
-
-// MayBeDrawn lists the Holders that may have come by an ordinary box's claim of demand, or may follow one.
-// At first that is the last name, and afterwards whoever has taken over from it.
-func (r *Record) MayBeDrawn() []roster.Box {
-	if len(r.Drawn) > 0 {
-		return r.Drawn
-	}
-	return r.Holders[max(0, len(r.Holders)-1):]
 }
 
 // TagsPrefix begins every TagsKey.

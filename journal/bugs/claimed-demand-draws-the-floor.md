@@ -11,18 +11,17 @@ An ordinary box tells the rover of its demand, as well as the nearest copy.
 
 At first the rover was always the last name. So when an honest holder was drained, evened out or revoked, its successor could be drawn in its turn, and thieves gained a copy for each such change.
 The record now marks the rover, which keeps the mark for as long as it is named. It then leaves it to all its juniors, of which the newest is the rover.
-A trusted rover has no juniors, and passes the mark to whomever it sponsors. If nobody inherits it, the drawn copy has gone, and the last name has it again.
+A trusted rover has no juniors, and passes the mark to whomever it sponsors. If nobody inherits it, the drawn copy has gone, and the third name has it again.
 Who sponsored whom was not enough by itself, since a move leaves no junior behind.
 
-**Open.** A stolen rover can fall silent, and have its stand-in drawn too. That was prevented for a while, and [cost honest networks a promise](dead-name-pins-the-floor.md).
+A stolen rover could also fall silent, and have its stand-in drawn. [The two now count as one](dead-name-pins-the-floor.md).
 
 **Test.** `TestOrdinaryBoxesDrawOnlyOneOfAVersionsFloorCopies` in `internal/read/delivery` fails without the fix.
 `TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer` shows that demand still draws a copy. `TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced` fails without the mark,
-and `TestOnlyWhoeverTakesOverFromTheLastNameMayBeDrawn` in `internal/ledger/catalog` has its rules. `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` is expected to fail.
+and `TestOnlyWhoeverTakesOverFromTheLastNameMayBeDrawn` in `internal/ledger/catalog` has its rules.
 
 **Cost.** None where every box is trusted. Otherwise two distant crowds share one moving floor copy, where each could have had its own, and it moves only for a clear majority of both. Their clones are as before.
 A claim may be two notices, and one more for each stand-in. A holder on an earlier build still follows any claim.
-A record whose rover is not its last name has one more field, which has no say in who is named. A box that applied a naming on a build without it takes the last name for the rover, as before.
-While boxes differ on that, a claim may not reach the rover, or a second copy may follow one.
+A record that has been renamed has one more field, which has no say in who is named. It is [the leader's word](upgrade-splits-the-rover.md).
 
 **Attack.** An independent tester read steadily at honest ordinary boxes, with `--idle-after 10s`. Demand from one site drew a floor copy within 14 s, 36 times of 36, and equal demand from two sites drew none. None of 15 versions whose dead holder had not been revoked drew one in 90 s, which misses the contract's 60 s; with it revoked, all did. That [has been fixed](dead-name-pins-the-floor.md).

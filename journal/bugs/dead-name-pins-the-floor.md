@@ -6,13 +6,21 @@
 
 **Cause.** A dead box stays named, and a version with more than three names had no rover. That was so that a thief could not fall silent and have its stand-in drawn too.
 
-**Fix.** The record marks the rover, so other dead names no longer matter. While the marked box is silent itself, the newest stand-in is the rover.
+**Fix.** The record marks the rover, so other dead names no longer matter. A silent rover is *relieved*: its stand-in asks the leader, which calls the rover, and then makes the stand-in the rover and the silent one's junior.
+So all the names that claims have drawn are one lineage, and count as one.
 
-**Open.** A stolen rover that falls silent is just like a dead one, so the promise can't be kept without letting its stand-in be drawn. Thieves gain a name each time. The two honest holders keep their copies, since
-the oldest names stay. But they count the thieves that come back, so with three stolen boxes the honest ones could die unreplaced. And while the marked box is dead, or has just been revoked, the successor of any replaced holder can be drawn.
-Counting all the drawn names as one might close this. It has not been tried.
+At first the newest stand-in was simply drawn. A stolen rover could then fall silent, have its stand-in drawn to an accomplice, and come back to be counted beside it. SECURITY.md had an exception for that, which has gone again.
+To count the marked names as one, apart from lineages, was worked through and dropped: the two thieves could second a third box, which would have no mark.
 
-**Test.** `TestDemandDrawsAFloorCopyThoughADeadHolderIsStillNamed` in `internal/read/delivery`, which fails without the fix. `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheRoverAnswers` has what is left of the old rule,
-and `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` is now expected to fail.
+**Open.** Only a name that heads a lineage may relieve the rover, or a thief's junior could leave its branch that way. So if the rover and another holder are both dead, and the last holder is ordinary, no copy follows an ordinary box's demand
+until the rover returns or is revoked. The same holds once five rovers of a version have died in turn, since their lineage must keep room for a drain. Nothing is lost, and clones are drawn as ever.
 
-**Cost.** What thieves gain, above. A claim goes to each stand-in too.
+**Test.** `TestDemandDrawsAFloorCopyThoughADeadHolderIsStillNamed` and `TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover` in `internal/read/delivery`. `TestAStolenRoverGainsNoSecondCopyByFallingSilent` and
+`TestAVersionWhoseRoverWasRelievedComesToRestOnThreeBoxes` in `internal/custody/repair`. `TestAStandInRelievesARoverOnlyByCountingAsOneWithIt` and `TestAStandInRelievesTheRoverOnlyIfTheLeaderFindsThatSilent` have the ledger's rules.
+`TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` is expected to fail.
+
+Two tests were changed. `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` is again as it was before marks, and passes. Its rover answers: the form in which that was dead asked the opposite of the first test above.
+In that first test the stand-in is now seconded, as it is in a real repair. Without that it is the open case.
+
+**Cost.** A stand-in earns its move twice, once to ask and once to go: 20 minutes with the usual `--idle-after`. The asking is up to two entries and one call by the leader. A claim goes to each stand-in too.
+A request for a name has one more meaning, which an earlier build passes over. Letting go is unchanged, and so are the Spin models.

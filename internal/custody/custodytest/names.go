@@ -116,7 +116,8 @@ func (v *view) Sponsor(version object.Version, box roster.Box, consent ledger.Co
 	n := catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box}
 	rec, _ := v.Lookup(version)
 	isSilent := func(name roster.Box) bool { return v.net.Link(name).Suspect } // as the leader would find
-	if v.HasLeader() && string(consent.Signature) == string(box) && !n.Crowds(rec, v.Roster(), isSilent) {
+	usurps := n.AsksToRove(rec) && !isSilent(rec.Rover())
+	if v.HasLeader() && string(consent.Signature) == string(box) && !usurps && !n.Crowds(rec, v.Roster(), isSilent) {
 		v.log.rename(n)
 	}
 }

@@ -233,7 +233,8 @@ func (rp *Repairer) copyReport(h *holding) copyReport {
 		return copyReport{Version: h.version, CopyState: custody.Lacks}
 	}
 	others := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool {
-		return h.standing(box) == custody.Stray || h.isOthersJunior(rp.self.Box, box)
+		// A trusted box is believed, and has juniors only by following claims.
+		return h.standing(box) == custody.Stray || h.isOthersJunior(rp.self.Box, box) || rp.self.Trusted && h.lineages.IsJunior(box)
 	})
 	return copyReport{Version: h.version, CopyState: rp.copyStateLocked(h), Others: others}
 }

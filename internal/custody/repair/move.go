@@ -44,6 +44,14 @@ func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box
 	return m.finish(ctx)
 }
 
+// AskToRove asks the ledger to make this box a version's rover, which it does only in place of a silent one.
+// Either way, every box is told who that is. It does not wait, and the request may be lost.
+func (rp *Repairer) AskToRove(v object.Version) {
+	if rp.cfg.Ledger.HasLeader() && rp.keepsName(v) {
+		rp.cfg.Ledger.Sponsor(v, rp.self.Box, rp.cfg.Ledger.Consent(v, rp.self.Box))
+	}
+}
+
 // A choice lists the boxes that a copy may move to, best first.
 type choice func(s custody.Situation, staying []roster.Member) []roster.Member
 

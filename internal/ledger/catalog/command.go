@@ -78,6 +78,8 @@ type Command struct {
 	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
 	// Kinships has one for each version among the Namings, unless the leader's build is from before lineages.
 	Kinships []Kinship `cbor:"25,keyasint,omitempty"`
+	// Markings has one for each of the Kinships, unless the leader's build is from before those.
+	Markings []Marking `cbor:"35,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 }

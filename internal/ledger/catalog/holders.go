@@ -19,7 +19,7 @@ type Naming struct {
 	_       struct{} `cbor:",toarray"`
 	Version object.Version
 	Box     roster.Box
-	// Sponsor is the box that wants Box added. If there is none, Box is resigning.
+	// Sponsor is the box that wants Box added. If there is none, Box is resigning. A holder that sponsors itself asks to be the rover.
 	Sponsor roster.Box
 	// Seen is how far the ledger had got at a box that resigns, so that its word can't be kept and used after it has been named again.
 	Seen object.Version
@@ -35,6 +35,21 @@ type Kinship struct {
 	Lineages object.Lineages
 }
 
+// A Marking is one record's MayBeDrawn as the leader had it, before an entry's namings. Every box takes it, as it does a Kinship.
+type Marking struct {
+	_       struct{} `cbor:",toarray"`
+	Version object.Version
+	// NamedAt and Names, which counts the holders, are the record's. If a name has come or gone since, the leader's word is out of date.
+	NamedAt object.Version
+	Names   int
+	Drawn   []roster.Box
+}
+
+// AsksToRove reports whether the naming is a holder's request to be the rover. That changes no name, so an earlier build passes over it.
+func (n Naming) AsksToRove(r object.Record) bool {
+	return n.Box == n.Sponsor && slices.Contains(r.Holders, n.Box)
+}
+
 // Resigns reports whether the naming takes a box off.
 func (n Naming) Resigns() bool { return n.Sponsor == "" }
 
@@ -44,6 +59,10 @@ func (n Naming) Changes(r object.Record, sponsorIsTrusted bool) bool {
 	named := slices.Contains(r.Holders, n.Box)
 	if n.Resigns() {
 		return named && n.Seen >= max(r.Version, r.NamedAt)
+	}
+	if n.AsksToRove(r) {
+		kin := len(r.Lineages.Sharing(r.Holders, r.Rover())) + len(r.Lineages.Sharing(r.Holders, n.Box))
+		return r.MayRelieveRover(n.Box) && kin < MaxPerLineage // or the lineage would have no room for a move
 	}
 	seconds := r.Lineages.Branch(n.Sponsor, n.Box) != n.Box
 	return n.isSponsored(r, sponsorIsTrusted) && (!named || seconds)
@@ -87,39 +106,57 @@ func (n Naming) Apply(r object.Record, at object.Version, isTrusted, isRemoved f
 	if isRemoved(n.Sponsor) || !n.Changes(r, isTrusted(n.Sponsor)) {
 		return r, false
 	}
-	if !n.Resigns() && slices.Contains(r.Holders, n.Box) {
-		r.Lineages = r.Lineages.Seconded(r.Holders, n.Box, n.Sponsor)
-		return r, true
+	after = r
+	marked := slices.Clone(r.MayBeDrawn())
+	// A trusted box is above suspicion, but once it has relieved a rover, the claims that it follows are not.
+	standsAlone := func(box roster.Box) bool { return isTrusted(box) && len(r.Lineages.Sharing(r.Holders, box)) <= 1 }
+	switch {
+	case n.AsksToRove(r) && standsAlone(r.Rover()):
+		marked[len(marked)-1] = n.Box
+	case n.AsksToRove(r):
+		after.Lineages = r.Lineages.Under(r.Holders, n.Box, r.Rover())
+		marked = append(marked, n.Box)
+	case !n.Resigns() && slices.Contains(r.Holders, n.Box):
+		after.Lineages = r.Lineages.Seconded(r.Holders, n.Box, n.Sponsor)
+		if marked[0] != n.Box && !slices.Contains(after.Lineages.Line(n.Box), marked[0]) { // it is there by a holder's choice now
+			marked = slices.DeleteFunc(marked, func(box roster.Box) bool { return box == n.Box })
+		}
+	default:
+		after = n.withOtherNames(r, at, standsAlone(n.Sponsor) || isTrusted(n.Box), isRemoved)
+		if i := slices.Index(marked, n.Sponsor); i >= 0 && standsAlone(n.Sponsor) { // it has no juniors to leave the mark to
+			marked[i] = n.Box
+		}
 	}
-	before := r
+	after.Drawn = nil
+	if r.KnowsDrawn() {
+		after.Drawn = markedAmong(after.Holders, marked, r.Lineages)
+		after.Drawn = after.MayBeDrawn()
+	}
+	return after, n.Resigns() || len(after.Holders) <= MaxHolders
+}
+
+// withOtherNames adds the naming's box, or takes it off.
+func (n Naming) withOtherNames(r object.Record, at object.Version, needsNoSecond bool, isRemoved func(roster.Box) bool) object.Record {
 	r.Holders = slices.DeleteFunc(slices.Clone(r.Holders), func(box roster.Box) bool { return box == n.Box || isRemoved(box) })
 	if !n.Resigns() {
-		if !isTrusted(n.Sponsor) && !isTrusted(n.Box) {
+		if !needsNoSecond {
 			r.Lineages = r.Lineages.With(n.Box, n.Sponsor)
 		}
 		r.Holders = append(r.Holders, n.Box)
 		r.NamedAt = at
 	}
 	r.Lineages = r.Lineages.Among(r.Holders)
-	r.Drawn = n.drawnAfter(before, r.Holders, isTrusted(n.Sponsor))
-	return r, n.Resigns() || len(r.Holders) <= MaxHolders
+	return r
 }
 
-// drawnAfter is a record's Drawn once it has other names. An ordinary box keeps that mark while it is named, or a thief could pass it
-// on and keep its copy. It then leaves it to all its juniors, since any may be its accomplice. A trusted box has none, and passes it on at once.
-func (n Naming) drawnAfter(before object.Record, names []roster.Box, sponsorIsTrusted bool) (drawn []roster.Box) {
-	marked := before.MayBeDrawn()
-	if i := slices.Index(marked, n.Sponsor); i >= 0 && sponsorIsTrusted {
-		marked = slices.Replace(slices.Clone(marked), i, i+1, n.Box)
-	}
+// markedAmong lists the marked when only some names are left. A box keeps its mark while it is named, or a thief could pass it
+// on and keep its copy. It then leaves it to all its juniors, since any may be its accomplice.
+func markedAmong(names, marked []roster.Box, lineages object.Lineages) (drawn []roster.Box) {
 	bequeaths := func(box roster.Box) bool { return slices.Contains(marked, box) && !slices.Contains(names, box) }
 	for _, box := range names {
-		if slices.Contains(marked, box) || slices.ContainsFunc(before.Lineages.Line(box), bequeaths) {
+		if slices.Contains(marked, box) || slices.ContainsFunc(lineages.Line(box), bequeaths) {
 			drawn = append(drawn, box)
 		}
-	}
-	if len(drawn) == 1 && drawn[0] == names[len(names)-1] {
-		return nil
 	}
 	return drawn
 }
@@ -132,8 +169,11 @@ func (s *step) name(c Command) {
 	for _, k := range c.Kinships {
 		s.adoptKinship(k)
 	}
+	for _, m := range c.Markings {
+		s.adoptMarking(m)
+	}
 	for _, n := range c.Namings {
-		s.rename(n, len(c.Kinships) > 0)
+		s.rename(n, c)
 	}
 }
 
@@ -147,9 +187,19 @@ func (s *step) adoptKinship(k Kinship) {
 	}
 }
 
-// rename carries out one naming, if it is still allowed. It makes no junior for a leader that knows nothing of lineages,
-// since that one would record no seconding.
-func (s *step) rename(n Naming, leaderKeepsLineages bool) {
+// adoptMarking gives a record the leader's marks, unless those are out of date.
+func (s *step) adoptMarking(m Marking) {
+	r, found := get[object.Record](&s.View, records, numberKey(m.Version))
+	isNews := !r.KnowsDrawn() || !slices.Equal(m.Drawn, r.MayBeDrawn())
+	if found && r.NamedAt == m.NamedAt && len(r.Holders) == m.Names && isNews {
+		r.Drawn = m.Drawn
+		s.putRenamed(Change{Renamed: r})
+	}
+}
+
+// rename carries out one of an entry's namings, if it is still allowed. It makes no junior for a leader that knows nothing of lineages,
+// since that one would record no seconding. Nor does it work out marks that such a leader, once upgraded, would not have.
+func (s *step) rename(n Naming, entry Command) {
 	before, found := get[object.Record](&s.View, records, numberKey(n.Version))
 	if !found {
 		return
@@ -160,8 +210,11 @@ func (s *step) rename(n Naming, leaderKeepsLineages bool) {
 	if !allowed {
 		return
 	}
-	if !leaderKeepsLineages {
+	if len(entry.Kinships) == 0 {
 		r.Lineages = before.Lineages.Among(r.Holders)
+	}
+	if len(entry.Markings) == 0 {
+		r.Drawn = nil
 	}
 	s.putRenamed(Change{Renamed: r, Added: !slices.Contains(before.Holders, n.Box)})
 }

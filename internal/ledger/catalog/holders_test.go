@@ -103,6 +103,85 @@ func TestOnlyWhoeverTakesOverFromTheLastNameMayBeDrawn(t *testing.T) {
 	}
 }
 
+func TestAStandInRelievesARoverOnlyByCountingAsOneWithIt(t *testing.T) {
+	named := func(box, sponsor roster.Box) []Naming { return []Naming{{Box: box, Sponsor: sponsor}} }
+	standsIn := func(box roster.Box) []Naming { return slices.Concat(named(box, "a"), named(box, "b")) }
+	relieves := func(box roster.Box) []Naming { return slices.Concat(standsIn(box), named(box, box)) }
+	moves := func(from, to roster.Box) []Naming { return append(named(to, from), Naming{Box: from, Seen: 1}) }
+	for name, c := range map[string]struct {
+		namings [][]Naming
+		want    string
+		rover   roster.Box
+	}{
+		"it becomes its junior":          {[][]Naming{relieves("d")}, "a b c d:c", "d"},
+		"as does whoever draws it":       {[][]Naming{relieves("d"), moves("d", "x")}, "a b c x:c", "x"},
+		"also from a trusted box":        {[][]Naming{relieves("trusted"), moves("trusted", "x")}, "a b c x:c", "x"},
+		"the rover can't second it":      {[][]Naming{relieves("d"), named("x", "d"), named("x", "c")}, "a b c d:c x:c", "d"},
+		"but another holder can":         {[][]Naming{relieves("d"), named("d", "a")}, "a b c d", "c"},
+		"a junior can't change lineage":  {[][]Naming{named("d", "a"), named("d", "d")}, "a b c d:a", "c"},
+		"nor can an older name":          {[][]Naming{named("a", "a")}, "a b c", "c"},
+		"a trusted rover needs no watch": {[][]Naming{moves("c", "trusted"), relieves("d")}, "a b trusted d", "d"},
+		"room is kept for a move": {
+			[][]Naming{relieves("d"), relieves("e"), relieves("f"), relieves("g"), relieves("h")}, "a b c d:c e:c f:c g:c h", "g",
+		},
+	} {
+		r := object.Record{Holders: []roster.Box{"a", "b", "c"}}
+		for _, n := range slices.Concat(c.namings...) {
+			r, _ = n.Apply(r, 1, func(box roster.Box) bool { return box == "trusted" }, func(roster.Box) bool { return false })
+		}
+		if got := spellNames(r); got != c.want || r.Rover() != c.rover {
+			t.Errorf("%s: got %s with the rover %s, want %s with %s", name, got, r.Rover(), c.want, c.rover)
+		}
+	}
+}
+
+// A box that is upgraded late has applied a's move as if its entries had none of the leader's lineages or marks.
+func TestBoxesThatWereUpgradedAtDifferentTimesNeverKnowDifferentRovers(t *testing.T) {
+	const version = 4 // the first naming is at 5
+	byOldLeader := func(n Naming) Command { return Command{Op: OpName, Namings: []Naming{n}} }
+	byLeader := func(c Command, r object.Record) Command {
+		c.Kinships = []Kinship{{Version: version, NamedAt: r.NamedAt, Lineages: r.Lineages}}
+		c.Markings = []Marking{{Version: version, NamedAt: r.NamedAt, Names: len(r.Holders), Drawn: r.MayBeDrawn()}}
+		return c
+	}
+	apply := func(catalog *Catalog, c Command) object.Record {
+		catalog.Apply([]chain.Entry{{Position: catalog.Position() + 1, Command: wire.Encode(c)}}, func(Change) {})
+		r, _ := catalog.Lookup(version)
+		return r
+	}
+	for name, leaderIsLate := range map[string]bool{"the leader is upgraded first": false, "it is upgraded last": true} {
+		early := open(t)
+		late := open(t)
+		var atEarly, atLate object.Record
+		holders := []roster.Box{"a", "b", "c"}
+		var commands []Command
+		for _, box := range holders {
+			commands = append(commands, Command{Op: OpEnrol, ID: NewRequestID(), Member: roster.Member{Box: box}})
+		}
+		for _, c := range append(commands, Command{Op: OpPublish, ID: NewRequestID(), Record: object.Record{Name: "maps/a", Holders: holders}}) {
+			atEarly = apply(early, c)
+			atLate = apply(late, c)
+		}
+		for _, n := range []Naming{{Version: version, Box: "x", Sponsor: "a"}, {Version: version, Box: "a", Seen: 5}} {
+			entry := byOldLeader(n)
+			atLate = apply(late, entry)
+			if !leaderIsLate {
+				entry = byLeader(entry, atEarly)
+			}
+			atEarly = apply(early, entry)
+		}
+		if atLate.KnowsDrawn() || atEarly.KnowsDrawn() == leaderIsLate {
+			t.Errorf("%s: one box has the marks %v, and the other %v", name, atEarly.Drawn, atLate.Drawn)
+		}
+		answer := byLeader(Command{Op: OpName}, atEarly)
+		atEarly = apply(early, answer)
+		atLate = apply(late, answer)
+		if !atLate.KnowsDrawn() || atLate.Rover() != atEarly.Rover() {
+			t.Errorf("%s: after the leader's answer, one box has the marks %v, and the other %v", name, atEarly.Drawn, atLate.Drawn)
+		}
+	}
+}
+
 // spellNames lists a record's names, each junior with its senior.
 func spellNames(r object.Record) string {
 	var names []string

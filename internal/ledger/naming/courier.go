@@ -238,7 +238,8 @@ func (c *Courier) record(ctx context.Context, batch []request) {
 		rec, _ := entry.record(r.Naming.Version)
 		crowds := r.Naming.Crowds(rec, c.cfg.Catalog.Roster(), c.roll.isSilent)
 		changes := r.isLive(c.cfg.Catalog)
-		if isReplay && (crowds || !changes) || !changes && !r.maySecond(c.cfg.Catalog) {
+		usurps := r.Naming.AsksToRove(rec) && !c.roll.isSilent(rec.Rover())
+		if isReplay && (crowds || usurps || !changes) || !changes && !r.mayTeach(c.cfg.Catalog) {
 			continue
 		}
 		if c.spentUntil[r.author()].After(now) || entry.has(r.Naming) {
@@ -250,13 +251,19 @@ func (c *Courier) record(ctx context.Context, batch []request) {
 		}
 		c.charge(r.author(), now)
 		c.seen[signed] = min(signed.until, tick+2*requestTicks) // no honest sponsor's word lasts longer
-		if crowds {
+		switch {
+		case crowds:
 			c.roll.hail(ctx, rec.Holders) // so that the silent are known when it comes again
-		} else {
+		case usurps:
+			entry.repeat(rec.Version)
+			if changes {
+				c.roll.hail(ctx, []roster.Box{rec.Rover()})
+			}
+		default:
 			entry.add(r.Naming)
 		}
 	}
-	if len(entry.command.Namings) == 0 {
+	if len(entry.command.Kinships) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposeTime)

@@ -26,11 +26,20 @@ func newDraft(c Catalog) *draft {
 
 func (d *draft) has(n catalog.Naming) bool { return slices.Contains(d.command.Namings, n) }
 
-func (d *draft) add(n catalog.Naming) {
-	rec, inEntry := d.record(n.Version)
+// repeat has the entry bring every box the leader's lineages and marks for a version.
+func (d *draft) repeat(v object.Version) object.Record {
+	rec, inEntry := d.record(v)
 	if !inEntry {
-		d.command.Kinships = append(d.command.Kinships, catalog.Kinship{Version: n.Version, NamedAt: rec.NamedAt, Lineages: rec.Lineages})
+		rec.Drawn = rec.MayBeDrawn()
+		d.command.Kinships = append(d.command.Kinships, catalog.Kinship{Version: v, NamedAt: rec.NamedAt, Lineages: rec.Lineages})
+		d.command.Markings = append(d.command.Markings, catalog.Marking{Version: v, NamedAt: rec.NamedAt, Names: len(rec.Holders), Drawn: rec.Drawn})
+		d.records[v] = rec
 	}
+	return rec
+}
+
+func (d *draft) add(n catalog.Naming) {
+	rec := d.repeat(n.Version)
 	d.command.Namings = append(d.command.Namings, n)
 	if !n.Resigns() {
 		members := d.catalog.Roster()

@@ -73,3 +73,44 @@ func TestTheLeadersEntriesMakeLineagesAndKeepThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandInRelievesTheRoverOnlyIfTheLeaderFindsThatSilent(t *testing.T) {
+	onALine(t, func(l *line) {
+		v := l.publish()
+		l.sponsor("b0", "b4", v)
+		l.expectNames(v, "b1", "b2", "b3", "b4")
+		roverAfterAsking := func() roster.Box {
+			l.tick(1)
+			request := l.signed(catalog.Naming{Version: v, Box: "b4", Sponsor: "b4"}, "b4", "b4")
+			for range 2 { // as a courier does
+				l.inject(request)
+				time.Sleep(detourAfter)
+			}
+			rec, _ := l.catalog.Lookup(v)
+			return rec.Rover()
+		}
+		if rover := roverAfterAsking(); rover != "b3" {
+			t.Errorf("%s has taken over from a rover that answers", rover)
+		}
+		l.Kill("b3")
+		time.Sleep(hailLife)
+		if rover := roverAfterAsking(); rover != "b4" {
+			t.Errorf("the rover is still %s", rover)
+		}
+	})
+}
+
+func TestAHolderThatAsksIsToldWhoTheRoverIsOnce(t *testing.T) {
+	onALine(t, func(l *line) {
+		v := l.publish()
+		l.apply(catalog.Command{Op: catalog.OpName, Namings: []catalog.Naming{{Version: v, Box: "b4", Sponsor: "b1"}}})
+		question := l.signed(catalog.Naming{Version: v, Box: "b2", Sponsor: "b2"}, "b2", "b2")
+		for range 3 {
+			l.inject(question)
+			time.Sleep(time.Second)
+		}
+		if rec, _ := l.catalog.Lookup(v); !rec.KnowsDrawn() || l.entries.Load() != 1 {
+			t.Errorf("after %d entries the marks are %v", l.entries.Load(), rec.Drawn)
+		}
+	})
+}

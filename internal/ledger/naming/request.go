@@ -58,11 +58,12 @@ func (r request) isLive(c Catalog) bool {
 	return found && r.Consent.Until >= c.Summary().Tick && r.Naming.Changes(rec, sponsor.Trusted)
 }
 
-// maySecond reports whether a request has not expired, and could change the catalogue of a box that has other lineages than
-// this one. If the leader dropped it, its sponsor would never see its choice recorded.
-func (r request) maySecond(c Catalog) bool {
+// mayTeach reports whether a request has not expired, and could change the catalogue of a box that has other lineages or marks than
+// this one. If the leader dropped it, its sponsor would never see its choice recorded, or never learn who is the rover.
+func (r request) mayTeach(c Catalog) bool {
 	rec, found := c.Lookup(r.Naming.Version)
-	return found && r.Consent.Until >= c.Summary().Tick && r.Naming.MaySecond(rec, trustedIn(c.Roster()))
+	mayLack := r.Naming.MaySecond(rec, trustedIn(c.Roster())) || r.Naming.AsksToRove(rec)
+	return found && r.Consent.Until >= c.Summary().Tick && mayLack
 }
 
 func trustedIn(members *roster.Roster) func(roster.Box) bool {

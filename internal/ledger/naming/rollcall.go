@@ -20,7 +20,7 @@ const (
 	maxHailed = 1024
 )
 
-// A rollCall is how the leader finds out at first hand which named boxes are silent. Only a full lineage gives it cause to.
+// A rollCall is how the leader finds out at first hand which named boxes are silent. Only a full lineage, or a request to relieve a rover, gives it cause to.
 type rollCall struct {
 	net   peer.Network
 	calls sync.WaitGroup

@@ -49,6 +49,7 @@ type Fetcher interface {
 type Custody interface {
 	Holders(object.Version) []roster.Box
 	HandOn(ctx context.Context, rec object.Record, to roster.Box) error
+	AskToRove(object.Version)
 }
 
 // A Locator knows, as a hint, where a version's floor copies are.

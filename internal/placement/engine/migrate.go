@@ -85,12 +85,15 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	var nearest roster.Member
 	shortest := time.Duration(math.MaxInt64)
 	for _, box := range e.Locator.Holders(rec) {
+		if !e.isInReach(box) {
+			continue
+		}
 		m, _ := e.Catalog.Roster().Lookup(box)
 		rtt, measured := e.Net.RTT(m.Site)
 		if m.Site == e.self.Site {
 			nearest = m
 			shortest = 0
-		} else if measured && rtt < shortest && !e.Net.Link(box).Suspect {
+		} else if measured && rtt < shortest {
 			nearest = m
 			shortest = rtt
 		}
@@ -153,7 +156,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 			e.claimSets.open.Add(c.Version, claimSet)
 		}
 		box, reason := claimSet.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
-		if to, ok := members.Lookup(box); ok && e.mayFollow(rec.Version, to) {
+		if to, ok := members.Lookup(box); ok && (to.Trusted || e.mayComeToRove(rec)) {
 			select {
 			case e.moves <- move{rec: rec, to: to, reason: reason}:
 				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
@@ -164,10 +167,9 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 	return nil, nil
 }
 
-// mayFollow reports whether this box's floor copy may move on another box's word about its demand.
-func (e *Engine) mayFollow(v object.Version, to roster.Member) bool {
-	rec, _ := e.Catalog.Lookup(v)
-	return to.Trusted || slices.Index(placement.Rovers(rec, e.isInReach), e.self.Box) == 0
+// mayComeToRove reports whether this box is the rover, or has cause to ask to be.
+func (e *Engine) mayComeToRove(rec object.Record) bool {
+	return !rec.KnowsDrawn() || slices.Index(placement.Rovers(rec, e.isInReach), e.self.Box) == 0
 }
 
 // moveFloors has custody hand floor copies on.
@@ -190,11 +192,17 @@ func (e *Engine) moveFloors(ctx context.Context) {
 
 func (e *Engine) move(ctx context.Context, m move) {
 	for _, box := range e.custody.Holders(m.rec.Version) {
-		if holder, ok := e.Catalog.Roster().Lookup(box); ok && holder.Site == m.to.Site {
+		if holder, ok := e.Catalog.Roster().Lookup(box); ok && holder.Site == m.to.Site && e.isInReach(box) {
 			return // that site has its floor copy already
 		}
 	}
-	if !e.didClaim(ctx, m) || !e.mayFollow(m.rec.Version, m.to) { // the names may have changed since
+	if !e.didClaim(ctx, m) {
+		return
+	}
+	present, _ := e.Catalog.Lookup(m.rec.Version) // the names may have changed since
+	isRover := present.KnowsDrawn() && present.Rover() == e.self.Box
+	if !m.to.Trusted && !isRover {
+		e.custody.AskToRove(m.rec.Version) // by the time that the move has been earned again, the ledger will have answered
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)

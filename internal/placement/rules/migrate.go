@@ -23,8 +23,6 @@ const (
 	maxClaims = 256
 	// diskShare is the most of a disk that one floor copy may move in to. Any more would cost that site's other readers more than it saves.
 	diskShare = 1.0 / 16
-	// floorNames is how many holders a version has at rest.
-	floorNames = 3
 )
 
 // Claim counts a client's read of an object's start. Now and then, if such reads are steady, it returns how many come
@@ -48,13 +46,15 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 	return float64(reads) / took.Seconds()
 }
 
-// Rovers lists, in order, the holders whose copy may follow an ordinary box's demand. Only the first that is in reach does, and is the rover.
-// Nothing can check a claim, so if every copy followed them, three stolen boxes could draw all three. Those that may have been drawn already come first.
-// Stand-ins come after them, since a dead box stays named, and must not keep demand from drawing a copy.
+// Rovers lists the holders in reach whose copy may come to follow an ordinary box's demand: the rover, and then those that could relieve it,
+// newest first. If the record doesn't say who the rover is, that may be any.
 func Rovers(rec object.Record, inReach func(roster.Box) bool) (rovers []roster.Box) {
-	standIns := rec.Holders[min(floorNames, len(rec.Holders)):]
-	for _, box := range slices.Backward(slices.Concat(standIns, rec.MayBeDrawn())) {
-		if inReach(box) && !slices.Contains(rovers, box) {
+	for _, box := range slices.Backward(rec.Holders) {
+		switch {
+		case !inReach(box):
+		case box == rec.Rover():
+			rovers = slices.Insert(rovers, 0, box)
+		case rec.MayRelieveRover(box) || !rec.KnowsDrawn():
 			rovers = append(rovers, box)
 		}
 	}

@@ -78,6 +78,7 @@ func drawStandIn(r *rig, away roster.Box) []string {
 	menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0", "d0")
 	menu.Holders = menu.Holders[:3]
 	r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
+	r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "b0"})
 	if away != "" {
 		r.world.Kill(away)
 	}
@@ -106,13 +107,71 @@ func TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheRoverAnswers(t *testing.T) {
 	})
 }
 
-// This is expected to fail, since c0 may be a thief that has only fallen silent: see journal/bugs/dead-name-pins-the-floor.md.
 func TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
+		r.name(menu, "a0", "b0", "c0", "d0")
+		r.demand("f1", menu.Name, 30*time.Second)
+		if len(r.moved()) > 0 {
+			t.Errorf("moves: %v", r.moved())
+		}
+	})
+}
+
+// c0 may be a thief that has only fallen silent.
+func TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		moves := drawStandIn(r, "c0")
+		menu, _ := r.Newest("b/menu")
+		if len(moves) > 0 && menu.Lineages.Of("d0") != "c0" {
+			t.Errorf("moves: %v, and the lineages are %v", moves, menu.Lineages)
+		}
+	})
+}
+
+// This is expected to fail: see journal/bugs/dead-name-pins-the-floor.md.
+func TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead(t *testing.T) {
 	var moves []string
-	scenario(t, brisk(6, 2), func(r *rig) { moves = drawStandIn(r, "c0") })
-	if len(moves) > 0 {
-		t.Skipf("known bug: claimed-demand-draws-the-floor: moves %v", moves)
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "d0", "e0")
+		menu.Holders = []roster.Box{"a0", "b0", "c0"}
+		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
+		r.record(&menu, catalog.Naming{Box: "e0", Sponsor: "a0"})
+		r.world.Kill("b0")
+		r.world.Kill("c0")
+		r.demand("f1", menu.Name, time.Minute)
+		moves = r.moved()
+	})
+	if len(moves) == 0 {
+		t.Skip("known bug: dead-name-pins-the-floor: no stand-in may relieve the rover")
 	}
+}
+
+func TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "f0", "b0", "c0", "d0")
+		menu.Holders = menu.Holders[:3]
+		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "b0"})
+		r.world.Kill("f0")
+		r.demand("f1", menu.Name, 30*time.Second)
+		if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
+			t.Errorf("moves: %v", got)
+		}
+	})
+}
+
+// The record was renamed while these boxes ran a build that keeps no marks.
+func TestHoldersThatDoNotKnowTheRoverAskBeforeAnyCopyMoves(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "e0", "b0", "a0")
+		menu.NamedAt = menu.Version
+		r.rewrite(menu)
+		r.demand("f1", menu.Name, 30*time.Second)
+		menu, _ = r.Lookup(menu.Version)
+		if got := r.moved(); !menu.KnowsDrawn() || len(got) == 0 {
+			t.Errorf("moves: %v, and the marks are %v", got, menu.Drawn)
+		}
+	})
 }
 
 // A relay can put any box's name on a claim.

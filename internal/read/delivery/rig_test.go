@@ -112,7 +112,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 		detector = l.liveness(net.Self().Box)
 	}
 	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
-	b.Attach(r)
+	b.Attach(custodyAt{rig: r, box: net.Self().Box})
 	r.boxes[net.Self().Box] = b
 	return b
 }
@@ -368,6 +368,22 @@ func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error 
 	return nil
 }
 
+// custodyAt is one box's custody.
+type custodyAt struct {
+	*rig
+	box roster.Box
+}
+
+// AskToRove does what the leader would.
+func (c custodyAt) AskToRove(v object.Version) {
+	rec, _ := c.Lookup(v)
+	rec.Drawn = rec.MayBeDrawn()
+	c.rewrite(rec)
+	if c.boxes[c.box].Engine.Net.Link(rec.Rover()).Suspect {
+		c.record(&rec, catalog.Naming{Box: c.box, Sponsor: c.box})
+	}
+}
+
 // recordMove changes a record as the ledger does for a move between ordinary boxes.
 func (r *rig) recordMove(rec *object.Record, from, to roster.Box) {
 	r.record(rec, catalog.Naming{Box: to, Sponsor: from})
@@ -382,9 +398,13 @@ func (r *rig) ignoreClaims(box roster.Box) {
 func (r *rig) record(rec *object.Record, n catalog.Naming) {
 	never := func(roster.Box) bool { return false }
 	*rec, _ = n.Apply(*rec, rec.Version, never, never)
+	r.rewrite(*rec)
+}
+
+func (r *rig) rewrite(rec object.Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.records[rec.Version-1] = *rec
+	r.records[rec.Version-1] = rec
 }
 
 func (r *rig) moved() []string {

@@ -1,0 +1,76 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// drawStandIn crashes the rover, and has its stand-in follow a claim as placement would. It returns the box that made the claim.
+func drawStandIn(t *testing.T, n *custodytest.Network, rec object.Record) roster.Box {
+	t.Helper()
+	n.Crash(rec.Rover())
+	time.Sleep(3 * deadline)
+	standIn := without(n.Holding(rec), rec.Holders...)[0]
+	claimant := without(n.Names(rec.Holders...), standIn)[0]
+	n.Box(standIn).Repairer.AskToRove(rec.Version)
+	time.Sleep(custody.SpreadTime)
+	if err := n.Box(standIn).Repairer.HandOn(t.Context(), rec, claimant); err != nil {
+		t.Fatal(err)
+	}
+	return claimant
+}
+
+func TestAStolenRoverGainsNoSecondCopyByFallingSilent(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		stolen := []roster.Box{rec.Rover(), drawStandIn(t, n, rec)}
+		for _, box := range stolen {
+			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true})
+		}
+		time.Sleep(deadline)
+		n.Crash(rec.Holders[0])
+		time.Sleep(5 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes-1, append(stolen, rec.Holders[0])...)
+	})
+}
+
+func TestAVersionWhoseRoverWasRelievedComesToRestOnThreeBoxes(t *testing.T) {
+	for name, c := range map[string]struct {
+		roverReturns bool
+		othersDie    int
+	}{
+		"the rover stays dead":          {},
+		"and another holder dies":       {othersDie: 1},
+		"and both do":                   {othersDie: 2},
+		"the rover returns":             {roverReturns: true},
+		"as another holder dies":        {roverReturns: true, othersDie: 1},
+		"as both the other holders die": {roverReturns: true, othersDie: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+				drawStandIn(t, n, rec)
+				dead := slices.Clone(rec.Holders[:c.othersDie])
+				for _, box := range dead {
+					n.Crash(box)
+				}
+				if c.roverReturns {
+					n.Restart(rec.Rover())
+				} else {
+					dead = append(dead, rec.Rover())
+				}
+				time.Sleep(5 * deadline)
+				expectCopies(t, n, rec, custody.FloorBoxes, dead...)
+				made := adopted(n, n.Names(dead...)...)
+				time.Sleep(5 * deadline)
+				if more := adopted(n, n.Names(dead...)...) - made; more > 0 {
+					t.Errorf("%d more copies were made", more)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# dead-site-mate-pins-the-floor: demand drew no floor copy to a site whose own holder had died
+
+**Found by** an independent check of the fix for [dead-name-pins-the-floor](dead-name-pins-the-floor.md).
+
+**Showed.** A box died, and its copies were made again in other sites. Its site-mate then read them steadily. SHOWED
+
+**Cause.** A dead box stays named. The reader took it for the nearest copy, and told nobody else. And a holder that had been told would have found that the site had its copy already.
+
+**Fix.** Both go only by the holders that are in reach.
+
+**Test.** `TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder` in `internal/read/delivery` fails without either half.
+
+**Cost.** If the dead box returns, its site may have two of the copies until one of the four is let go.

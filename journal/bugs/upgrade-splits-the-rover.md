@@ -1,0 +1,16 @@
+# upgrade-splits-the-rover: after a rolling upgrade, a version's holders disagreed on which of them was the rover
+
+**Found by** an independent check of the fix for [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md), which caused it.
+
+**Showed.** A box was drained while nine were being upgraded from 903b918. SHOWED
+
+**Cause.** Each box worked the marks out as it applied an entry, and an old box worked out none. Once upgraded, it took the lack of marks to mean the last name. So two holders each took the other for the rover, or each itself.
+
+**Fix.** Marks are the leader's word, as [lineages are](upgrade-splits-lineages.md). A renamed record always has them, so a box can tell that it has missed them, and an old leader's entry leaves none at any box.
+A holder that has missed them follows no ordinary box's claim. When one has earned a move, it asks the leader, whose entry tells every box. A reader that has missed them tells all the holders of its demand.
+
+**Test.** `TestBoxesThatWereUpgradedAtDifferentTimesNeverKnowDifferentRovers` in `internal/ledger/catalog`, `TestAHolderThatAsksIsToldWhoTheRoverIsOnce` in `internal/ledger/naming`,
+and `TestHoldersThatDoNotKnowTheRoverAskBeforeAnyCopyMoves` in `internal/read/delivery`.
+
+**Cost.** An entry of namings has one more field, which an old box passes over, and every renamed record has its marks. A version that was renamed before or during the upgrade may have to earn its first move twice.
+Until the leader is upgraded, an upgraded holder moves no such version to an ordinary box. If the leader missed the marks too, the third name is the rover, so a copy that was drawn before then is not known for one.
