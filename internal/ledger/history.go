@@ -112,14 +112,35 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
 		return found[0], Committed
 	}
-	if l.catalog.MayBeClaimed(upload) {
-		return object.Record{}, Foreign
+	if outcome, isKept := l.ifUnclaimed(upload); isKept {
+		return object.Record{}, outcome
 	}
 	return object.Record{}, l.ifAbsentAfter(t)
 }
 
+// ifUnclaimed is what became of an upload, if it was released for want of a deploy that another history may have, and is still to be kept.
+func (l *Ledger) ifUnclaimed(upload object.UploadID) (outcome UploadOutcome, isKept bool) {
+	if l.catalog.MayBeClaimed(upload) {
+		return Foreign, true
+	}
+	doubt, noted := l.catalog.DoubtOf(upload)
+	if !noted {
+		return Pending, false
+	}
+	outcome = l.ifAbsentInLaterTenure(doubt.Staged)
+	return outcome, outcome != InDoubt || !l.doubtHasEnded(doubt.Tick)
+}
+
+// doubtHasEnded reports whether a file that came into doubt at a tick has been kept for long enough.
+func (l *Ledger) doubtHasEnded(since uint64) bool {
+	return l.catalog.Summary().Tick > since+uint64(cmp.Or(l.config.DoubtFor, usualDoubt)/voting.LedgerTick)
+}
+
 // Doubts reports whether an upload with an ended ticket and no record is InDoubt. It reads no records.
-func (l *Ledger) Doubts(t Ticket) bool {
+func (l *Ledger) Doubts(upload object.UploadID, t Ticket) bool {
+	if outcome, isKept := l.ifUnclaimed(upload); isKept {
+		return outcome == InDoubt
+	}
 	return l.ifAbsent(t.Place()) == Never && l.ifAbsentAfter(t) == InDoubt
 }
 
@@ -128,7 +149,7 @@ func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 	// A box that was upgraded after the last election knows no tenure. If the catalogue has one there, it may have been written since.
 	mayBeWrittenOver := t.Tenure == 0 && l.PlaceOf(t.Since).Tenure != 0
 	if mayBeWrittenOver || l.catalog.Interrupted(t.Since, t.Until) {
-		doubtEnded := l.catalog.Summary().Tick > t.Until+uint64(cmp.Or(l.config.DoubtFor, usualDoubt)/voting.LedgerTick)
+		doubtEnded := l.doubtHasEnded(t.Until)
 		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != InDoubt || !doubtEnded {
 			return outcome
 		}
@@ -141,17 +162,24 @@ func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known Place) UploadOutcome {
 	reached := l.Position() >= v // first, or a record that arrives meanwhile would look released
 	rec, found := l.Lookup(v)
-	claimed := l.catalog.MayBeClaimed(upload)
+	unclaimed, isKept := l.ifUnclaimed(upload)
 	outcome := l.ifAbsent(known)
 	switch {
 	case found && rec.Upload == upload:
 		return Committed
-	case found || l.GivenUp(v) || claimed:
+	case found || l.GivenUp(v):
 		return Foreign
+	case isKept:
+		return unclaimed
 	case outcome == Never && !reached:
 		return Pending
 	case outcome == Never && l.PlaceOf(v).Tenure != known.Tenure:
-		return l.ifAbsentInLaterTenure(known.Position)
+		// There may be no ticket to count from. Any restore that lost the version was over by the end of the tenure that has its position.
+		tenure := l.catalog.TenureOf(v)
+		doubtEnded := tenure.ID != 0 && tenure.ID != l.Here().Tenure && l.doubtHasEnded(tenure.LastTick)
+		if later := l.ifAbsentInLaterTenure(known.Position); later != InDoubt || !doubtEnded {
+			return later
+		}
 	}
 	return outcome
 }

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -15,13 +17,13 @@ func TestAStagedFileIsNotTakenForAbandonedIfItsDeployMayHaveBeenLost(t *testing.
 		between catalog.Command
 		want    UploadOutcome
 	}{
-		"after a recovery":    {catalog.Command{Op: catalog.OpFound}, Foreign},
-		"after a restore":     {catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: []byte("5")}, Foreign},
-		"but not an election": {catalog.Command{Op: catalog.OpLead}, Never},
+		"after a recovery": {catalog.Command{Op: catalog.OpFound}, Foreign},
+		"after a restore":  {catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: []byte("5")}, Foreign},
+		"after an election, which may hide a restore": {catalog.Command{Op: catalog.OpLead}, InDoubt},
+		"but not in one tenure":                       {catalog.Command{Op: catalog.OpTick}, Never},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newShelf(t, Retention{})
-			l := &Ledger{catalog: s.Catalog, replica: &replica.Replica{Lease: new(replica.Lease)}}
+			s, l := newShelfAndLedger(t)
 			stage := func(name object.Name, id byte) object.Record {
 				r, _ := s.Lookup(s.do(catalog.Command{Op: catalog.OpStage, Record: object.Record{Name: name, Size: 1, Upload: object.UploadID{id}}}))
 				return r
@@ -45,6 +47,47 @@ func TestAStagedFileIsNotTakenForAbandonedIfItsDeployMayHaveBeenLost(t *testing.
 			if _, got := l.Outcome(lost.Upload, Ticket{Since: given.Position, Tenure: given.Tenure}); got != c.want {
 				t.Errorf("%s, by its ticket: %d, not %d", lost.Name, got, c.want)
 			}
+			if l.Doubts(lost.Upload, Ticket{Since: given.Position, Tenure: given.Tenure}) != (c.want == InDoubt) {
+				t.Errorf("Doubts does not agree")
+			}
+			s.outlastDoubt()
+			if got := l.VersionOutcome(lost.Upload, lost.Version, s.PlaceOf(lost.Version)); (got == Foreign) != (c.want == Foreign) || got == InDoubt {
+				t.Errorf("%s, when any doubt has ended: %d", lost.Name, got)
+			}
 		})
+	}
+}
+
+// The copy was made by a box that knew no tenure, and its version was released while that box was away.
+func TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds(t *testing.T) {
+	s, l := newShelfAndLedger(t)
+	s.do(catalog.Command{Op: catalog.OpLead})
+	released := s.do(catalog.Command{Op: catalog.OpTick})
+	expect := func(when string, want UploadOutcome) {
+		if got := l.VersionOutcome(object.UploadID{1}, released, Place{Position: released}); got != want {
+			t.Errorf("%s: %d, not %d", when, got, want)
+		}
+	}
+	s.outlastDoubt()
+	s.do(catalog.Command{Op: catalog.OpLead})
+	expect("just after its tenure", InDoubt)
+	s.outlastDoubt()
+	expect("long after", Never)
+}
+
+const doubtTicks = 3
+
+func newShelfAndLedger(t *testing.T) (shelf, *Ledger) {
+	r, err := replica.Open(t.TempDir(), replica.Progress{}, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.Close() })
+	return shelf{Catalog: r.Catalog, t: t}, &Ledger{config: Config{DoubtFor: doubtTicks * voting.LedgerTick}, catalog: r.Catalog, replica: r}
+}
+
+func (s shelf) outlastDoubt() {
+	for range doubtTicks + 1 {
+		s.do(catalog.Command{Op: catalog.OpTick})
 	}
 }

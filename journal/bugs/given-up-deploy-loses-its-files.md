@@ -8,8 +8,10 @@
 
 **Fix.** If there has been a recovery or a restore since the file was staged, the ledger notes its upload as it releases the record. Holders then set the file aside, also if they hear of it by a snapshot.
 
-**Open.** Voters that are put back from images leave no sign. If no box has the deploy's entry either, and the operator gives no sign within the day, the files are still deleted.
+Voters that are put back from images leave no sign but an election. So a file that has waited through any election is [kept in doubt](../../docs/guides/recovery.md#files-in-doubt) for 30 days more, like an upload that one cut short.
+What becomes of those after that, if no sign is given, is [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md).
 
 **Test.** `TestAStagedFileIsNotTakenForAbandonedIfItsDeployMayHaveBeenLost` in `internal/ledger`, and `TestAStagedFileWhoseDeployMayHaveBeenGivenUpIsSetAside` in `internal/custody/repair`, which fail without the fix.
+The first asked that a file be deleted after a mere election. It now asks that it be kept in doubt, and deleted when that has ended, or if there was no election.
 
-**Cost.** A small row for each such file, for good. The files of a deploy that really was abandoned in the day before are set aside too. A box on an earlier build still deletes its copy.
+**Cost.** A small row for each such file, for good. The files of a deploy that really was abandoned in the day before are set aside too, or kept in doubt if there was only an election. A box on an earlier build still deletes its copy.

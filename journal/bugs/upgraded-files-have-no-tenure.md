@@ -10,8 +10,8 @@ Once it had passed the ticket, it said that the upload's bytes would never be wa
 **Fix.** A restore is followed by an election, whose tenure is recorded. So a ticket with no tenure, at a position where the catalogue has one, is treated as one that an election cut short.
 Its file is kept in doubt, or set aside if there is a sign of a restore. A file that is labelled with its version was already kept.
 
-**Open.** By reading, a file that has a version and no tenure has no ticket from which to count its 30 days. It stays in doubt until a floor copy needs its room, or the operator deletes it.
+Such a file has no ticket from which to count its 30 days, and stayed in doubt for good. They now run from the end of the tenure that has its version's position, since any restore that lost the version came before that.
 
-**Test.** `TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows` in `internal/ledger`, which fails without the fix.
+**Test.** `TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows` and `TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds` in `internal/ledger`, which fail without the fix.
 
-**Cost.** Some uploads that fail during an upgrade are kept in doubt, where they were deleted.
+**Cost.** Some uploads that fail during an upgrade are kept in doubt, where they were deleted. One with no ticket is kept until 30 days after the next election, or until a floor copy needs its room.

@@ -76,7 +76,7 @@ func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 }
 
 // Doubts is always false, since a Log has no elections.
-func (v *view) Doubts(ledger.Ticket) bool { return false }
+func (v *view) Doubts(object.UploadID, ledger.Ticket) bool { return false }
 
 func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {
 	reached := v.Position() >= version

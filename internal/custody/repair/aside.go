@@ -40,7 +40,7 @@ func (rp *Repairer) doubt(was object.Record) error {
 
 // reviewDoubt deletes a file once its doubt has ended. It sets it aside if a record, or a sign of another history, has come since.
 func (rp *Repairer) reviewDoubt(label store.Label, recorded bool) error {
-	if !recorded && rp.cfg.Ledger.Doubts(ticketOf(label)) {
+	if !recorded && rp.cfg.Ledger.Doubts(label.Upload, ticketOf(label)) {
 		return nil
 	}
 	switch rp.outcome(label) {

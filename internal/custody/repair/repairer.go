@@ -35,7 +35,7 @@ type Ledger interface {
 	Await(context.Context, object.Version) error
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
-	Doubts(ledger.Ticket) bool
+	Doubts(object.UploadID, ledger.Ticket) bool
 	VersionOutcome(object.UploadID, object.Version, ledger.Place) ledger.UploadOutcome
 	Here() ledger.Place
 	PlaceOf(object.Version) ledger.Place

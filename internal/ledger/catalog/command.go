@@ -208,7 +208,7 @@ type Change struct {
 	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
 	Released bool
-	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed says.
+	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed or DoubtOf says.
 	MayBeClaimed bool
 	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.
 	Renamed object.Record

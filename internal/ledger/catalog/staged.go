@@ -93,16 +93,39 @@ func (s *step) endGrace() {
 
 // discardUnclaimed is discard for a version that has waited in vain. If the history was cut short meanwhile, it may have lost a deploy
 // that claimed the file and was acknowledged. Every build must release the record, so a setting says that the bytes are to be kept.
+// Any election may have been such a cut, if the voters were put back from images of their disks.
 func (s *step) discardUnclaimed(name object.Name, v object.Version) {
 	release := len(s.changes)
 	if !s.discard(name, v) {
 		return
 	}
 	upload := s.changes[release].Record.Upload
-	if !upload.IsEncoded() && s.cutShortSince(&s.View, v) {
+	switch {
+	case upload.IsEncoded():
+	case s.cutShortSince(&s.View, v):
 		s.Put(settings, claimedKey(upload), []byte(present))
 		s.changes[release].MayBeClaimed = true
+	case v < s.Tenure.From:
+		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Staged: v, Tick: s.Tick}))
+		s.changes[release].MayBeClaimed = true
 	}
+}
+
+// A Doubt is of a file that waited for its deploy through an election, and was released at a tick.
+type Doubt struct {
+	Staged object.Version `cbor:"1,keyasint"`
+	Tick   uint64         `cbor:"2,keyasint"`
+}
+
+func doubtedKey(upload object.UploadID) string { return "doubted/" + hex.EncodeToString(upload[:]) }
+
+// DoubtOf reports whether an upload was such a file.
+func (c *Catalog) DoubtOf(upload object.UploadID) (Doubt, bool) {
+	value, noted := c.Setting(doubtedKey(upload))
+	if !noted {
+		return Doubt{}, false
+	}
+	return decode[Doubt](value), true
 }
 
 func claimedKey(upload object.UploadID) string { return "claimed/" + hex.EncodeToString(upload[:]) }
