@@ -10,7 +10,7 @@ import (
 // A holder takes its own word, and that of the boxes above it. Of each other branch it counts only one name.
 // So a stolen holder is one copy, whomever it has named.
 //
-// Only the juniors are listed, in the order of their names. Every other name heads a lineage, and most often is all of it.
+// Only the juniors are listed, in the order of their names. Every other name heads a lineage, and most often is all of it. A senior may be a vacancy: see lineagesOf.
 // An earlier build reads only a box's first entry, and takes that for its head. So a junior's junior is listed twice: see With.
 type Lineages []Junior
 
@@ -40,7 +40,7 @@ func (l Lineages) Line(box roster.Box) []roster.Box {
 	return line
 }
 
-// Of is the head of a box's lineage, which may be the box itself.
+// Of is the head of a box's lineage, which may be the box itself, or a vacancy.
 func (l Lineages) Of(box roster.Box) roster.Box {
 	line := l.Line(box)
 	return line[len(line)-1]
@@ -79,30 +79,54 @@ func (l Lineages) Seconded(names []roster.Box, box, by roster.Box) Lineages {
 }
 
 // Under gives the lineages once a box stands on the word of an older name, or on its own. Its juniors go with it.
-func (l Lineages) Under(names []roster.Box, box, senior roster.Box) (after Lineages) {
-	for _, name := range names {
+func (l Lineages) Under(names []roster.Box, box, senior roster.Box) Lineages {
+	return lineagesOf(names, func(name roster.Box) []roster.Box {
+		line := l.Line(name)
+		at := slices.Index(line, box)
 		switch {
-		case name == box && senior != box:
-			after = after.With(name, senior)
-		case name != box && l.IsJunior(name):
-			after = after.With(name, l.Line(name)[1])
+		case at < 0:
+			return line
+		case senior == box:
+			return line[:at+1]
 		}
-	}
-	return after
+		return slices.Concat(line[:at+1], l.Line(senior))
+	})
 }
 
-// Among gives the lineages when only some names are left. The oldest name below one that has gone takes its place, so no branch is split.
-func (l Lineages) Among(names []roster.Box) (after Lineages) {
-	inPlaceOf := map[roster.Box]roster.Box{}
-	for _, box := range names {
-		inPlaceOf[box] = box
-		for _, senior := range l.Line(box)[1:] {
-			if heir, taken := inPlaceOf[senior]; taken {
-				after = after.With(box, heir)
-				break
+// Among gives the lineages when only some names are left.
+func (l Lineages) Among(names []roster.Box) Lineages { return lineagesOf(names, l.Line) }
+
+// vacancyPrefix begins no box's name.
+const vacancyPrefix = "/"
+
+// lineagesOf makes lineages from each name's line. A senior that has gone leaves a vacancy for as long as several branches stand on its word.
+// Without that a thief could split its branch by resigning. And if one of them took the place, the rest would take that one's word.
+func lineagesOf(names []roster.Box, lineOf func(roster.Box) []roster.Box) (l Lineages) {
+	places := map[roster.Box]roster.Box{}
+	firstBranch := map[roster.Box]roster.Box{}
+	for _, name := range names {
+		places[name] = name
+		line := lineOf(name)
+		for i, senior := range line[1:] {
+			if firstBranch[senior] == "" {
+				firstBranch[senior] = line[i]
+			} else if firstBranch[senior] != line[i] && places[senior] == "" {
+				places[senior] = vacancyPrefix + name // a name opens the second branch of one senior at most
 			}
-			inPlaceOf[senior] = box
 		}
 	}
-	return after
+	for _, name := range names {
+		var above roster.Box
+		for _, box := range slices.Backward(lineOf(name)) {
+			place, isKept := places[box]
+			if !isKept {
+				continue
+			}
+			if above != "" && !l.IsJunior(place) {
+				l = l.With(place, above)
+			}
+			above = place
+		}
+	}
+	return l
 }

@@ -51,3 +51,20 @@ func TestAnEarlierBuildFindsEachJuniorsHeadInItsFirstEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestASeniorThatHasGoneLeavesAVacancyThatNoJuniorFills(t *testing.T) {
+	names := familyNames[1:]
+	after := family.Among(names)
+	if after.Branch("z", "y") != "x" || after.Branch("x", "z") != "z" {
+		t.Errorf("in %v, x and z do not count each other as they did", after)
+	}
+	if after.Branch("b", "x") != after.Branch("b", "z") {
+		t.Errorf("%v has split the lineage", after)
+	}
+	if again := after.Among(names); !slices.Equal(again, after) {
+		t.Errorf("%v has become %v, with the same names", after, again)
+	}
+	if last := after.Among([]roster.Box{"b", "z"}); len(last) > 0 {
+		t.Errorf("with one branch left, the lineages are %v", last)
+	}
+}

@@ -33,7 +33,13 @@ func (r *Record) Rover() roster.Box {
 }
 
 // MayRelieveRover reports whether a holder may take over from a rover that is silent. That one may be stolen, and come back. So the holder
-// becomes its junior, and the two count as one. It must be the newer, like any junior, and may not leave another lineage that way.
+// must be below it, or go there, and the two count as one. It must be the newer, like any junior, and may not leave another lineage that way.
 func (r *Record) MayRelieveRover(box roster.Box) bool {
-	return slices.Index(r.Holders, box) > slices.Index(r.Holders, r.Rover()) && !r.Lineages.IsJunior(box)
+	isNewer := slices.Index(r.Holders, box) > slices.Index(r.Holders, r.Rover())
+	return isNewer && (!r.Lineages.IsJunior(box) || r.IsBelowRover(box))
+}
+
+// IsBelowRover reports whether a holder's name stands on the rover's word, as that of a move's destination does.
+func (r *Record) IsBelowRover(box roster.Box) bool {
+	return slices.Contains(r.Lineages.Line(box)[1:], r.Rover())
 }

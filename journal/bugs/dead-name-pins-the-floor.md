@@ -7,16 +7,18 @@
 **Cause.** A dead box stays named, and a version with more than three names had no rover. That was so that a thief could not fall silent and have its stand-in drawn too.
 
 **Fix.** The record marks the rover, so other dead names no longer matter. A silent rover is *relieved*: its stand-in asks the leader, which calls the rover, and then makes the stand-in the rover and the silent one's junior.
-So all the names that claims have drawn are one lineage, and count as one.
+So all the names that claims have drawn are one lineage, and count as one. A rover that has left the roster leaves its mark as soon as a holder asks.
+On real boxes, 24 versions whose rover had died were drawn in 27 s. They came to rest on three boxes when it returned and another holder died.
 
 At first the newest stand-in was simply drawn. A stolen rover could then fall silent, have its stand-in drawn to an accomplice, and come back to be counted beside it. SECURITY.md had an exception for that, which has gone again.
 To count the marked names as one, apart from lineages, was worked through and dropped: the two thieves could second a third box, which would have no mark.
 
-**Open.** Only a name that heads a lineage may relieve the rover, or a thief's junior could leave its branch that way. So if the rover and another holder are both dead, and the last holder is ordinary, no copy follows an ordinary box's demand
+**Open.** Another holder's junior may not relieve the rover, or a thief's could leave its branch that way. So if the rover and another holder are both dead, and the last holder is ordinary, no copy follows an ordinary box's demand
 until the rover returns or is revoked. The same holds once five rovers of a version have died in turn, since their lineage must keep room for a drain. Nothing is lost, and clones are drawn as ever.
 
 **Test.** `TestDemandDrawsAFloorCopyThoughADeadHolderIsStillNamed` and `TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover` in `internal/read/delivery`. `TestAStolenRoverGainsNoSecondCopyByFallingSilent` and
 `TestAVersionWhoseRoverWasRelievedComesToRestOnThreeBoxes` in `internal/custody/repair`. `TestAStandInRelievesARoverOnlyByCountingAsOneWithIt` and `TestAStandInRelievesTheRoverOnlyIfTheLeaderFindsThatSilent` have the ledger's rules.
+`TestDemandDrawsTheSuccessorOfARoverThatNeverResigned` has a case that a real drain showed, in which the first form of this fix drew nothing.
 `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` is expected to fail.
 
 Two tests were changed. `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` is again as it was before marks, and passes. Its rover answers: the form in which that was dead asked the opposite of the first test above.

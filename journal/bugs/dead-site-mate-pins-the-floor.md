@@ -2,11 +2,11 @@
 
 **Found by** an independent check of the fix for [dead-name-pins-the-floor](dead-name-pins-the-floor.md).
 
-**Showed.** A box died, and its copies were made again in other sites. Its site-mate then read them steadily. SHOWED
+**Showed.** A box died, and its copies were made again in other sites. Its site-mate then read them steadily. None of 16 was drawn in 75 s, where 60 are promised.
 
 **Cause.** A dead box stays named. The reader took it for the nearest copy, and told nobody else. And a holder that had been told would have found that the site had its copy already.
 
-**Fix.** Both go only by the holders that are in reach.
+**Fix.** Both go only by the holders that are in reach. All 16 were then drawn within 26 s.
 
 **Test.** `TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder` in `internal/read/delivery` fails without either half.
 

@@ -27,19 +27,21 @@ One case was against that, and has been mended. A holder counted all of its own 
 The record now says who sponsored each junior, so a lineage is a tree. A holder takes its own word and that of the boxes above it, and counts one name of each other branch.
 Where four copies result, those stay that all three would count.
 
-A part of that case is left, by reading. When a sponsor's name goes, its oldest junior takes its place. If that one was stolen, the sponsor's other juniors take its word from then on, as they did before.
-It can't be otherwise while the record forgets who has left: a thief that resigned would split its branch in two.
+When a sponsor's name went, its oldest junior took its place. If that one was stolen, the sponsor's other juniors took its word from then on. That has been mended too:
+the place stays *vacant* for as long as several branches stand on it. So nobody inherits a word, and a thief that resigns still can't split its branch.
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
 `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, as chance has it, and is expected to fail.
-`TestALastHolderDoesNotCountWhomItsStandInHasNamed` failed before lineages were trees. `TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies` shows that honest boxes still come to rest,
+`TestALastHolderDoesNotCountWhomItsStandInHasNamed` failed before lineages were trees, and `TestAHolderDoesNotCountWhomItsFellowStandInHasNamed` before there were vacancies.
+One row of the test in `catalog` now has a vacancy at the head of the same lineage. `TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies` shows that honest boxes still come to rest,
 and `lineage_test.go` in `internal/object` that an earlier build still reads the same lineages.
 
 **Cost.** None where every box is trusted. A repair by an ordinary box takes a second entry in the ledger: 1,400 copies were replaced 102 s after a death, where it was 82 s.
 Holders that choose differently keep a fourth copy until there is a leader, and then make a fifth. A record has one more field. A box that applied a name on an earlier
 build has no lineage for it, and counts it as before. If it leads, it passes over requests to second that name, which are repeated every 30 s or so.
 A junior's junior is listed twice, and a last holder seconds whom its stand-in has chosen, which is one more entry. A leader whose build has no trees flattens those of the records that it changes.
+A vacancy is listed like a box, under a name that no box can have.
 
 **Attack.** An independent tester put networks of 11 and 13 real, honest boxes, all but three ordinary, through deaths, drains, moves, cuts, broken links and revocations, and every version came back to three copies.
 The fix caused two new faults: [a death during an upgrade](upgrade-splits-lineages.md) from 903b918 left versions on four boxes, or copied and deleted over and over, and five dead holders that were not revoked

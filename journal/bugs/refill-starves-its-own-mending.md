@@ -8,7 +8,7 @@
 So a long line stood behind the slots. A mending, or a request for a small or last copy, ran out of time in it and went to its back.
 
 **Fix.** Each kind of copy has four slots of its own besides the 64. A kind is a need (mending, a last copy, or any other) and one of four classes of size.
-A holder also has a few more turns for a small or last copy, so that it need not wait for one of the refill's to end. The tester's case then took 1, 0, 0 and 1 s.
+A holder also has a few more turns for a small or last copy, so that it need not wait for one of the refill's to end. A second run of that case mended none of the four in 90 s without the fix, and each in 1 s with it.
 
 **Test.** `TestABoxThatIsRefillingMendsItsOwnCorruptCopy` in `internal/custody/repair` fails without it. `TestARefillLeavesSlotsForEveryOtherKindOfCopy` and
 `TestASmallOrLastCopyIsAskedForThoughItsRecipientHasItsShare` check the two rules.

@@ -12,5 +12,6 @@ Either way the box was found to have no last copy, so `revoke` would have gone a
 **Open.** Two copies that there was no time to read still count. To insist on them would be to read all that the box holds before any revocation, which may take hours. The scrub bounds how long rot goes unseen.
 
 **Test.** `TestACopyThatTheLedgerHasYetToNameCanBeALastOne` and `TestACopyIsALastOneIfBothOthersHaveRottedUnseen` in `internal/custody/repair`, which fail without the fix.
+`TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem` is expected to fail.
 
 **Cost.** A revocation looks each record up once more, and may take 6 s longer, and one more question to the holders. `--force` asks nobody, as before.

@@ -5,6 +5,7 @@
 **Showed.** A site behind 2 Mbit/s had two copies of each of 64 clips of 1 MB. The box with the third came back empty, and three others were idle.
 Seven clips were still short after 720 s and 178 MB, where the link needs 256 s. With 20 clips and 1 Mbit/s, three were short after 301 s, where it needs 160.
 With no stand-ins to ask, those 20 took 176 s. No byte was lost.
+A second check of the 20 ended after 298 s and 36 MB, and after 295 s with [the slots for each kind of copy](refill-starves-its-own-mending.md). So it does end sometimes, and those slots make no difference.
 
 **Cause.** Known in part. An asker can't tell a thin link from a lie, so after a minute it asks a stand-in as well. Up to four boxes then fetch each version over the one link.
 By reading, and not traced: a box whose requests wait behind the others' takes that for silence, and drops its transfers. What it had asked for still crosses the link.

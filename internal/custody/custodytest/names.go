@@ -88,7 +88,7 @@ func (l *Log) rename(n catalog.Naming) {
 		return box != "" && !enrolled
 	}
 	rec, allowed := n.Apply(before, object.Version(len(l.changes)+1), isTrusted, isRemoved)
-	if found && !allowed && n.MaySecond(before, isTrusted) { // its entry still has the leader's lineages
+	if found && !allowed && (n.MaySecond(before, isTrusted) || n.AsksToRove(before)) { // its entry still has the leader's lineages
 		rec = before
 		allowed = true
 	}
@@ -116,7 +116,7 @@ func (v *view) Sponsor(version object.Version, box roster.Box, consent ledger.Co
 	n := catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box}
 	rec, _ := v.Lookup(version)
 	isSilent := func(name roster.Box) bool { return v.net.Link(name).Suspect } // as the leader would find
-	usurps := n.AsksToRove(rec) && !isSilent(rec.Rover())
+	usurps := n.AsksToRove(rec) && n.Changes(rec, false) && !isSilent(rec.Rover())
 	if v.HasLeader() && string(consent.Signature) == string(box) && !usurps && !n.Crowds(rec, v.Roster(), isSilent) {
 		v.log.rename(n)
 	}

@@ -330,6 +330,38 @@ func TestALastHolderDoesNotCountWhomItsStandInHasNamed(t *testing.T) {
 	}
 }
 
+// The last holder chose a stolen box by chance, and then an honest one. It has since been revoked.
+func TestAHolderDoesNotCountWhomItsFellowStandInHasNamed(t *testing.T) {
+	var honest []roster.Box
+	amongOrdinary(t, 12, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record) {
+		others := n.Names(rec.Holders...)
+		stolen := others[:2]
+		for _, box := range stolen {
+			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+		}
+		n.Crash(rec.Holders[1])
+		n.Crash(rec.Holders[2])
+		n.Sponsor(rec, rec.Holders[0], stolen[0])
+		n.Sponsor(rec, rec.Holders[0], others[2])
+		time.Sleep(time.Second)
+		n.Order(rec.Holders[0], others[2], rec)
+		time.Sleep(deadline)
+		n.Crash(rec.Holders[0])
+		n.Log.Edit(func(members []roster.Member) []roster.Member {
+			for i := range members {
+				members[i].Draining = members[i].Box == stolen[1] // so that it is not chosen by chance
+			}
+			return slices.DeleteFunc(members, func(m roster.Member) bool { return m.Box == rec.Holders[0] })
+		})
+		n.Sponsor(rec, stolen[0], stolen[1])
+		time.Sleep(5 * deadline)
+		honest = without(n.Holding(rec), slices.Concat(stolen, rec.Holders)...)
+	})
+	if len(honest) < custody.FloorBoxes-1 {
+		t.Errorf("the only real copy is on %v", honest)
+	}
+}
+
 // This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.
 func TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy(t *testing.T) {
 	replaced := false

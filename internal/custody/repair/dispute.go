@@ -23,14 +23,14 @@ func (rp *Repairer) betterByLot(s custody.Situation, staying []roster.Member) []
 }
 
 // pressDispute moves this box's disputed copy, if it may have somewhere better to go. Otherwise its rival must move, and may not know:
-// one that was named while it ran a build from before lineages has none. So this box asks for its senior's name, which the record has.
+// one that was named while it ran a build from before lineages has none. So this box asks to be the rover, which no junior may be made.
 // That changes nothing, but its entry brings every box the leader's lineages.
-func (rp *Repairer) pressDispute(ctx context.Context, h *holding, s custody.Situation, plan custody.Plan) outcome {
+func (rp *Repairer) pressDispute(h *holding, s custody.Situation, plan custody.Plan) outcome {
 	if len(s.Lot(rp.cfg.Ledger.Roster(), plan.Staying)) > 0 {
 		rp.yield(h)
 		return failed
 	}
-	_ = rp.sponsor(ctx, h.version, s.Lineages.Of(s.Self), custody.WholeDiskPercent) // it is asked for again while the dispute lasts
+	rp.AskToRove(h.version) // it is asked for again while the dispute lasts
 	return stuck
 }
 

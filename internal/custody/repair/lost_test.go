@@ -3,6 +3,7 @@ package repair_test
 import (
 	"slices"
 	"syscall"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,6 +147,42 @@ func TestACopyIsALastOneIfBothOthersHaveRottedUnseen(t *testing.T) {
 			t.Errorf("it has %d last copies: %v", last, err)
 		}
 	})
+}
+
+// This is expected to fail: see journal/bugs/revoke-overlooks-last-copies.md.
+func TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem(t *testing.T) {
+	last := 0
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		const slowRead = 3 * time.Second
+		records := n.Publish(4, 2000)
+		rotten := records[len(records)-1]
+		time.Sleep(deadline)
+		n.Crash("s0-0")
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for _, box := range []roster.Box{"s1-0", "s2-0"} {
+			disk := n.Box(box).Disk
+			disk.Rot(custodytest.Path(rotten), 5)
+			release := disk.Hang(custodytest.Path(records[0]))
+			reads.Go(func() {
+				for _, next := range records[1:] {
+					time.Sleep(slowRead)
+					releaseLast := release
+					release = disk.Hang(custodytest.Path(next))
+					releaseLast()
+				}
+				release()
+			})
+		}
+		var err error
+		last, err = n.Box("s1-0").Repairer.LastCopies(t.Context(), "s0-0")
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	if last == 0 {
+		t.Skip("known bug: revoke-overlooks-last-copies: two copies that nobody has read were counted")
+	}
 }
 
 func TestACopyThatTheLedgerHasYetToNameCanBeALastOne(t *testing.T) {

@@ -221,7 +221,7 @@ func (rp *Repairer) reconcile(ctx context.Context, t *turn) outcome {
 	switch plan.Action {
 	case custody.Rest:
 		if s.IsDisputed(plan) {
-			return rp.pressDispute(ctx, h, s, plan)
+			return rp.pressDispute(h, s, plan)
 		}
 		if len(s.Reports) > custody.FloorBoxes || !rp.namesAgree(h) {
 			return failed // one that didn't vouch just now may soon, and won't say so; and a request for a name may be lost

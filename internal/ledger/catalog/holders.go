@@ -45,6 +45,20 @@ type Marking struct {
 	Drawn   []roster.Box
 }
 
+// MarkingOf is the leader's word for a record. A box that has left the roster stays named until the next naming, but leaves its mark at once.
+func MarkingOf(r object.Record, members *roster.Roster) Marking {
+	present := object.Record{Holders: enrolled(r.Holders, members)}
+	present.Drawn = markedAmong(present.Holders, r.MayBeDrawn(), r.Lineages)
+	return Marking{Version: r.Version, NamedAt: r.NamedAt, Names: len(r.Holders), Drawn: present.MayBeDrawn()}
+}
+
+func enrolled(names []roster.Box, members *roster.Roster) []roster.Box {
+	return slices.DeleteFunc(slices.Clone(names), func(name roster.Box) bool {
+		_, found := members.Lookup(name)
+		return !found
+	})
+}
+
 // AsksToRove reports whether the naming is a holder's request to be the rover. That changes no name, so an earlier build passes over it.
 func (n Naming) AsksToRove(r object.Record) bool {
 	return n.Box == n.Sponsor && slices.Contains(r.Holders, n.Box)
@@ -62,7 +76,7 @@ func (n Naming) Changes(r object.Record, sponsorIsTrusted bool) bool {
 	}
 	if n.AsksToRove(r) {
 		kin := len(r.Lineages.Sharing(r.Holders, r.Rover())) + len(r.Lineages.Sharing(r.Holders, n.Box))
-		return r.MayRelieveRover(n.Box) && kin < MaxPerLineage // or the lineage would have no room for a move
+		return r.MayRelieveRover(n.Box) && (r.IsBelowRover(n.Box) || kin < MaxPerLineage) // a lineage keeps room for a move
 	}
 	seconds := r.Lineages.Branch(n.Sponsor, n.Box) != n.Box
 	return n.isSponsored(r, sponsorIsTrusted) && (!named || seconds)
@@ -89,10 +103,7 @@ func (n Naming) Crowds(r object.Record, members *roster.Roster, isSilent func(ro
 	if n.Resigns() || slices.Contains(r.Holders, n.Box) || box.Trusted || sponsor.Trusted {
 		return false
 	}
-	names := slices.DeleteFunc(slices.Clone(r.Holders), func(name roster.Box) bool {
-		_, enrolled := members.Lookup(name)
-		return !enrolled
-	})
+	names := enrolled(r.Holders, members)
 	kin := r.Lineages.Sharing(names, n.Sponsor)
 	needsRoom := func(name roster.Box) bool { return !slices.Contains(kin, name) && !isSilent(name) }
 	return len(kin) >= MaxPerLineage && (len(names) >= MaxHolders-1 || slices.ContainsFunc(names, needsRoom))
@@ -113,6 +124,8 @@ func (n Naming) Apply(r object.Record, at object.Version, isTrusted, isRemoved f
 	switch {
 	case n.AsksToRove(r) && standsAlone(r.Rover()):
 		marked[len(marked)-1] = n.Box
+	case n.AsksToRove(r) && r.IsBelowRover(n.Box):
+		marked = append(marked, n.Box)
 	case n.AsksToRove(r):
 		after.Lineages = r.Lineages.Under(r.Holders, n.Box, r.Rover())
 		marked = append(marked, n.Box)

@@ -58,7 +58,7 @@ func TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt(t *testing.T) {
 	}{
 		"a chain is one lineage":         {[]Naming{named("x", "a"), named("y", "x")}, "a b c x:a y:a"},
 		"it can't second its own":        {[]Naming{named("x", "a"), named("y", "a"), named("y", "x")}, "a b c x:a y:a"},
-		"it outlasts its senior":         {[]Naming{named("x", "a"), named("y", "a"), resigns("a"), named("a", "y")}, "b c x y:x a:x"},
+		"it outlasts its senior":         {[]Naming{named("x", "a"), named("y", "a"), resigns("a"), named("a", "y")}, "b c x:/y y:/y a:/y"},
 		"a move leaves no junior":        {[]Naming{named("x", "a"), resigns("a")}, "b c x"},
 		"a second sponsor frees a name":  {[]Naming{named("x", "a"), named("x", "b")}, "a b c x"},
 		"but not those it may have made": {[]Naming{named("x", "a"), named("y", "x"), named("x", "b"), named("x", "b")}, "a b c x y:x"},
@@ -119,7 +119,8 @@ func TestAStandInRelievesARoverOnlyByCountingAsOneWithIt(t *testing.T) {
 		"the rover can't second it":      {[][]Naming{relieves("d"), named("x", "d"), named("x", "c")}, "a b c d:c x:c", "d"},
 		"but another holder can":         {[][]Naming{relieves("d"), named("d", "a")}, "a b c d", "c"},
 		"a junior can't change lineage":  {[][]Naming{named("d", "a"), named("d", "d")}, "a b c d:a", "c"},
-		"nor can an older name":          {[][]Naming{named("a", "a")}, "a b c", "c"},
+		"the rover's own stays as it is": {[][]Naming{named("d", "c"), named("e", "d"), named("e", "e")}, "a b c d:c e:c", "e"},
+		"an older name may not ask":      {[][]Naming{named("a", "a")}, "a b c", "c"},
 		"a trusted rover needs no watch": {[][]Naming{moves("c", "trusted"), relieves("d")}, "a b trusted d", "d"},
 		"room is kept for a move": {
 			[][]Naming{relieves("d"), relieves("e"), relieves("f"), relieves("g"), relieves("h")}, "a b c d:c e:c f:c g:c h", "g",

@@ -30,9 +30,10 @@ func (d *draft) has(n catalog.Naming) bool { return slices.Contains(d.command.Na
 func (d *draft) repeat(v object.Version) object.Record {
 	rec, inEntry := d.record(v)
 	if !inEntry {
-		rec.Drawn = rec.MayBeDrawn()
+		marking := catalog.MarkingOf(rec, d.catalog.Roster())
+		rec.Drawn = marking.Drawn
 		d.command.Kinships = append(d.command.Kinships, catalog.Kinship{Version: v, NamedAt: rec.NamedAt, Lineages: rec.Lineages})
-		d.command.Markings = append(d.command.Markings, catalog.Marking{Version: v, NamedAt: rec.NamedAt, Names: len(rec.Holders), Drawn: rec.Drawn})
+		d.command.Markings = append(d.command.Markings, marking)
 		d.records[v] = rec
 	}
 	return rec

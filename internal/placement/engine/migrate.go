@@ -109,7 +109,7 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	if e.self.Trusted || nearest.Site == e.self.Site {
 		return
 	}
-	for _, rover := range placement.Rovers(rec, e.isInReach) { // the holders know better than this box which of them are dead
+	for _, rover := range placement.Rovers(rec, e.Catalog.Roster(), e.isInReach) { // the holders know better than this box which of them are dead
 		if rover != nearest.Box {
 			e.Net.Send(rover, notice)
 		}
@@ -169,7 +169,8 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 
 // mayComeToRove reports whether this box is the rover, or has cause to ask to be.
 func (e *Engine) mayComeToRove(rec object.Record) bool {
-	return !rec.KnowsDrawn() || slices.Index(placement.Rovers(rec, e.isInReach), e.self.Box) == 0
+	members := e.Catalog.Roster()
+	return !placement.KnowsRover(rec, members) || slices.Index(placement.Rovers(rec, members, e.isInReach), e.self.Box) == 0
 }
 
 // moveFloors has custody hand floor copies on.

@@ -160,6 +160,36 @@ func TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder(t *testing.T) {
 	})
 }
 
+// The rover has died, or has been drained and removed, before its resignation was recorded.
+func TestDemandDrawsTheSuccessorOfARoverThatNeverResigned(t *testing.T) {
+	for _, rover := range []roster.Box{"c0", "removed"} {
+		t.Run(string(rover), func(t *testing.T) {
+			scenario(t, brisk(6, 2), func(r *rig) {
+				menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
+				menu.Holders = []roster.Box{"a0", "b0", rover}
+				r.record(&menu, catalog.Naming{Box: "d0", Sponsor: rover})
+				r.world.Kill("c0")
+				r.demand("f1", menu.Name, 30*time.Second)
+				if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
+					t.Errorf("moves: %v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestDemandDrawsAFloorCopyOnceTheRoverHasBeenRevoked(t *testing.T) {
+	scenario(t, brisk(6, 2), func(r *rig) {
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
+		menu.Holders = []roster.Box{"a0", "b0", "revoked"}
+		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
+		r.demand("f1", menu.Name, 30*time.Second)
+		if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
+			t.Errorf("moves: %v", got)
+		}
+	})
+}
+
 // The record was renamed while these boxes ran a build that keeps no marks.
 func TestHoldersThatDoNotKnowTheRoverAskBeforeAnyCopyMoves(t *testing.T) {
 	scenario(t, brisk(6, 2), func(r *rig) {

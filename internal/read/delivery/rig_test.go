@@ -346,7 +346,12 @@ func (r *rig) Holders(v object.Version) []roster.Box {
 	return rec.Holders
 }
 
-func (r *rig) FloorHolders(rec object.Record) []roster.Box { return r.Holders(rec.Version) }
+func (r *rig) FloorHolders(rec object.Record) []roster.Box {
+	return slices.DeleteFunc(slices.Clone(r.Holders(rec.Version)), func(box roster.Box) bool {
+		_, enrolled := r.Roster().Lookup(box)
+		return !enrolled
+	})
+}
 
 // name has the ledger name other holders of a version than those that were given it.
 func (r *rig) name(rec object.Record, holders ...roster.Box) {
@@ -377,7 +382,7 @@ type custodyAt struct {
 // AskToRove does what the leader would.
 func (c custodyAt) AskToRove(v object.Version) {
 	rec, _ := c.Lookup(v)
-	rec.Drawn = rec.MayBeDrawn()
+	rec.Drawn = catalog.MarkingOf(rec, c.Roster()).Drawn
 	c.rewrite(rec)
 	if c.boxes[c.box].Engine.Net.Link(rec.Rover()).Suspect {
 		c.record(&rec, catalog.Naming{Box: c.box, Sponsor: c.box})
