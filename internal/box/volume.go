@@ -89,6 +89,15 @@ func (v *volume) List(dir string) ([]string, error) {
 	return names, cmp.Or(v.checkInPlace(), err)
 }
 
+// Stat implements store.Disk.
+func (v *volume) Stat(path string) (store.Stamp, error) {
+	stamp, err := v.Dir.Stat(path)
+	if err != nil {
+		return stamp, cmp.Or(v.checkInPlace(), err)
+	}
+	return stamp, nil
+}
+
 // Available implements store.Disk.
 func (v *volume) Available() (int64, error) {
 	bytes, err := v.Dir.Available()

@@ -30,7 +30,8 @@ func TestAFolderThatStandsInForTheVolumeIsNotBelieved(t *testing.T) {
 	v, _ := displacedVolume(t)
 	_, listErr := v.List("in-doubt")
 	_, roomErr := v.Available()
-	for asked, err := range map[string]error{"a listing": listErr, "the room": roomErr, "a rename": v.Rename("released", "kept")} {
+	_, statErr := v.Stat("released")
+	for asked, err := range map[string]error{"a listing": listErr, "a look": statErr, "the room": roomErr, "a rename": v.Rename("released", "kept")} {
 		if !errors.Is(err, errDisplaced) {
 			t.Errorf("%s gave %v", asked, err)
 		}

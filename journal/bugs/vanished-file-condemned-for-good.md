@@ -8,7 +8,7 @@ until the box restarted, even where they were the last.
 **Cause.** The store took a missing file for a corrupt one, and never read a corrupt one again.
 
 **Fix.** A missing file is only unreadable, like one that gives any other error, so the scrub tries it again. If its charge takes the room
-that its replacement needs, it is given up as a corrupt one is: once another holder has re-read its own.
+that its replacement needs, it was at first given up as a corrupt one is. That [deleted intact copies](unmounted-full-box-deletes-its-copies.md), and it now only gives its room back.
 
 **Test.** `TestALastCopyThatWasOutOfSightCountsAgain` in `internal/custody/repair` fails without the fix. The test after it fails with only the first half.
 

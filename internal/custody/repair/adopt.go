@@ -240,11 +240,8 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	}
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
 	noRoom := err != nil && object.AsRefusal(err).Reason == object.NoRoom
-	if noRoom && rp.mayDropCorruptCopy(ctx, rec, from) {
-		err = rp.remove(rec)
-		if err == nil {
-			stage, err = rp.cfg.Floor.Stage(rec.Size)
-		}
+	if noRoom && rp.freeRoomOfBadCopy(ctx, rec, from) {
+		stage, err = rp.cfg.Floor.Stage(rec.Size)
 	}
 	if err != nil {
 		return err
@@ -276,11 +273,16 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	return nil
 }
 
+// freeRoomOfBadCopy reports whether this box's own copy has made room for its replacement.
+func (rp *Repairer) freeRoomOfBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
+	return rp.cfg.Floor.UnchargeIfMissing(rec) || rp.mayDropCorruptCopy(ctx, rec, sources) && rp.remove(rec) == nil
+}
+
 // mayDropCorruptCopy reports whether this box's copy may go before its replacement has come. One that is only unreadable
-// never may, since it could be the last that is intact. One that is corrupt may still have chunks that nobody else
-// has, and one that is missing may come back, so it goes only when one of the sources has just re-read all of its own.
+// or missing never may, since it could be the last that is intact. One that is corrupt may still have chunks that
+// nobody else has, so it goes only when one of the sources has just re-read all of its own.
 func (rp *Repairer) mayDropCorruptCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
-	if !rp.cfg.Floor.Corrupt(rec) && !rp.cfg.Floor.Missing(rec) {
+	if !rp.cfg.Floor.Corrupt(rec) {
 		return false
 	}
 	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}

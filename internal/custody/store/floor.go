@@ -204,14 +204,20 @@ func (f *Floor) Corrupt(rec object.Record) bool {
 	return c != nil && c.rotten.Load()
 }
 
-// Missing reports whether the box is charged for a copy whose file is not there just now.
-func (f *Floor) Missing(rec object.Record) bool {
+// UnchargeIfMissing gives back the room of a copy whose file is not there just now, and reports whether it did.
+// The file may only be out of sight, so it is neither removed nor forgotten. It is charged again if it comes back.
+func (f *Floor) UnchargeIfMissing(rec object.Record) bool {
 	c := f.find(rec.Upload)
 	if c == nil {
 		return false
 	}
+	bytes := c.bytes.Load()
 	_, err := f.disk.Stat(c.path())
-	return errors.Is(err, fs.ErrNotExist)
+	if !errors.Is(err, fs.ErrNotExist) || bytes <= 0 || !c.bytes.CompareAndSwap(bytes, 0) {
+		return false
+	}
+	f.budget.ReleaseFloor(bytes)
+	return true
 }
 
 // Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.

@@ -101,6 +101,9 @@ func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
 		return nil, f.condemnIfAtFault(rec, c, err)
 	}
 	c.remember(stamp, hashes, rec.Root)
+	if bytes := f.budget.Footprint(rec.Size); c.bytes.CompareAndSwap(0, bytes) { // see UnchargeIfMissing
+		f.budget.addFloor(bytes)
+	}
 	c.unreadable.Store(false)
 	return hashes, nil
 }
