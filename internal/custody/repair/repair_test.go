@@ -283,6 +283,20 @@ func TestTheSmallSideOfACutDoesNotFillItsDisks(t *testing.T) {
 	})
 }
 
+func TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		stage, err := n.Box(n.Names(rec.Holders...)[0]).Floor.Stage(roomy / 100 * 95)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stage.Discard()
+		n.Crash(rec.Holders[0])
+		time.Sleep(2 * deadline)
+		expectCopies(t, n, rec, 3, rec.Holders[0])
+	})
+}
+
 func TestARevokedBoxIsReplacedWithNoGrace(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)

@@ -56,24 +56,24 @@ func (s Situation) IsUrgent(p Plan) bool { return len(p.Vouching) < FloorBoxes-1
 const (
 	// WholeDiskPercent is for a copy that is needed for certain.
 	WholeDiskPercent = 100
-	// lastCopyFillPercent is for replacing a silent holder when one copy is left.
-	lastCopyFillPercent = 99
-	// speculativeFillPercent is for replacing any other silent holder.
+	// pressingFillPercent is for replacing a silent holder when at most one copy is left, or no emptier box has been found.
+	pressingFillPercent = 99
+	// speculativeFillPercent is for the first tries at replacing any other silent holder.
 	speculativeFillPercent = 90
 	// MinorityFillPercent applies if either the repairer or the recruit is in the minority.
 	MinorityFillPercent = 50
 )
 
-// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative
-// copy mustn't leave publishes no room, least of all on the small side of a cut.
+// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative copy should leave publishes
+// room, and on the small side of a cut it must. Elsewhere an acknowledged version comes first, once the other holders have had their turns.
 func (s Situation) FillPercent(p Plan) int {
 	switch {
 	case p.Action != Replace:
 		return WholeDiskPercent
 	case s.InMinority:
 		return MinorityFillPercent
-	case len(p.Vouching) >= FloorBoxes-1:
+	case len(p.Vouching) >= FloorBoxes-1 && s.Short < turns*turnLength:
 		return speculativeFillPercent
 	}
-	return lastCopyFillPercent
+	return pressingFillPercent
 }

@@ -1,0 +1,14 @@
+# dead-holder-never-replaced-above-90-percent: with the other disks over 90% full, a dead holder was never replaced
+
+**Found by** an independent check.
+
+**Showed.** Three boxes had 91 of 100 MB, and a fourth died. Its 30 versions of 3 KB still had two copies after 150 s, while a new publish of 3 MB got 201.
+
+**Cause.** A stand-in for a silent holder stopped at 90%, to leave publishes room. That held for as long as the holder was silent and not revoked.
+
+**Fix.** That limit holds for the first 20 s of a repair, so that an emptier box is still preferred. It is then 99%, as for a last copy. So is that for making a floor from a demand copy.
+
+**Test.** `TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull` in `internal/custody/repair` fails without the fix.
+
+**Cost.** In a nearly full network, a long silence can now take room that publishes would have had, until the silent box returns. The last 1% is still kept for copies that are known to be lost,
+and the small side of a cut still stops at half full.
