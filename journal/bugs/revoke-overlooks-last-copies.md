@@ -9,7 +9,8 @@ Either way the box was found to have no last copy, so `revoke` would have gone a
 
 **Fix.** It looks at the copies that the box has announced too. Where two or more would be left, their holders read them for up to 5 s, and are then asked again about any that none vouched for.
 
-**Open.** Two copies that there was no time to read still count. To insist on them would be to read all that the box holds before any revocation, which may take hours. The scrub bounds how long rot goes unseen.
+**Open.** Two copies that there was no time to read still count. It was tried to count only those that were read. With slow disks, all four versions of a healthy box were then taken for last copies.
+So any large box would need `--force`, which checks nothing. To wait would be to read all that the box holds before any revocation, which may take hours. The scrub bounds how long rot goes unseen.
 
 **Test.** `TestACopyThatTheLedgerHasYetToNameCanBeALastOne` and `TestACopyIsALastOneIfBothOthersHaveRottedUnseen` in `internal/custody/repair`, which fail without the fix.
 `TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem` is expected to fail.

@@ -11,7 +11,8 @@ dies and is not replaced, which leaves one real copy.
 A trusted holder's site-mate still stands in for it, and a box that is drained still hands on to its own.
 
 **Open.** In a network of just three sites, the missing holder's is still chosen. No other choice is safer there: whichever site gives the stand-in then has two of the four names,
-and may be the stolen one. To count one box of each site was weighed and not tried. It would keep four copies of versions that are rightly in two sites, as where one site has most of the disk.
+and may be the stolen one. It was tried to count a stand-in as one with an ordinary site-mate. That passes the test below. But when one of three honest sites died, a version then stayed on four boxes, in three runs of three.
+The record looks the same in both cases: one dead name, and a stand-in beside a live one. Nor would it last, since a name no longer shows as a stand-in once the dead box has been revoked. It was dropped.
 
 **Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` is expected to fail.
 
