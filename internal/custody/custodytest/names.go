@@ -97,6 +97,15 @@ func (l *Log) rename(n catalog.Naming) {
 	}
 }
 
+// repeat makes an entry that has only the leader's lineages and marks.
+func (l *Log) repeat(v object.Version) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if rec, found := l.presentLocked(v); found {
+		l.changes = append(l.changes, ledger.Change{Renamed: rec})
+	}
+}
+
 func (v *view) FloorHolders(rec object.Record) []roster.Box {
 	present, _ := v.Lookup(rec.Version)
 	return slices.Concat(present.Holders, v.log.Announcers(rec))
@@ -116,8 +125,11 @@ func (v *view) Sponsor(version object.Version, box roster.Box, consent ledger.Co
 	n := catalog.Naming{Version: version, Box: box, Sponsor: v.net.Self().Box}
 	rec, _ := v.Lookup(version)
 	isSilent := func(name roster.Box) bool { return v.net.Link(name).Suspect } // as the leader would find
-	usurps := n.AsksToRove(rec) && n.Changes(rec, false) && !isSilent(rec.Rover())
-	if v.HasLeader() && string(consent.Signature) == string(box) && !usurps && !n.Crowds(rec, v.Roster(), isSilent) {
+	switch {
+	case !v.HasLeader() || string(consent.Signature) != string(box) || n.Crowds(rec, v.Roster(), isSilent):
+	case n.AsksToRove(rec) && !isSilent(rec.Rover()):
+		v.log.repeat(version)
+	default:
 		v.log.rename(n)
 	}
 }

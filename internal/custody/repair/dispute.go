@@ -23,8 +23,8 @@ func (rp *Repairer) betterByLot(s custody.Situation, staying []roster.Member) []
 }
 
 // pressDispute moves this box's disputed copy, if it may have somewhere better to go. Otherwise its rival must move, and may not know:
-// one that was named while it ran a build from before lineages has none. So this box asks to be the rover, which no junior may be made.
-// That changes nothing, but its entry brings every box the leader's lineages.
+// one that was named while it ran a build from before lineages has none. So this box asks to be the rover.
+// That is seldom granted, but its entry brings every box the leader's lineages.
 func (rp *Repairer) pressDispute(h *holding, s custody.Situation, plan custody.Plan) outcome {
 	if len(s.Lot(rp.cfg.Ledger.Roster(), plan.Staying)) > 0 {
 		rp.yield(h)

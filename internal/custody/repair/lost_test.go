@@ -2,8 +2,8 @@ package repair_test
 
 import (
 	"slices"
-	"syscall"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 

@@ -113,17 +113,17 @@ func TestAStandInRelievesARoverOnlyByCountingAsOneWithIt(t *testing.T) {
 		want    string
 		rover   roster.Box
 	}{
-		"it becomes its junior":          {[][]Naming{relieves("d")}, "a b c d:c", "d"},
-		"as does whoever draws it":       {[][]Naming{relieves("d"), moves("d", "x")}, "a b c x:c", "x"},
-		"also from a trusted box":        {[][]Naming{relieves("trusted"), moves("trusted", "x")}, "a b c x:c", "x"},
-		"the rover can't second it":      {[][]Naming{relieves("d"), named("x", "d"), named("x", "c")}, "a b c d:c x:c", "d"},
-		"but another holder can":         {[][]Naming{relieves("d"), named("d", "a")}, "a b c d", "c"},
-		"a junior can't change lineage":  {[][]Naming{named("d", "a"), named("d", "d")}, "a b c d:a", "c"},
-		"the rover's own stays as it is": {[][]Naming{named("d", "c"), named("e", "d"), named("e", "e")}, "a b c d:c e:c", "e"},
-		"an older name may not ask":      {[][]Naming{named("a", "a")}, "a b c", "c"},
-		"a trusted rover needs no watch": {[][]Naming{moves("c", "trusted"), relieves("d")}, "a b trusted d", "d"},
+		"it becomes its junior":          {namings: [][]Naming{relieves("d")}, want: "a b c d:c", rover: "d"},
+		"as does whoever draws it":       {namings: [][]Naming{relieves("d"), moves("d", "x")}, want: "a b c x:c", rover: "x"},
+		"also from a trusted box":        {namings: [][]Naming{relieves("trusted"), moves("trusted", "x")}, want: "a b c x:c", rover: "x"},
+		"the rover can't second it":      {namings: [][]Naming{relieves("d"), named("x", "d"), named("x", "c")}, want: "a b c d:c x:c", rover: "d"},
+		"but another holder can":         {namings: [][]Naming{relieves("d"), named("d", "a")}, want: "a b c d", rover: "c"},
+		"a junior can't change lineage":  {namings: [][]Naming{named("d", "a"), named("d", "d")}, want: "a b c d:a", rover: "c"},
+		"the rover's own stays as it is": {namings: [][]Naming{named("d", "c"), named("e", "d"), named("e", "e")}, want: "a b c d:c e:c", rover: "e"},
+		"an older name may not ask":      {namings: [][]Naming{named("a", "a")}, want: "a b c", rover: "c"},
+		"a trusted rover needs no watch": {namings: [][]Naming{moves("c", "trusted"), relieves("d")}, want: "a b trusted d", rover: "d"},
 		"room is kept for a move": {
-			[][]Naming{relieves("d"), relieves("e"), relieves("f"), relieves("g"), relieves("h")}, "a b c d:c e:c f:c g:c h", "g",
+			namings: [][]Naming{relieves("d"), relieves("e"), relieves("f"), relieves("g"), relieves("h")}, want: "a b c d:c e:c f:c g:c h", rover: "g",
 		},
 	} {
 		r := object.Record{Holders: []roster.Box{"a", "b", "c"}}
