@@ -23,6 +23,8 @@ type Client interface {
 	Peer() Peer
 	// IsStream reports whether the connection's requests are handled at once, as in HTTP/2, so that none lies behind another.
 	IsStream() bool
+	// IsFirst reports whether no request has been answered on the connection before this one.
+	IsFirst() bool
 }
 
 // A Peer is a client's connection. Requests that share one have equal Peers.
@@ -57,6 +59,7 @@ func (unknownClient) Unvouch()                             {}
 func (unknownClient) Kept() context.Context                { return context.Background() }
 func (c unknownClient) Peer() Peer                         { return c }
 func (unknownClient) IsStream() bool                       { return false }
+func (unknownClient) IsFirst() bool                        { return true }
 func (unknownClient) HungUp() bool                         { return false }
 func (unknownClient) SinceData() time.Duration             { return 0 }
 func (unknownClient) ParkedBytes() int                     { return 0 }

@@ -14,7 +14,7 @@ writes wait for that place. And a port remembers its last 16,384 commits, so a w
 a later one of its token.
 
 **Open.** The last write sent now ends as the newest, but an earlier one may never become a version, and its client doesn't hear
-that. This is so if its name first comes up deep in the backlog, where the box can't see it, or if a later write that was already
+that. This is so if its name first comes up deep in the backlog, where the box can't see it, or [only after 20 s of other requests](half-closed-download-holds-a-name.md), or if a later write that was already
 let in has waited 20 s: of 400 on one connection and one on the next, 118 became versions. The box would have to read the whole backlog ahead, or have every write wait for every closed connection
 of its token, whatever the name. Neither was tried.
 

@@ -14,13 +14,14 @@ const parkedBytes = 11 << 10
 // A Sender is the client of one connection at a port that parks requests.
 type Sender struct {
 	api.Client
-	hasLeft    bool
-	arrived    time.Time
-	sent       time.Time
-	connection context.Context
-	hangUp     func()
-	wait       func()
-	kept       []api.Belonging
+	hasLeft       bool
+	hasBeenServed bool
+	arrived       time.Time
+	sent          time.Time
+	connection    context.Context
+	hangUp        func()
+	wait          func()
+	kept          []api.Belonging
 }
 
 // Send begins a request. As at a real port, a client that hasLeft shows only to one who looks at its Peer.
@@ -36,6 +37,7 @@ func (s *Sender) Handle(handlers ...func(context.Context)) {
 	for _, handler := range handlers {
 		s.handleOne(handler)
 		s.arrived = time.Now()
+		s.hasBeenServed = true
 		s.wait = nil
 		s.kept = nil
 	}
@@ -83,6 +85,9 @@ func (*Sender) ParkedBytes() int { return parkedBytes }
 
 // Arrived implements api.Client.
 func (s *Sender) Arrived() time.Time { return s.arrived }
+
+// IsFirst implements api.Client.
+func (s *Sender) IsFirst() bool { return !s.hasBeenServed }
 
 // Kept implements api.Client.
 func (s *Sender) Kept() context.Context { return s.connection }

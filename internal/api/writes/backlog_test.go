@@ -119,3 +119,76 @@ func TestTheFirstWriteOfABacklogDoesNotReplaceALaterOne(t *testing.T) {
 		p.expect(t, 0, 1)
 	})
 }
+
+// download is a request that keeps its connection's later ones unread for a while.
+func download(while time.Duration) func(context.Context) {
+	return func(context.Context) { time.Sleep(while) }
+}
+
+func TestAWriteBehindADownloadDoesNotReplaceALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		sender := apitest.Send(true)
+		p.writing.Go(func() {
+			sender.Handle(download(time.Minute), p.handler(encoder, "b/k", short, true, p.publish("b/k", 0)))
+		})
+		time.Sleep(time.Second)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 1))
+		p.expect(t, 1)
+	})
+}
+
+func TestADownloadInABacklogHoldsANameOnlyForPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		first := p.handler(encoder, "b/k", short, true, p.publish("b/k", 0))
+		second := p.handler(encoder, "b/k", short, true, p.publish("b/k", 1))
+		sender := apitest.Send(true)
+		p.writing.Go(func() { sender.Handle(first, download(2*patience), second) })
+		time.Sleep(time.Second)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 2))
+		p.expect(t, 0, 2)
+	})
+}
+
+func TestAWriteBehindADownloadIsNotOutdatedByItsOwnConnectionsEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		c := newConnection()
+		first := p.handler(encoder, "b/k", short, false, p.publish("b/k", 0))
+		second := p.handler(encoder, "b/k", short, false, p.publish("b/k", 1))
+		p.writing.Go(func() { c.handle(first, download(time.Minute), second) })
+		time.Sleep(time.Second)
+		c.hungUp.Store(true)
+		p.expect(t, 0, 1)
+	})
+}
+
+func TestAWriteOnAConnectionThatWasOpenedEarlyIsNotOutdatedByOneConfirmedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		early := apitest.Send(true)
+		time.Sleep(time.Second)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 0))
+		p.writing.Wait()
+		p.sendFrom(early, encoder, "b/k", short, true, p.publish("b/k", 1))
+		p.expect(t, 0, 1)
+	})
+}
+
+func TestAClientThatLeavesWhileItsWriteCommitsIsSeenByItsNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		c := newConnection()
+		first := p.handler(encoder, "b/k", short, false, func(turn *Turn) {
+			turn.Await()
+			time.Sleep(time.Second)
+			p.commit("b/k", 0)
+		})
+		p.writing.Go(func() { c.handle(first) })
+		time.Sleep(time.Millisecond)
+		c.hungUp.Store(true)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 1))
+		p.expect(t, 0, 1)
+	})
+}

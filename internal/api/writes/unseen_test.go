@@ -177,3 +177,70 @@ func TestATokenGoesOverItsShareByOneUploadAtMost(t *testing.T) {
 		p.writing.Wait()
 	})
 }
+
+// The gate's line is first come, first served, so the import's later uploads are let in before any write that is still outside.
+func TestRivalsStandInTheGatesLineTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		p.importFor(t, time.Second)
+		for i := range largeShare {
+			p.send(encoder, "b/k", chunked, false, p.publish("b/k", i))
+		}
+		for range 2 * largeShare {
+			p.send(encoder, "b/import", chunked, false, func(*Turn) { time.Sleep(time.Minute) })
+		}
+		time.Sleep(patience)
+		p.mu.Lock()
+		if got := len(p.committed["b/k"]); got != largeShare {
+			t.Errorf("%d of %d went before the uploads that came after them", got, largeShare)
+		}
+		p.mu.Unlock()
+		p.writing.Wait()
+	})
+}
+
+func TestALongLineWhoseLeavingIsUnseenHoldsUpAnotherNameOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 10 * mostAtGate
+		p := newPort(roomyBytes)
+		p.importFor(t, time.Second)
+		for i := range count {
+			p.putUnseen(i, time.Millisecond)
+		}
+		p.put("b/other", 0, chunked)
+		time.Sleep(patience)
+		p.mu.Lock()
+		if len(p.committed["b/other"]) == 0 {
+			t.Error("another name's write waits behind the line")
+		}
+		p.mu.Unlock()
+		p.expectAllInOrder(t, count)
+	})
+}
+
+func TestRivalsWhoReachTheGateOutOfOrderAreNotLetInOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		var early []*apitest.Sender
+		for range largeShare {
+			early = append(early, apitest.Send(false))
+		}
+		time.Sleep(time.Millisecond)
+		for i := range largeShare {
+			p.send(encoder, "b/k", chunked, false, func(turn *Turn) {
+				time.Sleep(time.Second)
+				p.publish("b/k", i)(turn)
+			})
+		}
+		for i, sender := range early {
+			p.sendFrom(sender, encoder, "b/k", chunked, false, p.publish("b/k", largeShare+i))
+		}
+		time.Sleep(3 * time.Second)
+		p.mu.Lock()
+		if got := len(p.committed["b/k"]); got != 2*largeShare {
+			t.Errorf("only %d of %d have committed", got, 2*largeShare)
+		}
+		p.mu.Unlock()
+		p.writing.Wait()
+	})
+}

@@ -1,16 +1,16 @@
 // Package writes keeps in order the writes of one name from a client that doesn't wait for its answers.
 //
-// An encoder sends a playlist, closes the connection, and sends the next on a new one. Each must be
-// published, and the last sent must end as the newest, although the box works on them all at once. So two
-// writes of a name commit in the order of their arrival if the client of either has left. Rivals who
-// both wait for an answer are promised no order, and don't hold each other up.
+// An encoder sends a playlist, closes the connection, and sends the next on a new one. Each must be published, and the
+// last sent must end as the newest, although the box works on them all at once. Rivals who both wait for an answer are promised no order.
 //
-// A client's leaving can't be seen while it lies behind a body that the box hasn't read. So a write that was parked may
-// have left, for its token's later ones, until it is whole. And one that is seen to have left only after a later one of its
-// token has committed is refused, since it would undo that. The same goes for requests that lie behind others on a connection (backlog.go).
+// One rule makes that safe (outdated.go): a write whose client has left never commits after a later one of its name and token.
 //
-// No write is dropped to make room: a long line waits unread, outside the gate that shares out the port's memory, and so
-// holds up no other name. Only one that has stalled is ever overtaken, and only by a later one that has been saved.
+// All else is waiting, so that the rule seldom has to refuse anything (waiting.go). A write waits for the earlier ones of its name if
+// the client of either has left, or may have: that can't be seen while it lies behind a body that the box hasn't read. It gives each of them
+// patience, not counting the time for which the box itself keeps that one waiting. A long line waits unread, outside the gate that
+// shares out the port's memory, and so holds up no other name.
+//
+// Both go by when a write arrived, which may be long before the port comes to it (backlog.go).
 //
 // Nor does an encoder wait for a segment's answer before it sends the playlist that lists it. The playlist is
 // smaller and would be saved first, and a player skips a segment that is 404. So it waits for its folder's earlier writes.
@@ -32,12 +32,8 @@ import (
 const (
 	// settleTime lets a request on a connection that was accepted earlier reach its handler. Nobody is waiting for it.
 	settleTime = 100 * time.Millisecond
-	// patience is how long an earlier write that is still working may hold up a later one. It is half of what a staged upload is given to commit.
-	patience = 20 * time.Second
 	// recheckEvery is how soon a write in line notices that an earlier one has stalled.
 	recheckEvery = time.Second
-	// savedAhead is how many writes may stand before one that is being saved. That keeps the commits busy, and leaves each over a second.
-	savedAhead = 16
 	// segmentPatience is how long a playlist waits for other names. Any longer, and its players would stall in any case.
 	segmentPatience = 5 * time.Second
 )
@@ -58,21 +54,23 @@ type Turn struct {
 	arrived time.Time
 	// seen is when the port came to it. That is later than it arrived if it is of a backlog.
 	seen        time.Time
+	joined      time.Time
 	isOfBacklog bool
 	gone        chan struct{} // closed when it has ended
 	// Under the queue's lock.
 	client      context.Context // ends when the client leaves; nil while the request is parked
 	token       string          // known once it has come to the gate
 	left        bool
-	wasParked   bool
+	parked      time.Time // zero if it hasn't been
 	isWhole     bool      // its body has been read
 	isSaved     bool      // its time in which to commit is running
+	cameToGate  time.Time // when it took a place in the gate's own line
 	isOutdated  bool      // a later write of its token has committed
 	looked      time.Time // when peer was last asked
 	state       state
 	changed     chan struct{} // closed when the state next changes; made only if somebody waits for that
 	firstWaited time.Time     // when it first looked at the line, since it was let in
-	resumed     time.Time     // when it last stopped waiting
+	resumed     time.Time     // when it last stopped waiting or, if it is reserved, was last renewed
 }
 
 type state uint8
@@ -95,13 +93,13 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 		return t
 	}
 	from := api.ClientOf(client)
-	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), gone: make(chan struct{}), client: client}
+	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), joined: time.Now(), gone: make(chan struct{}), client: client}
 	if q.byName == nil {
 		q.byName = map[object.Name][]*Turn{}
 		q.backlogs = map[api.Peer]*backlog{}
 		q.commits = newCommits()
 	}
-	if b := q.backlogs[t.peer]; b != nil {
+	if b := q.finalBacklogLocked(from); b != nil {
 		t.arrived = b.arrived
 		t.isOfBacklog = true
 		t.left = true
@@ -129,7 +127,16 @@ func (t *Turn) WaitUnread(token string) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	t.token = token
+	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t.name, token, t.sentBy())
 	t.becomeLocked(unread)
+}
+
+// AtGate says that the write stands in the gate's own line, which keeps it ahead of later ones like it.
+func (t *Turn) AtGate() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.cameToGate = time.Now()
+	t.announceLocked()
 }
 
 // Behind is nil once the write is near enough to its turn to be given memory. Otherwise ask again when it is closed, or in a second.
@@ -186,24 +193,10 @@ func (t *Turn) Await() error {
 	return t.wait(0, committing)
 }
 
-// Committed says that the write has changed what its name holds.
-func (t *Turn) Committed() {
-	t.queue.mu.Lock()
-	defer t.queue.mu.Unlock()
-	turns := t.queue.byName[t.name]
-	for _, earlier := range turns[:slices.Index(turns, t)] {
-		earlier.isOutdated = earlier.isOutdated || earlier.token == t.token
-	}
-	t.queue.commits.note(t)
-}
-
 // settle is for a write that is whole, so that nothing hides its client's leaving.
 func (t *Turn) settle() {
 	t.queue.mu.Lock()
 	t.isWhole = true
-	if !t.left {
-		t.left = t.peer.HungUp() // the request's context ends a moment later, and the next write may be waiting to know
-	}
 	left := t.hasLeftLocked(time.Now())
 	t.queue.mu.Unlock()
 	if left {
@@ -253,7 +246,7 @@ func (t *Turn) advance(ahead int, next state) (change <-chan struct{}, err error
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	now := time.Now()
-	if t.isOutdated && t.hasLeftLocked(now) || t.isOfBacklog && t.mustGiveWayLocked(now) {
+	if t.isOutdated && t.hasLeftLocked(now) || t.mustGiveWayLocked(now) {
 		t.becomeLocked(ended)
 	}
 	t.isSaved = next == committing
@@ -271,62 +264,12 @@ func (t *Turn) advance(ahead int, next state) (change <-chan struct{}, err error
 	return obstacle.nextChangeLocked(), nil
 }
 
-// obstacleLocked gives an earlier write to wait for, unless no more than so many must go before t, and all of those have been let in.
-// One that is unread may stay so for longer than t, once saved, has in which to commit, and may need the memory that t would take.
-func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
-	if t.state == ended {
-		return nil
-	}
-	if t.firstWaited.IsZero() {
-		t.firstWaited = now
-	}
-	isToCommit := ahead == 0
-	turns := t.queue.byName[t.name]
-	for _, earlier := range slices.Backward(turns[:slices.Index(turns, t)]) {
-		if earlier.state == reserved {
-			if t.waitsForReservedLocked(earlier, now) {
-				return earlier
-			}
-			continue
-		}
-		isOwedOrder := earlier.state != ended && (t.hasLeftLocked(now) || earlier.hasLeftLocked(now))
-		hasStalled := earlier.state == working && min(now.Sub(earlier.resumed), now.Sub(t.firstWaited)) >= patience
-		mayBeOwedOrder := earlier.mayHaveLeftUnseenLocked(t.token) && (isToCommit || earlier.state == unread)
-		switch {
-		case !isOwedOrder && !mayBeOwedOrder:
-		case hasStalled && isToCommit && isOwedOrder:
-			earlier.becomeLocked(ended)
-		case hasStalled: // it may yet finish, and t may not
-		case ahead == 0 || earlier.state == unread:
-			return earlier
-		default:
-			ahead--
-		}
-	}
-	return nil
-}
-
-// overtakerLocked gives a later write that took t for a rival, and is committing. How that ends decides whether t may.
-func (t *Turn) overtakerLocked(now time.Time) *Turn {
-	turns := t.queue.byName[t.name]
-	for _, later := range turns[slices.Index(turns, t)+1:] {
-		if later.state == committing && later.token == t.token && t.hasLeftLocked(now) {
-			return later
-		}
-	}
-	return nil
-}
-
-// mayHaveLeftUnseenLocked reports whether the holder of a token may have sent all of this write, and gone on to its next.
-func (t *Turn) mayHaveLeftUnseenLocked(token string) bool {
-	return t.token == token && t.wasParked && !t.isWhole && t.state != ended
-}
-
-// hasLeftLocked reports whether the write's client has gone without its answer.
-func (t *Turn) hasLeftLocked(now time.Time) bool {
+// hasLeftLocked reports whether the write's client has gone without its answer. It may go by a look that was taken after some time.
+// The request's context is not enough, since that doesn't end while a body or another request lies before the connection's end.
+func (t *Turn) hasLeftLocked(lookedAfter time.Time) bool {
 	t.left = t.left || t.client != nil && t.client.Err() != nil
-	if !t.left && now.Sub(t.looked) >= settleTime { // it is a system call, and thousands may ask
-		t.looked = now
+	if !t.left && !t.looked.After(lookedAfter) {
+		t.looked = time.Now()
 		t.left = t.peer.HungUp()
 	}
 	return t.left
@@ -351,12 +294,16 @@ func (t *Turn) becomeLocked(next state) {
 		t.resumed = time.Now()
 	}
 	t.state = next
+	t.announceLocked()
+	if next == ended {
+		close(t.gone)
+	}
+}
+
+func (t *Turn) announceLocked() {
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
-	}
-	if next == ended {
-		close(t.gone)
 	}
 }
 
@@ -376,7 +323,7 @@ func (t *Turn) Stow() {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	t.client = nil
-	t.wasParked = true
+	t.parked = time.Now()
 }
 
 // Abandon implements api.Belonging.

@@ -51,6 +51,7 @@ type Turn interface {
 	api.Belonging
 	WaitUnread(token string)
 	Behind() <-chan struct{}
+	AtGate()
 	IsAwaited() bool
 	LetIn()
 }

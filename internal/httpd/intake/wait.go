@@ -96,6 +96,9 @@ func (p *Pass) step() (change <-chan struct{}) {
 			}
 		}
 		p.refusal = p.goToGate()
+		if turn := p.upload.Turn; turn != nil && p.refusal == nil {
+			turn.AtGate()
+		}
 	}
 	if p.refusal != nil {
 		return nil

@@ -43,7 +43,8 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 		x.stallTimeout = s.answerTimeout
 		x.stopWaiting() // net/http's own limit would count the handler's time too
 		x.takesInterims = r.ProtoAtLeast(1, 1)
-		if x.socket.Slot.Begin() {
+		x.isFirst = x.socket.Slot.Begin()
+		if x.isFirst {
 			x.arrived = x.socket.Slot.Accepted
 		}
 		x.port = s
@@ -122,6 +123,7 @@ type exchange struct {
 	request       *http.Request // as it came
 	socket        *express.Socket
 	arrived       time.Time
+	isFirst       bool
 	stallTimeout  time.Duration
 	held, vouched int
 	window        int // how much of its body may come unasked
@@ -135,6 +137,7 @@ type exchange struct {
 func (x *exchange) Arrived() time.Time    { return x.arrived }
 func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
 func (x *exchange) Peer() api.Peer        { return x.socket }
+func (x *exchange) IsFirst() bool         { return x.isFirst }
 func (x *exchange) IsStream() bool        { return x.request.ProtoMajor > 1 }
 
 func (x *exchange) Hold(bytes int) {

@@ -1,0 +1,229 @@
+package writes
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/object"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many random scenarios to play")
+
+const (
+	connectionsInAScenario = 30
+	// leastGap is what the kernel's dates can tell apart, with a tick of error on either side.
+	leastGap = 3 * kernelTick
+	// endless is a download that nobody reads, and longestWait is far more than a scenario's stalls add up to.
+	endless     = 10 * time.Hour
+	longestWait = time.Hour
+)
+
+// manner is how a connection's client behaves.
+type manner int
+
+const (
+	waitsForItsAnswer manner = iota
+	leaves
+	leavesUnseen // until its body has been read
+	pipelines    // and leaves soon, which doesn't end its requests' contexts
+	manners
+)
+
+// A modelWrite is what a scenario makes one write do, and what came of it.
+type modelWrite struct {
+	number                         int // in the order of sending
+	name                           object.Name
+	token                          string
+	manner                         manner
+	size                           int64
+	readTime, saveTime, commitTime time.Duration
+	fails                          bool // at its commit
+
+	took        time.Duration
+	isCommitted bool
+}
+
+func (w *modelWrite) String() string { return fmt.Sprintf("%+v", *w) }
+
+// A connection is one whose client may be seen to leave at any moment, though its requests' contexts don't end.
+type connection struct {
+	*apitest.Sender
+	hungUp atomic.Bool
+}
+
+func newConnection() *connection { return &connection{Sender: apitest.Send(false)} }
+
+func (c *connection) Peer() api.Peer { return c }
+func (c *connection) HungUp() bool   { return c.hungUp.Load() }
+
+func (c *connection) handle(handlers ...func(context.Context)) {
+	var own []func(context.Context)
+	for _, handler := range handlers {
+		own = append(own, func(ctx context.Context) { handler(api.WithClient(ctx, c)) })
+	}
+	c.Handle(own...)
+}
+
+// A scenario is random connections at one port. In a calm one each sends one write, nothing stalls or fails, and no leaving is hidden.
+type scenario struct {
+	*port
+	random  *rand.Rand
+	isCalm  bool
+	writes  []*modelWrite
+	history []*modelWrite // in the order of their commits, under the port's lock
+}
+
+func oneOf[T any](s *scenario, choices ...T) T { return choices[s.random.IntN(len(choices))] }
+
+func (s *scenario) someTime() time.Duration {
+	longest := oneOf(s, time.Millisecond, time.Millisecond, 100*time.Millisecond, time.Second)
+	if !s.isCalm && s.random.IntN(30) == 0 {
+		longest = 3 * patience
+	}
+	return time.Duration(s.random.Int64N(int64(longest)))
+}
+
+func (s *scenario) newWrite(token string, m manner) *modelWrite {
+	w := &modelWrite{number: len(s.writes), token: token, manner: m}
+	w.name = oneOf[object.Name](s, "b/k", "b/k", "b/l", "b/m.m3u8")
+	w.size = oneOf[int64](s, short, chunked)
+	w.readTime = s.someTime()
+	w.saveTime = s.someTime()
+	w.commitTime = min(s.someTime(), time.Second)
+	w.fails = !s.isCalm && s.random.IntN(10) == 0
+	s.writes = append(s.writes, w)
+	return w
+}
+
+func (s *scenario) connect() {
+	token := oneOf(s, encoder, encoder, encoder, "other")
+	m := manner(s.random.IntN(int(manners)))
+	if s.isCalm {
+		m = oneOf(s, waitsForItsAnswer, leaves)
+	}
+	c := newConnection()
+	c.hungUp.Store(m == leaves)
+	requests := 1
+	if m == pipelines {
+		requests += s.random.IntN(6)
+	}
+	var handlers []func(context.Context)
+	for range requests {
+		if m == pipelines && s.random.IntN(4) == 0 {
+			handlers = append(handlers, download(oneOf(s, s.someTime(), s.someTime(), endless)))
+		}
+		handlers = append(handlers, s.handlerOf(s.newWrite(token, m), c))
+	}
+	s.writing.Go(func() { c.handle(handlers...) })
+	if m == pipelines {
+		time.Sleep(oneOf(s, 0, kernelTick, time.Second))
+		c.hungUp.Store(true)
+	}
+}
+
+func (s *scenario) handlerOf(w *modelWrite, c *connection) func(context.Context) {
+	return func(ctx context.Context) {
+		defer func() { w.took = time.Since(c.Arrived()) }()
+		s.handler(w.token, w.name, w.size, w.manner == leaves, func(turn *Turn) {
+			time.Sleep(w.readTime)
+			if w.manner == leavesUnseen {
+				c.hungUp.Store(true)
+			}
+			s.finish(w, turn)
+		})(ctx)
+	}
+}
+
+func (s *scenario) finish(w *modelWrite, turn *Turn) {
+	if _, err := io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"))); err != nil {
+		return
+	}
+	time.Sleep(w.saveTime)
+	if turn.Await() != nil {
+		return
+	}
+	time.Sleep(w.commitTime / 2)
+	if w.fails {
+		return
+	}
+	s.mu.Lock()
+	s.history = append(s.history, w)
+	s.mu.Unlock()
+	w.isCommitted = true
+	time.Sleep(w.commitTime / 2) // the ledger's answer is on its way
+	turn.Committed()
+}
+
+func (s *scenario) play(t *testing.T) {
+	if s.random.IntN(2) == 0 {
+		s.importFor(t, oneOf(s, time.Second, 2*patience))
+	}
+	for range connectionsInAScenario {
+		s.connect()
+		time.Sleep(leastGap + s.someTime())
+	}
+	s.writing.Wait()
+	time.Sleep(2 * patience) // for the import to end
+	synctest.Wait()
+}
+
+func (s *scenario) checkNoneIsUndone(t *testing.T) {
+	for i, w := range s.history {
+		for _, replaced := range s.history[:i] {
+			isOwedOrder := w.manner != waitsForItsAnswer && w.name == replaced.name && w.token == replaced.token
+			if isOwedOrder && w.number < replaced.number {
+				t.Errorf("%v replaced the later %v", w, replaced)
+			}
+		}
+	}
+}
+
+func (s *scenario) checkNoneIsRefusedForNothing(t *testing.T) {
+	last := map[object.Name]*modelWrite{}
+	for _, w := range s.writes {
+		last[w.name] = w
+	}
+	for _, w := range s.writes {
+		mustCommit := !w.fails && (s.isCalm || last[w.name] == w)
+		if mustCommit && !w.isCommitted {
+			t.Errorf("%v had no effect", w)
+		}
+	}
+}
+
+func (s *scenario) checkNobodyIsKeptWaiting(t *testing.T) {
+	for _, w := range s.writes {
+		if w.took > longestWait {
+			t.Errorf("%v was kept waiting", w)
+		}
+	}
+	if len(s.queue.byName)+len(s.queue.backlogs) > 0 {
+		t.Errorf("left behind: %v and %v", s.queue.byName, s.queue.backlogs)
+	}
+}
+
+// A seed fixes what the clients do, though not which of two goroutines that wake at once runs first.
+func TestWhateverClientsDoNoneWhoHasLeftUndoesALaterWrite(t *testing.T) {
+	for seed := range *seeds {
+		synctest.Test(t, func(t *testing.T) {
+			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%4 == 0}
+			s.play(t)
+			s.checkNoneIsUndone(t)
+			s.checkNoneIsRefusedForNothing(t)
+			s.checkNobodyIsKeptWaiting(t)
+			if t.Failed() {
+				t.Log("with seed", seed)
+			}
+		})
+	}
+}
