@@ -61,7 +61,7 @@ type box struct {
 	floor       *store.Floor
 	delivery    *delivery.Delivery
 	repairer    *repair.Repairer
-	volume      *volume
+	volume      *store.Dir
 	census      *census.Census
 	publisher   *publish.Publisher
 	compressor  api.Publisher // is the publisher, with compressed variants

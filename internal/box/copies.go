@@ -11,7 +11,7 @@ import (
 
 // wireDelivery opens the disk, and the read path that stands on it.
 func (b *box) wireDelivery() (err error) {
-	b.volume, err = openVolume(b.cfg.DataDir)
+	b.volume, err = store.OpenDir(b.cfg.DataDir)
 	if err != nil {
 		return err
 	}

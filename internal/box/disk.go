@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -14,7 +16,10 @@ import (
 // diskPoll is how often the file system is asked for its free room, which others may be taking too.
 const diskPoll = time.Second
 
-var errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
+var (
+	errNoHeadroom = errors.New("the file system is full, with no demand copy left to drop")
+	errEmptied    = errors.New("the ledger's files have gone from the data directory")
+)
 
 // openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
 func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
@@ -37,10 +42,10 @@ func (b *box) fitBudget() {
 func (b *box) watchDisk(ctx context.Context) error {
 	var wasSick, wasRefusing bool
 	for sleep.Tick(ctx, diskPoll) {
-		if b.volume.isEmptied() {
+		if b.volume.Lacks(filepath.Join(ledgerDirName, ledger.CatalogFile)) {
 			return errEmptied
 		}
-		b.displaced.Store(b.volume.checkInPlace() != nil)
+		b.displaced.Store(b.volume.CheckInPlace() != nil)
 		b.fitBudget()
 		fault := b.diskFault()
 		sick := fault != nil
@@ -61,7 +66,7 @@ func (b *box) watchDisk(ctx context.Context) error {
 // diskFault is the gravest thing that is wrong with the disk, or nil.
 func (b *box) diskFault() error {
 	if b.displaced.Load() {
-		return errDisplaced
+		return store.ErrDisplaced
 	}
 	if err := b.ledger.Unrecorded(); err != nil {
 		return fmt.Errorf("the ledger can't be recorded: %w", err)

@@ -8,7 +8,7 @@
 
 **Fix.** While the path leads elsewhere, a deletion goes to the volume itself, which the box holds open. That is so for staged files and demand copies too.
 
-**Test.** `TestAFileThatIsDeletedWhileItsVolumeIsAwayIsGoneWhenThatIsBack` in `internal/box`, which fails without the fix. The case passes.
+**Test.** `TestAFileThatIsDeletedWhileItsVolumeIsAwayIsGoneWhenThatIsBack` in `internal/custody/store`, which fails without the fix. The case passes.
 
 **Cost.** One more `stat` for each deletion.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A listing, the room, or a failed rename is believed only if the path leads to the volume afterwards. The budget stays as it was meanwhile.
 
-**Test.** `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/box`, which fails without the fix. The case passes, in both ways.
+**Test.** `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/custody/store`, which fails without the fix. The case passes, in both ways.
 
 **Cost.** One more `stat` for each of those.
 

@@ -11,6 +11,6 @@
 **Test.** One whose name ends in `VolumeIsAway` in each of `internal/ledger/tables`, `chain` and `snapshot`, and `internal/frontend/s3/parts`. All four fail without the fix.
 `TestABoxWhoseDataDirectoryIsDeletedUnderItKeepsALedgerAgain` in `internal/box` shows that a whole directory that is deleted is still taken for a lost disk.
 
-**Cost.** One more system call for each such file. A snapshot that is refused may leave its unfinished file under the mount. Compiled services and borrowed records are still written by path.
+**Cost.** One more system call for each such file. A snapshot that is refused may leave its unfinished file under the mount. Compiled services and borrowed records [followed later](remount-condemns-intact-copies.md).
 
 **Attack.** An independent tester read the change, and found no fault in it. Real voters whose data directories were displaced for 8 to 12 s went on afterwards, but no snapshot or S3 part was sent to them meanwhile.

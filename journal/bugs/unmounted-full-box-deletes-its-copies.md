@@ -8,6 +8,6 @@
 
 **Fix.** A file that is missing is never removed, nor forgotten. It only gives its room back, and is charged again when it is next read. And a look that fails while the volume is away says so, and not that the file is missing.
 
-**Test.** `TestACopyThatIsOutOfSightIsNeverDeletedOnAFullDisk` in `internal/custody/repair`, and one more question in `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/box`. Both fail without the fix.
+**Test.** `TestACopyThatIsOutOfSightIsNeverDeletedOnAFullDisk` in `internal/custody/repair`, and one more question in `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/custody/store`. Both fail without the fix.
 
 **Cost.** If a file comes back after its room has been taken, the box is over `--disk-mb` by that much, until the replacement has taken its place or something is released.

@@ -93,6 +93,8 @@ func TestAFileCountsAsSyncedOnlyWithItsFolderAndBeforeTheAcknowledgement(t *test
 	const (
 		file   = "101.000000 fsync(9</d/staging/1>) = 0 <0.100000>\n"
 		rename = "101.200000 renameat(AT_FDCWD</>, \"/d/staging/1\", AT_FDCWD</>, \"/d/floor/f\") = 0 <0.010000>\n"
+		within = "101.200000 renameat(7</d>, \"staging/1\", 7</d>, \"floor/f\") = 0 <0.010000>\n"
+		beside = "101.200000 renameat(7</e>, \"staging/1\", 7</e>, \"floor/f\") = 0 <0.010000>\n"
 		folder = "101.300000 fsync(10</d/floor>)   = 0 <0.100000>\n"
 	)
 	for what, test := range map[string]struct {
@@ -100,6 +102,8 @@ func TestAFileCountsAsSyncedOnlyWithItsFolderAndBeforeTheAcknowledgement(t *test
 		isSynced bool
 	}{
 		"all three calls":                 {file + rename + folder, true},
+		"a rename from an open folder":    {file + within + folder, true},
+		"or from another one":             {file + beside + folder, false},
 		"no sync of the file":             {rename + folder, false},
 		"one that failed":                 {"101.000000 fsync(9</d/staging/1>) = -1 EIO (Input/output error) <0.100000>\n" + rename + folder, false},
 		"the folder's, before the rename": {file + "101.100000 fsync(10</d/floor>) = 0 <0.200000>\n" + rename, false},

@@ -24,14 +24,28 @@ type diskCall struct {
 	path, target string
 }
 
-var tracedCall = regexp.MustCompile(`(?m)^([\d.]+) (?:f(?:data)?sync\(\d+<([^>]+)>|rename\w*\([^"]*"([^"]+)"[^"]*"([^"]+)").*= 0 <([\d.]+)>$`)
+var tracedCall = regexp.MustCompile(`(?m)^([\d.]+) (?:f(?:data)?sync\(\d+<([^>]+)>|rename\w*\(` + tracedPath + `, ` + tracedPath + `).*= 0 <([\d.]+)>$`)
+
+// tracedPath matches a name, after the folder that it is to be found from, if the call has one.
+const tracedPath = `(?:\w+(?:<([^>]+)>)?, )?"([^"]+)"`
+
+func pathFrom(folder, name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(folder, name)
+}
 
 // parseTrace takes what strace wrote of one thread. Its times are of the wall clock, and the record's began at epoch.
 func parseTrace(text string, epoch float64) (calls []diskCall) {
 	for _, found := range tracedCall.FindAllStringSubmatch(text, -1) {
 		began, _ := strconv.ParseFloat(found[1], 64)
-		took, _ := strconv.ParseFloat(found[5], 64)
-		calls = append(calls, diskCall{span: span{began - epoch, began - epoch + took}, path: cmp.Or(found[2], found[3]), target: found[4]})
+		took, _ := strconv.ParseFloat(found[7], 64)
+		calls = append(calls, diskCall{
+			span:   span{began - epoch, began - epoch + took},
+			path:   cmp.Or(found[2], pathFrom(found[3], found[4])),
+			target: pathFrom(found[5], found[6]),
+		})
 	}
 	return calls
 }

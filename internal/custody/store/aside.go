@@ -127,7 +127,7 @@ func (f *Floor) Reinstate(label, as Label, rec object.Record) error {
 	}
 	c.bytes.Store(f.budget.Footprint(rec.Size))
 	c.remember(stamp, hashes, rec.Root)
-	if err := f.disk.Rename(asidePath(label), c.path()); err != nil {
+	if err := f.moveIn(asidePath(label), c); err != nil {
 		return f.faults.note(err)
 	}
 	err = f.faults.note(f.disk.SyncDir(c.dir()))

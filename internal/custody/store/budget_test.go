@@ -9,7 +9,7 @@ import (
 )
 
 func TestACopyIsChargedForItsWholeBlocks(t *testing.T) {
-	dir := store.Dir(t.TempDir())
+	dir := storetest.Dir(t, t.TempDir())
 	for start := range 2 {
 		floor, err := store.OpenFloor(dir, store.NewBlockBudget(3*store.BlockBytes, store.BlockBytes))
 		if err != nil {

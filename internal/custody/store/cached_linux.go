@@ -10,16 +10,21 @@ const resolveCached = 0x20 // RESOLVE_CACHED, from Linux 5.12
 
 // readCached fills p if the kernel can do so from memory, and otherwise gives up at once. Calls that can't block need not be
 // announced to the scheduler, which would wake its monitor thread: in a quiet box that costs more than reading a chunk.
-func (d Dir) readCached(name string, p []byte, offset int64) bool {
+func (d *Dir) readCached(name string, p []byte, offset int64) (whole bool) {
+	_ = d.anywhere("read", name, func(dir int) error {
+		whole = readCachedAt(dir, name, p, offset)
+		return nil
+	})
+	return whole
+}
+
+func readCachedAt(dir int, name string, p []byte, offset int64) bool {
 	const usualPathBytes = 256 // so much can stay on the stack
 	path := make([]byte, 0, usualPathBytes)
-	path = append(path, d...)
-	path = append(path, '/')
 	path = append(path, name...)
 	path = append(path, 0)
-	cwd := unix.AT_FDCWD
 	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOATIME, Resolve: resolveCached}
-	fd, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(cwd), uintptr(unsafe.Pointer(&path[0])), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
+	fd, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(dir), uintptr(unsafe.Pointer(&path[0])), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
 	if errno != 0 {
 		return false
 	}
@@ -36,9 +41,10 @@ func (d Dir) readCached(name string, p []byte, offset int64) bool {
 
 // isLocal reports whether the kernel opens the folder's files by itself. Any other file system asks a server even for
 // a file that is cached, and if that hung inside readCached, every goroutine would stop at the next collection.
-func (d Dir) isLocal() bool {
+func (d *Dir) isLocal() bool {
 	var s unix.Statfs_t
-	return unix.Statfs(string(d), &s) == nil && isLocalKind(uint32(s.Type))
+	err := d.anywhere("statfs", ".", func(dir int) error { return unix.Fstatfs(dir, &s) })
+	return err == nil && isLocalKind(uint32(s.Type))
 }
 
 func isLocalKind(magic uint32) bool {
@@ -58,11 +64,11 @@ func inMemory(fd uintptr) bool {
 
 // uncache asks the kernel to forget a file's pages, so that the next read is of the medium, and brings them back.
 // If that fails, the read will find out why.
-func (d Dir) uncache(name string) {
-	fd, err := unix.Open(d.path(name), unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+func (d *Dir) uncache(name string) {
+	f, err := d.open(name, unix.O_RDONLY)
 	if err != nil {
 		return
 	}
-	defer unix.Close(fd)
-	_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+	defer f.Close()
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }

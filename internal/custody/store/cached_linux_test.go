@@ -7,6 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func mustOpen(t *testing.T, path string) *Dir {
+	dir, err := OpenDir(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dir.Close() })
+	return dir
+}
+
 func TestAFileOnTmpfsIsReadWithoutTheScheduler(t *testing.T) {
 	dir, err := os.MkdirTemp("/dev/shm", "store")
 	if err != nil {
@@ -22,10 +31,10 @@ func TestAFileOnTmpfsIsReadWithoutTheScheduler(t *testing.T) {
 	}
 	unix.Close(fd)
 	got := make([]byte, 5)
-	if !Dir(dir).readCached("file", got, 4) || string(got) != "water" {
+	if !mustOpen(t, dir).readCached("file", got, 4) || string(got) != "water" {
 		t.Errorf("read %q", got)
 	}
-	if Dir(dir).readCached("file", got, 5) {
+	if mustOpen(t, dir).readCached("file", got, 5) {
 		t.Error("a short read passed for a whole one")
 	}
 }
@@ -34,7 +43,9 @@ func TestOnlyALocalFileSystemIsReadWithoutTheScheduler(t *testing.T) {
 	if isLocalKind(unix.NFS_SUPER_MAGIC) || isLocalKind(unix.FUSE_SUPER_MAGIC) || !isLocalKind(unix.EXT4_SUPER_MAGIC) {
 		t.Error("NFS or FUSE is taken for local, or ext4 is not")
 	}
-	if Watch(Dir("/proc")).local == "" || Watch(Dir("/no/such/folder")).local != "" {
+	closed := mustOpen(t, "/proc")
+	closed.Close()
+	if Watch(mustOpen(t, "/proc")).local == nil || Watch(closed).local != nil {
 		t.Error("the watchdog does not go by the folder's file system")
 	}
 }

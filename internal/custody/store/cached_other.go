@@ -2,8 +2,8 @@
 
 package store
 
-func (Dir) readCached(string, []byte, int64) bool { return false }
+func (*Dir) readCached(string, []byte, int64) bool { return false }
 
-func (Dir) uncache(string) {}
+func (*Dir) uncache(string) {}
 
-func (Dir) isLocal() bool { return false }
+func (*Dir) isLocal() bool { return false }

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 )
 
 // blocksReadBy is how much some work has the kernel fetch from a device.
@@ -23,7 +23,7 @@ func blocksReadBy(work func()) int64 {
 
 func TestVerifyReadsTheMediumThoughTheFileIsInMemory(t *testing.T) {
 	dir := t.TempDir()
-	floor := open(t, store.Dir(dir), 1<<30)
+	floor := open(t, storetest.Dir(t, dir), 1<<30)
 	rec, _ := mustSave(t, floor, 1, 500_000)
 	label, _ := floor.Label(rec.Upload)
 	file, err := os.Open(dir + "/floor/" + label.String())

@@ -47,7 +47,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
 	out, err := f.disk.Create(path)
 	if errors.Is(err, fs.ErrNotExist) { // the disk was emptied under a running box
-		err = errors.Join(f.disk.MakeDir(stagingDir), f.disk.MakeDir(floorDir), f.disk.MakeDir(encodedDir))
+		err = f.disk.MakeDir(stagingDir)
 		if err == nil {
 			out, err = f.disk.Create(path)
 		}
@@ -170,7 +170,7 @@ func (s *Stage) installLocked(c *file) error {
 	if old != nil {
 		c.label = old.label
 	}
-	err := f.disk.Rename(s.path, c.path())
+	err := f.moveIn(s.path, c)
 	badCopyInTheWay := durable.Damaged(err) && old != nil && old.condemned()
 	if badCopyInTheWay && f.disk.Remove(c.path()) == nil {
 		err = f.disk.Rename(s.path, c.path()) // what was there could not be replaced, as a folder can't
@@ -179,13 +179,22 @@ func (s *Stage) installLocked(c *file) error {
 		return err
 	}
 	err = f.disk.SyncDir(c.dir())
-	// The file is under floor/ either way, so it is counted; but unless synced it vouches for nothing.
-	c.rotten.Store(err != nil)
+	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for nothing.
+	c.unreadable.Store(err != nil)
 	f.set(c.label.Upload, c)
 	s.path = ""
 	s.reserved -= c.bytes.Load()
 	if old != nil {
 		f.budget.ReleaseFloor(old.bytes.Swap(goneBytes))
+	}
+	return err
+}
+
+// moveIn gives a file its place among the floor copies, and makes their folder again if that has been removed.
+func (f *Floor) moveIn(from string, c *file) error {
+	err := f.disk.Rename(from, c.path())
+	if errors.Is(err, fs.ErrNotExist) && f.disk.MakeDir(c.dir()) == nil {
+		return f.disk.Rename(from, c.path())
 	}
 	return err
 }

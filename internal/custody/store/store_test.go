@@ -62,7 +62,7 @@ func isNoRoom(err error) bool { return err != nil && object.AsRefusal(err).Reaso
 func TestACopyIsOnePlainFileAndOutlastsARestart(t *testing.T) {
 	for _, size := range []int{0, 1, object.ChunkBytes, object.ChunkBytes + 1, 300_000} {
 		dir := t.TempDir()
-		rec, content := mustSave(t, open(t, store.Dir(dir), 1<<20), 1, size)
+		rec, content := mustSave(t, open(t, storetest.Dir(t, dir), 1<<20), 1, size)
 		files, _ := filepath.Glob(dir + "/*/*")
 		if len(files) != 1 || filepath.Base(filepath.Dir(files[0])) != "floor" {
 			t.Fatalf("the files are %v", files)
@@ -70,7 +70,7 @@ func TestACopyIsOnePlainFileAndOutlastsARestart(t *testing.T) {
 		if onDisk, _ := os.ReadFile(files[0]); !bytes.Equal(onDisk, content) {
 			t.Errorf("the file of %d bytes has others", size)
 		}
-		floor := open(t, store.Dir(dir), 1<<20)
+		floor := open(t, storetest.Dir(t, dir), 1<<20)
 		var read []byte
 		for i := range rec.Chunks() {
 			chunk, _ := floor.Chunk(rec, i)
@@ -145,7 +145,7 @@ func TestRotIsNeverReturnedIsReportedOnceAndCanBeWrittenOver(t *testing.T) {
 
 func TestADiskEmptiedUnderARunningBoxIsNoticedAndRefilled(t *testing.T) {
 	dir := t.TempDir()
-	floor := open(t, store.Dir(dir), 1<<20)
+	floor := open(t, storetest.Dir(t, dir), 1<<20)
 	rec, _ := mustSave(t, floor, 1, 1000)
 	if floor.Touched(rec) {
 		t.Error("an untouched file counts as touched")
@@ -253,7 +253,7 @@ func FuzzOpenFloor(f *testing.F) {
 
 // BenchmarkSeal is the disk's share of small publishes: each publish is three of these.
 func BenchmarkSeal(b *testing.B) {
-	floor, err := store.OpenFloor(store.Dir(b.TempDir()), store.NewBudget(1<<40))
+	floor, err := store.OpenFloor(storetest.Dir(b, b.TempDir()), store.NewBudget(1<<40))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -28,7 +28,7 @@ var ErrStalled = errors.New("the disk has stopped answering")
 // long that takes: a rename or a removal that was given up could take effect later, under another file.
 type Watchdog struct {
 	Disk
-	local   Dir         // is set if files that are cached can be read from there with no risk of waiting
+	local   *Dir        // is set if files that are cached can be read from there with no risk of waiting
 	stalled atomic.Bool // whether any call is overdue
 
 	mu      sync.Mutex
@@ -41,8 +41,8 @@ func Watch(disk Disk) *Watchdog {
 		return w
 	}
 	w := &Watchdog{Disk: disk, overdue: map[string]int{}}
-	if d, ok := disk.(onDir); ok && d.folder().isLocal() {
-		w.local = d.folder()
+	if d, ok := disk.(*Dir); ok && d.isLocal() {
+		w.local = d
 	}
 	return w
 }
@@ -106,7 +106,7 @@ func (w *Watchdog) time(path string) (returned func()) {
 
 // readFull reads into a buffer of its own, since a read that is left behind may yet write to it, when p is somebody else's.
 func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
-	if w.local != "" && w.local.readCached(path, p, offset) {
+	if w.local != nil && w.local.readCached(path, p, offset) {
 		return nil
 	}
 	length := len(p)
@@ -123,9 +123,9 @@ func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
 
 // uncache has the next read of a file go to the medium. If it hangs, that read will say so.
 func (w *Watchdog) uncache(path string) {
-	if d, ok := w.Disk.(onDir); ok {
+	if d, ok := w.Disk.(*Dir); ok {
 		_, _ = look(w, path, func() (struct{}, error) {
-			d.folder().uncache(path)
+			d.uncache(path)
 			return struct{}{}, nil
 		})
 	}

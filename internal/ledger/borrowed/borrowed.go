@@ -42,6 +42,7 @@ var ErrSlow = errors.New("the disk is too slow to keep a loan")
 // A Store has a file for each name.
 type Store struct {
 	dir   string
+	home  durable.Home
 	added chan struct{} // has an element if a loan has been kept since Run last looked
 
 	writing   chan struct{}                        // is full across changes to the disk, for which lookups don't wait
@@ -64,6 +65,7 @@ type entry struct {
 func Open(dir string) (*Store, error) {
 	s := &Store{
 		dir:       dir,
+		home:      durable.HomeOf(dir),
 		added:     make(chan struct{}, 1),
 		writing:   make(chan struct{}, 1),
 		writeFile: durable.WriteFile,
@@ -203,6 +205,9 @@ func (s *Store) put(e entry, fileBytes int) {
 }
 
 func (s *Store) write(name object.Name, data []byte) error {
+	if err := s.home.Check(); err != nil {
+		return err
+	}
 	if len(s.names) == 0 {
 		if err := os.Mkdir(s.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
@@ -211,7 +216,10 @@ func (s *Store) write(name object.Name, data []byte) error {
 			return err
 		}
 	}
-	return s.writeFile(s.pathOf(name), data)
+	if err := s.writeFile(s.pathOf(name), data); err != nil {
+		return err
+	}
+	return s.home.Check() // again, since a read will be answered on the strength of this
 }
 
 func (s *Store) pathOf(name object.Name) string {

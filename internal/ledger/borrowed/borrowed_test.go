@@ -106,3 +106,15 @@ func TestADiskThatHangsRefusesLoansAndHoldsNoRead(t *testing.T) {
 		keep(t, s, "b/later", 2, 2)
 	})
 }
+
+func TestNoLoanIsKeptWhileItsVolumeIsAway(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	err := s.Keep("b/menu", &object.Loan{AsOf: 5})
+	if made, _ := os.ReadDir(dir); err == nil || len(made) > 0 {
+		t.Errorf("keeping it gave %v, and made %v", err, made)
+	}
+}

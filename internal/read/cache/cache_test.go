@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
@@ -33,11 +34,11 @@ func newVersion(v, size int) version {
 
 func open(t *testing.T, dir string, limit int64) (*Cache, *store.Budget) {
 	budget := store.NewBudget(limit)
-	floor, err := store.OpenFloor(store.Dir(dir), budget)
+	floor, err := store.OpenFloor(storetest.Dir(t, dir), budget)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Open(store.Dir(dir), budget, floor), budget
+	return Open(storetest.Dir(t, dir), budget, floor), budget
 }
 
 func onDisk(dir string) (total int64) {

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -95,7 +96,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	_ = os.Mkdir(dir, 0o700)
 	b := &box{dir: dir, budget: store.NewBudget(l.diskBytes)}
 	var err error
-	b.floor, err = store.OpenFloor(store.Dir(dir), b.budget)
+	b.floor, err = store.OpenFloor(storetest.Dir(r.t, dir), b.budget)
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -111,7 +112,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if l.liveness != nil {
 		detector = l.liveness(net.Self().Box)
 	}
-	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: store.Dir(dir), Notes: store.Dir(dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: storetest.Dir(r.t, dir), Notes: storetest.Dir(r.t, dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
 	b.Attach(custodyAt{rig: r, box: net.Self().Box})
 	r.boxes[net.Self().Box] = b
 	return b

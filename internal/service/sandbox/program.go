@@ -61,6 +61,9 @@ func (s *Sandbox) Compile(ctx context.Context, owner string, module func(context
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
+	if err := s.home.Check(); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -225,7 +228,8 @@ func (p *Program) startLocked() {
 		ctx, cancel := context.WithTimeout(p.sandbox.life, maxCompileTime)
 		defer cancel()
 		w, _, err := p.sandbox.load(ctx, guest.Load{Dir: p.dir, Checksum: p.checksum})
-		if err != nil { // What is on disk may have rotted: the module and the machine code both have checksums.
+		// What is on disk may have rotted: the module and the machine code both have checksums. Or it is only out of sight.
+		if err != nil && p.sandbox.home.Check() == nil {
 			_ = os.RemoveAll(p.dir)
 			_ = os.MkdirAll(p.dir, 0o700)
 			w, _, _, err = p.compile(ctx)

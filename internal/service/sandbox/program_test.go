@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,5 +112,18 @@ func TestNoWorkerIsStillStartingOnceTheSandboxHasStopped(t *testing.T) {
 	}
 	if _, err := p.sandbox.Compile(t.Context(), "app", nil); err == nil {
 		t.Error("another module was compiled")
+	}
+}
+
+func TestNothingIsCompiledWhileItsVolumeIsAway(t *testing.T) {
+	data := t.TempDir()
+	s := New(servicetest.Worker(t), filepath.Join(data, "compiled"))
+	defer s.Stop()
+	if err := errors.Join(os.Rename(data, data+".away"), os.Mkdir(data, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := s.Compile(t.Context(), "app", func(context.Context) ([]byte, error) { return nil, nil })
+	if made, _ := os.ReadDir(data); err == nil || len(made) > 0 {
+		t.Errorf("compiling gave %v, and made %v", err, made)
 	}
 }

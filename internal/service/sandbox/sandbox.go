@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 const (
@@ -37,6 +38,7 @@ type Files func(context.Context, guest.FileQuestion) guest.FileAnswer
 type Sandbox struct {
 	command    []string
 	dir        string
+	home       durable.Home // of dir
 	maxWorkers int
 	compiles   chan struct{}
 	// life ends at Stop, under mu. starts is the workers that are starting, and so may write below dir.
@@ -60,6 +62,7 @@ func New(command []string, dir string) *Sandbox {
 		end:        end,
 		command:    command,
 		dir:        dir,
+		home:       durable.HomeOf(dir),
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
 		programs:   map[*Program]bool{},
