@@ -42,9 +42,9 @@ func (l *Ledger) Regained(ctx context.Context) error {
 	if l.sound.Load() {
 		return nil
 	}
-	for began := time.Now(); l.Position() < l.replica.Reached(); {
+	for began := time.Now(); l.Position() < l.owed(); {
 		wait, cancel := context.WithTimeout(ctx, reviewEvery/2)
-		err := l.Await(wait, l.replica.Reached())
+		err := l.Await(wait, l.owed())
 		cancel()
 		if err == nil {
 			continue
@@ -55,6 +55,9 @@ func (l *Ledger) Regained(ctx context.Context) error {
 	}
 	return nil
 }
+
+// owed is how far the catalogue must get before the box knows all that it did before this start, by its entries or by loans.
+func (l *Ledger) owed() object.Version { return max(l.replica.Reached(), l.loans.LostUpTo()) }
 
 // hasHeardOfMore reports whether some box in reach says that it has entries which this one lacks.
 func (l *Ledger) hasHeardOfMore() bool { return l.Advertised() > l.Position() }

@@ -132,7 +132,7 @@ func Open(c Config) (*Ledger, error) {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.court = witness.New(c.Net, r)
-	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir))
+	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
 	if err == nil && c.Found && !l.restarted {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
@@ -252,7 +252,7 @@ func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 // That is never less far than it had got before.
 func (l *Ledger) Ready() bool {
 	_, enrolled := l.Roster().Lookup(l.config.Self.Box)
-	if !enrolled || l.Position() < l.replica.Reached() || l.mayBeSecondLedger() {
+	if !enrolled || l.Position() < l.owed() || l.mayBeSecondLedger() {
 		return false
 	}
 	if l.replica.Lease.Within(replica.LeaseTime) || l.hasAllInReach() {

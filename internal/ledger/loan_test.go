@@ -195,6 +195,41 @@ func TestAKeptLoanOutlastsARestartAndEndsWhenTheCatalogueHasIt(t *testing.T) {
 	})
 }
 
+func TestABoxThatHasLostALoanAnswersNothingUntilItsCatalogueHasIt(t *testing.T) {
+	remembering := oneOrdinarySite
+	remembering.remembers = true
+	simulate(t, remembering, func(n *network) {
+		_, late := n.thiefAndVictim()
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		changed := n.publish(n.status().Leader, "maps/a")
+		loan := n.at(late).loanOf("maps/a")
+		n.backUp(late)
+		if err := n.at(late).Keep("maps/a", loan); err != nil {
+			n.Fatal(err)
+		}
+		n.kill(late)
+		n.start(late)
+		if err := n.at(late).CaughtUp(n.Context()); err != nil {
+			n.Errorf("on its own disk it refuses: %v", err)
+		}
+		for range 2 {
+			n.kill(late)
+			n.restore(late)
+			n.start(late)
+			if n.at(late).CaughtUp(n.Context()) == nil {
+				n.Error("on a disk from before the loan, it would serve what it knew to be replaced")
+			}
+		}
+		n.stickPulls(late, false)
+		n.seen(time.Minute, changed, n.all)
+		if err := n.at(late).CaughtUp(n.Context()); err != nil {
+			n.Errorf("once it has caught up it refuses: %v", err)
+		}
+	})
+}
+
 func TestAKeptLoanOfAForgottenNameRevivesNoOldRecordWhenTheSettingsChange(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
 		_, late := n.thiefAndVictim()

@@ -39,8 +39,19 @@ var ErrFull = errors.New("too many loans are kept")
 // ErrSlow means that the disk has not answered. The loan may yet be kept, which does no harm.
 var ErrSlow = errors.New("the disk is too slow to keep a loan")
 
+// A Register lies on another disk than the loans, and so can tell that some have been lost.
+type Register interface {
+	// NoteLoan durably records the serial number of the loan that was kept last, and how far it goes.
+	NoteLoan(serial uint64, asOf object.Version)
+	// NotedLoans gives the last such number, and the furthest that any loan has gone.
+	NotedLoans() (serial uint64, furthest object.Version)
+}
+
 // A Store has a file for each name.
 type Store struct {
+	register Register
+	lostUpTo object.Version
+
 	dir   string
 	home  durable.Home
 	added chan struct{} // has an element if a loan has been kept since Run last looked
@@ -49,6 +60,7 @@ type Store struct {
 	busySince atomic.Pointer[time.Time]            // nil unless a loan is being written
 	writeFile func(path string, data []byte) error // a test's may hang
 	bytes     int
+	serial    uint64 // the last that was given
 
 	mu    sync.RWMutex // changing names takes writing too
 	names map[object.Name]entry
@@ -58,12 +70,15 @@ type entry struct {
 	Name object.Name `cbor:"1,keyasint"`
 	// Loans are of different versions, newest first.
 	Loans []object.Loan `cbor:"2,keyasint"`
-	bytes int
+	// Serial counts the loans that the box had kept by then. An old copy of the folder lacks the highest.
+	Serial uint64 `cbor:"3,keyasint,omitempty"`
+	bytes  int
 }
 
-// Open loads the loans in a folder, which need not exist. A damaged file is passed over.
-func Open(dir string) (*Store, error) {
+// Open loads the loans in a folder, which need not exist. A damaged file is a lost loan: see LostUpTo.
+func Open(dir string, register Register) (*Store, error) {
 	s := &Store{
+		register:  register,
 		dir:       dir,
 		home:      durable.HomeOf(dir),
 		added:     make(chan struct{}, 1),
@@ -75,6 +90,8 @@ func Open(dir string) (*Store, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Damaged(err) {
 		return nil, err
 	}
+	var useless []string
+	isDamaged := false
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
 		data, err := os.ReadFile(path)
@@ -83,13 +100,37 @@ func Open(dir string) (*Store, error) {
 		}
 		e, ok := decode(data)
 		if !ok || path != s.pathOf(e.Name) {
-			_ = os.Remove(path) // if it stays, it is passed over again
+			useless = append(useless, path)
+			isDamaged = isDamaged || isLoansFile(file.Name())
 			continue
 		}
 		s.put(e, len(data))
+		s.serial = max(s.serial, e.Serial)
+	}
+	noted, furthest := register.NotedLoans()
+	if isDamaged {
+		noted = max(noted, s.serial) + 1 // which no file has, so that the next start finds the loss too
+		register.NoteLoan(noted, furthest)
+	}
+	if s.serial < noted {
+		s.serial = noted
+		s.lostUpTo = furthest
+	}
+	for _, path := range useless {
+		_ = os.Remove(path) // if it stays, it is passed over again
 	}
 	return s, nil
 }
+
+// isLoansFile is false for what a write that was cut short has left. Nothing was answered by that.
+func isLoansFile(name string) bool {
+	sum, err := hex.DecodeString(name)
+	return err == nil && len(sum) == len(object.Hash{})
+}
+
+// LostUpTo is how far the catalogue must get to make up for the loans that were missing at the start. Until then the box can't
+// tell what it has said was deleted, so it must answer nothing, and keep no loan. Those that were dropped as reached count too, and are made up for already.
+func (s *Store) LostUpTo() object.Version { return s.lostUpTo }
 
 // Of gives a name's loans, newest first. Do not modify them.
 func (s *Store) Of(name object.Name) []object.Loan {
@@ -134,7 +175,7 @@ func (s *Store) keep(name object.Name, loan *object.Loan) error {
 	if covers(before.Loans, loan) {
 		return nil
 	}
-	e := entry{Name: name, Loans: []object.Loan{*loan}}
+	e := entry{Name: name, Loans: []object.Loan{*loan}, Serial: s.serial + 1}
 	for _, earlier := range before.Loans {
 		if earlier.Newest.Version != loan.Newest.Version && len(e.Loans) < maxVersions {
 			e.Loans = append(e.Loans, earlier)
@@ -147,6 +188,8 @@ func (s *Store) keep(name object.Name, loan *object.Loan) error {
 	if err := s.write(name, data); err != nil {
 		return err
 	}
+	s.serial = e.Serial
+	s.register.NoteLoan(e.Serial, loan.AsOf)
 	s.put(e, len(data))
 	select {
 	case s.added <- struct{}{}:

@@ -12,9 +12,23 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func open(t *testing.T, dir string) *Store {
+type register struct {
+	serial   uint64
+	furthest object.Version
+}
+
+func (r *register) NoteLoan(serial uint64, asOf object.Version) {
+	r.serial = serial
+	r.furthest = max(r.furthest, asOf)
+}
+
+func (r *register) NotedLoans() (uint64, object.Version) { return r.serial, r.furthest }
+
+func open(t *testing.T, dir string) *Store { return openWith(t, dir, new(register)) }
+
+func openWith(t *testing.T, dir string, r Register) *Store {
 	t.Helper()
-	s, err := Open(filepath.Join(dir, "loans"))
+	s, err := Open(filepath.Join(dir, "loans"), r)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,5 +130,32 @@ func TestNoLoanIsKeptWhileItsVolumeIsAway(t *testing.T) {
 	err := s.Keep("b/menu", &object.Loan{AsOf: 5})
 	if made, _ := os.ReadDir(dir); err == nil || len(made) > 0 {
 		t.Errorf("keeping it gave %v, and made %v", err, made)
+	}
+}
+
+func TestEveryStartFindsThatLoansWereLost(t *testing.T) {
+	for what, c := range map[string]struct {
+		fault func(s *Store) error
+		want  object.Version
+	}{
+		"nothing":                    {fault: func(*Store) error { return nil }},
+		"a write that was cut short": {fault: func(s *Store) error { return os.WriteFile(filepath.Join(s.dir, ".unfinished"), nil, 0o600) }},
+		"an empty disk":              {fault: func(s *Store) error { return os.RemoveAll(s.dir) }, want: 9},
+		"a copy from before a loan that goes less far": {fault: func(s *Store) error { return os.Remove(s.pathOf("b/last")) }, want: 9},
+		"rot in an earlier loan":                       {fault: func(s *Store) error { return os.Truncate(s.pathOf("b/first"), 1) }, want: 9},
+	} {
+		dir := t.TempDir()
+		r := new(register)
+		s := openWith(t, dir, r)
+		keep(t, s, "b/first", 5, 9)
+		keep(t, s, "b/last", 5, 8)
+		if err := c.fault(s); err != nil {
+			t.Fatal(err)
+		}
+		for start := range 2 {
+			if got := openWith(t, dir, r).LostUpTo(); got != c.want {
+				t.Errorf("after %s, start %d lacks loans up to %d", what, start, got)
+			}
+		}
 	}
 }

@@ -25,7 +25,7 @@ type Progress struct {
 	Boot string
 }
 
-// A progressRecord is the file's content, before a checksum, and a trail and the time follow it. All are overwritten in place, within one sector.
+// A progressRecord is the file's content, before a checksum, and a trail, the time and the latest loan follow it. All are overwritten in place, within one sector.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -38,6 +38,7 @@ type progressFile struct {
 	file   *os.File // nil if there is none
 	record progressRecord
 	trail  trail
+	loan   latestLoan
 	err    error // the latest write's
 }
 
@@ -55,7 +56,9 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	found, rest, intact := cutChecked[progressRecord](data)
 	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
-		f.trail, _, _ = cutChecked[trail](rest) // an earlier build wrote none
+		f.trail, rest, _ = cutChecked[trail](rest) // an earlier build wrote none, nor what follows
+		_, rest, _ = cutChecked[int64](rest)
+		f.loan, _, _ = cutChecked[latestLoan](rest)
 	}
 	sum := sha256.Sum256([]byte(p.Boot))
 	if boot := [8]byte(sum[:]); boot != f.record.Boot || p.Boot == "" {
@@ -110,7 +113,8 @@ func (f *progressFile) write() {
 func (f *progressFile) writeLocked() {
 	if f.file != nil {
 		data := appendChecked(appendChecked(nil, f.record), f.trail)
-		_, f.err = f.file.WriteAt(appendChecked(data, kernelUnixNs()), 0)
+		data = appendChecked(appendChecked(data, kernelUnixNs()), f.loan)
+		_, f.err = f.file.WriteAt(data, 0)
 	}
 }
 
