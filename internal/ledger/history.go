@@ -146,8 +146,9 @@ func (l *Ledger) Doubts(upload object.UploadID, t Ticket) bool {
 
 // ifAbsentAfter is what it means that the catalogue has no record of an upload whose ticket has ended.
 func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
-	// A box that was upgraded after the last election knows no tenure. If the catalogue has one there, it may have been written since.
-	mayBeWrittenOver := t.Tenure == 0 && l.PlaceOf(t.Since).Tenure != 0
+	// A box that was upgraded after the last election knows no tenure. If only one of the ticket and the catalogue
+	// has one, that may be all that there is to it, or the catalogue may have been written since by voters that were put back.
+	mayBeWrittenOver := (t.Tenure == 0) != (l.PlaceOf(t.Since).Tenure == 0)
 	if mayBeWrittenOver || l.catalog.Interrupted(t.Since, t.Until) {
 		doubtEnded := l.doubtHasEnded(t.Until)
 		if outcome := l.ifAbsentInLaterTenure(t.Since); outcome != InDoubt || !doubtEnded {

@@ -23,8 +23,10 @@ func (r *Replica) extendTrail() {
 	if relation == catalog.Ahead {
 		return
 	}
-	if relation == catalog.Foreign && t.Last.Position > t.Strayed {
-		r.slog.Warn("this box has gone over to a history that lacks entries which it once had (see docs/guides/recovery.md)", "had_reached", t.Last.Position)
+	// Only a snapshot, or a lost disk, takes a tenure away. Nothing shows then that the new catalogue continues the old.
+	lostTenure := t.Last.Tenure != 0 && r.Catalog.TenureOf(t.Last.Position).ID == 0
+	if (relation == catalog.Foreign || lostTenure) && t.Last.Position > t.Strayed {
+		r.slog.Warn("this box has gone over to a history that may lack entries which it once had (see docs/guides/recovery.md)", "had_reached", t.Last.Position)
 		t.Strayed = t.Last.Position
 	}
 	t.Last = r.Catalog.Summary().Here()

@@ -1,0 +1,15 @@
+# restore-from-before-the-upgrade-deletes-files: upgraded holders deleted what voters that were put back to `903b918` had lost
+
+**Found by** an independent check.
+
+**Showed.** The trusted machines were put back, program and all, from a backup made before an upgrade. Once they had passed the ordinary boxes' position, those took their snapshot, and deleted all 40 files that had been acknowledged in between.
+
+**Cause.** That build records no tenures, and with none the epoch was all that a box went by. [A ticket with no tenure](upgraded-files-have-no-tenure.md) was allowed for, and a catalogue with none was not.
+
+**Fix.** If only one of the two has a tenure, the file is in doubt. And a box whose new catalogue has no tenure where its old one had one takes itself to have strayed, so it sets such files aside for good.
+
+**Open.** If neither the holder nor the box that took the publish has seen an election since its upgrade, neither side has a tenure, and nothing tells the two histories apart. By reading, such a file is still deleted.
+
+**Test.** `TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone` in `internal/ledger`, which fails without either half of the fix.
+
+**Cost.** Until the first election after an upgrade, failed uploads, and files whose release a box did not see, may be kept in doubt where they were deleted. They are set aside if the box was refilled meanwhile from one with no tenure.
