@@ -35,6 +35,9 @@ func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenU
 // Recovered reports whether there has been a forced recovery. It is as cheap.
 func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
 
+// CutShort reports whether the history may ever have lost entries, by a forced recovery or a restore from a backup.
+func (l *Ledger) CutShort() bool { return l.catalog.CutShortSince(0) }
+
 // Tenure gives the first position and the id of the tenure that has a position that this box has reached.
 // The id is zero if the position was given up, or its tenure not recorded. It is as cheap.
 func (l *Ledger) Tenure(position object.Version) (from object.Version, id uint64) {

@@ -108,8 +108,8 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 // Revoke ends a token, and its S3 keys, at each box as it hears of it.
 func (k *Keyring) Revoke(ctx context.Context, id string) error {
 	e, known := k.lookup(id)
-	if !known {
-		return object.Refuse(object.NotFound, "there is no token %s; see: tidewater token ls", id)
+	if !known || e.Hash == [sha256.Size]byte{} {
+		return k.revokeUnknown(ctx, id)
 	}
 	e.Grant.Revoked = true
 	if e.Grant.Role != Admin {
@@ -131,6 +131,28 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 		}
 	}
 	return object.Refuse(object.Forbidden, "%s is the last admin token; first make another with: tidewater token create --role admin", id)
+}
+
+// revokeUnknown ends the links of a token whose making a recovery or a restore gave up: they are good until its ID is known to be revoked.
+// It still refuses, since the ID may as well be a slip, and the token that was meant be live.
+func (k *Keyring) revokeUnknown(ctx context.Context, id string) error {
+	if !idForm.MatchString(id) {
+		return object.Refuse(object.NotFound, "there is no token %s; see: tidewater token ls", id)
+	}
+	value, err := cbor.Marshal(entry{Grant: Grant{ID: id, Label: "unknown when it was revoked", Role: Signer, Revoked: true}})
+	if err != nil {
+		return err
+	}
+	if !k.Revoked(id) {
+		err = k.settings.SetIf(ctx, settingPrefix+id, value, settingPrefix+id, nil)
+	}
+	switch {
+	case err == nil:
+		return object.Refuse(object.NotFound, "there is no token %s. In case a recovery gave it up, any link that it signed has been ended; if you meant another, see: tidewater token ls", id)
+	case object.AsRefusal(err).Reason == object.ConditionFailed:
+		return object.Refuse(object.NotNow, "this box has yet to hear of token %s; try again", id)
+	}
+	return err
 }
 
 // Grants lists every token, revoked ones included.

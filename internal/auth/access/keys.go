@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -19,6 +20,9 @@ const (
 	// idRandomChars follow "TW" in a token's ID, which makes S3 access keys their usual 20 characters. credentialForm knows both lengths.
 	idRandomChars = 18
 )
+
+// idForm matches the ID of any token but the first.
+var idForm = regexp.MustCompile(fmt.Sprintf(`^TW[A-Z2-7]{%d}$`, idRandomChars))
 
 // Keys are the two forms of one credential: a bearer token, and an S3 key pair.
 type Keys struct {

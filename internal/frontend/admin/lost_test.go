@@ -14,8 +14,13 @@ import (
 // oneBoxLedger has a single box to revoke.
 type oneBoxLedger struct {
 	*stub
-	revoked bool
+	revoked  bool
+	cutShort bool
 }
+
+func (l *oneBoxLedger) CutShort() bool { return l.cutShort }
+
+func (l *oneBoxLedger) Unrevoked() []roster.Box { return nil }
 
 func (l *oneBoxLedger) Roster() *roster.Roster {
 	return roster.New([]roster.Member{{Box: "s1-0", Site: "s1"}})
@@ -72,4 +77,34 @@ func TestARevocationWaitsForARepairThatIsUnderWay(t *testing.T) {
 			t.Errorf("revoked: %v, after %v", ledger.revoked, time.Since(began))
 		}
 	})
+}
+
+func TestABoxWhoseJoinARecoveryGaveUpIsShutOutByForce(t *testing.T) {
+	r, ledger, token := withLastCopies(t, 0)
+	r.want(404, "DELETE /v1/boxes/s9-9?force=true", token, "")
+	ledger.cutShort = true
+	r.want(404, "DELETE /v1/boxes/s9-9", token, "")
+	if ledger.revoked {
+		t.Fatal("a name was used up with no recovery, or no force")
+	}
+	said := r.want(404, "DELETE /v1/boxes/s9-9?force=true", token, "")
+	if !ledger.revoked || !strings.Contains(said, "shut out") {
+		t.Errorf("revoked: %v; it said %s", ledger.revoked, said)
+	}
+}
+
+func TestATokenThatARecoveryGaveUpCanStillBeRevoked(t *testing.T) {
+	givenUp := access.IDOf(newRig(t).tokenOf(access.Grant{Role: access.Signer}))
+	r := newRig(t)
+	token := r.tokenOf(access.Grant{Role: access.Admin})
+	for range 2 {
+		said := r.want(404, "DELETE /v1/tokens/"+givenUp, token, "")
+		if !r.cfg.Keyring.Revoked(givenUp) || !strings.Contains(said, "has been ended") {
+			t.Fatalf("revoked: %v; it said %s", r.cfg.Keyring.Revoked(givenUp), said)
+		}
+	}
+	r.want(404, "DELETE /v1/tokens/TW1", token, "")
+	if r.cfg.Keyring.Revoked("TW1") {
+		t.Error("what can be no token's ID was recorded")
+	}
 }

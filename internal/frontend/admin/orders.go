@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 const (
@@ -68,17 +69,30 @@ func (fe *Frontend) retain(r *http.Request) (any, error) {
 
 func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
+	force := r.URL.Query().Get("force") == "true"
 	if _, enrolled := fe.cfg.Ledger.Roster().Lookup(box); !enrolled && !slices.Contains(fe.cfg.Ledger.Unrevoked(), box) {
-		return nil, object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
+		return nil, fe.revokeUnknown(r.Context(), box, force)
 	}
 	if box == fe.cfg.Self.Box {
 		return nil, object.Refuse(object.Malformed, "a box can't revoke itself; ask another trusted box")
 	}
-	if r.URL.Query().Get("force") == "true" {
+	if force {
 		return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 	}
 	deadline := time.Now().Add(lastCopyWait)
 	return nil, fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error { return fe.checkLastCopies(r.Context(), box, deadline) })
+}
+
+// revokeUnknown shuts out a box whose join the ledger may have lost, and which would enrol itself again. It still refuses,
+// since the name may as well be a slip, and the box that was meant be in.
+func (fe *Frontend) revokeUnknown(ctx context.Context, box roster.Box, force bool) error {
+	if !force || identity.CheckLabel("name", string(box)) != nil || !fe.cfg.Ledger.CutShort() {
+		return object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
+	}
+	if err := fe.cfg.Ledger.Revoke(ctx, box); err != nil {
+		return err
+	}
+	return object.Refuse(object.NotFound, "there is no box %q. In case a recovery gave its join up, that name has been shut out; if you meant another, see: tidewater status", box)
 }
 
 func (fe *Frontend) uninvite(r *http.Request) (any, error) {

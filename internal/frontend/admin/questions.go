@@ -33,6 +33,7 @@ type Ledger interface {
 	Status() ledger.Status
 	Roster() *roster.Roster
 	Unrevoked() []roster.Box
+	CutShort() bool
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Buckets() map[string]object.Bucket
