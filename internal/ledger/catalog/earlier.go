@@ -70,13 +70,21 @@ func (c *Catalog) Deployed(bucket, request string) bool {
 func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 	var h history
 	var release object.Release
+	var isRepeat bool
 	c.store.View(func(v *tables.View) {
 		h, _ = get[history](v, releases, bucket)
-		release.Replaces = c.Bucket(bucket).Release
+		settings := c.Bucket(bucket)
+		release.Replaces = settings.Release
+		back := Command{Op: OpDeploy, Key: bucket, Files: h.earlier().Files, Rules: h.earlier().Rules}
+		plan := planRelease(v, settings, h, back)
+		isRepeat = len(plan.files) == len(back.Files) && plan.repeats(h)
 	})
 	earlier := h.earlier()
 	if len(earlier.Files) == 0 {
 		return release, object.Refuse(object.NotFound, "bucket %s has no earlier release to go back to", bucket)
+	}
+	if isRepeat { // which only an earlier build can have left
+		return release, object.Refuse(object.NotFound, "the release before bucket %s's present one is just the same, and no earlier one was recorded; deploy the folder that you want", bucket)
 	}
 	release.Rules = earlier.Rules
 	var version object.Version
@@ -137,8 +145,13 @@ func (s *step) noteRelease(was history, plan releasePlan, c Command) {
 	if !plan.expires {
 		now.CarriedMs = new(s.Time.ElapsedMs)
 	}
-	if plan.sameRules() && len(plan.current) == len(was.Files) && slices.EqualFunc(plan.files, plan.current, object.SameFile) {
+	if plan.repeats(was) {
 		now.Unlike = was.earlier()
 	}
 	s.Put(releases, c.Key, wire.Encode(now))
+}
+
+// repeats reports whether the plan has the same files and rules as the present release.
+func (p releasePlan) repeats(was history) bool {
+	return p.sameRules() && len(p.current) == len(was.Files) && slices.EqualFunc(p.files, p.current, object.SameFile)
 }

@@ -321,3 +321,20 @@ func TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes(t 
 	}
 	check(bare)
 }
+
+func TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.deploy(s.stage("a", 1))
+	s.deploy(s.stage("a", 2))
+	s.deploy(s.stage("a", 2))
+	written := s.historyOf("app")
+	written.Unlike = nil // as that build wrote it
+	s.store.Update(func(edit *tables.Edit) { edit.Put(releases, "app", wire.Encode(written)) })
+	if earlier, err := s.Earlier("app"); err == nil {
+		t.Errorf("a rollback would succeed, and change nothing: %+v", earlier)
+	}
+	s.deploy(s.stage("a", 3))
+	if earlier, err := s.Earlier("app"); err != nil || earlier.Files[0].Size != 2 {
+		t.Errorf("after the next deploy the earlier release is %+v: %v", earlier, err)
+	}
+}
