@@ -2,6 +2,7 @@ package box
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/admin"
@@ -11,6 +12,9 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/build"
 )
+
+// maxVersionsNamed bounds what a check says of one lost file. The next check names the rest, once these have been released.
+const maxVersionsNamed = 10
 
 // copies lists this box's copies of a name, newest first.
 func (b *box) copies(name object.Name) (found []overview.Copy) {
@@ -102,7 +106,25 @@ func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 	found, err := b.repairer.Check(ctx)
 	result := admin.CheckResult{Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor), Lost: found.Lost}
 	for _, rec := range found.FirstLost {
-		result.FirstLost = append(result.FirstLost, admin.LostVersion{Name: rec.Name, Version: rec.Version})
+		for _, v := range b.versionsMadeOf(rec) {
+			result.FirstLost = append(result.FirstLost, admin.LostVersion{Name: rec.Name, Version: v, Compressed: rec.Upload.IsEncoded()})
+		}
 	}
 	return result, err
+}
+
+// versionsMadeOf gives the numbers by which a record's bytes can be released. A deployed file, or a compressed
+// variant, has a number of its own, but goes only with the last of its name's versions that refers to it.
+func (b *box) versionsMadeOf(stored object.Record) (versions []object.Version) {
+	rec, ok := b.ledger.Newest(stored.Name)
+	for stored.Staged && ok && rec.Version > stored.Version && len(versions) < maxVersionsNamed {
+		if slices.Contains([]object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip}, stored.Version) {
+			versions = append(versions, rec.Version)
+		}
+		rec, ok = b.ledger.Before(stored.Name, rec.Version)
+	}
+	if len(versions) == 0 {
+		return []object.Version{stored.Version}
+	}
+	return versions
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,6 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 )
 
@@ -164,16 +164,25 @@ func fsck(in *invocation) *cobra.Command {
 	return cmd
 }
 
-// showLost lists each lost version once, however many boxes miss it.
+// showLost lists each lost version once, however many boxes miss it. The files of one release have the same number.
 func showLost(w io.Writer, results []admin.CheckResult) {
-	lost := map[object.Version]object.Name{}
+	onlyCompressed := map[admin.LostVersion]bool{}
 	for _, r := range results {
 		for _, v := range r.FirstLost {
-			lost[v.Version] = v.Name
+			key := admin.LostVersion{Name: v.Name, Version: v.Version}
+			only, seen := onlyCompressed[key]
+			onlyCompressed[key] = v.Compressed && (only || !seen)
 		}
 	}
-	for _, v := range slices.Sorted(maps.Keys(lost)) {
-		fmt.Fprintf(w, "lost: %s, version %d\n", lost[v], v)
+	inOrder := func(a, b admin.LostVersion) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Name, b.Name))
+	}
+	for _, v := range slices.SortedFunc(maps.Keys(onlyCompressed), inOrder) {
+		note := ""
+		if onlyCompressed[v] {
+			note = " (only a compressed form: get the version, and publish it again, before you release it)"
+		}
+		fmt.Fprintf(w, "lost: %s, version %d%s\n", v.Name, v.Version, note)
 	}
 }
 

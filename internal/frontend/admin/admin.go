@@ -73,6 +73,8 @@ type CheckResult struct {
 type LostVersion struct {
 	Name    object.Name    `json:"name"`
 	Version object.Version `json:"version"`
+	// Compressed says that this is of a compressed form. If the version's own bytes are lost too, it is listed again.
+	Compressed bool `json:"compressed,omitempty"`
 }
 
 // A Frontend serves the admin port.

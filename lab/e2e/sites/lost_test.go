@@ -1,9 +1,13 @@
 package sites
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/lab/harness"
 )
@@ -84,6 +88,45 @@ func TestAReleaseIsNotAcknowledgedForBytesThatAreLost(t *testing.T) {
 			t.Errorf("the map is at version %d (status %d), want %d", a.Version(), a.Status, last.Release)
 		}
 	})
+}
+
+func TestWhatFsckCallsLostCanBeReleased(t *testing.T) {
+	t.Parallel()
+	n := start(t, 3, 1)
+	site := folder{"logo.png": harness.Noise("logo", 5000), "map.png": harness.Noise("map", 5000), "main.js": prose(1, 50_000)}
+	first := n.deploy(site).Release
+	n.lose(n.Boxes, site["logo.png"])
+	n.lose(n.Boxes, site["map.png"])
+	thaw := harness.Freeze(t, n.Boxes)
+	for _, b := range n.Boxes {
+		harness.Must(t, os.RemoveAll(filepath.Join(b.DataDir, "encoded")))
+	}
+	thaw()
+	fsck := func() string {
+		said, _ := harness.Run(t, n.command("fsck")...) // which fails while anything is lost
+		return said
+	}
+	harness.Within(t, time.Minute, "each is named", func() error {
+		said := fsck()
+		for _, line := range []string{"lost: app/logo.png, version %d\n", "lost: app/map.png, version %d\n", "lost: app/main.js, version %d (only a compressed form"} {
+			if !strings.Contains(said, fmt.Sprintf(line, first)) {
+				return errors.New(said)
+			}
+		}
+		return nil
+	})
+
+	n.deploy(site)
+	for key := range site {
+		harness.MustRun(t, n.command("rm", "app/"+key, "--version", fmt.Sprint(first))...)
+	}
+	harness.Within(t, time.Minute, "nothing is lost", func() error {
+		if said := fsck(); strings.Contains(said, "lost:") {
+			return errors.New(said)
+		}
+		return nil
+	})
+	harness.Must(t, is(n.Boxes[0].Get("app/logo.png"), "", site["logo.png"]))
 }
 
 func TestADeployLeavesOutHiddenFiles(t *testing.T) {
