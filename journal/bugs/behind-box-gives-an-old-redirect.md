@@ -11,3 +11,5 @@
 **Test.** `TestABoxThatHasBeenToldOfAChangeGivesNoOldRedirect` in `internal/frontend/web`, which fails without the fix. The case passes.
 
 **Cost.** Such a redirect gets 503 until the box has caught up.
+
+**Attack.** Its test fails with the fix undone. An independent check only read the change, and found nothing.

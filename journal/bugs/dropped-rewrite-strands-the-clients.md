@@ -20,3 +20,5 @@ still gives the stand-in's number for that change. A client that has had the 404
 
 **Attack.** An independent tester changed the rule in other ways on real boxes. Both clients were still stranded when it was pointed at an object that had been put
 earlier, or at a missing file. So was the JavaScript client when it was dropped in a bucket with an origin.
+After the second fix, an independent check found those ways mended on real boxes, and saw the tests fail with it undone. The changed test is as strict as it was. But a
+watch of a missing or deleted name at a deployed site then made 20 requests a second, where it had made two or fewer (`watch-of-a-missing-name-spins`).

@@ -11,3 +11,6 @@
 **Test.** `TestARuleDoesNotGiveADeletedNameBackToTheOrigin` and `TestAnExpiryDoesNotEndTheDeletionOfAnOriginsObjectUntilItIsPurged` in `internal/ledger` fail without the fix. The case passes.
 
 **Cost.** Such deletions stay in every catalogue, as they do in a bucket with no rule.
+
+**Attack.** Its tests fail with the fix undone. On real boxes, an independent check deleted an origin's objects once, twice, by releasing the version, and before any fetch. All were
+still 404 after ten times the expiry. One that was purged came back, as did one that the publisher had overwritten, which is as described.

@@ -11,3 +11,6 @@
 **Test.** "a redirect that stands for a deletion is remembered as that" in `client/js`, which fails without the fix. On real boxes it is now refused at the one that is cut off.
 
 **Cost.** From another origin, a preflight for each step of a redirected read whose name has been seen.
+
+**Attack.** Its test fails with the fix undone. An independent check ran the case again on real boxes, and it passed. In Chromium, from another origin, the fix made every second and
+later read of a redirected path fail, if the bucket's CORS rule allowed no headers (`js-second-redirected-read-needs-cors`).

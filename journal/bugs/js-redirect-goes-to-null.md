@@ -11,3 +11,6 @@
 **Test.** `TestASitesListOfExposedHeadersHidesNoneThatTheClientNeeds` in `internal/frontend/web`, and one in `client/js`. Each fails without its half. The case passes in Chromium.
 
 **Cost.** A site can't hide those six headers from other origins' scripts.
+
+**Attack.** Each test fails with the fix undone. In Chromium, from another origin, an independent check followed redirects and rewrites at a real site that had its own list of
+exposed headers. It found nothing wrong with this fix.

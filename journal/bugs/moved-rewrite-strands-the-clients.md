@@ -17,3 +17,8 @@ On real boxes both clients' watches followed a path through seven changes of its
 
 **Cost.** A new header. The Go client makes two requests for each read of such a stand-in. Once a client has had it, a box that lacks the last change of the rules refuses it, as it does a release's files, and so does a box of an earlier build.
 A stand-in from before a forced recovery gets no number from rules that came after, since a later version of it may have been given up. So it is refused to such a client until it is published again.
+
+**Attack.** Its tests fail with the fix undone. An independent check had both clients, and the JavaScript one in Chromium, follow seven changes of a rule on real boxes, and could not
+make one go back past a released version in a cut. The fix caused one refusal: in a cut, the Go client was refused the stand-in that it had last read, if that had since
+been published again (`rerouted-stand-in-refused-in-a-cut`). It missed a host name that moves to a bucket with older files (`moved-host-name-strands-the-clients`). The
+test that was replaced was wrong, since it asked for less than a least version, and the new ones are stricter.

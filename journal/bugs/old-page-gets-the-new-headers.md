@@ -16,3 +16,7 @@ On real boxes, a cut-off one served pages of four releases, each with its own he
 
 **Cost.** Up to 32 rows in the catalogue for a bucket, of a kind that earlier builds ignore. An old page is refused in a cut if the rules have changed more than 32 times since, or if
 the box applied that change with an earlier build. If such a change took all the rules away, it left no trace, and the old page goes without its headers.
+
+**Attack.** Its tests fail with the fix undone. On real boxes, an independent check read old pages in a cut after a rollback, plain, by range, asking for gzip, through a rewrite, and
+after a restart. All 24 such answers had their own release's headers, and revalidated. A page that a release has dropped still gets the new ones, with no cut
+(`dropped-page-gets-the-new-headers`). The new test is stricter than the one that it replaced, whose page was no release's.

@@ -11,3 +11,5 @@
 **Test.** `TestAReadThatWouldRatherWaitIsHeldWhileNoPullerIsInReach` in `internal/read/origin`, which fails without the fix. On real boxes both reads were served within 2 s of the heal.
 
 **Cost.** A read whose name the box knows as deleted, or whose box is in touch with all but the pullers, looks twice a second, and gets no interim answers. An origin that is down or busy is still reported at once.
+
+**Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case again on real boxes, where the held reads were served. It found nothing.

@@ -11,3 +11,6 @@
 **Test.** `TestABoxThatCatchesUpDuringAReadGoesByWhatItHasHeardOfTheOrigin` in `internal/read/origin`, which fails without the fix. On real boxes, 0 of 24 such reads now got the purged bytes.
 
 **Cost.** Three more looks at the catalogue for each read in a bucket with an origin. A read that a purge overtakes is made twice.
+
+**Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case again on real boxes: none of 24 reads after a pause or a kill got the purged
+bytes. It found nothing.

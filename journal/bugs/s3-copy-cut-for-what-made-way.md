@@ -11,3 +11,5 @@
 **Test.** `TestSoIsOneWhoseSourceMayHaveBeenForgottenAndHaveComeAgain` in `internal/frontend/s3`, which fails without the fix. On real boxes all ten copies are now refused.
 
 **Cost.** In such a bucket, a copy in parts of only the start of an object must name its `versionId`.
+
+**Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case again on real boxes, where all ten copies were refused. It found nothing.

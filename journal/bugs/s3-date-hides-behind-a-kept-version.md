@@ -11,3 +11,6 @@
 **Test.** `TestNorThatOfOneReleasedBehindAVersionThatIsKept` in `internal/frontend/s3`, which fails without the fix. The case passes.
 
 **Cost.** Under a retention rule, a name whose kept versions all came within a minute can't be revalidated by its date.
+
+**Attack.** Its test fails with the fix undone. On real boxes, an independent check published three versions in a rush, released none, either or both of the first two, and sent the
+first's date in each kind of condition. None of 20 names gave 304 or a range. It made no commit late, and found nothing.

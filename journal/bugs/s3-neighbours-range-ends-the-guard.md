@@ -15,3 +15,6 @@ That is the ninth way of [s3-download-spliced](s3-download-spliced.md).
 `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` there is expected to fail.
 
 **Cost.** A download that one program begins and another finishes holds back later parts of a new version, as one that is left unfinished does.
+
+**Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case with another program as the neighbour, three times on real boxes. No file was
+spliced.

@@ -11,3 +11,6 @@
 **Test.** `TestAHeadHasTheLengthThatItsServiceGives` in `internal/service` fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** Its test fails with the fix undone. On real boxes, an independent check saw a service's length passed on. So was one that was no number, and so were two that differed
+(`service-head-passes-a-bad-length`).

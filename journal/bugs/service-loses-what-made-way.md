@@ -11,3 +11,6 @@
 **Test.** `TestAServiceIsNotToldThatWhatHasMadeWayIsMissing` in `internal/read/origin`, which fails without the fix, and the one after it. On real boxes the file and the module were fetched again.
 
 **Cost.** In such a bucket, each name that a service looks for in vain is a question to the origin, within the allowance for misses. Beyond that, or while the origin is down, the look fails where it used to find nothing.
+
+**Attack.** Its test fails with the fix undone. On real boxes, an independent check found that the fix had the origin asked for a folder's name too. A page there then hid the folder
+from the service, and an origin that was down failed a call that listed it (`service-folder-is-asked-of-the-origin`). In a cut the folder was listed.

@@ -12,3 +12,6 @@
 and its twin in JavaScript. Each fails without the fix. The case passes.
 
 **Cost.** A client that starts in a cut, at a name that boxes share, fails over only by DNS until a minute after the heal. Both the box and the client must be new enough.
+
+**Attack.** Its tests fail with the fix undone. On real boxes, an independent check started the clients as soon as the cut began, while the box still took itself to be in touch. All
+ten were again given another bucket's bytes, over 10 s after the heal (`site-client-learns-boxes-early-in-a-cut`).
