@@ -263,6 +263,13 @@ func (t *trial) startClients() {
 		t.loop(0.2, t.visitor(fmt.Sprint("visitor", i)))
 		t.loop(1, t.settler)
 	}
+	t.loop(2, t.garbler)
+	t.loop(0.1, t.mirrorer())
+	t.loop(0.1, t.mirrorer())
+	t.loop(0.1, t.waiter)
+	t.loop(0.3, t.cataloguer)
+	t.loop(3, t.straggler)
+	t.loop(3, func(d dice) { t.join(&Op{S3: true, Roams: true}, d) })
 }
 
 // A rider reads the newest versions, one request at a time, and changes box at every read.

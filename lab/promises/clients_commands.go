@@ -154,14 +154,18 @@ func (t *trial) lister(d dice) {
 		} else {
 			t.runTool(op, b, []string{b.URL}, &listed, "ls", "--versions", op.Name)
 		}
-		for _, v := range listed {
-			op.Listing[v.Version] = 0
-			if !v.Deleted {
-				op.Listing[v.Version] = t.library.identify(op.Name, v.Bytes, 0, nil)
-			}
-		}
-		t.rec.write(line{Op: op})
+		t.keepListing(op, listed)
 	})
+}
+
+func (t *trial) keepListing(op *Op, listed []info) {
+	for _, v := range listed {
+		op.Listing[v.Version] = 0
+		if !v.Deleted {
+			op.Listing[v.Version] = t.library.identify(op.Name, v.Bytes, 0, nil)
+		}
+	}
+	t.rec.write(line{Op: op})
 }
 
 // A watcher runs `tidewater watch` for a while, and records each line.

@@ -12,8 +12,11 @@ const (
 
 // A joiner downloads in ranges, slowly, and joins them. As an S3 tool it keeps to one box, and sends no condition.
 // Otherwise it changes box at each range, and sends If-Match.
-func (t *trial) joiner(d dice) {
-	op := &Op{Kind: "join", Name: partsName, S3: d.chance(0.7)}
+func (t *trial) joiner(d dice) { t.join(&Op{S3: d.chance(0.7)}, d) }
+
+func (t *trial) join(op *Op, d dice) {
+	op.Kind = "join"
+	op.Name = partsName
 	b := t.readerBox(d)
 	t.begin(op, b)
 	defer func() {
@@ -30,8 +33,10 @@ func (t *trial) joiner(d dice) {
 		sleep(d, 0, 6)
 		ranged := &Op{Kind: "get", Name: op.Name, S3: op.S3, Began: head.Version, Range: fmt.Sprintf("bytes=%d-%d", from, min(from+partBytes, size)-1)}
 		x := extras{}
-		if !op.S3 {
+		if !op.S3 || op.Roams {
 			b = t.readerBox(d)
+		}
+		if !op.S3 {
 			x.etag = head.etag
 		}
 		part, ok := t.askForPart(op, ranged, b, x)

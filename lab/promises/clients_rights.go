@@ -3,9 +3,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -37,6 +40,39 @@ func (t *trial) impostor(d dice) {
 	op.Kind = "misuse"
 	op.Style = fmt.Sprint(asked)
 	t.do(op, t.publisherBox(d), extras{token: made.Token})
+}
+
+// A straggler sends all but the last byte of a put, has the same box revoke its token, and then sends that byte.
+func (t *trial) straggler(d dice) {
+	b := t.publisherBox(d)
+	var made token
+	if t.net.ask(b, "POST", "/v1/tokens", map[string]any{"role": "publisher"}, &made)/100 != 2 {
+		return
+	}
+	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	op := t.put(fmt.Sprint(plainBucket, "/misused/", t.serial.Add(1)), d)
+	op.Kind = "misuse"
+	op.Style = "a token that was revoked in mid-upload"
+	data := t.library.get(op.Sent).data
+	last := len(data) - 1
+	t.begin(op, b)
+	fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", op.Name, made.Token, len(data), data[:last])
+	sleep(d, 0.1, 1)
+	if t.net.ask(b, "DELETE", "/v1/tokens/"+made.ID, nil, nil)/100 != 2 {
+		return
+	}
+	conn.Write(data[last:])
+	if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+		op.Status = response.StatusCode
+		response.Body.Close()
+	}
+	op.T1 = t.rec.now()
+	t.rec.write(line{Op: op})
 }
 
 // A prowler asks the shop's host name for another bucket's bytes, by each door.

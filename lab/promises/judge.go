@@ -28,8 +28,8 @@ var rules = []rule{
 	{name: "saved", promises: "P1", says: "an acknowledged version has 3 intact copies in 2 sites"},
 	{name: "floor", promises: "P2", says: "no box deletes a copy and leaves less"},
 	{name: "kept", promises: "P3 P18 P37", says: "nothing saved is lost from the catalogue or the disks"},
-	{name: "refused", promises: "P5", says: "a refused or torn upload is never published"},
-	{name: "exact", promises: "P6 P7 P8", says: "bytes are those of the version named"},
+	{name: "refused", promises: "P5 P38", says: "a refused, torn or garbled upload is never published"},
+	{name: "exact", promises: "P6-P8 P62", says: "bytes are those of the version named"},
 	{name: "explicit", promises: "P9", says: "an answer is well formed, and comes"},
 	{name: "whole", promises: "P10", says: "a running box finishes what it began to send"},
 	{name: "forward-header", promises: "P11", says: "never backwards, with Tidewater-Min-Version"},
@@ -58,11 +58,11 @@ var rules = []rule{
 	{name: "forward-host", promises: "P12 P13", says: "never backwards, at a host name with a fallback"},
 	{name: "fallback", promises: "P25", says: "no fallback stands in for a page that exists"},
 	{name: "unexpired", promises: "P37", says: "nothing of a release expires early"},
-	{name: "copied", promises: "P38", says: "an S3 copy is of a source that was not long superseded"},
+	{name: "copied", promises: "P38 P64", says: "an S3 copy is of a source that was not long superseded"},
 	{name: "origin", promises: "P41", says: "what comes from an origin is whole, and meant for all"},
 	{name: "purged", promises: "P41", says: "a purge holds within 10 s"},
 	{name: "rights", promises: "P45", says: "a token or a host name gives only what is its own"},
-	{name: "unawaited", promises: "P57", says: "whole puts take effect in order, though nobody waits"},
+	{name: "unawaited", promises: "P57 P67", says: "whole puts take effect in order, though nobody waits"},
 	{name: "joined", promises: "P7 P38", says: "the ranges of one download are of one version"},
 	{name: "listed", promises: "P38 P50", says: "a listing that succeeds lacks nothing that is 10 s old"},
 	{name: "command", promises: "P47 P50", says: "get and watch hand over whole versions, and never go backwards"},
@@ -74,7 +74,7 @@ var rules = []rule{
 	{name: "runaway", promises: "P43", says: "one that runs away fails within 10 s"},
 	{name: "stolen", promises: "P44", says: "a stolen box has no secret, can't publish, and can be shut out"},
 	{name: "epoch", promises: "P48", says: "every box follows a recovery that gave versions up"},
-	{name: "set-aside", promises: "P3 P48", says: "the files of those versions are kept"},
+	{name: "set-aside", promises: "P3 P48 P65", says: "the files of those versions are kept"},
 	{name: "in-parts", promises: "P15 P16 P38", says: "a download in parts goes on while its version is the newest"},
 	{name: "forward-origin", promises: "P52", says: "an origin's redirect or 404 takes no client back"},
 	{name: "rules", promises: "P56", says: "redirects, headers and 404.html come and go with their release"},
@@ -85,6 +85,9 @@ var rules = []rule{
 	{name: "rescued", promises: "P30", says: "with no floor copy left, a demand copy makes one"},
 	{name: "bounded", promises: "P49", says: "strangers take bounded memory, and break off no rider"},
 	{name: "drawn", promises: "P60", says: "demand draws a clone, a service and a floor copy in time"},
+	{name: "unfooled", promises: "P51", says: "a thief makes no other box seem fresh, or deny a name"},
+	{name: "held", promises: "P58", says: "a read that prefers to wait is not refused sooner"},
+	{name: "position", promises: "P63", says: "a listing has every version up to its position"},
 }
 
 // What a violation may be filed under. It is counted all the same.
@@ -104,6 +107,7 @@ const (
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
 	limitGuard      = "reference/s3: a read that looks like the rest of another download is refused"
+	limitRoaming    = "reference/s3: a download that changes box needs If-Match"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.

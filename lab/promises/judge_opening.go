@@ -7,9 +7,10 @@ import (
 	"slices"
 )
 
-// The opening's deadlines, in seconds. The first four are promised, and the others this check's own.
+// The opening's deadlines, in seconds. The first five are promised, and the others this check's own.
 const (
 	harmlessFor    = 20 // an outage that causes no copying
+	fooledFor      = 9  // by a thief who says that there is no news
 	cloneDrawnIn   = 20
 	serviceDrawnIn = 30
 	floorDrawnIn   = 60
@@ -54,6 +55,8 @@ func (j *judge) judgeOpening() {
 			j.judgeDemand(f)
 		case "rescue":
 			j.judgeRescue(f)
+		case "lie":
+			j.judgeLie(f)
 		}
 	}
 }
@@ -100,5 +103,26 @@ func (j *judge) judgeRescue(f *Fault) {
 	}
 	if !j.holds("rescued", j.isFloor(holders)) {
 		j.failAt("rescued", j.late(span{f.T0, f.T1}), f.T0, "%s was read at %s for %.0f s after all its floor copies rotted, and is only on %v", f.Note, f.Box, f.T1-f.T0, holders)
+	}
+}
+
+// judgeLie holds the reads that were made beside a thief to a second less than candid does.
+func (j *judge) judgeLie(f *Fault) {
+	for _, op := range j.Ops {
+		if !op.isRead() || op.T0 < f.T0 || op.T0 > f.T1 || !slices.Contains(f.Sites, j.Setup.Sites[op.Box]) {
+			continue
+		}
+		number, isAnswered := shows(op)
+		i := slices.IndexFunc(j.versions[op.Name], func(v *version) bool { return v.number > number })
+		if i < 0 {
+			continue
+		}
+		age := op.T0 - j.versions[op.Name][i].acked
+		switch {
+		case number == 0 && age > 0 && !j.holds("unfooled", !isAnswered):
+			j.fail("unfooled", broken, op, "it was published %.1f s before, and %s was lying", age, f.Box)
+		case number != 0 && age > fooledFor && !j.holds("unfooled", op.Stale):
+			j.fail("unfooled", broken, op, "it was superseded %.1f s before, and %s was lying", age, f.Box)
+		}
 	}
 }

@@ -46,6 +46,7 @@ func (j *judge) judgeReads() {
 			j.judgeNewest(op)
 		}
 		j.judgeExistence(op)
+		j.judgeWait(op)
 		j.judgeVisibility(op, m)
 		if op.Client != "" {
 			j.judgeForward(op, m)
@@ -186,6 +187,18 @@ func (j *judge) judgeExistence(op *Op) {
 	}
 	if v != nil && v.acked < op.T0 && !j.holds("exists", op.Status != 404 || op.Version != 0) {
 		j.fail("exists", broken, op, "v%d was acknowledged %.2f s before", v.number, op.T0-v.acked)
+	}
+}
+
+// judgeWait lets a box refuse at once only while it catches up after losing its disk, or is unfit to serve.
+func (j *judge) judgeWait(op *Op) {
+	const early = 1 // second, for the answer to be in time
+	took := span{op.T0, op.T1}
+	if op.Waits == 0 || !j.running(op.Box, took) || j.catchingUp(op.Box, op.T0) {
+		return
+	}
+	if !j.holds("held", op.Status != 503 || op.T1-op.T0 >= float64(op.Waits-early)) {
+		j.fail("held", j.late(took), op, "it would have waited %d s", op.Waits)
 	}
 }
 

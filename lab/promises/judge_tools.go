@@ -51,9 +51,18 @@ func (j *judge) judgeWatch(op *Op, last uint64) {
 	}
 }
 
-// judgeListing needs no excuses, since a box that is out of touch must refuse.
+// judgeListing needs no excuses, since a box that is out of touch must refuse, or else say so and give its position.
 func (j *judge) judgeListing(op *Op) {
 	if !op.acked() {
+		return
+	}
+	for _, v := range j.versions[op.Name] {
+		if _, listed := op.Listing[v.number]; v.number <= op.Position && v.doomed > op.T1 && !j.holds("position", listed) {
+			j.fail("position", broken, op, "it lacks v%d, and its position is %d", v.number, op.Position)
+			return
+		}
+	}
+	if op.Stale && op.Position != 0 {
 		return
 	}
 	for _, v := range j.versions[op.Name] {
@@ -76,11 +85,27 @@ func (j *judge) judgeJoin(op *Op) {
 		return
 	}
 	number := op.Parts[0]
+	last := op.Parts[len(op.Parts)-1]
 	during := span{op.T0 - visibleIn, op.T1}
-	if v := j.version(op.Name, op.Parts[len(op.Parts)-1]); op.S3 && v != nil && v.number > number && during.overlaps(span{v.began(), v.acked}) {
+	if v := j.version(op.Name, last); op.S3 && v != nil && v.number > number && during.overlaps(span{v.began(), j.publishedBy(op.Name, v)}) {
 		number = v.number
 	}
-	if v := j.version(op.Name, number); !j.holds("joined", op.Got > 0 && (v == nil || v.content == op.Got)) {
-		j.fail("joined", broken, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)
+	if v := j.version(op.Name, number); !j.holds("joined", op.Got > 0 && last == number && (v == nil || v.content == op.Got)) {
+		under := broken
+		if op.Roams {
+			under = limitRoaming
+		}
+		j.fail("joined", under, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)
 	}
+}
+
+// publishedBy is when a version was acknowledged, or was first read if that is sooner.
+func (j *judge) publishedBy(name string, v *version) float64 {
+	by := v.acked
+	for _, op := range j.Ops {
+		if op.Version == v.number && op.Name == name && op.hasBytes() {
+			by = min(by, op.T1)
+		}
+	}
+	return by
 }

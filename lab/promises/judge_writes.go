@@ -59,7 +59,7 @@ func (j *judge) judgeWrites() {
 			continue
 		}
 		as := published[op.Sent]
-		if (op.Torn || op.refused()) && !j.holds("refused", len(as) == 0) {
+		if (op.Torn || op.Garbled != "" || op.refused()) && !j.holds("refused", len(as) == 0) {
 			j.fail("refused", broken, op, "it was published all the same, as %v", as)
 		} else if len(as) > 1 {
 			j.fail("ordered", broken, op, "one upload became versions %v", as)
@@ -67,7 +67,7 @@ func (j *judge) judgeWrites() {
 		if op.Held != 0 || op.IfAbsent {
 			j.judgeCondition(op, as)
 		}
-		hasOwnRule := op.Status == 412 && (op.Held != 0 || op.IfAbsent) || op.Status == 507
+		hasOwnRule := op.Status == 412 && (op.Held != 0 || op.IfAbsent) || op.Status == 507 || op.Garbled != ""
 		// With no cut, and at most two of five voters down, and nothing changing for 10 s, a publish is taken.
 		if during := (span{op.T0 - visibleIn, op.T1}); !op.Torn && !op.Hurried && !hasOwnRule && j.running(op.Box, during) && !j.anyCut(during) && j.steady(during) {
 			down := slices.DeleteFunc(j.downDuring(during), func(box string) bool { return !trusted[box] })

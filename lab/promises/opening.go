@@ -30,6 +30,7 @@ func (t *trial) open(d dice) {
 	t.goSilent(d)
 	t.drawCopies(d)
 	t.spoilEveryFloorCopy(d)
+	t.lieAboutFreshness(d)
 }
 
 // newest is the content of a name's last acknowledged put.

@@ -60,6 +60,15 @@ func rescues(at float64) func(*planter) {
 	}
 }
 
+// lies has c0 stolen throughout the cut, in which main/y is published too. Its site-mate gives that answer at that time.
+func lies(at float64, name string, answer Op) func(*planter) {
+	return func(p *planter) {
+		p.lasting(100, 200, Fault{Kind: "lie", Box: "c0", Sites: []string{"c"}})
+		p.put(111, "main/y", 21, outsideC...)
+		p.get(at, "c1", name, answer)
+	}
+}
+
 var openingPlants = []plant{
 	planted("synced", broken, "one holder has yet to sync", asks("syncs", "main/x", Op{Boxes: usual[:2], Logged: usual})),
 	planted("synced", broken, "or one voter", asks("syncs", "main/x", Op{Boxes: usual, Logged: usual[:2]})),
@@ -73,6 +82,8 @@ var openingPlants = []plant{
 		p.ask(329, "c1", "summon", serviceName, Op{Status: 200, Source: "remote"})
 	}),
 	planted("rescued", broken, "the demand copy makes no floor in time", rescues(400)),
+	planted("unfooled", broken, "a thief keeps its follower fresh for 9.5 s", lies(119.6, "main/x", served(2))),
+	planted("unfooled", broken, "or has it deny a new name", lies(112, "main/y", Op{Status: 404})),
 	planted("bounded", broken, "a flood takes 400 MB", func(p *planter) { p.lasting(300, 310, Fault{Kind: "flood", Box: "c1", Used: 400e6}) }),
 	planted("bounded", broken, "or an amount that is not known", func(p *planter) { p.lasting(300, 310, Fault{Kind: "flood", Box: "c1"}) }),
 	planted("bounded", broken, "or turns a rider out before the headers", asks("ride", "main/x", Op{Err: "EOF"})),
@@ -86,6 +97,9 @@ func TestARightOpeningIsNotBlamed(t *testing.T) {
 		"a silent box is replaced in time": silences("silence", 40, 332),
 		"demand draws copies in time":      draws(305, 340),
 		"a demand copy makes a floor":      rescues(310),
+		"a thief gains under 9 s":          lies(119, "main/x", served(2)),
+		"its follower then says stale":     lies(119.6, "main/x", served(2).stale()),
+		"and refuses a new name":           lies(112, "main/y", unavailable),
 	})
 }
 

@@ -125,6 +125,20 @@ var toolPlants = []plant{
 	planted("joined", broken, "or gives it only ranges of a later version", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 203})),
 	planted("joined", broken, "a cut gives it only ranges of an earlier one", asksAt(150, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{20, 2, 2}, Got: 2, T1: 153})),
 	planted("joined", broken, "or no fault does", asksAt(50, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 1, 1}, Got: 1, T1: 53})),
+	planted("joined", broken, "or of a later one that was never acknowledged, and was read long before", func(p *planter) {
+		p.disk(300, "made", 30, usual...)
+		p.ask(300, "a0", "put", "main/x", Op{Sent: 30, Status: 503})
+		p.get(301, "b1", "main/x", served(30))
+		p.ask(400, "c1", "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{20, 30, 30}, Got: 30})
+	}),
+	planted("joined", broken, "or its HEAD's bytes under a later number", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 2, T1: 203})),
+	planted("joined", limitRoaming, "a change of box splices one", asks("join", "main/x", Op{Status: 200, S3: true, Roams: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes})),
+	planted("position", broken, "a stale listing lacks what its position covers", asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1}})),
+	planted("held", broken, "a cut refuses a patient read at once", answers(150, "main/y", Op{Status: 503, Waits: 12})),
+	planted("exact", broken, "a date hides a later version", answers(50, "main/x", Op{Status: 304, S3: true, ByDate: true, Version: 2, Held: 1})),
+	planted("refused", broken, "a put with a wrong checksum is published", func(p *planter) {
+		p.write(300, Op{Kind: "put", Name: "main/x", Version: 30, Sent: 30, S3: true, Garbled: "Content-Md5"}, usual...)
+	}),
 	planted("joined", broken, "a publish splices one with If-Match", asksAt(109, "join", "main/x", Op{Status: 200, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
 	planted("joined", broken, "or one over S3", asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
 	planted("in-parts", broken, "a part of the newest version is refused", answers(50, "main/x", Op{Status: 412, Began: 2})),
@@ -153,17 +167,20 @@ var toolPlants = []plant{
 
 func TestRightAnswersToServicesToolsAndThievesAreNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
-		"a service moves forward":                  calls(302, "main/x", served(2).stale().ranBy(40), served(20).ranBy(41)),
-		"it finds no file after a deletion":        calls(302, "main/gone", noFile.ranBy(41)),
-		"a runaway is stopped":                     asksAt(300, "runaway", "spin", Op{Status: 504, T1: 306}),
-		"get fails in a cut":                       asks("fetch", "main/x", Op{Err: "exit status 1", Min: 20}),
-		"a cut-off box refuses a listing":          asks("list", "main/x", unavailable),
-		"an S3 download is all of a later version": asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 113}),
-		"a part is refused after a publish":        answers(205, "main/x", Op{Status: 412, Began: 2}),
-		"a quota is used up":                       hoards(9000, 9000),
-		"only two boxes have room":                 fills(900, "a0", "a1", "b0", "b1"),
-		"a revoked box serves what it had":         servesAfterATheft(250),
-		"a refusal at an end of a bridged cut":     bridged("b1"),
-		"a recovery gives a version up":            givesUp(func(*planter) {}),
+		"a service moves forward":                       calls(302, "main/x", served(2).stale().ranBy(40), served(20).ranBy(41)),
+		"it finds no file after a deletion":             calls(302, "main/gone", noFile.ranBy(41)),
+		"a runaway is stopped":                          asksAt(300, "runaway", "spin", Op{Status: 504, T1: 306}),
+		"get fails in a cut":                            asks("fetch", "main/x", Op{Err: "exit status 1", Min: 20}),
+		"a cut-off box refuses a listing":               asks("list", "main/x", unavailable),
+		"an S3 download is all of a later version":      asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 113}),
+		"a part is refused after a publish":             answers(205, "main/x", Op{Status: 412, Began: 2}),
+		"a stale listing says how far it has got":       asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1, 2: 2}}),
+		"a patient read is refused when its time is up": answers(150, "main/y", Op{Status: 503, Waits: 12, T1: 162}),
+		"a wrong checksum is refused":                   asksAt(300, "put", "main/x", Op{Status: 400, Sent: 30, S3: true, Garbled: "Content-Md5"}),
+		"a quota is used up":                            hoards(9000, 9000),
+		"only two boxes have room":                      fills(900, "a0", "a1", "b0", "b1"),
+		"a revoked box serves what it had":              servesAfterATheft(250),
+		"a refusal at an end of a bridged cut":          bridged("b1"),
+		"a recovery gives a version up":                 givesUp(func(*planter) {}),
 	})
 }

@@ -62,6 +62,10 @@ type Op struct {
 	Bytes    int            `json:",omitempty"` // its size, if a quota counts it
 	Torn     bool           `json:",omitempty"` // the client hung up before the end of the body
 	Hurried  bool           `json:",omitempty"` // or after it, without waiting for the answer
+	Garbled  string         `json:",omitempty"` // the header of an S3 put that is wrong
+	Waits    int            `json:",omitempty"` // Prefer: wait=
+	ByDate   bool           `json:",omitempty"` // Held is the version of the date in If-Modified-Since
+	Roams    bool           `json:",omitempty"` // an S3 download changes box at each range
 	Files    map[string]int `json:",omitempty"` // the contents of a deploy, by name
 	InParts  bool           `json:",omitempty"` // by a multipart upload
 	Framing  string         `json:",omitempty"` // of the origin's answer
@@ -86,6 +90,7 @@ type Op struct {
 	Shared   bool           `json:",omitempty"` // a shared cache may keep it
 	Noted    bool           `json:",omitempty"` // the client took the answer in, before its next request
 	Listing  map[uint64]int `json:",omitempty"` // contents by version; 0 is a deletion
+	Position uint64         `json:",omitempty"` // a listing's
 	Service  uint64         `json:",omitempty"` // the version of the service that answered
 	Ran      int            `json:",omitempty"` // the content of the module that did
 	Parts    []uint64       `json:",omitempty"` // the versions of a download's HEAD and ranges
@@ -94,6 +99,7 @@ type Op struct {
 	Boxes    []string       `json:",omitempty"` // that were named as ready, or had synced a put's bytes
 	Logged   []string       `json:",omitempty"` // and those that had then synced their ledgers
 	etag     string
+	date     string
 	cookies  []*http.Cookie
 }
 
@@ -121,7 +127,7 @@ type Fault struct {
 	// Kind is kill, pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
 	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
 	// stayed (though ordered out), episode, stuck, panic or end;
-	// or, from T0 to T1 in the opening, flood, outage, silence, demand or rescue.
+	// or, from T0 to T1 in the opening, flood, outage, silence, demand, rescue or lie (by a stolen box, to some sites).
 	Kind   string
 	T0, T1 float64
 	Box    string   `json:",omitempty"`

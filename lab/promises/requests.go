@@ -32,7 +32,7 @@ var (
 )
 
 // extras are the parts of a request that the record has no use for.
-type extras struct{ etag, cookie, link, token string }
+type extras struct{ etag, date, cookie, link, token string }
 
 func (t *trial) begin(op *Op, b *box) {
 	op.ID = int(t.ops.Add(1))
@@ -99,6 +99,10 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	set("Range", op.Range)
 	set("Accept-Encoding", op.Accept)
 	set("Cookie", x.cookie)
+	set("If-Modified-Since", x.date)
+	if op.Waits != 0 {
+		set("Prefer", fmt.Sprint("wait=", op.Waits))
+	}
 	if op.Kind == "browse" {
 		request.Host = shopHost
 		set("Accept", "text/html")
@@ -113,7 +117,9 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	default:
 		set("If-None-Match", x.etag)
 	}
-	if !op.wantsBytes() && op.S3 {
+	if op.Garbled != "" {
+		t.garble(request, op.Garbled)
+	} else if !op.wantsBytes() && op.S3 {
 		t.signV4(request)
 	} else if !op.wantsBytes() {
 		set("Authorization", "Bearer "+cmp.Or(x.token, t.net.Token))
@@ -134,6 +140,7 @@ func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 	op.Source = header.Get("Tidewater-Source")
 	op.Encoding = header.Get("Content-Encoding")
 	op.etag = header.Get("Etag")
+	op.date = header.Get("Last-Modified")
 	caching := header.Get("Cache-Control")
 	op.Shared = op.Link != "" && !strings.Contains(caching, "private") && !strings.Contains(caching, "no-store")
 	op.cookies = response.Cookies()
@@ -266,17 +273,26 @@ func (t *trial) tear(name string, b *box, dice dice) {
 	t.rec.write(line{Op: op})
 }
 
-// hurry sends two whole puts of a new name on one connection, and hangs up without waiting for an answer.
+// hurry sends whole puts of a new name, and hangs up without waiting for an answer. Half the time more follow on a second connection.
 func (t *trial) hurry(dice dice) {
+	const nextAfter = 50 * time.Millisecond // a box dates a connection's last bytes to about 10 ms
 	name := fmt.Sprint(plainBucket, "/hurried/", t.serial.Add(1))
 	b := t.writerBox(dice)
+	t.sendAndHangUp(name, 2+dice.IntN(3), b, dice)
+	if dice.chance(0.5) {
+		time.Sleep(nextAfter)
+		t.sendAndHangUp(name, 1+dice.IntN(2), b, dice)
+	}
+}
+
+func (t *trial) sendAndHangUp(name string, puts int, b *box, dice dice) {
 	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
 	if err != nil {
 		return
 	}
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(3 * time.Second))
-	for range 2 {
+	for range puts {
 		op := t.put(name, dice)
 		op.Hurried = true
 		data := t.library.get(op.Sent).data
