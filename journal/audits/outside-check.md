@@ -197,3 +197,47 @@ By a fourth tester, who wrote none of the product. Each row has a planted violat
 | `bounded` passed a rider who was turned out before the headers, and a box whose memory could not be read. | It fails both. |
 
 The records of seeds 32062, 2642, 25893, 83629, 21049, 59449 and 55302 were judged again. Every rule has the same counts as before, so the false alarms on retried uploads have not come back.
+
+### A check of that
+
+Someone who didn't write commit `058bbcfc` judged 15 planted records with it, with the judge before it, and with the one before `73e15a2c`.
+**It is stricter in all four rows, but passes two records that the judge before it failed.** Its eight new plants are missed without it, and it finds every older one.
+The record of seed 25846 has the same counts by both.
+
+- **An S3 download with its `HEAD`'s bytes, whose ranges gave a later number,** passed `joined`. On real boxes `exact` would have failed those ranges. It now fails both.
+- **A put that is published by its first try, with two copies, and is then sent again whole,** passes if it is released and the second try's files go first.
+  That is the mirror image of the case that the commit mends, and the record can't tell them apart. It takes two bugs at once, and is left. With no release it fails.
+- The allowance for a later version was wider than its row says: a publish that was never acknowledged counted as recent for ever. It now counts until it is first read.
+- It can blame too much. If two tries have the same ticket, and a paused holder writes the failed one's first file last, that try is taken for the version. No run has met this.
+
+## With a thief who says that there is no news
+
+By a fifth tester, who wrote none of the product. Each seed was drawn at random, but for the two trials', and run once. The last three runs have the new rules.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `ef19d329` | 25846 | 50x2 with 7 trusted boxes, on five cores; all but a hung disk and old disks alone | 701,047 | 16,574 | **Broken:** 2 refusals of a full cookie (P16), and 2 parts refused by the guard (P38). |
+| `ef19d329` | 3005 | 6x3, on three cores; stopped after 16 minutes for want of disk | 520,973 | 10,423 | **Broken:** 3 parts refused by the guard. Nothing was read back. |
+| `ef19d329` | 43929 | 5x3, by the check's first edition; stopped after 4 minutes, likewise | | | Not judged. |
+| `ef19d329` | 70411 | 5x3, a trial of the new rules, on cores that it shared | 22,573 | 1,339 | **Broken:** both new bugs, below. Also 1 splice across boxes, 3 parts refused by the guard, and 1 refusal past a release. |
+| `a60f21c2` | 76515 | 5x3, by the check's first edition, on three cores | 233,017 | 3,225 | **Broken:** 5 refusals past a release (P16). |
+| `a60f21c2` | 39457 | 6x3 with relays, on five cores; the opening, and 11 other kinds | 401,911 | 8,284 | **Broken:** 16 waits refused (P58), 9 splices across boxes, 31 parts refused by the guard, and 2 refusals of a full cookie. |
+| `929ce1b0` | 91862 | 6x3, on three cores; the opening, and 14 other kinds | 613,531 | 12,819 | **Broken:** 6 splices across boxes, 44 parts refused by the guard, and 4 refusals of a full cookie. |
+| `929ce1b0` | 97822 | 50x2 with 7 trusted boxes, on five cores; the opening, and 6 other kinds | 247,820 | 5,710 | **Broken:** 11 splices across boxes, 3 parts refused by the guard, and 1 refusal past a release. |
+
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. Relays came from `TIDEWATER_WARM_PEERS=4`. There was no run of 50x4, for want of disk.
+The cores had no idle time for 9 or 10 minutes of seeds 25846, 3005 and 91862.
+
+- **New: another reader's range ends the guard against splices** (P38). A download kept to one box. A second reader at its address asked for the part that it still lacked, so the box
+  took the two for one finished download, and then gave the first a later version's part. A script shows it with no fault, 3 times of 3, and never without the second reader.
+- **New: `Prefer: wait` is ignored in a bucket with an origin** (P58). A cut-off box refuses a name that it doesn't know after 1 to 3 s. A script shows it, twice of twice, while a plain bucket's read is held through the cut.
+- **Known.** [A download that changes box is spliced](../bugs/s3-download-spliced.md), which no client had tried before. Such downloads also leave more for [the guard](../bugs/s3-guard-refuses-a-reader.md) to refuse.
+  The other refusals are [past a release](../bugs/release-hides-old-version.md), or of [full cookies](../bugs/cookie-hides-old-version.md). That last cause is inferred: each came after a forced recovery,
+  to a client that had seen 41 to 75 names newer than the version that was out of reach.
+- **P51 has a verdict for the first time.** The stolen box is the product with its clock stopped. Its followers were in its own site, and in seed 97822 in another. In seed 39457 the check could not confirm
+  that it lied, and now asks it for a deletion, which needs no copy. On a build that believes any box's word for an hour, the rule failed 94 reads, from 9.1 s on (seed 70412).
+  Such a thief never claims a confirmation that is newer than a read, so the half of P51 about names that were never published is tried only weakly.
+
+**The verdict on each promise.** P16, P38 and P58 were broken. P10, P12 and P14 were broken only as no system can avoid. P51, P62, P63 and P67 held, and so did wrong checksums and
+a revocation in mid-upload, which had no rule before. P66 and P68 are not checked, and P64 and P65 only in part. All the others held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked.
+The open bugs that take a restored backup, several thieves, two ledgers, a recovery on a deposed leader, a browser's 150 cookies or thousands of unanswered writes have no fault or client here.
