@@ -169,11 +169,21 @@ func (r response) keepUnder(scriptName, pathInfo string) {
 	r.header.Set("Location", script.EscapedPath()+location)
 }
 
+// length is the answer's Content-Length. A HEAD's is that of the GET, which only the service knows if it has left the body out.
+func (r response) length(method string) (bytes uint64, known bool) {
+	if method != http.MethodHead || len(r.body) > 0 {
+		return uint64(len(r.body)), true
+	}
+	const bitsOfALength = 63
+	bytes, err := strconv.ParseUint(strings.Join(r.header.Values("Content-Length"), ","), 10, bitsOfALength)
+	return bytes, err == nil
+}
+
 func (r response) write(w http.ResponseWriter, method string) {
 	h := w.Header()
 	for name, values := range r.header {
 		switch name {
-		case "Status", "Connection", "Keep-Alive", "Transfer-Encoding", "Trailer", "Upgrade",
+		case "Status", "Content-Length", "Connection", "Keep-Alive", "Transfer-Encoding", "Trailer", "Upgrade",
 			"Clear-Site-Data", "Alt-Svc", "Strict-Transport-Security": // these would speak for the whole box
 		case "Set-Cookie":
 			h[name] = append(h[name], slices.DeleteFunc(values, ourCookie)...)
@@ -186,9 +196,9 @@ func (r response) write(w http.ResponseWriter, method string) {
 	// A cache that guessed a lifetime would hide new versions.
 	directives := strings.Trim(strings.Join(h.Values("Cache-Control"), ", "), ", \t")
 	h.Set("Cache-Control", cmp.Or(directives, "no-cache"))
-	// A HEAD's length is that of the GET, which only the service knows if it has left the body out.
-	if method != http.MethodHead || len(r.body) > 0 {
-		h.Set("Content-Length", strconv.Itoa(len(r.body)))
+	length, known := r.length(method)
+	if known {
+		h.Set("Content-Length", strconv.FormatUint(length, 10))
 	}
 	w.WriteHeader(r.status)
 	w.Write(r.body)

@@ -328,7 +328,13 @@ func TestEmptyLinesOfCacheControlSayNothing(t *testing.T) {
 
 func TestAHeadHasTheLengthThatItsServiceGives(t *testing.T) {
 	n := probing(t)
-	for output, want := range map[string]string{"Content-Length: 500\n\n": "500", "Content-Length: 500\n\nfive.": "5", "X-Fare: 2\n\n": ""} {
+	for output, want := range map[string]string{
+		"Content-Length: 500\n\n":                  "500",
+		"Content-Length: 500\n\nfive.":             "5",
+		"X-Fare: 2\n\n":                            "",
+		"Content-Length: -1\n\n":                   "",
+		"Content-Length: 1\nContent-Length: 2\n\n": "",
+	} {
 		got := n.do("south-0", "HEAD", "/-/run/app/probe.wasm/raw", output).header.Get("Content-Length")
 		if got != want {
 			t.Errorf("for %q the length is %q, want %q", output, got, want)

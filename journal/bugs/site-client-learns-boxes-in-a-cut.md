@@ -6,7 +6,7 @@
 
 **Cause.** A client takes a list of boxes with no `Tidewater-Bucket` to mean that it is not at a site. A box that is behind gave such a list without knowing that.
 
-**Fix.** A box that is out of touch marks the list stale, unless it was asked by an address or by a listed box's own name. Neither client learns from such a list, and both keep the boxes that they had.
+**Fix.** A box that [can't make sure](site-client-learns-boxes-early-in-a-cut.md) marks the list stale, unless it was asked by an address or by a listed box's own name. Neither client learns from such a list, and both keep the boxes that they had.
 
 **Test.** `TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites` in `internal/frontend/web`, `TestNoBoxesAreLearnedFromOneThatMayNotKnowThatItIsAtASitesHostName` in `client`,
 and its twin in JavaScript. Each fails without the fix. The case passes.

@@ -187,6 +187,14 @@ func (*Box) Fresh(context.Context) bool { return true }
 // AwaitFresh implements api.Catalog.
 func (*Box) AwaitFresh(context.Context) bool { return true }
 
+// Confirm implements api.Catalog. A box that is cut off still seems fresh, as in a cut's first seconds, but can confirm nothing.
+func (b *Box) Confirm(context.Context, func() bool) error {
+	if b.cutOff {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
 // CaughtUp implements api.Catalog.
 func (*Box) CaughtUp(context.Context) error { return nil }
 

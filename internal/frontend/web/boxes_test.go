@@ -31,8 +31,8 @@ func TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites(t *test
 		t.Error("a box that is in touch marked its list")
 	}
 	for host, want := range map[string]bool{"new.example": true, "Quay-1.example:8080": false, "10.3.0.5": false, "[::1]:8080": false} {
-		if isMarked(staleCatalog{box}, host) != want {
-			t.Errorf("out of touch, at %s: marked is not %v", host, want)
+		if isMarked(box.CutOff(), host) != want {
+			t.Errorf("just cut off, at %s: marked is not %v", host, want)
 		}
 	}
 }
