@@ -17,3 +17,6 @@ And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) reques
 `TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed three runs of three, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
 
 **Cost.** In such a crowd every rider now waits about 2 s for a refusal, where a fifth of them waited 0.4 s and the rest got nothing.
+
+**Attack.** The tests in `server` and `admission` fail without the fix. An independent check tried to abuse the longer excuse on a real box, with up to 15,000 connections that sent one byte, or half a header.
+None of 60 other requests failed, at 133 MB or less. It didn't run the crowd again.

@@ -20,3 +20,4 @@ for no answer [doesn't hear that](unanswered-writes-dropped.md).
 
 **Attack.** An independent tester reran both floods, and every read was served, at 121 MB or less. But S3's signed reads are kept from eviction with
 no share either: with 100 or 900 listings left unread, all of 100 other reads at that port failed, in each of three runs.
+A later independent check sent 3,000 unanswered deletions to a real box's S3 port, and as many to its web port, with TLS and without. All of 160 reads were served, at 115 MB or less.

@@ -13,3 +13,7 @@ left to the request's context, which net/http doesn't end while another request 
 **Test.** `TestTheFirstWriteOfABacklogDoesNotReplaceALaterOne` in `internal/api/writes`. On real boxes, none of 90 is replaced.
 
 **Cost.** Two more system calls for each write, and up to ten a second for one that has rivals.
+
+**Attack.** The test fails without the fix. An independent check repeated the case on real boxes at the web port, at the S3 port and under TLS, and none of 24 was replaced.
+But such a write now replaces a later one that was confirmed at the box's other port, 7 or 8 times of 8, and none before this fix and the next. In both builds it brings back a key that
+`DeleteObjects` has deleted (both are left-write-undoes-a-bulk-delete-or-the-other-port).

@@ -35,3 +35,4 @@ It would keep a share of goodput, but have every refusal, and every small read, 
 
 **Attack.** Before the fix, an independent tester ran `TestOverloadCostsOnlyTimeOrRefusals` once on a busy machine, and it passed, at 0.64
 and 1.43 of capacity.
+A later independent check saw that the two tests in `admission` fail without the fix. It measured no goodput.

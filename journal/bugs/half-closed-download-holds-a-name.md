@@ -15,3 +15,5 @@ doesn't rest on the place: a write whose client has left is refused once a later
 
 **Cost.** The write still waits those 20 s. One that lies behind more than 20 s of other requests, even writes of other names, is
 never a version if a later one has gone ahead.
+
+**Attack.** Both tests fail without the fix. An independent check repeated the case once at a real box's S3 port and once under TLS. The write was confirmed after 20 s, and stayed the newest.

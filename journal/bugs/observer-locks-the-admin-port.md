@@ -12,3 +12,6 @@ it would bound neither the size of their answers, nor the other streams of an HT
 **Test.** `TestAnObserverCannotKeepThePortFromAnAdmin` in `internal/frontend/admin`, which fails without the fix. On real boxes none of the 20 now fails.
 
 **Cost.** At a full port an observer's question can be broken off, which widens [signed-read-is-evicted](signed-read-is-evicted.md).
+
+**Attack.** The test fails without the fix. An independent check repeated the case on real boxes, and then had the observer open 1,500 such connections while the admin asked.
+None of 40 requests failed, where all did before the fix. It didn't try TLS.

@@ -25,3 +25,7 @@ tester's script now prints "in order".
 **Cost.** A system call for each write, and up to 3 MB for each port. The kernel dates a connection's last bytes only to about
 10 ms, so a write on another connection within that time counts as the later. Only Linux says when they came, so elsewhere
 nothing has changed.
+
+**Attack.** On real boxes an independent check sent up to ten writes, of up to 2.7 MB in all, on one connection, at the S3 port and under TLS. None of 48 later ones was replaced. Nor was any of 80 that followed
+a write that had been left as its box was cut off, or the others paused. It found three older siblings. A confirmed write on a connection that had been opened ahead of time was replaced 8 times of 8 (preopened-connection-loses-a-confirmed-write).
+Three HTTP/2 streams that were sent together ended out of order 7 times of 20 (h2-streams-commit-out-of-order). And a TLS 1.3 client that closes with its session ticket unread can lose its request in its own kernel (tls13-ticket-drops-an-unawaited-write).

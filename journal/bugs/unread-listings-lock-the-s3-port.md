@@ -12,3 +12,5 @@
 
 **Cost.** At a full port a key's slowest download or listing can be broken off. SECURITY.md says that it never is, so that is [an open bug](signed-read-is-evicted.md).
 The admin port [had the same fault](observer-locks-the-admin-port.md).
+
+**Attack.** An independent check left 300 listings of 1.1 MB unread at a real box, with TLS and without. All of 80 other reads were served, and so was a write each time, at 119 MB or less.

@@ -21,3 +21,7 @@ commit beside it. Before a commit, a look now counts only if it was taken after 
 
 **Cost.** A small record for each HTTP/1.1 connection that has written. The write behind the download is never a version if a later one
 has committed. Writes on two connections within about 10 ms may be taken in either order, if one lay behind another request.
+
+**Attack.** Three of the four tests fail without the fix; the other guards against its first draft. An independent check repeated the case on real boxes at the web port, at the S3 port and
+under TLS, and none of 24 was replaced. The fix caused a new loss, backdated-write-is-refused-for-an-earlier-confirmed-one: where a write commits in under 10 ms, one that was sent just after its answer, on
+a kept connection that was then closed, was dropped if the box was paused for 50 ms. That was 20 of 20 after a `DELETE`, in each of two runs, and none before.

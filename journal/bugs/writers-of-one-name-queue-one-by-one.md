@@ -20,3 +20,6 @@ after it came to the gate.
 
 **Cost.** A token's other large uploads may wait for about 64 commits of such a flood. A rival that is passed in that way, and turns out
 to have left, is refused if the later write has committed.
+
+**Attack.** The first two tests fail without the fix. On real boxes an independent check had the 200 answered in 2.3 s, and 200 rivals of 600 KB in under 4 s at the web port, at the S3 port and under TLS.
+At the S3 port, bursts of 100 writes whose clients had left all took effect, in order. Nothing was refused or lost for ffmpeg, `aws s3 sync`, parallel curl or a pool of kept connections, with TLS or without.
