@@ -45,3 +45,12 @@ func TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone(t *testing.T)
 		t.Errorf("at a box that never had it, the outcome is %d", got)
 	}
 }
+
+// This is expected to fail: see journal/bugs/restore-from-before-the-upgrade-deletes-files.md.
+func TestKnownIssueAFileWithNoTenureIsKeptThoughTheCatalogueHasNoneEither(t *testing.T) {
+	progress := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "the only one"}
+	ticked(t, progress, 0, 5)
+	if _, got := ticked(t, progress, 0, 20).Outcome(object.UploadID{1}, Ticket{Since: 3, Until: 4}); got == Never {
+		t.Skip("known bug: restore-from-before-the-upgrade-deletes-files: with no tenure on either side, another history passes for the box's own")
+	}
+}

@@ -17,4 +17,4 @@ between the look and the write can leave a file under the mount. A loan looks ag
 `TestAFolderThatStandsInForTheVolumeIsNotBelieved`, in `internal/custody/store`; one whose name ends in `VolumeIsAway` in each of `internal/ledger/borrowed` and `internal/service/sandbox`. All fail without the fix.
 Two tests moved there from `internal/box`, and tests that used a real folder now open it first. The outside check's reader of `strace` now joins a renamed file's name to the folder that the call gives.
 
-**Cost.** One more `stat` for each file that is made, looked at, or read from the medium, and none for a read from memory. A box whose volume is away starts no service, and takes no loan.
+**Cost.** One more `stat` for each file that is made, looked at, renamed, or read from the medium, and none for a read from memory. Its speed was not measured. A box whose volume is away starts no service, and takes no loan.
