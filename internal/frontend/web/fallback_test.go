@@ -246,6 +246,37 @@ func TestAnOlderStandInIsNeverGivenForALeastVersion(t *testing.T) {
 	r.get("/cart", atSite).want(200, "Tidewater-Rerouted: "+r.position()).wantBody("older")
 }
 
+func TestAWatchOfAMissingNameIsNotToldOfEveryRelease(t *testing.T) {
+	r := newRuledSite(t, "", "")
+	r.publish("/app/offer.html", "withdrawn")
+	r.asAdmin("DELETE", "/app/offer.html", "").want(204)
+	next := fmt.Sprint("Tidewater-Min-Version: ", r.box.Position()+1)
+	for range 2 {
+		r.rewrite("")
+		r.get("/offer.html", atSite, next, "Prefer: wait=4").want(503)
+		if got := r.get("/never", atSite, "Tidewater-Min-Version: 1", "Prefer: wait=4"); got.version() != "" {
+			t.Errorf("a name that was never published has version %s", got.version())
+		}
+	}
+}
+
+func TestInACutAClientMayAskAgainForTheStandInThatItLastRead(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	rule := r.position()
+	old := r.box.CutOff()
+	r.publish("/app/index.html", "out of reach")
+	frontend := frontendOf(r.box, func(cfg *web.Config) { cfg.Reader = old })
+	for least, want := range map[string]int{rule: 503, "": 200} {
+		request := httptest.NewRequest("GET", "http://app.example/cart", nil)
+		request.Header.Set("Tidewater-Min-Version", least)
+		got := httptest.NewRecorder()
+		frontend.ServeHTTP(got, request)
+		if got.Code != want || got.Header().Get("Tidewater-Rerouted") != rule {
+			t.Errorf("a least version of %q got %d, with %v", least, got.Code, got.Header())
+		}
+	}
+}
+
 // A tidyBox has lately forgotten some deletion.
 type tidyBox struct{ *apitest.Box }
 

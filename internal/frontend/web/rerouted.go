@@ -33,15 +33,37 @@ func (fe *Frontend) openPastStandIn(ctx context.Context, a *ask, q api.Query, ja
 	rule := a.site.rerouted
 	standIn, known := fe.cfg.Catalog.Newest(a.fallback)
 	isPresent := known && !standIn.Deleted
-	asksForTheNext := a.least > rule || a.least < rule && isPresent && a.least == standIn.Version+1
 	switch {
-	case isPresent && standIn.Version >= a.least, asksForTheNext && q.Patience != 0:
+	case q.Patience != 0 && fe.asksForTheNext(a, q.Name, &standIn):
 	case !isPresent:
 		return fe.openGone(ctx, a, q, jar)
-	case a.least <= rule && fe.ranksAsItsRule(a, &standIn) && fe.cfg.Gate.Admit(a.fallback, q.Proof) == nil:
+	case standIn.Version < a.least && fe.isOutranked(a, q, &standIn):
 		return api.Answer{}, errOutranked
 	}
-	return fe.openOrFallBack(ctx, a, q, jar)
+	answer, err := fe.openOrFallBack(ctx, a, q, jar)
+	if err != nil && object.AsRefusal(err).Reason == object.NotNow && standIn.Version > rule {
+		// In a cut, the version that the client was given under the rule's number may be the only one in reach.
+		then, _ := fe.cfg.Catalog.Before(a.fallback, rule+1)
+		if then.Version != 0 && then.Version < a.least && fe.isOutranked(a, q, &then) {
+			return answer, errOutranked
+		}
+	}
+	return answer, err
+}
+
+// asksForTheNext reports whether a least version is a watch's: one above a number that the path may have now.
+func (fe *Frontend) asksForTheNext(a *ask, page object.Name, standIn *object.Record) bool {
+	seen := a.least - 1
+	deletion, known := fe.cfg.Catalog.Newest(page)
+	if !known {
+		deletion.Version = fe.cfg.Catalog.Forgotten(page)
+	}
+	return seen >= a.site.rerouted || seen == deletion.Version || seen == standIn.Version && a.least != a.site.rerouted
+}
+
+// isOutranked reports whether a stand-in would satisfy a client by its rule's number.
+func (fe *Frontend) isOutranked(a *ask, q api.Query, standIn *object.Record) bool {
+	return a.least <= a.site.rerouted && fe.ranksAsItsRule(a, standIn) && fe.cfg.Gate.Admit(a.fallback, q.Proof) == nil
 }
 
 // openGone gives a 404 a number that the client will not take for a box's that is behind, and that a box with the old rule has yet to reach.

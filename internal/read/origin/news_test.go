@@ -118,6 +118,19 @@ func TestAServiceIsNotToldThatWhatHasMadeWayIsMissing(t *testing.T) {
 	}
 }
 
+func TestTheOriginIsNotAskedForAServicesFolder(t *testing.T) {
+	l, reader := newLoner(t)
+	l.Horizon = 9
+	_, err := l.Publish(t.Context(), api.Upload{Name: menu + "/lunch", Body: http.NoBody})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = reader.Fetched().Open(t.Context(), api.Query{Name: menu})
+	if object.AsRefusal(err).Reason != object.NotFound {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestToAServiceANameThatTheOriginRedirectsIsMissing(t *testing.T) {
 	p := newPair(t, http.StatusFound)
 	p.kiosk.cfg.Ledger.(frozen).Horizon = 1

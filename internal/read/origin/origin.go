@@ -55,6 +55,7 @@ type Ledger interface {
 	Position() object.Version
 	Roster() *roster.Roster
 	Newest(object.Name) (object.Record, bool)
+	List(prefix, after string, limit int) []object.Record
 	Forgotten(object.Name) object.Version
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
@@ -186,8 +187,16 @@ func (r *Reader) mayHaveFetched(q api.Query) bool {
 	if !r.backs(q) {
 		return false
 	}
-	_, known := r.cfg.Ledger.Newest(q.Name)
-	return known || r.cfg.Ledger.Forgotten(q.Name) != 0
+	rec, known := r.cfg.Ledger.Newest(q.Name)
+	switch {
+	case known && !rec.Deleted:
+		return true
+	case !known && r.cfg.Ledger.Forgotten(q.Name) == 0:
+		return false
+	}
+	// A service looks for a file of a folder's name first, and the origin's page there would hide the folder.
+	isFolder := len(r.cfg.Ledger.List(string(q.Name)+"/", "", 1)) > 0
+	return !isFolder
 }
 
 func (r *Reader) backs(q api.Query) bool {
