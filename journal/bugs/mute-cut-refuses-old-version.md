@@ -21,9 +21,13 @@ Seed 46528 still showed it with that fix, on a busy machine: 5 reads at one box.
 
 **Open.** The seed was then replayed with its 100 boxes on three cores, which were starved throughout. Of 42,702 reads in cuts, 3 broke the promise, and none was traced.
 One was refused after 8.6 s with its version's plain bytes on the box. By reading, a read whose time was up could turn to an older version, and not to another encoding. Now it can.
-Another was refused after 8.7 s, half a second into a cut, with an older version on its side. The third got the right version after 16 s. The seed has not been replayed since, and no test shows those two.
+Another was refused after 8.7 s, half a second into a cut, with an older version on its side. The third got the right version after 16 s. The seed has not been replayed since.
+
+One way to such a refusal is now known, though not that it was that read's. A fetch is late, the search beside it is told that the holders have the newest version, and then the cut comes.
+That search has found nothing else, and the one after the miss has 0.6 s, in which it waits for the same holders. The first could go on to the older versions. That has not been tried.
 
 **Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its next two without the second.
+`TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion` there is expected to fail.
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s, and over 10 s if answers are queueing for half a second or more.

@@ -26,9 +26,11 @@ Three narrower ones were mended after those:
 - A listing lacked a subfolder that its client knew only from reading a name below it. A cookie has no hash of the folders above a name's own. So a client that has lost a name is now refused every listing
   that does not account for it, and every file that a service looks for in vain, [until it has seen that name again](lost-cookie-never-ends.md).
 
-**Open.** A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. A box that has not reached a cookie's tenure, or is still in it, can't tell: it has no sign
-that there is another ledger. A version that was lent to a box, ahead of its ledger, has no tenure.
-The first is a trade against the cookie's size. In the second the box has just what it would have if there were one ledger, and it were merely cut off, when it owes an answer.
+**Open.** Three ways are left, and each needs two ledgers that give the same numbers to different versions.
+1. A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. Any mark that is shorter than the id has some such pair. More bits would move the odds, at 10 to 22 bytes in every cookie for each 18. That has not been tried.
+2. A box that has not reached a cookie's tenure, or is still in it, can't tell. It has just what it would have if there were one ledger and it were merely cut off, and is sent the same cookie. Then it owes an answer, so no fix is possible.
+3. A version that was lent to a box, ahead of its ledger, is marked with the tenure that the box is in. If the ledgers part between the two positions, the other takes that mark for its own.
+   A loan could carry its lender's tenure, and the answer pass that to the cookie. That has not been tried.
 
 **Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp`, `TestAListingDoesNotLoseASubfolderToARecovery` and `TestNorOneThatItsClientKnowsOnlyByANameBelowIt` in `internal/service`, and
 `TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;

@@ -158,3 +158,23 @@ func TestAReadWhoseTimeIsUpTakesTheSameVersionInAnotherEncoding(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: see journal/bugs/mute-cut-refuses-old-version.md.
+func TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion(t *testing.T) {
+	var o outcome
+	l := line(5, 1)
+	l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
+	scenario(t, l, func(r *rig) {
+		owed := r.publish("b/menu", kb, "b0")
+		r.publish("b/menu", kb, "c0", "d0", "e0")
+		time.Sleep(time.Hour)
+		cut := time.Now().Add(version.ScoutAfter + 500*time.Millisecond)
+		r.world.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			return from >= "c" || to < "c" || m.Kind == peer.KindHave && time.Now().Before(cut)
+		})
+		o = r.try("a0", api.Query{Name: owed.Name})
+	})
+	if o.err != nil {
+		t.Skipf("known bug: mute-cut-refuses-old-version: after %v: %v", o.wait, o.err)
+	}
+}
