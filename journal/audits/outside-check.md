@@ -212,7 +212,7 @@ The record of seed 25846 has the same counts by both.
 
 ## With a thief who says that there is no news
 
-By a fifth tester, who wrote none of the product. Each seed was drawn at random, but for the two trials', and run once. The last three runs have the new rules.
+By a fifth tester, who wrote none of the product. Each seed was drawn at random, but for the two trials', and run once. The last four runs have the new rules.
 
 | build | seed | size and faults | reads | writes | verdict |
 | --- | --- | --- | --: | --: | --- |
@@ -224,13 +224,16 @@ By a fifth tester, who wrote none of the product. Each seed was drawn at random,
 | `a60f21c2` | 39457 | 6x3 with relays, on five cores; the opening, and 11 other kinds | 401,911 | 8,284 | **Broken:** 16 waits refused (P58), 9 splices across boxes, 31 parts refused by the guard, and 2 refusals of a full cookie. |
 | `929ce1b0` | 91862 | 6x3, on three cores; the opening, and 14 other kinds | 613,531 | 12,819 | **Broken:** 6 splices across boxes, 44 parts refused by the guard, and 4 refusals of a full cookie. |
 | `929ce1b0` | 97822 | 50x2 with 7 trusted boxes, on five cores; the opening, and 6 other kinds | 247,820 | 5,710 | **Broken:** 11 splices across boxes, 3 parts refused by the guard, and 1 refusal past a release. |
+| `f6bc63cf` | 38001 | 6x3, on six cores; only cuts, lopsided cuts and a blackout | 160,841 | 3,345 | **Broken:** 1 splice across boxes, and 8 parts refused by the guard. |
 
 No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. Relays came from `TIDEWATER_WARM_PEERS=4`. There was no run of 50x4, for want of disk.
 The cores had no idle time for 9 or 10 minutes of seeds 25846, 3005 and 91862.
 
-- **New: another reader's range ends the guard against splices** (P38). A download kept to one box. A second reader at its address asked for the part that it still lacked, so the box
+- **New: [another reader's range ends the guard against splices](../bugs/s3-neighbours-range-ends-the-guard.md)** (P38). A download kept to one box. A second reader at its address asked for the part that it still lacked, so the box
   took the two for one finished download, and then gave the first a later version's part. A script shows it with no fault, 3 times of 3, and never without the second reader.
-- **New: `Prefer: wait` is ignored in a bucket with an origin** (P58). A cut-off box refuses a name that it doesn't know after 1 to 3 s. A script shows it, twice of twice, while a plain bucket's read is held through the cut.
+  At `f6bc63cf` it still does if the two are the same program, and no longer if they are not.
+- **New: [`Prefer: wait` is ignored in a bucket with an origin](../bugs/origin-ignores-prefer-wait.md)** (P58). A cut-off box refuses a name that it doesn't know after 1 to 3 s. A script shows it, twice of twice, while a plain bucket's read is held through the cut.
+  The script passes at `f6bc63cf`.
 - **Known.** [A download that changes box is spliced](../bugs/s3-download-spliced.md), which no client had tried before. Such downloads also leave more for [the guard](../bugs/s3-guard-refuses-a-reader.md) to refuse.
   The other refusals are [past a release](../bugs/release-hides-old-version.md), or of [full cookies](../bugs/cookie-hides-old-version.md). That last cause is inferred: each came after a forced recovery,
   to a client that had seen 41 to 75 names newer than the version that was out of reach.
