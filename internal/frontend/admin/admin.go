@@ -112,10 +112,10 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))
 	fe.mux.Handle("GET /v1/tokens", fe.recall(administer, fe.tokens))
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
-	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.order(fe.revokeToken))
-	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.order(fe.revokeBox))
+	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.finalOrder(fe.revokeToken))
+	fe.mux.Handle("DELETE /v1/boxes/{box}", fe.finalOrder(fe.revokeBox))
 	fe.mux.Handle("PUT /v1/boxes/{box}/disk", fe.order(fe.allowDisk))
-	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.order(fe.uninvite))
+	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.finalOrder(fe.uninvite))
 	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
@@ -174,9 +174,23 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/reference/api.md lists what it has", r.Method, r.URL.Path))
 }
 
-// order runs an order to the whole network. The client chooses how long its body takes, so the token is
-// checked after it, by a box that can tell whether it was revoked. The client need not stay for the answer.
+// order runs an order that could undo another. It is begun only if its client is still there: one that has given up,
+// perhaps on a box that was paused, may since have had a later order confirmed.
 func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ifAwaited := func(detached *http.Request) (any, error) {
+			if r.Context().Err() != nil || api.ClientOf(r.Context()).Peer().HungUp() {
+				return nil, object.Refuse(object.NotNow, "the order was not carried out, since its client did not wait for the answer")
+			}
+			return work(detached)
+		}
+		fe.finalOrder(ifAwaited).ServeHTTP(w, r)
+	})
+}
+
+// finalOrder runs an order to the whole network to its end, whether or not its client stays. That suits a revocation, which is never too late.
+// The client chooses how long its body takes, so the token is checked after it, by a box that can tell whether it was revoked.
+func (fe *Frontend) finalOrder(work func(*http.Request) (any, error)) http.Handler {
 	carryOut := fe.whenFresh(fe.answer(access.Grant.MayAdminister, work))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))

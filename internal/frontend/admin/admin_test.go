@@ -130,3 +130,24 @@ func TestAnObserverCannotKeepThePortFromAnAdmin(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARevocationIsCarriedOutForAClientThatHasGivenUp(t *testing.T) {
+	r := newRig(t)
+	admin := r.tokenOf(access.Grant{Role: access.Admin})
+	publisher := r.tokenOf(access.Grant{Role: access.Publisher})
+	grant, _ := r.cfg.Keyring.Bearer("Bearer " + publisher)
+	gone, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	leave := func(method, path, body string) int {
+		req := httptest.NewRequestWithContext(gone, method, path, strings.NewReader(body))
+		req.Header.Set("Authorization", "Bearer "+admin)
+		w := httptest.NewRecorder()
+		r.ServeHTTP(w, req)
+		return w.Code
+	}
+	if status := leave("POST", "/v1/tokens", `{"role": "admin"}`); status != 503 {
+		t.Errorf("an order that nobody awaited got %d", status)
+	}
+	leave("DELETE", "/v1/tokens/"+grant.ID, "")
+	r.want(401, "GET /v1/health", publisher, "")
+}
