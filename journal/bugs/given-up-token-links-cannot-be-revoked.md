@@ -14,3 +14,7 @@ To refuse every link of an unknown signer was set aside. A box that is behind ca
 **Test.** `TestATokenThatARecoveryGaveUpCanStillBeRevoked` and `TestABoxWhoseJoinARecoveryGaveUpIsShutOutByForce` in `internal/frontend/admin`, which fail without the fix.
 
 **Cost.** A mistyped ID stays in `token ls`, as revoked. After a recovery, a name that is mistyped with `--force` can never be used. The join token of such a box has to be revoked by itself.
+
+**Attack.** An independent check reran both cases on real boxes. The link got 403 at all four, and the box was not let in, nor given any of 20 private files. Both tests failed with the fix undone.
+It found an order that can't be made good afterwards (recovery-resumes-a-lifted-retention): with `retain --off` given up, 19 of 20 versions were deleted within 10 s of the start.
+Retention also deleted a file that a given-up deploy had reused (given-up-deploy-loses-a-reused-file).

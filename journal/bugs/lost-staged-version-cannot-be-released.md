@@ -11,3 +11,6 @@
 **Test.** `TestWhatFsckCallsLostCanBeReleased` in `lab/e2e/sites`, which fails without the fix.
 
 **Cost.** For each lost file, a walk through its name's later versions. The answer has one more field.
+
+**Attack.** An independent check reran the case, and saw the test fail with the fix undone. On real boxes it destroyed a file that 13 releases shared, and another's compressed forms.
+After a new deploy, and two rounds of releasing what `fsck` named, `fsck` called nothing lost, and both names were served.

@@ -12,3 +12,6 @@ The position alone would not do: many loans have the same one.
 **Test.** `TestABoxThatHasLostALoanAnswersNothingUntilItsCatalogueHasIt` in `internal/ledger`, and `TestEveryStartFindsThatLoansWereLost` in `internal/ledger/borrowed`. Both fail without the fix.
 
 **Cost.** A third sync for each loan. Such a box refuses every read for the rest of the cut. `progress` and a loan's file each have one more field, which an earlier build passes over.
+
+**Attack.** An independent check reran the case on an empty disk and an old one, and then with the loans' files rotted, through two restarts. The box answered 503 each time.
+After the last it was healed, served again, and served after a restart in a later cut too. Both tests failed with the fix undone.

@@ -18,3 +18,8 @@ between the look and the write can leave a file under the mount. A loan looks ag
 Two tests moved there from `internal/box`, and tests that used a real folder now open it first. The outside check's reader of `strace` now joins a renamed file's name to the folder that the call gives.
 
 **Cost.** One more `stat` for each file that is made, looked at, renamed, or read from the medium, and none for a read from memory. Its speed was not measured. A box whose volume is away starts no service, and takes no loan.
+
+**Attack.** An independent check reran the case, and saw the store's three tests fail with parts of the fix undone. The two that moved and the reader of `strace` are, by reading, as strict as before.
+A real box kept every copy with its data directory or its folders as links, `ledger/` as a mount, a `tmpfs` mounted over it, a lazy unmount, a full disk, and folders that were unwritable or forbidden. With `floor/` as a mount of its own, publishes failed. Too few descriptors was not tried.
+**The fix caused linked-ledger-is-thrown-away:** if `ledger/` is a link to a volume that goes away, the running box sets the link aside and starts an empty ledger. With three voters so, publishing stopped, also after a restart. The build before came through.
+A `floor/` that can't be entered now stops the start with "file exists". And a start that can't `stat` ten floor files deletes every file in doubt (unreadable-floor-evicts-files-in-doubt). The build before did that too, with such a `floor/`.

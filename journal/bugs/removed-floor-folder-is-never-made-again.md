@@ -11,3 +11,5 @@
 **Test.** `TestTheFloorsFolderIsMadeAgainIfItAloneIsRemoved` in `internal/custody/store`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check reran the case, and saw the test fail with the fix undone. On a real box it moved `floor/` away during publishes, and removed all three folders at once. The box had every copy again each time.

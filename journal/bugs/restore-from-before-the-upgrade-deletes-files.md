@@ -14,3 +14,6 @@ To doubt every such file was considered, and not tried: each file from before an
 **Test.** `TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone` in `internal/ledger`, which fails without either half of the fix. The test after it shows what is open.
 
 **Cost.** Until the first election after an upgrade, failed uploads, and files whose release a box did not see, may be kept in doubt where they were deleted. They are set aside if the box was refilled meanwhile from one with no tenure.
+
+**Attack.** An independent check reran the case, and all 40 files were set aside. The test failed with either half of the fix undone.
+**What is open shows on real boxes** (restore-in-mid-upgrade-deletes-files): with only the ordinary boxes upgraded, 35 of 40 acknowledged files were deleted, in both of two runs.

@@ -12,3 +12,5 @@
 
 **Cost.** Join tokens must be made again after such a revocation, and from then on a box joins only through an upgraded one. A join and a revocation each carry a date.
 It goes by the clock that made the token, which may be five minutes fast. So a token could outlast a revocation that came within five minutes of its making.
+
+**Attack.** An independent check saw the test fail with the fix undone, and played the case on real boxes. The old token was refused, also after a restart and through a voter that had returned. One made a few seconds after the revocation admitted a box. A fast clock was not tried.

@@ -11,3 +11,6 @@
 **Test.** `TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated` in `internal/ledger/catalog`, which fails without the fix.
 
 **Cost.** A rollback reads both releases' records once more.
+
+**Attack.** An independent check reran the case, and saw the test fail with the fix undone. After an upgrade, rollbacks between releases that differed still worked, and one after yet another repeat was still refused.
+It gave real boxes of this build and of the one before the same 560 random deploys, publishes, deletions and rollbacks, and no outcome differed.

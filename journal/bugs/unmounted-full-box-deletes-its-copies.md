@@ -11,3 +11,5 @@
 **Test.** `TestACopyThatIsOutOfSightIsNeverDeletedOnAFullDisk` in `internal/custody/repair`, and one more question in `TestAFolderThatStandsInForTheVolumeIsNotBelieved` in `internal/custody/store`. Both fail without the fix.
 
 **Cost.** If a file comes back after its room has been taken, the box is over `--disk-mb` by that much, until the replacement has taken its place or something is released.
+
+**Attack.** An independent check reran the case on real boxes, and both volumes kept all 29 files. It saw the test in `internal/custody/repair` fail with the fix undone. A disk that was filled under a running box cost no copy either.

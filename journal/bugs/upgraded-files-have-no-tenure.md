@@ -15,3 +15,6 @@ Such a file has no ticket from which to count its 30 days, and stayed in doubt f
 **Test.** `TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows` and `TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds` in `internal/ledger`, which fail without the fix.
 
 **Cost.** Some uploads that fail during an upgrade are kept in doubt, where they were deleted. One with no ticket is kept until 30 days after the next election, or until a floor copy needs its room.
+
+**Attack.** An independent check saw both tests fail with the fix undone. On real boxes it upgraded only the ordinary ones, published 40 files, and restored the voters with this build, with a sign and without.
+The voters held back their votes and the files stayed, so the fix itself was not reached. Voters that came back with `903b918` had 35 deleted: see [what is open](restore-from-before-the-upgrade-deletes-files.md).
