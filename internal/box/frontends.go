@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
@@ -65,11 +66,13 @@ func (b *box) wireFrontends() error {
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
+	order := new(writes.Queue)
 	reader := b.gate.Guard(b.origins, b.services.IsModule)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
 		Publisher: b.compressor,
 		Uploads:   uploads.Door(maxWebBytes),
+		Writes:    order,
 		Releaser:  b.ledger,
 		Purger:    b.ledger,
 		Census:    b.census,
@@ -98,6 +101,7 @@ func (b *box) wireFrontends() error {
 		Buckets:   b.ledger,
 		Keyring:   b.keyring,
 		Uploads:   uploads.Door(maxS3Bytes),
+		Writes:    order,
 		Parts:     store,
 		Restarted: b.ledger.Restarted(),
 		Tally:     &b.tally,

@@ -192,3 +192,18 @@ func TestAClientThatLeavesWhileItsWriteCommitsIsSeenByItsNext(t *testing.T) {
 		p.expect(t, 0, 1)
 	})
 }
+
+func TestADeletionWhoseNamesAreReadLateDoesNotUndoALaterWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		begun := time.Now()
+		time.Sleep(time.Second)
+		p.send(encoder, "b/k", short, false, p.publish("b/k", 1))
+		p.writing.Wait()
+		deletion := p.queue.JoinWhole(gone(), "b/k", encoder, begun)
+		defer deletion.Done()
+		if deletion.Await() == nil {
+			t.Error("it may delete what was confirmed meanwhile")
+		}
+	})
+}

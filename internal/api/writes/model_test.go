@@ -48,6 +48,7 @@ type modelWrite struct {
 	size                           int64
 	readTime, saveTime, commitTime time.Duration
 	fails                          bool // at its commit
+	isNamedInBody                  bool // as in S3's DeleteObjects
 
 	took        time.Duration
 	isCommitted bool
@@ -77,7 +78,9 @@ func (c *connection) handle(handlers ...func(context.Context)) {
 // A scenario is random connections at one port. In a calm one each sends one write, nothing stalls or fails, and no leaving is hidden.
 type scenario struct {
 	*port
-	random  *rand.Rand
+	random *rand.Rand
+	// extras chooses the rarer habits, so that they leave the rest of a seed's scenario as it is.
+	extras  *rand.Rand
 	isCalm  bool
 	writes  []*modelWrite
 	history []*modelWrite // in the order of their commits, under the port's lock
@@ -101,6 +104,7 @@ func (s *scenario) newWrite(token string, m manner) *modelWrite {
 	w.saveTime = s.someTime()
 	w.commitTime = min(s.someTime(), time.Second)
 	w.fails = !s.isCalm && s.random.IntN(10) == 0
+	w.isNamedInBody = !s.isCalm && s.extras.IntN(8) == 0
 	s.writes = append(s.writes, w)
 	return w
 }
@@ -134,6 +138,10 @@ func (s *scenario) connect() {
 func (s *scenario) handlerOf(w *modelWrite, c *connection) func(context.Context) {
 	return func(ctx context.Context) {
 		defer func() { w.took = time.Since(c.Arrived()) }()
+		if w.isNamedInBody {
+			s.joinWhole(ctx, w, c)
+			return
+		}
 		s.handler(w.token, w.name, w.size, w.manner == leaves, func(turn *Turn) {
 			time.Sleep(w.readTime)
 			if w.manner == leavesUnseen {
@@ -142,6 +150,17 @@ func (s *scenario) handlerOf(w *modelWrite, c *connection) func(context.Context)
 			s.finish(w, turn)
 		})(ctx)
 	}
+}
+
+func (s *scenario) joinWhole(ctx context.Context, w *modelWrite, c *connection) {
+	begun := time.Now()
+	time.Sleep(w.readTime)
+	if w.manner == leavesUnseen {
+		c.hungUp.Store(true)
+	}
+	turn := s.queue.JoinWhole(ctx, w.name, w.token, begun)
+	defer turn.Done()
+	s.finish(w, turn)
 }
 
 func (s *scenario) finish(w *modelWrite, turn *Turn) {
@@ -216,7 +235,7 @@ func (s *scenario) checkNobodyIsKeptWaiting(t *testing.T) {
 func TestWhateverClientsDoNoneWhoHasLeftUndoesALaterWrite(t *testing.T) {
 	for seed := range *seeds {
 		synctest.Test(t, func(t *testing.T) {
-			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%4 == 0}
+			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), extras: rand.New(rand.NewPCG(seed, 1)), isCalm: seed%4 == 0}
 			s.play(t)
 			s.checkNoneIsUndone(t)
 			s.checkNoneIsRefusedForNothing(t)

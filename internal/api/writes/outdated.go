@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// mostRemembered commits, of about 150 bytes each, are the names that a port writes in some minutes.
+// mostRemembered commits, of about 150 bytes each, are the names that a box writes in some minutes.
 const mostRemembered = 16_384
 
 // Committed says that the write has changed what its name holds. That outdates its token's earlier writes: those that
@@ -36,13 +36,17 @@ func (t *Turn) overtakerLocked(now time.Time) *Turn {
 	return nil
 }
 
-// sentBy is a time by which the write had surely been begun. A connection's first is dated
-// by its accepting, but may have been sent much later, and after another had been confirmed.
-func (t *Turn) sentBy() time.Time {
-	if t.isOfBacklog {
-		return t.arrived
+// identifyLocked gives a write its token, whose later ones may have committed already.
+func (t *Turn) identifyLocked(token string) {
+	t.token = token
+	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t.name, token, t.sentBy)
+}
+
+func earlierOf(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
 	}
-	return t.joined
+	return a
 }
 
 // commits remembers, for a name and a token, when the latest write to commit had arrived.

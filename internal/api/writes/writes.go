@@ -38,7 +38,7 @@ const (
 	segmentPatience = 5 * time.Second
 )
 
-// A Queue holds the writes in progress at one port. The zero value is ready.
+// A Queue holds the writes in progress at one box. The zero value is ready.
 type Queue struct {
 	mu       sync.Mutex
 	byName   map[object.Name][]*Turn // in order of arrival
@@ -53,8 +53,11 @@ type Turn struct {
 	peer    api.Peer
 	arrived time.Time
 	// seen is when the port came to it. That is later than it arrived if it is of a backlog.
-	seen        time.Time
-	joined      time.Time
+	seen   time.Time
+	joined time.Time
+	// sentBy is a time by which it had been begun: no write that came before that outdates it. A connection's
+	// first is dated by its accepting, but may have been sent later, and after another had been confirmed.
+	sentBy      time.Time
 	isOfBacklog bool
 	gone        chan struct{} // closed when it has ended
 	// Under the queue's lock.
@@ -94,6 +97,7 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	}
 	from := api.ClientOf(client)
 	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), joined: time.Now(), gone: make(chan struct{}), client: client}
+	t.sentBy = t.joined
 	if q.byName == nil {
 		q.byName = map[object.Name][]*Turn{}
 		q.backlogs = map[api.Peer]*backlog{}
@@ -101,10 +105,22 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	}
 	if b := q.finalBacklogLocked(from); b != nil {
 		t.arrived = b.arrived
+		t.sentBy = b.arrived
 		t.isOfBacklog = true
 		t.left = true
 	}
 	q.insertLocked(t)
+	return t
+}
+
+// JoinWhole is Join for a name that was in a request's body, and so is known only once that has been let in and read.
+// begun is when the request first reached its handler.
+func (q *Queue) JoinWhole(client context.Context, name object.Name, token string, begun time.Time) *Turn {
+	t := q.Join(client, name)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t.sentBy = earlierOf(t.sentBy, begun)
+	t.identifyLocked(token)
 	return t
 }
 
@@ -126,8 +142,7 @@ func (q *Queue) removeLocked(t *Turn) {
 func (t *Turn) WaitUnread(token string) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
-	t.token = token
-	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t.name, token, t.sentBy())
+	t.identifyLocked(token)
 	t.becomeLocked(unread)
 }
 

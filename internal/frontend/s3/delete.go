@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -23,7 +25,7 @@ type removal struct {
 }
 
 // remove deletes a name, or releases one version of it. As in S3, what isn't there is removed already.
-func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
+func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (removal, error) {
 	done := removal{Key: key, VersionID: versionID}
 	name, err := object.ParseName(c.bucket + "/" + key)
 	if err != nil {
@@ -40,7 +42,7 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 	if err != nil {
 		return done, err
 	}
-	if err := c.permit(); err != nil {
+	if err := c.permitIn(turn); err != nil {
 		return done, err
 	}
 	began := time.Now()
@@ -55,8 +57,8 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 	if err != nil && object.AsRefusal(err).Reason != object.NotFound {
 		return done, err
 	}
-	if c.turn != nil && version == 0 {
-		c.turn.Committed()
+	if version == 0 {
+		turn.Committed()
 	}
 	if marker.Deleted {
 		done.DeleteMarker = true
@@ -66,7 +68,7 @@ func (c *call) remove(key, versionID, ifMatch string) (removal, error) {
 }
 
 func (c *call) deleteObject() error {
-	done, err := c.remove(c.name.Key(), c.query.Get("versionId"), c.r.Header.Get("If-Match"))
+	done, err := c.remove(c.turn, c.name.Key(), c.query.Get("versionId"), c.r.Header.Get("If-Match"))
 	if err != nil {
 		return err
 	}
@@ -82,6 +84,8 @@ func (c *call) deleteObject() error {
 }
 
 func (c *call) deleteObjects() error {
+	_, away := api.ClientOf(c.ctx).Parked()
+	begun := c.began.Add(-away)
 	var order struct {
 		Quiet  bool
 		Object []struct {
@@ -103,6 +107,11 @@ func (c *call) deleteObjects() error {
 	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
 	}
+	// All take their places at once, or a write that came after the request could stand before its last keys.
+	turns := make([]*writes.Turn, len(order.Object))
+	for i, o := range order.Object {
+		turns[i] = c.Writes.JoinWhole(c.r.Context(), object.Name(c.bucket+"/"+o.Key), c.grant.ID, begun)
+	}
 	removals := make([]removal, len(order.Object))
 	errs := make([]error, len(order.Object))
 	slots := make(chan struct{}, maxRemoving)
@@ -110,7 +119,8 @@ func (c *call) deleteObjects() error {
 	for i, o := range order.Object {
 		slots <- struct{}{}
 		removing.Go(func() {
-			removals[i], errs[i] = c.remove(o.Key, o.VersionID, o.ETag)
+			removals[i], errs[i] = c.remove(turns[i], o.Key, o.VersionID, o.ETag)
+			turns[i].Done()
 			<-slots
 		})
 	}

@@ -2,6 +2,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/writes"
@@ -36,6 +38,8 @@ type Config struct {
 	Tally    *tally.Tally
 	// Uploads admits every write. It may be nil.
 	Uploads *intake.Door
+	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
+	Writes *writes.Queue
 	// Restarted says that the box has run before, and so may have forgotten downloads that are under way.
 	Restarted bool
 }
@@ -43,12 +47,12 @@ type Config struct {
 // A Frontend serves the S3 interface.
 type Frontend struct {
 	cfg     Config
-	writes  writes.Queue
 	splices *splice.Guard
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
+	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
 	return &Frontend{cfg: cfg, splices: splice.New(cfg.Restarted)}
 }
 
@@ -60,6 +64,7 @@ type call struct {
 	r       *http.Request
 	ctx     context.Context
 	query   url.Values
+	began   time.Time
 	// id is for the client to quote.
 	id string
 	// turn is set for a request that may change its object.
@@ -81,9 +86,9 @@ type call struct {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, splices: fe.splices, w: w, r: r, ctx: r.Context(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, splices: fe.splices, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
-	if err := c.serve(&fe.writes); err != nil {
+	if err := c.serve(); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r, err)
 	}
@@ -96,7 +101,7 @@ func bucketOf(r *http.Request) string {
 	return object.Name(strings.TrimPrefix(r.URL.Path, "/")).Bucket()
 }
 
-func (c *call) serve(queue *writes.Queue) (err error) {
+func (c *call) serve() (err error) {
 	rules := c.Catalog.Bucket(bucketOf(c.r)).CORS
 	if c.r.Method == http.MethodOptions {
 		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
@@ -117,7 +122,7 @@ func (c *call) serve(queue *writes.Queue) (err error) {
 	if !op.isRead() {
 		c.ctx = context.WithoutCancel(c.ctx) // a client may send a whole request, and leave
 		if op.changesObject() {
-			c.turn = queue.Join(c.r.Context(), c.name)
+			c.turn = c.Writes.Join(c.r.Context(), c.name)
 			defer c.turn.Done()
 		}
 	}
@@ -251,9 +256,12 @@ func (c *call) admit(u intake.Upload) (err error) {
 }
 
 // permit is the last step before a request changes anything.
-func (c *call) permit() error {
-	if c.turn != nil {
-		if err := c.turn.Await(); err != nil {
+func (c *call) permit() error { return c.permitIn(c.turn) }
+
+// permitIn is permit for one of the objects that a request changes. turn may be nil.
+func (c *call) permitIn(turn *writes.Turn) error {
+	if turn != nil {
+		if err := turn.Await(); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -47,6 +48,8 @@ type Config struct {
 	Admission *admission.Gate
 	// Uploads admits every request whose body is read. It may be nil.
 	Uploads *intake.Door
+	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
+	Writes *writes.Queue
 	// Tally counts the reads and writes.
 	Tally *tally.Tally
 }
@@ -54,9 +57,8 @@ type Config struct {
 // A Frontend serves the HTTP interface. It routes by hand, because http.ServeMux
 // would redirect a key with a doubled slash to another key.
 type Frontend struct {
-	cfg    Config
-	writes writes.Queue
-	rules  parsedRules
+	cfg   Config
+	rules parsedRules
 	// formerRules are apart, so that an old page does not make the next read parse the present ones again.
 	formerRules parsedRules
 	// shed is nearly every answer of a flooded box, whose reads have only the CPU that it leaves.
@@ -64,7 +66,10 @@ type Frontend struct {
 }
 
 // New makes a Frontend.
-func New(cfg Config) *Frontend { return &Frontend{cfg: cfg, shed: reply.Prepare(admission.ErrShed)} }
+func New(cfg Config) *Frontend {
+	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
+	return &Frontend{cfg: cfg, shed: reply.Prepare(admission.ErrShed)}
+}
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")

@@ -18,7 +18,7 @@ import (
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	turn := fe.writes.Join(r.Context(), object.Name(fe.siteAt(r.Host).name(path)))
+	turn := fe.cfg.Writes.Join(r.Context(), object.Name(fe.siteAt(r.Host).name(path)))
 	defer turn.Done()
 	grant, err := fe.authenticate(ctx, r)
 	if err != nil {

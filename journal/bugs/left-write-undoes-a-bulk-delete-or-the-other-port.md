@@ -1,0 +1,21 @@
+# left-write-undoes-a-bulk-delete-or-the-other-port: a write whose client had left undid one at the other port, or a `DeleteObjects`
+
+**Found by** an independent check of the fix for [first-pipelined-write-replaces-a-confirmed-one](first-pipelined-write-replaces-a-confirmed-one.md),
+which made the first half likely.
+
+**Showed.** With no fault, a client sent a write and closed its connection. 30 ms later its token wrote that name at the box's other port, or deleted
+it with S3's `DeleteObjects`, and that was confirmed. The first write then replaced it, 7 or 8 times of 8.
+
+**Cause.** Each port kept its own order. And `DeleteObjects` had no place in it, since its names are in its body.
+
+**Fix.** A box has one queue for both ports. `DeleteObjects` takes a place for each of its keys once it has read them.
+
+**Open.** A deploy or a rollback changes names without a place in the queue. By reading, an earlier write whose client has left may commit
+after one. That was not tried, and has no test.
+
+**Test.** `TestAWriteWhoseClientHasLeftUndoesNoneAtTheOtherPortNorADeletionOfManyKeys` in `lab/e2e/tools`, and
+`TestADeletionWhoseNamesAreReadLateDoesNotUndoALaterWrite` in `internal/api/writes`, whose random scenarios now have such requests too.
+On real boxes none of 24 is undone.
+
+**Cost.** Each key of a `DeleteObjects` waits as a `DeleteObject` does, and a playlist waits up to 5 s for the keys in its folder.
+One whose client has left deletes a key's versions one at a time. The ports share the memory of the last 16,384 commits.
