@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -23,12 +25,21 @@ var (
 
 // openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
 func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
+	if isDangling(cfg.Dir) {
+		return nil, fmt.Errorf("%s is a link to a folder that is not there; mount its volume, or remove the link if that is lost", cfg.Dir)
+	}
 	l, err := ledger.Open(cfg)
 	if !durable.Damaged(err) || durable.SetAside(cfg.Dir) != nil {
 		return l, err
 	}
 	b.log.Warn("the ledger's files are damaged, and will be fetched again", "err", err)
 	return ledger.Open(cfg)
+}
+
+func isDangling(path string) bool {
+	_, ofLink := os.Lstat(path)
+	_, ofTarget := os.Stat(path)
+	return ofLink == nil && errors.Is(ofTarget, fs.ErrNotExist)
 }
 
 // fitBudget has object bytes leave the ledger its room, however full the file system is.

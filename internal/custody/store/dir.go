@@ -29,7 +29,7 @@ var ErrDisplaced = errors.New("the data directory is not the one that the box st
 type Dir struct {
 	path string
 	self fs.FileInfo
-	// Both are the folder. A Root follows no link that leads out of it, so it is used only to clear things away.
+	// Both are the folder. A Root follows no link that leads out of it, so it serves only Lacks, and to clear things away.
 	root *os.Root
 	held *os.File
 }
@@ -64,9 +64,10 @@ func (d *Dir) CheckInPlace() error {
 	return nil
 }
 
-// Lacks reports whether a file is surely not in the folder, wherever that now is.
+// Lacks reports whether a file is surely not in the folder, wherever that now is. It is never sure of one behind
+// a link that leads out of the folder, since that may be to another volume, which is only away.
 func (d *Dir) Lacks(path string) bool {
-	err := d.anywhere("stat", path, func(dir int) error { return unix.Fstatat(dir, path, new(unix.Stat_t), 0) })
+	_, err := d.root.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }
 
@@ -98,7 +99,7 @@ func (d *Dir) anywhere(op, path string, call func(dir int) error) error {
 func (d *Dir) MakeDir(dir string) error {
 	err := d.mkdir(dir)
 	if err != nil && !errors.Is(err, ErrDisplaced) {
-		_, found := d.Stat(dir + "/.") // which fails for anything but a folder
+		_, found := d.Stat(dir + "/") // which fails for anything but a folder
 		if found == nil {
 			err = nil
 		} else if durable.Damaged(found) && d.setAside(dir) == nil {

@@ -151,3 +151,13 @@ func TestWhatStandsInAFoldersPlaceIsSetAsideAndALinkToAFolderIsFollowed(t *testi
 		t.Errorf("the folder has %v", names)
 	}
 }
+
+func TestAFileBehindALinkToAVolumeThatIsAwayIsNotTakenForDeleted(t *testing.T) {
+	dir, data := volumeWithAFile(t)
+	if err := os.Symlink(filepath.Join(t.TempDir(), "away"), data+"/ledger"); err != nil {
+		t.Fatal(err)
+	}
+	if dir.Lacks("ledger/catalog.db") {
+		t.Error("the box would start again with no ledger")
+	}
+}
