@@ -171,7 +171,7 @@ func (f *Floor) isWeighedAside(label Label) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	bytes, known := f.aside[label]
-	return known && bytes != f.budget.Footprint(object.MaxBytes)
+	return known && bytes != f.presumedBytes()
 }
 
 func (f *Floor) weighAside(label Label) {

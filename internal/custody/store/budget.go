@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"sync"
 
 	"harborline.example/tidewater/internal/object"
@@ -21,7 +22,9 @@ type Budget struct {
 	usage Usage
 	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
 	unwritten int64
-	reclaim   func(needBytes int64)
+	// possible is what the file system could provide at the last Fit.
+	possible int64
+	reclaim  func(needBytes int64)
 	// inDoubt is the bytes of the files in doubt, and dropInDoubt deletes those that are in the floor's way.
 	inDoubt     int64
 	dropInDoubt func()
@@ -36,7 +39,14 @@ func NewBudget(limitBytes int64) *Budget { return NewBlockBudget(limitBytes, 1) 
 
 // NewBlockBudget is NewBudget for a disk that gives files room in whole blocks.
 func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
-	return &Budget{allowed: limitBytes, blockBytes: blockBytes, usage: Usage{Limit: limitBytes}, reclaim: func(int64) {}, dropInDoubt: func() {}}
+	return &Budget{
+		allowed:     limitBytes,
+		blockBytes:  blockBytes,
+		usage:       Usage{Limit: limitBytes},
+		possible:    math.MaxInt64,
+		reclaim:     func(int64) {},
+		dropInDoubt: func() {},
+	}
 }
 
 // Footprint is the room that a file of n bytes takes, and so what should be reserved for it.
@@ -50,6 +60,7 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	possible := b.usage.Floor + b.inDoubt + b.usage.Demand + spare - b.unwritten
+	b.possible = possible
 	b.usage.Limit = max(0, min(b.allowed, possible))
 	b.clearDoubtLocked()
 	reclaim := b.reclaim
@@ -165,20 +176,22 @@ func (b *Budget) onDoubtInTheWay(drop func()) {
 	b.dropInDoubt = drop
 }
 
-// doubtIsInTheWay reports whether the limit would be passed even with no demand copy.
-func (b *Budget) doubtIsInTheWay() bool {
+// doubtIsInTheWay reports whether the limit would be passed even with no demand copy, and without so many of the
+// floor's bytes as are only presumed. What the file system can provide is measured, and presumes nothing.
+func (b *Budget) doubtIsInTheWay(presumed int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.doubtIsInTheWayLocked()
+	return b.doubtIsInTheWayLocked(presumed)
 }
 
-func (b *Budget) doubtIsInTheWayLocked() bool {
-	return b.inDoubt > 0 && b.usage.Floor+b.inDoubt > b.usage.Limit
+func (b *Budget) doubtIsInTheWayLocked(presumed int64) bool {
+	taken := b.usage.Floor + b.inDoubt
+	return b.inDoubt > 0 && (taken-presumed > b.allowed || taken > b.possible)
 }
 
 // clearDoubtLocked has files in doubt make way, if they must. It lets go of the lock meanwhile.
 func (b *Budget) clearDoubtLocked() {
-	if b.doubtIsInTheWayLocked() {
+	if b.doubtIsInTheWayLocked(0) {
 		drop := b.dropInDoubt
 		b.mu.Unlock()
 		drop()

@@ -72,15 +72,37 @@ func (f *Floor) RemoveInDoubt(label Label) error {
 
 // makeWayInDoubt deletes files in doubt, oldest first, until the floor has its room.
 func (f *Floor) makeWayInDoubt() {
+	presumed := f.sumPresumed()
 	for _, label := range f.InDoubt() {
-		if !f.budget.doubtIsInTheWay() || f.Stalled() {
+		if !f.budget.doubtIsInTheWay(presumed) || f.Stalled() {
 			return
 		}
 		_ = f.RemoveInDoubt(label) // the next may do instead
 	}
 }
 
+// sumPresumed is what is charged for files whose size could not be read. That keeps new bytes out, but is no reason to delete any.
+func (f *Floor) sumPresumed() (sum int64) {
+	presumed := f.presumedBytes()
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, c := range f.files {
+		if c.bytes.Load() == presumed {
+			sum += presumed
+		}
+	}
+	for _, bytes := range f.aside {
+		if bytes == presumed {
+			sum += presumed
+		}
+	}
+	return sum
+}
+
 func (f *Floor) chargeInDoubt(label Label, bytes int64) {
+	if bytes == f.presumedBytes() {
+		bytes = 0 // see recountInDoubt
+	}
 	f.mu.Lock()
 	more := bytes - f.inDoubt[label]
 	f.inDoubt[label] = bytes

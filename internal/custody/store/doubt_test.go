@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 
 	"harborline.example/tidewater/internal/custody/store"
@@ -67,5 +68,26 @@ func TestAFileInDoubtThatTheOperatorRemovesGivesItsRoomBack(t *testing.T) {
 	floor.Tidy()
 	if len(floor.InDoubt()) > 0 || budget.Free() != 3000 {
 		t.Errorf("it knows of %v, and has %d bytes free", floor.InDoubt(), budget.Free())
+	}
+}
+
+func TestAFileInDoubtMakesNoWayForASizeThatIsOnlyPresumed(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 1<<20)
+	mustDoubt(t, floor, 1, 1000)
+	mustSave(t, floor, 2, 1000)
+	disk.Spoil("floor/", syscall.EIO)
+	budget := store.NewBudget(1 << 20)
+	floor, err := store.OpenFloor(disk.Mount(), budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	budget.Fit(1 << 30)
+	if len(floor.InDoubt()) != 1 {
+		t.Fatalf("on a disk that is nearly empty it was deleted, for %+v", floor.Usage())
+	}
+	budget.Fit(-500)
+	if len(floor.InDoubt()) > 0 {
+		t.Error("it made no way for the ledger on a full file system")
 	}
 }

@@ -171,10 +171,13 @@ func (f *Floor) load(dir string) error {
 // footprintOf is what a file that was found at the start is charged. One whose size can't be read may be as large as any, until Weigh.
 func (f *Floor) footprintOf(stamp Stamp, err error) int64 {
 	if err != nil {
-		return f.budget.Footprint(object.MaxBytes)
+		return f.presumedBytes()
 	}
 	return f.budget.Footprint(stamp.Bytes)
 }
+
+// presumedBytes is that charge. It is one more than any version's, so that it can be told from a size.
+func (f *Floor) presumedBytes() int64 { return f.budget.Footprint(object.MaxBytes) + 1 }
 
 // OnRot sets the hook that hears, once, of each copy found corrupt or unreadable, and why. It must not block.
 func (f *Floor) OnRot(hook func(object.Record, error)) {
@@ -224,7 +227,7 @@ func (f *Floor) UnchargeIfMissing(rec object.Record) bool {
 func (f *Floor) Weigh(rec object.Record) {
 	c := f.find(rec.Upload)
 	bytes := f.budget.Footprint(rec.Size)
-	presumed := f.budget.Footprint(object.MaxBytes)
+	presumed := f.presumedBytes()
 	if c != nil && c.bytes.CompareAndSwap(presumed, bytes) {
 		f.budget.ReleaseFloor(presumed - bytes)
 	}
