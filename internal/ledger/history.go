@@ -149,6 +149,9 @@ func (l *Ledger) Doubts(upload object.UploadID, t Ticket) bool {
 
 // ifAbsentAfter is what it means that the catalogue has no record of an upload whose ticket has ended.
 func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
+	if l.hasStrayedFrom(t.Place()) {
+		return Foreign
+	}
 	// A box that was upgraded after the last election knows no tenure. If only one of the ticket and the catalogue
 	// has one, that may be all that there is to it, or the catalogue may have been written since by voters that were put back.
 	mayBeWrittenOver := (t.Tenure == 0) != (l.PlaceOf(t.Since).Tenure == 0)
@@ -177,6 +180,8 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 		return unclaimed
 	case outcome == Never && !reached:
 		return Pending
+	case outcome == Never && l.hasStrayedFrom(known):
+		return Foreign
 	case outcome == Never && l.PlaceOf(v).Tenure != known.Tenure:
 		// There may be no ticket to count from. Any restore that lost the version was over by the end of the tenure that has its position.
 		tenure := l.catalog.TenureOf(v)
@@ -186,6 +191,11 @@ func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known 
 		}
 	}
 	return outcome
+}
+
+// hasStrayedFrom reports whether a place has no tenure to judge it by, and this box may have gone over to another history since.
+func (l *Ledger) hasStrayedFrom(p Place) bool {
+	return p.Tenure == 0 && l.replica.RelateSince(p.Position) == catalog.Foreign
 }
 
 // ifAbsentInLaterTenure is what it means that the catalogue has no record of an upload whose ticket, given at a position,

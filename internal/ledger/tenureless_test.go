@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -46,11 +47,29 @@ func TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone(t *testing.T)
 	}
 }
 
-// This is expected to fail: see journal/bugs/restore-from-before-the-upgrade-deletes-files.md.
-func TestKnownIssueAFileWithNoTenureIsKeptThoughTheCatalogueHasNoneEither(t *testing.T) {
-	progress := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "the only one"}
-	ticked(t, progress, 0, 5)
-	if _, got := ticked(t, progress, 0, 20).Outcome(object.UploadID{1}, Ticket{Since: 3, Until: 4}); got == Never {
-		t.Skip("known bug: restore-from-before-the-upgrade-deletes-files: with no tenure on either side, another history passes for the box's own")
+func TestAFileWithNoTenureIsKeptIfItsCatalogueIsReplacedByAnotherWithNone(t *testing.T) {
+	newProgress := func() Progress { return Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "the only one"} }
+	expect := func(when string, l *Ledger, want UploadOutcome) {
+		_, byTicket := l.Outcome(object.UploadID{1}, Ticket{Since: 3, Until: 4})
+		if byVersion := l.VersionOutcome(object.UploadID{1}, 4, Place{Position: 4}); byTicket != want || byVersion != want {
+			t.Errorf("%s: %d by its ticket and %d by its version, not %d", when, byTicket, byVersion, want)
+		}
 	}
+	holder := ticked(t, newProgress(), 0, 10)
+	expect("in the catalogue that the box has followed", holder, Never)
+
+	snapshot, err := holder.catalog.BeginImport()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Discard()
+	mark, err := ticked(t, Progress{}, 0, 20).catalog.Export(snapshot.Add)
+	if err := errors.Join(err, holder.replica.Adopt(snapshot, mark.Position)); err != nil {
+		t.Fatal(err)
+	}
+	expect("after a snapshot", holder, Foreign)
+
+	progress := newProgress()
+	ticked(t, progress, 0, 10)
+	expect("after a lost ledger", ticked(t, progress, 0, 20), Foreign)
 }

@@ -8,10 +8,9 @@
 
 **Fix.** If only one of the two has a tenure, the file is in doubt. And a box whose new catalogue has no tenure where its old one had one takes itself to have strayed, so it sets such files aside for good.
 
-**Open.** If neither the holder nor the box that took the publish has seen an election since its upgrade, neither side has a tenure, and nothing tells the two histories apart. Such a file is still deleted.
-To doubt every such file was considered, and not tried: each file from before an upgrade whose release its holder missed would be kept, and one with no ticket has nothing to end its doubt by.
+With no tenure on either side such files were still deleted, until [a further fix](restore-in-mid-upgrade-deletes-files.md).
 
-**Test.** `TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone` in `internal/ledger`, which fails without either half of the fix. The test after it shows what is open.
+**Test.** `TestAFileWithATenureIsNotDeletedOnTheWordOfACatalogueWithNone` in `internal/ledger`, which fails without either half of the fix.
 
 **Cost.** Until the first election after an upgrade, failed uploads, and files whose release a box did not see, may be kept in doubt where they were deleted. They are set aside if the box was refilled meanwhile from one with no tenure.
 

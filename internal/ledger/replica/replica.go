@@ -84,6 +84,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	r.remembered = r.progress.read()
 	if r.Position() < r.Reached() {
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
+		r.noteBreak(r.Reached())
 	}
 	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
 		r.progress.advance(r.Origin(), r.Position(), 0)
@@ -204,6 +205,7 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
+	r.noteBreak(position)
 	r.extendTrail()
 	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})

@@ -33,6 +33,16 @@ func (r *Replica) extendTrail() {
 	r.progress.setTrail(t)
 }
 
+// noteBreak is for a catalogue that was lost, or replaced by one with no tenure there. If the box's last place has none either, nothing
+// can ever show that it goes on in the same history. So it takes itself to have strayed, as far as a position.
+func (r *Replica) noteBreak(upTo object.Version) {
+	t := r.progress.readTrail()
+	if t.Last.Position > 0 && t.Last.Tenure == 0 && r.Catalog.TenureOf(t.Last.Position).ID == 0 {
+		t.Strayed = max(t.Strayed, upTo)
+		r.progress.setTrail(t)
+	}
+}
+
 // RelateSince says whether all the entries that this box has ever had after a position are in its present history.
 func (r *Replica) RelateSince(position object.Version) catalog.Relation {
 	t := r.progress.readTrail()
