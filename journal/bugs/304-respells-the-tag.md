@@ -9,6 +9,6 @@ got a 304 with another `ETag`. A cache may not apply such an answer to its copy.
 
 **Fix.** A 304 gives that suffix back as it came, as it already did the encoding.
 
-**Test.** `TestA304GivesTheTagBackAsTheClientSpeltIt` in `internal/frontend/web`, which fails without the fix.
+**Test.** `TestA304GivesTheTagBackAsTheClientSpeltIt` in `internal/frontend/web`, which fails without the fix. `TestSoakWithBuckets` then passed two runs of two, with one storm, and is now in `.ci/run`.
 
 **Cost.** A client that holds a route under a tag with no suffix keeps that tag until the fallback changes. If a recovery gives up that version, it is refused as it was before there was a suffix.

@@ -14,7 +14,7 @@ With only that, all 5,000 got in, and the test failed: two probes were evicted. 
 And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) request gave up its place before it had the gate's lock, so the whole queue could move on to that lock, and take memory there.
 
 **Test.** `TestRidersWhoKeepAskingDoNotShutNewcomersOut` in `internal/httpd/server`, a case of `TestWhoIsEvicted` in `internal/httpd/connlimit`, and
-`TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed three runs of three, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
+`TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed four runs of four, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
 
 **Cost.** In such a crowd every rider now waits about 2 s for a refusal, where a fifth of them waited 0.4 s and the rest got nothing.
 

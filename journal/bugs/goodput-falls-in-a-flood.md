@@ -23,13 +23,15 @@ To bring the failure on, a copy of the tests was told that capacity was 1.3 to 1
 | one site, without the ready body | 200 | **127** | **159** |
 | after a pause | 375 | **368**, 512 | 492, 543 |
 
+The unchanged tests then passed eight floods of eight on a busy machine, at 0.79 to 1.24 of capacity. In one, after a pause, 467 riders gave up, which was not traced.
+
 **Open.** A box can't refuse for less than a read and a write, so some flood always takes all of its CPU, and a machine that slows enough in mid-test still fails.
 A crowd that asks again as soon as it is refused is such a flood: its requests are all late, so next to no large read is served. Giving every eighth turn to the newest request was only reasoned about.
 It would keep a share of goodput, but have every refusal, and every small read, wait for seconds.
 
 **Test.** `TestRationingEndsThoughAnOrdinaryOverloadGoesOn` and `TestAReadThatWouldBeRefusedAnywayCostsNoLookAtItsSocket` in `internal/read/admission` fail without the fix.
-`TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs.
-`TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
+`TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs, and 0.64 in one since the fix.
+`TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` may still fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
 
 **Cost.** None.
 

@@ -32,5 +32,9 @@ loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 23
 With everything on four cores, the last whole run passed 21 attacks, and failed `TLS reads that wait`: 23 of 447 calls timed out. Its strangers bring over 2,000 handshakes a second.
 Raising the workers' priority was tried against that, five runs each, and not kept. It failed 3 runs at their niceness of 10, 2 at 5, and 1 at the box's own.
 
+Twenty of the attacks passed four runs of four, on six cores of a busy machine, and are now in `.ci/run`. Two are not. `TLS reads that wait` failed 1 run of 3 by timeouts, while it was being profiled: its 4,000 strangers
+are a queue of over 2 s once the box makes under about 1,500 handshakes a second. `HTTP2 unread answers` failed 1 run of 6, probably beside a compiler, when the rider's kept connection was broken off with six reads on it.
+It also failed 1 of 4 beside four busy loops, by timeouts. A log of evictions showed strangers going after only 50 ms, when they hold about as much as one honest large call. No fix for either was tried.
+
 **Attack.** An independent tester ran `HTTP2 unread answers` once, on three cores of a busy machine, and it passed at 128 MB with no read or call
 lost. The starved form was not run.
