@@ -25,3 +25,4 @@ A claim may be two notices, and one more for each stand-in. A holder on an earli
 A record that has been renamed has one more field, which has no say in who is named. It is [the leader's word](upgrade-splits-the-rover.md).
 
 **Attack.** An independent tester read steadily at honest ordinary boxes, with `--idle-after 10s`. Demand from one site drew a floor copy within 14 s, 36 times of 36, and equal demand from two sites drew none. None of 15 versions whose dead holder had not been revoked drew one in 90 s, which misses the contract's 60 s; with it revoked, all did. That [has been fixed](dead-name-pins-the-floor.md).
+A later check read the marks' rules, and found no way for thieves to draw a second copy. `TestOrdinaryBoxesDrawNoSecondFloorCopyAfterAHolderIsReplaced` now fails where it skipped, and builds its record by the ledger's own rules, so it is stricter.

@@ -12,3 +12,7 @@
 
 **Cost.** In a nearly full network, a long silence can now take room that publishes would have had, until the silent box returns. The last 1% is still kept for copies that are known to be lost,
 and the small side of a cut still stops at half full.
+
+**Attack.** An independent check found that the fix caused a new bug, *stand-ins-take-the-last-copies-room*. Seven real boxes were 87% full, and one died. Third copies took every disk to 99%, which is also the limit for a last copy.
+After a second death, 8 to 37 of 406 versions stayed on one box, in four runs of five. With the fix undone, and on bfbcca63, every such version had a second copy within 45 s.
+The first case now ends 69 s after the death, against 41 s with room to spare. With three empty boxes at hand no full one went past 92%. The test fails without the fix.

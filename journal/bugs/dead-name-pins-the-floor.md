@@ -26,3 +26,7 @@ In that first test the stand-in is now seconded, as it is in a real repair. With
 
 **Cost.** A stand-in earns its move twice, once to ask and once to go: 20 minutes with the usual `--idle-after`. The asking is up to two entries and one call by the leader. A claim goes to each stand-in too.
 A request for a name has one more meaning, which an earlier build passes over. Letting go is unchanged, and so are the Spin models.
+
+**Attack.** An independent check drew copies on real boxes whose rover had died and been replaced: 21 of 21 within 27 s, and 24 of 24 once it was revoked. It found a case that the fix misses, *dead-rover-with-no-stand-in*.
+If the rover dies and an older holder returns, the floor is whole with no newer name, and nobody may relieve the rover. With that one box dead, none of 22 versions was drawn in 120 s, twice. On bfbcca63 all were drawn in 13 s.
+`TestAStolenRoverGainsNoSecondCopyByFallingSilent` fails if the stand-in does not become a junior. The test that was put back is as it first was. The one whose stand-in is now seconded asks less than before, but that is what a real repair leaves while two holders live.

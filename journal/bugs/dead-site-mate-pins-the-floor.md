@@ -11,3 +11,6 @@
 **Test.** `TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder` in `internal/read/delivery` fails without either half.
 
 **Cost.** If the dead box returns, its site may have two of the copies until one of the four is let go.
+
+**Attack.** An independent check read the fix, and had demand and deaths come at random in real networks with two to four boxes in a site. It did not set up this case on purpose.
+The only versions that were not drawn to a box in the network were those of *dead-rover-with-no-stand-in*, as far as their copies' histories show: see [dead-name-pins-the-floor](dead-name-pins-the-floor.md).

@@ -15,3 +15,6 @@ What becomes of those after that, if no sign is given, is [backup-takes-a-publis
 The first asked that a file be deleted after a mere election. It now asks that it be kept in doubt, and deleted when that has ended, or if there was no election.
 
 **Cost.** A small row for each such file, for good. The files of a deploy that really was abandoned in the day before are set aside too, or kept in doubt if there was only an election. A box on an earlier build still deletes its copy.
+
+**Attack.** An independent check could not wait a day, so it ran real boxes of a build whose day was cut to 40 s. Twelve staged files were deleted if nothing had happened, set aside after a forced recovery, and kept in doubt after an election,
+also by a holder that was down at the release, and across a restart. The end of the 30 days was only read. The first test fails without either half of the fix. It is stricter than it was, and the old one was wrong to take an election for harmless.

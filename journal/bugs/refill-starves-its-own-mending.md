@@ -15,3 +15,5 @@ A holder also has a few more turns for a small or last copy, so that it need not
 
 **Cost.** A box may fetch up to 112 copies at once, and a refill of one size runs 68. No change of format or protocol.
 A long copy starts at once, but gets no more of the link than each of the refill's. So on a full, thin link its mending can still take more than 60 s.
+
+**Attack.** An independent check ran the first case again on real boxes: each of the four was mended in 1 s, with 68 copies under way. The first test fails with no slots for each kind. It read the rest, and found nothing.

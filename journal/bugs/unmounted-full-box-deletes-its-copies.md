@@ -13,3 +13,5 @@
 **Cost.** If a file comes back after its room has been taken, the box is over `--disk-mb` by that much, until the replacement has taken its place or something is released.
 
 **Attack.** An independent check reran the case on real boxes, and both volumes kept all 29 files. It saw the test in `internal/custody/repair` fail with the fix undone. A disk that was filled under a running box cost no copy either.
+An independent check deleted 12 of a full, real box's 30 files, moved 12 away and back, and did so again while both other holders were dead. Each copy was replaced within seconds or counted again, and the charge ended at what was on the disk, and at zero after a release.
+It did not unmount a volume. The first test fails if a missing file is removed.

@@ -15,3 +15,6 @@ and `TestHoldersThatDoNotKnowTheRoverAskBeforeAnyCopyMoves` in `internal/read/de
 
 **Cost.** An entry of namings has one more field, which an old box passes over, and every renamed record has its marks. A version that was renamed before or during the upgrade may have to earn its first move twice.
 Until the leader is upgraded, an upgraded holder moves no such version to an ordinary box. If the leader missed the marks too, the third name is the rover, so a copy that was drawn before then is not known for one.
+
+**Attack.** An independent check upgraded six real networks from bfbcca63 amid deaths, drains, revocations and demand, with the voters first, last and mixed. Four stayed half upgraded for over five minutes. Every version came to rest on three boxes.
+A reader that was still on the old build once drew only 22 of 30 versions in 45 s. By reading, it tells only the nearest copy of its demand, and an upgraded holder that is not the rover does not follow. The test in `catalog` fails if the leader's marks are not taken.
