@@ -47,6 +47,6 @@ A vacancy is listed like a box, under a name that no box can have.
 The fix caused two new faults: [a death during an upgrade](upgrade-splits-lineages.md) from 903b918 left versions on four boxes, or copied and deleted over and over, and five dead holders that were not revoked
 [filled a lineage and stopped a drain](full-lineage-stops-a-drain.md). Two more were found by reading: [builds named different holders](lineages-split-the-holders.md), and [the lot was cut short](lot-cut-short.md). All four have been fixed.
 The test [as it was before the fix](../audits/changed-tests-repair.md#lineages-and-two-new-fault-scenarios) still loses the version in 73 runs of 100, so the bug is narrowed, and not gone.
-A later check of trees and vacancies put nine networks of 9 to 11 real, honest boxes, all but three ordinary, through about 190 deaths, returns, drains, revocations, wipes, cuts and spells of demand. Six began on bfbcca63 and were upgraded on the way.
-Every version came to rest on three boxes, and none was copied and deleted over and over. Most deaths were made good in about 50 s. Twelve took 77 to 137 s: eight were of boxes that had been away before, whose grace is doubled, and four fell in a stall of the test machine, and were not tried again.
+A later check of trees and vacancies put nine networks of 9 to 11 real, honest boxes, all but three ordinary, through about 180 deaths, returns, drains, revocations, wipes, cuts and spells of demand. Six began on bfbcca63 and were upgraded on the way.
+Every version came to rest on three boxes, and none was copied and deleted over and over. Most deaths were made good in about 50 s. Thirteen took 77 to 137 s: nine were of boxes that had been away before, whose grace is doubled, and four fell in a stall of the test machine, and were not tried again.
 `TestALastHolderDoesNotCountWhomItsStandInHasNamed` fails if a holder takes the word of its whole lineage. The changed row in `catalog` is as strict as it was. No thief was tried on real boxes.

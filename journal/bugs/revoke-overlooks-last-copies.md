@@ -17,6 +17,6 @@ So any large box would need `--force`, which checks nothing. To wait would be to
 
 **Cost.** A revocation looks each record up once more, and may take 6 s longer, and one more question to the holders. `--force` asks nobody, as before.
 
-**Attack.** An independent check spoiled both other copies of a version on real boxes, and revoked the third holder at once, nine times: by flipping bits with the file's time kept, or with one file removed or its box paused.
+**Attack.** An independent check spoiled both other copies of a version on real boxes, and revoked the third holder at once, ten times: by flipping bits with the file's time kept, or with one file removed or its box paused.
 With that holder dead, the revocation was refused. Otherwise the reading set off a mending, the revocation went ahead, and the version stayed readable; in the five runs that looked, another floor copy was intact by then.
 A healthy box was revoked in 0.1 s, and in 2 s with a fellow holder paused. The unnamed copy was not tried on real boxes. Both tests fail without their halves of the fix.
