@@ -76,6 +76,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
 	jar.SentBy(r.UserAgent())
+	jar.CameBy(w)
 	if jar.IsCutShort() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
 		s.setCookies(w, name, &jar)
 		return session.ErrCutShort

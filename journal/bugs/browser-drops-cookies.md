@@ -2,16 +2,23 @@
 
 **Found by** the author of the fix for [browser-mixes-releases](browser-mixes-releases.md).
 
-**Showed.** In a test, a client asked for 300 new names at once, and kept 150 cookies, as a browser does. It had forgotten some of the names. It has not been tried in a real browser.
+**Showed.** In a test, a client asked for 300 new names at once, and kept 150 cookies, as a browser does. It had forgotten some of the names.
+Real Chromium did the same: a cut-off box then gave it the old version of 11 of the first 150.
 
-**Cause.** Each answer with news sets a cookie of its own, and only a later request lets a box fold them. A browser that has too many drops the oldest.
+**Cause.** Each answer with news sets a cookie of its own, and only a later request let a box fold them. A browser that has too many drops the oldest.
 
-**Open.** No fix keeps both the third promise and the fourth. The answers of a burst know nothing of each other, so of 300 some must share a cookie or lose theirs. A shared cookie is
+**Fix.** A browser's burst shares a few connections, so a connection remembers the cookies that it has set and that no request has shown yet. At sixteen, the next answer sets their union and ends them.
+A first try merged only for requests with the same cookies, and failed in Chromium, whose first answers come while it is still making the requests.
+Now a request continues a burst if it is a browser's, and has the newest cookie of the one before, and most of the others.
+
+**Open.** It still shows if the answers are spread over ten connections or more, as by a proxy that keeps none open, or over as many boxes, or if the client had no cookie when the burst began, and so may keep none.
+For answers that know nothing of each other, no fix keeps both the third promise and the fourth. Of 300, some must share a cookie or lose theirs. A shared cookie is
 safe in any order only if each answer's value covers the others' names, which it doesn't know. So it would have to hold back every name, at the box's present position, and a cut-off box
-would refuse that client everything. A box can't tell a burst from one request, so that would be every client's lot.
+would refuse that client everything. Such an answer can't tell a burst from one request, so that would be every client's lot.
 
 A release's names count as one, so a deployed site doesn't have it. Nor does a browser that still has the object, and revalidates it.
 
-**Test.** `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` in `internal/auth/session`, which is expected to fail.
+**Test.** `TestABurstOverAFewConnectionsNeverHasMoreCookiesThanABrowserKeeps` and `TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers` in `internal/auth/session`, which fail without the fix, and the two after them.
+Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which each request has its own connection, is expected to fail.
 
-**Cost.** None.
+**Cost.** Up to 2 KB for a connection. Browsers that share one through a proxy, and have much the same cookies, may be held to each other's versions, and so be refused those names by a box that is cut off.

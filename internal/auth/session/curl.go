@@ -59,7 +59,10 @@ func (c *curlJar) takeEmptied(name, number string) {
 }
 
 // SentBy takes the request's User-Agent. Any jar is safe to take for curl's. One that is curl's and does not say so is found out when it is cut short.
-func (j *Jar) SentBy(userAgent string) { j.curl.isNamed = strings.HasPrefix(userAgent, curlAgent) }
+func (j *Jar) SentBy(userAgent string) {
+	j.curl.isNamed = strings.HasPrefix(userAgent, curlAgent)
+	j.isBrowser = strings.HasPrefix(userAgent, browserAgent)
+}
 
 // IsCutShort reports whether cookies may have been left out of the request. When it is short of bytes curl
 // begins with the shortest name, which is the whole's, and every answer that sets a part sets that too.

@@ -59,6 +59,9 @@ type Jar struct {
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound, so it gets none.
 	keepsEnded bool
 	curl       curlJar
+	// burst is the connection's, or nil.
+	burst     *Burst
+	isBrowser bool
 }
 
 type part struct {
@@ -181,8 +184,11 @@ func (j *Jar) setParts(news Versions) (headers, ends []string) {
 		return j.makeRoom()
 	}
 	if news != "" {
-		marked := news.withMarks(j.marksFor(news.Highest()))
-		headers = append(headers, j.set(j.nameOf(marked), marked)+expendable)
+		header, replaced := j.setNews(news)
+		headers = append(headers, header)
+		if replaced != nil {
+			return headers, replaced // one merge is enough, and another might end the part that this sets
+		}
 	}
 	group := j.groupToMerge(news)
 	if group == nil {

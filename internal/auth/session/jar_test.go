@@ -31,6 +31,8 @@ type client struct {
 	expires      map[string]int
 	// lastHeader is the last Set-Cookie that it had.
 	lastHeader string
+	// connections are used in turn. With none, each request has its own.
+	connections []connection
 }
 
 // requestsInASecond is more than a curl makes that is started for each.
@@ -45,8 +47,15 @@ func (c *client) jar() Jar {
 	}
 	jar := n.ParseCookies(c.header())
 	jar.SentBy(cmp.Or(c.agent, agent))
+	if len(c.connections) > 0 {
+		jar.CameBy(&c.connections[c.now%len(c.connections)])
+	}
 	return jar
 }
+
+type connection struct{ burst Burst }
+
+func (c *connection) Burst() *Burst { return &c.burst }
 
 func (c *client) header() string {
 	if !c.isCurl {
@@ -292,6 +301,74 @@ func TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest(t *testing.T) {
 	}
 	if sent := len(c.header()); sent > headerBytes {
 		t.Skipf("known bug: cookie-burst-locks-out: the client now sends %d bytes of cookies", sent)
+	}
+}
+
+// burst has a browser that has loaded a page ask for many names at once, and gives the functions that bring the answers.
+func (c *client) burst(names int) (flying []func()) {
+	c.ask("b/index.html", 1)()
+	for i := range names {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+	}
+	return flying
+}
+
+func TestABurstOverAFewConnectionsNeverHasMoreCookiesThanABrowserKeeps(t *testing.T) {
+	for _, connections := range []int{1, 6} {
+		c := &client{connections: make([]connection, connections)}
+		for i, arrive := range c.burst(1000) {
+			arrive()
+			if len(c.cookies) > 150 {
+				t.Fatalf("over %d connections, it has %d cookies after %d answers", connections, len(c.cookies), i+1)
+			}
+		}
+	}
+}
+
+// Chromium's first answers come while it is still making the requests.
+func TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers(t *testing.T) {
+	c := &client{connections: make([]connection, 6)}
+	flying := c.burst(0)
+	for i := range 600 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+		if i%8 == 0 {
+			flying[0]()
+			flying = flying[1:]
+		}
+	}
+	for _, arrive := range flying {
+		arrive()
+		if len(c.cookies) > 150 {
+			t.Fatalf("it has %d cookies", len(c.cookies))
+		}
+	}
+}
+
+func TestABurstForgetsNothingWhicheverOfItsAnswersComeInWhateverOrder(t *testing.T) {
+	for seed := range uint64(10) {
+		c := &client{connections: make([]connection, 2)}
+		flying := c.burst(100)
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(flying))[:80] {
+			flying[i]()
+			for name, saw := range c.saw {
+				if c.bound(name) < saw {
+					t.Fatalf("with seed %d it may be given an older version of %s", seed, name)
+				}
+			}
+		}
+	}
+}
+
+func TestClientsWithOtherCookiesAreNotMergedForSharingAConnection(t *testing.T) {
+	proxy := make([]connection, 1)
+	for i := range 3 * groupParts {
+		c := &client{connections: proxy}
+		c.ask("b/index.html", object.Version(i+1))()
+		c.ask("b/live", 900)()
+		c.ask(object.Name(fmt.Sprint("b/", i)), 1000)()
+		if i > 0 && c.bound(object.Name(fmt.Sprint("b/", i-1))) != 0 {
+			t.Fatalf("client %d is held to what the one before it saw", i)
+		}
 	}
 }
 

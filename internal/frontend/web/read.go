@@ -125,6 +125,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	l.cookies = from.Joined("Cookie", ";")
 	l.jar = a.network.ParseCookies(l.cookies)
 	l.jar.SentBy(from.First("User-Agent"))
+	l.jar.CameBy(w)
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	tcp "harborline.example/tidewater/internal/sys/socket"
 )
@@ -35,6 +36,8 @@ type Socket struct {
 	HiddenTLS *tls.ConnectionState
 	// Returning is the port's own note about a request that has been put back, until that reaches its handler.
 	Returning any
+	// Burst is what the connection remembers of the cookies that it has set.
+	Burst session.Burst
 
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration
