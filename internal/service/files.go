@@ -84,8 +84,32 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	f.shown.Note(name, refusal.Version)
 	f.stale = f.stale || refusal.Stale
 	f.newest = max(f.newest, refusal.Version)
-	dir := f.list(string(name)+"/", 1).Dir
+	if q.Op == guest.Open && !f.mayBeAFolder(name) {
+		return guest.FileAnswer{Missing: true}
+	}
+	dir := f.isAFolder(name)
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
+}
+
+// mayBeAFolder reports whether the box has anything below a name, or the client may have been shown a folder there that the box lacks.
+// If not, a file that is opened is missing with no need of a listing, which a box refuses to any client that is ahead of it on any name.
+func (f *files) mayBeAFolder(name object.Name) bool {
+	prefix := string(name) + "/"
+	catalog := f.services.Catalog
+	isAhead := f.seen.Position(session.Subfolder(prefix)) > catalog.Position()
+	return isAhead || f.lost.MayHideEntries() || len(catalog.List(prefix, "", 1)) > 0
+}
+
+// isAFolder has the client remember that it is, as a listing of the folder above would.
+func (f *files) isAFolder(name object.Name) bool {
+	prefix := string(name) + "/"
+	if !f.list(prefix, 1).Dir {
+		return false
+	}
+	if deletion := f.services.Catalog.List(string(name), "", 1); len(deletion) > 0 && deletion[0].Name == name {
+		f.noteRecord(&object.Record{Name: session.Subfolder(prefix), Version: f.newest}) // only then could a box that is cut off say that it is missing
+	}
+	return true
 }
 
 // isOnlyAFolder reports whether there are objects below a name, and neither the box nor the client knows of one that hides them.

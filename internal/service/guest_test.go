@@ -312,6 +312,27 @@ func TestABoxThatIsCutOffListsTheFoldersThatItHas(t *testing.T) {
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/stops", "Cookie", cookie), 503, "")
 }
 
+func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSeen(t *testing.T) {
+	n := probing(t)
+	n.publish("app/notice", []byte("withdrawn"))
+	n.publish("app/notice", nil)
+	n.cutOff("north-0")
+	n.world.IsolateSites("south")
+	n.start("south-0", "app/probe.wasm")
+	cookieFrom := func(path string) string {
+		cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm/"+path).header.Get("Set-Cookie"), ";")
+		return cookie
+	}
+
+	n.publish("app/fares", []byte("new"))
+	sawFares := cookieFrom("cat?/objects/fares")
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", sawFares), 200, "No such file")
+
+	n.publish("app/notice/today", []byte("now a folder"))
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookieFrom("ls?/objects/notice")), 503, "")
+	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/notice", "Cookie", cookieFrom("cat?/objects/notice/today")), 503, "")
+}
+
 func TestEveryLineOfAServicesCacheControlIsSent(t *testing.T) {
 	a := probing(t).do("north-0", "POST", "/-/run/app/probe.wasm/raw", "Cache-Control: max-age=60\nCache-Control: private\n\n")
 	if got := strings.Join(a.header.Values("Cache-Control"), ", "); got != "max-age=60, private" {

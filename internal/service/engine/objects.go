@@ -25,6 +25,9 @@ func (o *objects) OpenFile(name string, flag wasi.Oflag, _ fs.FileMode) (wasi.Fi
 	if flag&(wasi.O_WRONLY|wasi.O_RDWR|wasi.O_APPEND|wasi.O_CREAT|wasi.O_TRUNC) != 0 {
 		return nil, wasi.EROFS
 	}
+	if flag&wasi.O_DIRECTORY != 0 {
+		return o.find(guest.Stat, name) // it wants no bytes
+	}
 	return o.find(guest.Open, name)
 }
 

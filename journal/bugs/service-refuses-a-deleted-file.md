@@ -1,0 +1,13 @@
+# service-refuses-a-deleted-file: a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name
+
+**Found by** `TestWhatAServiceReadsForACookieNeverGoesBackwards` in `lab/faults`, in 3 runs of 4.
+
+**Showed.** In a cut, calls got 503 where they were owed a deletion that the box had: "the service lists live/fickle/0/, and this box has not yet heard of version 248".
+
+**Cause.** A missing name might be a folder, so the box listed it. A listing is refused to a client that has seen anything that the box has not. It showed only when a cut found such a name deleted.
+
+**Fix.** A file that is opened is missing with no listing, unless the box has something below its name, or the client has been shown a folder there that the box lacks. A `stat`, and the opening of a directory, list it as before.
+
+**Test.** `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSeen` in `internal/service`, which fails without the fix.
+
+**Cost.** A deleted file's name may have become a folder beyond the cut. For a client that has only read files below it, opening that name as a file then gives "no such file", marked stale, where it was refused.
