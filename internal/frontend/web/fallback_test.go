@@ -235,6 +235,27 @@ func TestAClientFollowsARewriteToAnOlderObjectAndNeverBack(t *testing.T) {
 	gets("new home")
 }
 
+// This is expected to fail: see journal/bugs/moved-host-name-strands-the-clients.md.
+func TestKnownIssueAClientFollowsAHostNameToAnOlderBucket(t *testing.T) {
+	r := newSite(t)
+	r.publish("/green/x", "older")
+	r.publish("/app/x", "newer")
+	rider := riderOf(t, &r.box)
+	_, _, err := rider.Get(t.Context(), "x", client.ReadOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+	err = r.box.Configure(t.Context(), "green", object.BucketChange{Hosts: &[]string{"app.example"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _, err = rider.Get(t.Context(), "x", client.ReadOptions{})
+	if err != nil {
+		t.Skipf("known bug: moved-host-name-strands-the-clients: %v", err)
+	}
+}
+
 func TestAnOlderStandInIsNeverGivenForALeastVersion(t *testing.T) {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/live.json", "older")

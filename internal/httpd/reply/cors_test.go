@@ -2,6 +2,7 @@ package reply
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -15,5 +16,19 @@ func TestEveryRuleLetsAPageSeeTheEncoding(t *testing.T) {
 	CORS(h.Set, rules, "https://app.example", http.MethodGet)
 	if exposed := h.Get("Access-Control-Expose-Headers"); !strings.Contains(exposed, "Content-Encoding") {
 		t.Errorf("it sees only %q", exposed)
+	}
+}
+
+func TestEveryRuleAllowsALeastVersion(t *testing.T) {
+	rules := []object.CORSRule{{AllowedOrigin: []string{"*"}, AllowedMethod: []string{"GET"}}}
+	for asked, isAllowed := range map[string]bool{"tidewater-min-version": true, "tidewater-min-version, x-fare": false} {
+		r := httptest.NewRequest("OPTIONS", "/b/k", nil)
+		r.Header.Set("Origin", "https://a.example")
+		r.Header.Set("Access-Control-Request-Method", "GET")
+		r.Header.Set("Access-Control-Request-Headers", asked)
+		err := Preflight(httptest.NewRecorder(), r, "GET", rules)
+		if (err == nil) != isAllowed {
+			t.Errorf("%s: %v", asked, err)
+		}
 	}
 }
