@@ -244,3 +244,15 @@ The cores had no idle time for 9 or 10 minutes of seeds 25846, 3005 and 91862.
 **The verdict on each promise.** P16, P38 and P58 were broken. P10, P12 and P14 were broken only as no system can avoid. P51, P62, P63 and P67 held, and so did wrong checksums and
 a revocation in mid-upload, which had no rule before. P66 and P68 are not checked, and P64 and P65 only in part. All the others held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked.
 The open bugs that take a restored backup, several thieves, two ledgers, a recovery on a deposed leader, a browser's 150 cookies or thousands of unanswered writes have no fault or client here.
+
+### A check of those changes
+
+Someone who wrote neither read commits `76d32ff3` and `b4c4186b`, and ran the planted records of `ef19d329` past the new judge. No run on real boxes was made or judged again.
+**Every rule is as strict as it was, and `joined` is stricter.** Each older plant is still found, and each older right record still passes. The old tests' one complaint is that they have no plant for the three new rules.
+
+- **`synced`** now finds a rename's paths from the folders that it names. The old reading was wrong for a store that renames within an open folder. The paths must still match in full, and a rename in another folder has a plant.
+- **`joined`** also requires the last range to have the expected number, and its allowance for a later version ends sooner. A splice by a download that changes box is filed under a limit, and still fails the run.
+- **There are two new exemptions, and no older client can meet either.** `listed` passes over a stale listing that gives its position, which only the new HTTP lister records. Such a listing is held to `position`,
+  but its sizes are not compared. A put with a wrong signature or checksum need not be taken, and must not be published.
+- **No deadline or limit has changed, but the load has.** There are new clients, and one more step in the opening. A client that doesn't wait sends two to six puts, and the former two alone one time in six.
+  So a seed from before these commits doesn't repeat its run.

@@ -12,3 +12,6 @@ An order that had been begun, and whose answer was lost, may still commit in the
 **Test.** `TestOnlyARevocationIsCarriedOutForAClientThatHasGivenUp` in `internal/frontend/admin` fails without the fix. The case passes, also with both orders sent to one box.
 
 **Cost.** A client that sends an order and closes its connection, even for writing only, may not have it carried out. The command line always waits.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass. Over TLS, it left 48 orders at a paused box, by closing an HTTP/1.1 or HTTP/2 connection or by cancelling the stream. None was carried out, and all 16 that were awaited were.
+A drain that was given up and then called off stayed off, 6 times of 6. **It found a sibling, late-s3-setting-undoes-a-later-one:** a lifecycle or CORS setting that is left at the S3 port still undoes a later one, in 4 tries of 4, as at `bfbcca63`.

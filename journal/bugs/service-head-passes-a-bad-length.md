@@ -11,3 +11,5 @@
 **Test.** `TestAHeadHasTheLengthThatItsServiceGives` in `internal/service` has two more rows, which fail without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, saw both new rows fail without it, and ran the case on real boxes. The test's older rows are as they were. Nothing was found.

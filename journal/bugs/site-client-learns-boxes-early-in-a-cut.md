@@ -11,3 +11,7 @@
 **Test.** `TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites` in `internal/frontend/web` now has a box that is cut off and still seems fresh, and fails without the fix. The case passes.
 
 **Cost.** At a name that boxes share, `/-/boxes` takes a round trip to the voters, which callers share, or a second in a cut.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass. On real boxes, none of 400 lists at a shared name was marked with no fault, and all 16 in a cut's first seconds were, within 1.7 s.
+Lists are marked too while the voters have no majority, so a client that starts then learns no boxes. The changed test asks more than the old one, of a box that still seems fresh.
+A box that takes the name for a site's no longer marks its list in a cut. By reading, neither client looks for the mark there. Nothing was found.
