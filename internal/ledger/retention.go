@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -26,6 +27,9 @@ const (
 	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
 	// The versions that a rule kept by count stay as long, so that a deletion can be undone.
 	forgetAfter = 24 * time.Hour
+	// recoveryGrace is how long after a forced recovery a rule or an expiry deletes no file from before it, but has that set aside.
+	// The order that lifted it may have been given up, and the operator needs time to give that again.
+	recoveryGrace = time.Hour
 )
 
 // RetentionKey is the setting that holds a bucket's Retention, as JSON.
@@ -184,6 +188,7 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy,
 		var commands []catalog.Command
 		for _, r := range page {
 			if command, due := s.next(p, r); due {
+				command.KeepBytes = r.Origin == nil && c.RecoveredWithin(r.Version, uint64(recoveryGrace/voting.LedgerTick))
 				commands = append(commands, command)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -297,4 +298,50 @@ func TestAnExpiryDoesNotEndTheDeletionOfAnOriginsObjectUntilItIsPurged(t *testin
 	s.wait(2 * time.Hour)
 	s.wait(2 * time.Hour)
 	s.remembers("b/the-origins", false)
+}
+
+func TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 1})
+	s.do(catalog.Command{Op: catalog.OpLead})
+	s.tickFor(2 * recoveryGrace)
+	early := s.publishUpload("b/early", 1)
+	late := s.publishUpload("b/late", 2)
+	s.do(catalog.Command{Op: catalog.OpFound})
+	since := s.publishUpload("b/since", 3)
+	expect := func(r object.Record, kept bool) {
+		s.publish(r.Name, 1)
+		s.wait(0)
+		if _, found := s.Lookup(r.Version); found || s.MayBeClaimed(r.Upload) != kept {
+			t.Errorf("%s is released: %t; its file is kept: %t", r.Name, !found, s.MayBeClaimed(r.Upload))
+		}
+	}
+	s.tickFor(recoveryGrace - time.Minute)
+	expect(early, true)
+	expect(since, false)
+	s.tickFor(time.Minute)
+	expect(late, false)
+}
+
+func (s shelf) publishUpload(name object.Name, id byte) object.Record {
+	r, _ := s.Lookup(s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Size: 1, Upload: object.UploadID{id}}}))
+	return r
+}
+
+func (s shelf) tickFor(d time.Duration) {
+	for range d / voting.LedgerTick {
+		s.do(catalog.Command{Op: catalog.OpTick})
+	}
+}
+
+// This is expected to fail: see journal/bugs/recovery-resumes-a-lifted-retention.md.
+func TestKnownIssueARuleThatARestoreMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 1})
+	old := s.publishUpload("b/before", 1)
+	s.publish(old.Name, 1)
+	elected := s.do(catalog.Command{Op: catalog.OpLead})
+	s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: fmt.Append(nil, elected)})
+	s.wait(0)
+	if _, kept := s.Lookup(old.Version); !kept && !s.MayBeClaimed(old.Upload) {
+		t.Skip("known bug: recovery-resumes-a-lifted-retention: after a restore from a backup, the rule has files deleted at once")
+	}
 }

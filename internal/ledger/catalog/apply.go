@@ -143,7 +143,12 @@ func (s *step) request(c Command) Result {
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
 	case OpRelease:
-		return Result{Refused: s.release(c.Record)}
+		first := len(s.changes)
+		refused := s.release(c.Record)
+		if c.KeepBytes {
+			s.keepReleased(first)
+		}
+		return Result{Refused: refused}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
@@ -247,7 +252,7 @@ func (s *step) remove(r object.Record) {
 		s.countLinks(r.Name.Bucket(), -1)
 	}
 	if isLink {
-		s.unrefer(r.Name, r.Stored)
+		s.unlink(r)
 	} else {
 		s.unstore(r)
 	}

@@ -82,6 +82,8 @@ type Command struct {
 	Markings []Marking `cbor:"35,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
+	// KeepBytes has an OpRelease's files set aside, and not deleted.
+	KeepBytes bool `cbor:"50,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.

@@ -81,6 +81,22 @@ func (s *Summary) recoveredSince(position object.Version) bool {
 	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return position < g.Before })
 }
 
+// RecoveredWithin reports whether the last forced recovery came after a position, and fewer than so many ticks ago.
+func (c *Catalog) RecoveredWithin(position object.Version, ticks uint64) (lately bool) {
+	if c.RecoveredSince(position) {
+		c.store.View(func(v *tables.View) { lately = c.summary.Load().recoveredWithin(v, position, ticks) })
+	}
+	return lately
+}
+
+func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks uint64) bool {
+	if !s.recoveredSince(position) {
+		return false
+	}
+	ended, _ := get[Tenure](v, tenures, numberKey(s.Gaps[len(s.Gaps)-1].After))
+	return s.Tick < ended.LastTick+ticks
+}
+
 // PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
 const PutBackPrefix = "put-back/"
 

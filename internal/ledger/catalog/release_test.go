@@ -338,3 +338,26 @@ func TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated(t *testing.T
 		t.Errorf("after the next deploy the earlier release is %+v: %v", earlier, err)
 	}
 }
+
+func TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.order(Command{Op: OpLead})
+	first := s.deploy(s.stage("a", 1)).Position
+	second := s.deploy(s.stage("a", 2)).Position
+	s.order(Command{Op: OpFound})
+	since := s.deploy(s.stage("a", 3)).Position
+	s.deploy(s.stage("a", 4))
+	expect := func(what string, link object.Version, kept bool) {
+		t.Helper()
+		s.release("a", link)
+		if len(s.changes) != 1 || s.changes[0].MayBeClaimed != kept {
+			t.Errorf("of %s they are told %+v", what, s.changes)
+		}
+	}
+	expect("a file from before the recovery", first, true)
+	expect("one from after it", since, false)
+	for range reuseTicks {
+		s.wait(0)
+	}
+	expect("one from before it, a day later", second, false)
+}

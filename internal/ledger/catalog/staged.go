@@ -17,6 +17,8 @@ const (
 	// graceMs is how long a name outlives its release, and how long a staged version waits for its first reference.
 	// It is a day, and the most by which a stamp of the ledger's time can be early, rounded up.
 	graceMs = (24*60 + 1) * 60 * 1000
+	// reuseTicks is at least a day, which leaves an operator time to find that a recovery gave a deploy up.
+	reuseTicks = 24 * 60 * 6
 	// duePerTick bounds how long a tick keeps readers waiting. The rest wait for the next.
 	duePerTick = 256
 	// maxStagedSearched bounds the search for a file's bytes to its last twenty or so changes.
@@ -51,6 +53,26 @@ func (s *step) unrefer(name object.Name, v object.Version) {
 	if references, ok := get[int](&s.View, staged, nameKey(name, v)); ok {
 		s.Put(staged, nameKey(name, v), wire.Encode(references-1))
 		s.discard(name, v)
+	}
+}
+
+// unlink is unrefer for a link. A deploy that a recovery has lately given up may have been another reference to
+// its file, so if this was the last, the bytes are to be kept.
+func (s *step) unlink(link object.Record) {
+	first := len(s.changes)
+	s.unrefer(link.Name, link.Stored)
+	if s.recoveredWithin(&s.View, link.Stored, reuseTicks) {
+		s.keepReleased(first)
+	}
+}
+
+// keepReleased has holders set aside the files that the changes release, from one of those on. Compressed variants are not needed.
+func (s *step) keepReleased(first int) {
+	for i := first; i < len(s.changes); i++ {
+		if c := &s.changes[i]; c.Released && !c.Record.Deleted && !c.Record.Upload.IsEncoded() {
+			s.Put(settings, claimedKey(c.Record.Upload), []byte(present))
+			c.MayBeClaimed = true
+		}
 	}
 }
 
@@ -103,8 +125,7 @@ func (s *step) discardUnclaimed(name object.Name, v object.Version) {
 	switch {
 	case upload.IsEncoded():
 	case s.cutShortSince(&s.View, v):
-		s.Put(settings, claimedKey(upload), []byte(present))
-		s.changes[release].MayBeClaimed = true
+		s.keepReleased(release)
 	case v < s.Tenure.From:
 		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Staged: v, Tick: s.Tick}))
 		s.changes[release].MayBeClaimed = true
@@ -130,7 +151,7 @@ func (c *Catalog) DoubtOf(upload object.UploadID) (Doubt, bool) {
 
 func claimedKey(upload object.UploadID) string { return "claimed/" + hex.EncodeToString(upload[:]) }
 
-// MayBeClaimed reports whether an upload was released for want of a deploy that another history may have.
+// MayBeClaimed reports whether an upload was released, though another history may have a deploy of it, or no rule that releases it.
 func (c *Catalog) MayBeClaimed(upload object.UploadID) bool {
 	_, noted := c.Setting(claimedKey(upload))
 	return noted

@@ -1,0 +1,14 @@
+# given-up-deploy-loses-a-reused-file: a file that a given-up deploy had used again was deleted, and not set aside
+
+**Found by** an independent check.
+
+**Showed.** With two versions kept, A, B and A were deployed, and a recovery gave the last up. The next deploy had retention release A, and its file was deleted.
+
+**Cause.** The given-up deploy's reference was not counted, and only a file that had never been claimed was [kept after a recovery](given-up-deploy-loses-its-files.md).
+
+**Fix.** A deployed file from before a forced recovery is set aside if its last reference goes within a day of that.
+After the day it goes like any version that is released: nothing shows which files a given-up deploy had, and otherwise every old file would be set aside for ever. Nothing is done for a restore from a backup.
+
+**Test.** `TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain` in `internal/ledger/catalog`, which fails without the fix.
+
+**Cost.** Every such file is set aside, even one that is released by hand, and has a small row for good. A box on an earlier build still deletes its copy.
