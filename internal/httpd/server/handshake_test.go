@@ -84,3 +84,20 @@ func sealHandshake(t *testing.T, keyLog string, suite uint16, message []byte) (r
 	}
 	return records
 }
+
+func TestOnlyAClientThatHasToReadIsSentATicketAfterTheHandshake(t *testing.T) {
+	donor := httptest.NewTLSServer(nil) // only for its certificate
+	defer donor.Close()
+	addr := start(t, 10, &tls.Config{Certificates: donor.TLS.Certificates})
+	for protocol, want := range map[string]bool{"http/1.1": false, "h2": true} {
+		sessions := tls.NewLRUClientSessionCache(1)
+		conn := tls.Client(dial(t, addr), &tls.Config{InsecureSkipVerify: true, ServerName: "box", NextProtos: []string{protocol}, ClientSessionCache: sessions})
+		conn.Write([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")) // which either protocol answers
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		if _, got := sessions.Get("box"); got != want {
+			t.Errorf("in %s, was a ticket sent? %v", protocol, got)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,7 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	secure = secure.Clone()
 	if secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
+		secure.GetConfigForClient = withoutLateTickets(secure)
 	}
 	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits), answerTimeout: reply.StallTimeout}
 	s.toHTTP = newHandoffListener(listener)
@@ -92,6 +94,19 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return s, nil
+}
+
+// withoutLateTickets sends no session ticket after the handshake, as TLS 1.3 would, to a client that may never read. If it closes with
+// that unread, its kernel resets the connection and drops the rest of its request. One that speaks HTTP/2 has to read in any case.
+func withoutLateTickets(usual *tls.Config) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	ticketless := usual.Clone()
+	ticketless.SessionTicketsDisabled = true
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, "h2") || !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+			return nil, nil
+		}
+		return ticketless, nil
+	}
 }
 
 // Addr is the address that the server listens on.
