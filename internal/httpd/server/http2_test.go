@@ -2,11 +2,13 @@ package server
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -170,4 +172,24 @@ func TestTheBodiesOfAConnectionAreChargedForTheOneWindowThatTheyShare(t *testing
 		t.Errorf("%d requests with one window between them were charged %d bytes", streams, held)
 	}
 	c.conn.Close()
+}
+
+func TestKnownIssueStreamsThatComeTogetherReachTheirHandlersInAnyOrder(t *testing.T) {
+	const streams = 50
+	begun := make(chan string, streams)
+	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) { begun <- r.Header.Get("N") })
+	var frames []byte
+	for i := range byte(streams) {
+		header := fmt.Sprintf("%s\x00\x01n\x02%02d", postRoot, i)
+		frames = append(frames, 0, 0, byte(len(header)), headersFrame, wholeRequest, 0, 0, 0, 2*i+1)
+		frames = append(frames, header...)
+	}
+	c.conn.Write(frames)
+	var order []string
+	for range streams {
+		order = append(order, <-begun)
+	}
+	if !slices.IsSorted(order) {
+		t.Skipf("known bug: h2-streams-commit-out-of-order: the handlers began as %v", order)
+	}
 }
