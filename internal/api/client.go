@@ -25,6 +25,8 @@ type Client interface {
 	IsStream() bool
 	// IsFirst reports whether no request has been answered on the connection before this one.
 	IsFirst() bool
+	// IdleSince is when the connection's previous request ended, if this is not its first.
+	IdleSince() time.Time
 }
 
 // A Peer is a client's connection. Requests that share one have equal Peers.
@@ -60,6 +62,7 @@ func (unknownClient) Kept() context.Context                { return context.Back
 func (c unknownClient) Peer() Peer                         { return c }
 func (unknownClient) IsStream() bool                       { return false }
 func (unknownClient) IsFirst() bool                        { return true }
+func (unknownClient) IdleSince() time.Time                 { return time.Now() }
 func (unknownClient) HungUp() bool                         { return false }
 func (unknownClient) SinceData() time.Duration             { return 0 }
 func (unknownClient) ParkedBytes() int                     { return 0 }

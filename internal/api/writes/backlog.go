@@ -24,7 +24,10 @@ type backlog struct {
 	// isFinal is set once the client has left. Until then this only remembers when the connection's latest write arrived.
 	isFinal bool
 	// arrived never goes back, or a write could be outdated by its own connection's earlier one.
-	arrived  time.Time
+	arrived time.Time
+	// follows is set if its last bytes found the connection idle, and only the box was late. A write that had been
+	// answered by then is taken for an earlier one, although the backlog is dated before it.
+	follows  time.Time
 	reserved []*Turn // oldest first
 }
 
@@ -40,6 +43,10 @@ func (q *Queue) finalBacklogLocked(client api.Client) *backlog {
 	}
 	b := q.backlogLocked(client)
 	b.finalize(peer)
+	lastBytes := time.Now().Add(-peer.SinceData())
+	if client.IdleSince().Before(lastBytes.Add(-kernelTick)) {
+		b.follows = lastBytes.Add(kernelTick)
+	}
 	return b
 }
 
@@ -53,7 +60,7 @@ func (t *Turn) noteBacklog(client api.Client) {
 	defer t.queue.mu.Unlock()
 	b := t.queue.backlogLocked(client)
 	if !b.isFinal {
-		b.arrived = t.arrived
+		b.advanceTo(t.sentAfter())
 		if hasLeft {
 			b.finalize(t.peer)
 		}
@@ -77,9 +84,12 @@ func (q *Queue) backlogLocked(client api.Client) *backlog {
 
 func (b *backlog) finalize(peer api.Peer) {
 	b.isFinal = true
-	lastBytes := time.Now().Add(-peer.SinceData() - kernelTick)
-	if lastBytes.After(b.arrived) {
-		b.arrived = lastBytes
+	b.advanceTo(time.Now().Add(-peer.SinceData() - kernelTick))
+}
+
+func (b *backlog) advanceTo(date time.Time) {
+	if date.After(b.arrived) {
+		b.arrived = date
 	}
 }
 

@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -49,6 +50,7 @@ type modelWrite struct {
 	readTime, saveTime, commitTime time.Duration
 	fails                          bool // at its commit
 	isNamedInBody                  bool // as in S3's DeleteObjects
+	isFromPool                     bool
 
 	took        time.Duration
 	isCommitted bool
@@ -60,6 +62,11 @@ func (w *modelWrite) String() string { return fmt.Sprintf("%+v", *w) }
 type connection struct {
 	*apitest.Sender
 	hungUp atomic.Bool
+	// spoke is when its last bytes came, if that wasn't as it was accepted.
+	spoke atomic.Pointer[time.Time]
+	// betweenRequests, unless nil, must be closed before the box comes to a request after the first.
+	betweenRequests    <-chan struct{}
+	arrived, idleSince time.Time
 }
 
 func newConnection() *connection { return &connection{Sender: apitest.Send(false)} }
@@ -67,10 +74,34 @@ func newConnection() *connection { return &connection{Sender: apitest.Send(false
 func (c *connection) Peer() api.Peer { return c }
 func (c *connection) HungUp() bool   { return c.hungUp.Load() }
 
+func (c *connection) Arrived() time.Time   { return cmp.Or(c.arrived, c.Sender.Arrived()) }
+func (c *connection) IdleSince() time.Time { return c.idleSince }
+
+func (c *connection) SinceData() time.Duration {
+	if spoke := c.spoke.Load(); spoke != nil {
+		return time.Since(*spoke)
+	}
+	return c.Sender.SinceData()
+}
+
+// speak sends the rest of the connection's requests.
+func (c *connection) speak(thenLeaves bool) {
+	c.spoke.Store(new(time.Now()))
+	c.hungUp.Store(thenLeaves)
+}
+
 func (c *connection) handle(handlers ...func(context.Context)) {
 	var own []func(context.Context)
 	for _, handler := range handlers {
-		own = append(own, func(ctx context.Context) { handler(api.WithClient(ctx, c)) })
+		own = append(own, func(ctx context.Context) {
+			if c.betweenRequests != nil && !c.IsFirst() && c.arrived.IsZero() {
+				<-c.betweenRequests
+				c.arrived = time.Now()
+			}
+			handler(api.WithClient(ctx, c))
+			c.arrived = time.Time{}
+			c.idleSince = time.Now()
+		})
 	}
 	c.Handle(own...)
 }
@@ -79,11 +110,12 @@ func (c *connection) handle(handlers ...func(context.Context)) {
 type scenario struct {
 	*port
 	random *rand.Rand
-	// extras chooses the rarer habits, so that they leave the rest of a seed's scenario as it is.
-	extras  *rand.Rand
-	isCalm  bool
-	writes  []*modelWrite
-	history []*modelWrite // in the order of their commits, under the port's lock
+	// hasExtras adds the rarer habits: connections that are opened early, and names that are in bodies.
+	hasExtras bool
+	isCalm    bool
+	pool      []*connection // opened early, and yet to be used
+	writes    []*modelWrite
+	history   []*modelWrite // in the order of their commits, under the port's lock
 }
 
 func oneOf[T any](s *scenario, choices ...T) T { return choices[s.random.IntN(len(choices))] }
@@ -104,7 +136,7 @@ func (s *scenario) newWrite(token string, m manner) *modelWrite {
 	w.saveTime = s.someTime()
 	w.commitTime = min(s.someTime(), time.Second)
 	w.fails = !s.isCalm && s.random.IntN(10) == 0
-	w.isNamedInBody = !s.isCalm && s.extras.IntN(8) == 0
+	w.isNamedInBody = s.hasExtras && s.random.IntN(8) == 0
 	s.writes = append(s.writes, w)
 	return w
 }
@@ -116,7 +148,15 @@ func (s *scenario) connect() {
 		m = oneOf(s, waitsForItsAnswer, leaves)
 	}
 	c := newConnection()
-	c.hungUp.Store(m == leaves)
+	isFromPool := m == waitsForItsAnswer && len(s.pool) > 0 && s.random.IntN(2) == 0
+	if isFromPool {
+		c = s.pool[0]
+		s.pool = s.pool[1:]
+	}
+	if s.hasExtras && s.random.IntN(4) == 0 {
+		s.pool = append(s.pool, newConnection())
+	}
+	c.speak(m == leaves)
 	requests := 1
 	if m == pipelines {
 		requests += s.random.IntN(6)
@@ -126,7 +166,9 @@ func (s *scenario) connect() {
 		if m == pipelines && s.random.IntN(4) == 0 {
 			handlers = append(handlers, download(oneOf(s, s.someTime(), s.someTime(), endless)))
 		}
-		handlers = append(handlers, s.handlerOf(s.newWrite(token, m), c))
+		w := s.newWrite(token, m)
+		w.isFromPool = isFromPool
+		handlers = append(handlers, s.handlerOf(w, c))
 	}
 	s.writing.Go(func() { c.handle(handlers...) })
 	if m == pipelines {
@@ -214,7 +256,8 @@ func (s *scenario) checkNoneIsRefusedForNothing(t *testing.T) {
 	}
 	for _, w := range s.writes {
 		mustCommit := !w.fails && (s.isCalm || last[w.name] == w)
-		if mustCommit && !w.isCommitted {
+		mayBeOvertaken := w.isFromPool && w.readTime+w.saveTime+segmentPatience >= patience // and its client hears so
+		if mustCommit && !mayBeOvertaken && !w.isCommitted {
 			t.Errorf("%v had no effect", w)
 		}
 	}
@@ -233,9 +276,18 @@ func (s *scenario) checkNobodyIsKeptWaiting(t *testing.T) {
 
 // A seed fixes what the clients do, though not which of two goroutines that wake at once runs first.
 func TestWhateverClientsDoNoneWhoHasLeftUndoesALaterWrite(t *testing.T) {
+	playAll(t, false)
+}
+
+func TestNorDoesOneWithConnectionsOpenedEarlyAndNamesInBodies(t *testing.T) {
+	playAll(t, true)
+}
+
+func playAll(t *testing.T, hasExtras bool) {
 	for seed := range *seeds {
 		synctest.Test(t, func(t *testing.T) {
-			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), extras: rand.New(rand.NewPCG(seed, 1)), isCalm: seed%4 == 0}
+			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%4 == 0}
+			s.hasExtras = hasExtras && !s.isCalm
 			s.play(t)
 			s.checkNoneIsUndone(t)
 			s.checkNoneIsRefusedForNothing(t)

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// mostRemembered commits, of about 150 bytes each, are the names that a box writes in some minutes.
+// mostRemembered commits, of about 170 bytes each, are the names that a box writes in some minutes.
 const mostRemembered = 16_384
 
 // Committed says that the write has changed what its name holds. That outdates its token's earlier writes: those that
@@ -19,17 +19,46 @@ func (t *Turn) Committed() {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	turns := t.queue.byName[t.name]
-	for _, earlier := range turns[:slices.Index(turns, t)] {
-		earlier.isOutdated = earlier.isOutdated || earlier.token == t.token
+	own := slices.Index(turns, t)
+	isAwaited := own < len(turns)-1 && !t.hasLeftLocked(time.Now())
+	for i, other := range turns {
+		if other.token == t.token && (i < own || i > own && t.mayBeLaterThan(other, isAwaited)) {
+			other.isOutdated = true
+		}
 	}
 	t.queue.commits.note(t)
 }
 
-// overtakerLocked gives a later write that has gone ahead of t, and is committing. How that ends decides whether t may.
+// mayBeLaterThan reports whether a write that stands behind t may yet have been sent before it. The line goes by the order of
+// accepting, which is exact but misleads if a connection was opened early or the box was late. The kernel's dates are too coarse to
+// replace it. So a write that will be confirmed has the benefit of any doubt, and for one whose client has left the kernel must be sure.
+func (t *Turn) mayBeLaterThan(other *Turn, isAwaited bool) bool {
+	switch {
+	case other.peer == t.peer:
+		return false
+	case isAwaited:
+		return earlierOf(other.arrived, other.lastBytes.Add(-kernelTick)).Before(t.begunBy())
+	}
+	return (t.wasOpenedEarly || t.isOfBacklog) && other.begunBy().Before(t.lastBytes.Add(-kernelTick))
+}
+
+// sentAfter is the date that a write leaves behind, for those that the box has yet to come to.
+func (t *Turn) sentAfter() time.Time {
+	if t.wasOpenedEarly {
+		return t.lastBytes.Add(-kernelTick)
+	}
+	return t.arrived
+}
+
+// begunBy is the latest that the write's first bytes can have come, however late the box was in reading them.
+func (t *Turn) begunBy() time.Time { return earlierOf(t.joined, t.lastBytes.Add(kernelTick)) }
+
+// overtakerLocked gives a later write that has gone ahead of t, and is committing. How that ends decides whether t may,
+// if t's client has left. If the other's has, that may in truth be the earlier, and must not land on top of t.
 func (t *Turn) overtakerLocked(now time.Time) *Turn {
 	turns := t.queue.byName[t.name]
 	for _, later := range turns[slices.Index(turns, t)+1:] {
-		if later.state == committing && later.token == t.token && t.hasLeftLocked(now) {
+		if later.state == committing && later.token == t.token && (t.hasLeftLocked(now) || later.hasLeftLocked(t.joined)) {
 			return later
 		}
 	}
@@ -39,7 +68,7 @@ func (t *Turn) overtakerLocked(now time.Time) *Turn {
 // identifyLocked gives a write its token, whose later ones may have committed already.
 func (t *Turn) identifyLocked(token string) {
 	t.token = token
-	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t.name, token, t.sentBy)
+	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t)
 }
 
 func earlierOf(a, b time.Time) time.Time {
@@ -49,15 +78,17 @@ func earlierOf(a, b time.Time) time.Time {
 	return a
 }
 
-// commits remembers, for a name and a token, when the latest write to commit had arrived.
+// commits remembers, for a name and a token, the latest write to commit.
 type commits struct {
-	seed    maphash.Seed
-	arrived *lru.Cache[uint64, time.Time]
+	seed   maphash.Seed
+	latest *lru.Cache[uint64, commit]
 }
 
+type commit struct{ arrived, ended time.Time }
+
 func newCommits() commits {
-	arrived, _ := lru.New[uint64, time.Time](mostRemembered) // fails only for a size below one
-	return commits{seed: maphash.MakeSeed(), arrived: arrived}
+	latest, _ := lru.New[uint64, commit](mostRemembered) // fails only for a size below one
+	return commits{seed: maphash.MakeSeed(), latest: latest}
 }
 
 // keyOf is a hash, since a name would keep its whole request's line alive.
@@ -70,12 +101,13 @@ func (c commits) keyOf(name object.Name, token string) uint64 {
 }
 
 func (c commits) note(t *Turn) {
-	if !c.hasLaterThan(t.name, t.token, t.arrived) {
-		c.arrived.Add(c.keyOf(t.name, t.token), t.arrived)
+	key := c.keyOf(t.name, t.token)
+	if latest, _ := c.latest.Peek(key); !latest.arrived.After(t.sentAfter()) {
+		c.latest.Add(key, commit{arrived: t.sentAfter(), ended: time.Now()})
 	}
 }
 
-func (c commits) hasLaterThan(name object.Name, token string, than time.Time) bool {
-	latest, _ := c.arrived.Peek(c.keyOf(name, token))
-	return latest.After(than)
+func (c commits) hasLaterThan(t *Turn) bool {
+	latest, _ := c.latest.Peek(c.keyOf(t.name, t.token))
+	return latest.arrived.After(t.sentBy) && latest.ended.After(t.follows)
 }

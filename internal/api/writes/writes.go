@@ -10,7 +10,8 @@
 // patience, not counting the time for which the box itself keeps that one waiting. A long line waits unread, outside the gate that
 // shares out the port's memory, and so holds up no other name.
 //
-// Both go by when a write arrived, which may be long before the port comes to it (backlog.go).
+// Both go by when a write arrived, which may be long before the port comes to it (backlog.go). Where the order is in doubt,
+// a write that is confirmed prevails over one whose client has left.
 //
 // Nor does an encoder wait for a segment's answer before it sends the playlist that lists it. The playlist is
 // smaller and would be saved first, and a player skips a segment that is 404. So it waits for its folder's earlier writes.
@@ -55,9 +56,15 @@ type Turn struct {
 	// seen is when the port came to it. That is later than it arrived if it is of a backlog.
 	seen   time.Time
 	joined time.Time
+	// lastBytes is the kernel's date, as the write joined, for the latest that its connection had brought.
+	lastBytes time.Time
 	// sentBy is a time by which it had been begun: no write that came before that outdates it. A connection's
 	// first is dated by its accepting, but may have been sent later, and after another had been confirmed.
-	sentBy      time.Time
+	sentBy time.Time
+	// wasOpenedEarly is set for a connection's first if its bytes came well after the accepting by which it is dated.
+	wasOpenedEarly bool
+	// follows is its backlog's.
+	follows     time.Time
 	isOfBacklog bool
 	gone        chan struct{} // closed when it has ended
 	// Under the queue's lock.
@@ -97,7 +104,9 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	}
 	from := api.ClientOf(client)
 	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), joined: time.Now(), gone: make(chan struct{}), client: client}
+	t.lastBytes = t.joined.Add(-t.peer.SinceData())
 	t.sentBy = t.joined
+	t.wasOpenedEarly = from.IsFirst() && t.lastBytes.Add(-kernelTick).After(t.arrived)
 	if q.byName == nil {
 		q.byName = map[object.Name][]*Turn{}
 		q.backlogs = map[api.Peer]*backlog{}
@@ -106,6 +115,7 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	if b := q.finalBacklogLocked(from); b != nil {
 		t.arrived = b.arrived
 		t.sentBy = b.arrived
+		t.follows = b.follows
 		t.isOfBacklog = true
 		t.left = true
 	}

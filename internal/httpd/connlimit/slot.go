@@ -26,6 +26,8 @@ type Slot struct {
 	mu sync.Mutex // taken after the limiter's
 	// since is how far, on the limiter's clock, the connection's progress has paid for its stay.
 	since time.Duration
+	// lastEnded is when, on that clock, it last came to have no request in progress.
+	lastEnded time.Duration
 	// excusedUntil is how long the wait is the box's doing, and not the client's.
 	excusedUntil time.Duration
 	// paced is how long it has waited for turns since it last finished a request.
@@ -154,10 +156,18 @@ func (s *Slot) End() {
 	s.requests--
 	if s.requests == 0 {
 		s.since = s.limiter.now()
+		s.lastEnded = s.since
 	}
 	s.served = true
 	s.paced = 0
 	s.excusedUntil = 0
+}
+
+// SinceLastRequest is how long ago the connection last came to have no request in progress.
+func (s *Slot) SinceLastRequest() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.limiter.now() - s.lastEnded
 }
 
 // Busy reports whether a request is in progress.

@@ -139,6 +139,7 @@ func (x *exchange) Arrived() time.Time    { return x.arrived }
 func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
 func (x *exchange) Peer() api.Peer        { return x.socket }
 func (x *exchange) IsFirst() bool         { return x.isFirst }
+func (x *exchange) IdleSince() time.Time  { return time.Now().Add(-x.socket.Slot.SinceLastRequest()) }
 func (x *exchange) IsStream() bool        { return x.request.ProtoMajor > 1 }
 
 func (x *exchange) Hold(bytes int) {
