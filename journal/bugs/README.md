@@ -12,27 +12,24 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | no | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers | in part | `TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
-| [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part |  |
+| [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
-| [dropped-rewrite-strands-the-clients](dropped-rewrite-strands-the-clients.md) | a client that had read a path through a rewrite never took the 404 once the rule had gone | in part | `TestKnownIssueAClientThatWasToldThatARewriteHasGoneIsNotGivenItAgain` |
+| [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
-| [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted | in part |  |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
-| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | no | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
+| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
+| [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part |  |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object | no | `TestKnownIssueAClientThatSawARewriteIsGivenItsOlderSuccessor` |
-| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `old-served` in `lab/promises`, now and then on a starved machine |
+| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` |
-| [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers | no | `TestKnownIssueAnOldPageThatIsServedInACutHasItsOwnHeaders` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
@@ -40,17 +37,19 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
-| [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted | in part |  |
+| [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted | in part | `TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem` |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
+| [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part |  |
+| [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
 | [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | in part | `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` |
+| [thin-source-refill-never-ends](thin-source-refill-never-ends.md) | stand-ins crowd a source's thin link, and a refill's last versions stay at two copies | no | `TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk` |
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
-| [upgraded-files-have-no-tenure](upgraded-files-have-no-tenure.md) | after an upgrade and a restore, an acknowledged upload could be taken for a failed one | in part |  |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 
 ## The reviews of `903b918`, and their cases
@@ -157,6 +156,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 
 | bug | what went wrong |
 | --- | --- |
+| [304-respells-the-tag](304-respells-the-tag.md) | a 304 for a site's fallback named a tag that the client did not hold |
 | [a-skip-hid-a-cut-off-site](a-skip-hid-a-cut-off-site.md) | a fault test was skipped on lossy links, where it could be set up and sometimes failed |
 | [announced-trailers-take-memory](announced-trailers-take-memory.md) | one line of a header took a box to 1.5 GB |
 | [away-then-blind](away-then-blind.md) | a box that had been away while its disk was changed, and then could not get the ledger, was replaced late |
@@ -168,24 +168,30 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [browser-keeps-the-stale-mark](browser-keeps-the-stale-mark.md) | in a browser, a version that was once stale stayed so after the cut had healed |
 | [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
+| [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
+| [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect |
 | [cure-keeps-the-other-sides-redirects](cure-keeps-the-other-sides-redirects.md) | after the cure for two ledgers, boxes went on applying the given-up side's rules |
 | [cure-keeps-the-other-sides-validators](cure-keeps-the-other-sides-validators.md) | after the cure for two ledgers, an origin was asked about one name with another's validator |
 | [cure-serves-the-other-sides-bytes](cure-serves-the-other-sides-bytes.md) | after two ledgers were made one, boxes served the other side's bytes under this side's numbers |
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
 | [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
 | [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach |
+| [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced |
+| [dead-site-mate-pins-the-floor](dead-site-mate-pins-the-floor.md) | demand drew no floor copy to a site whose own holder had died |
 | [deletion-needs-the-first-four-sites](deletion-needs-the-first-four-sites.md) | with three sites down, every deletion, release and deploy got 503 |
 | [deletions-pass-no-gate](deletions-pass-no-gate.md) | one token's deletions locked riders out, and took a gigabyte |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room |
 | [deploy-hides-its-doubt](deploy-hides-its-doubt.md) | `deploy` said "connection refused" of a release that was live |
 | [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
+| [dropped-rewrite-strands-the-clients](dropped-rewrite-strands-the-clients.md) | a client that had read a path through a rewrite never took the 404 once the rule had gone |
 | [duplicate-deleted-unread](duplicate-deleted-unread.md) | of two files for one upload, one was deleted at the start without being read |
 | [elections-stop-expiry](elections-stop-expiry.md) | while leaders kept changing, nothing expired |
 | [emptied-under-a-running-box](emptied-under-a-running-box.md) | a box whose data directory was emptied went on voting into deleted files |
 | [ended-cookies-pile-up](ended-cookies-pile-up.md) | a simple cookie jar grew without bound |
 | [expiry-early-after-delete](expiry-early-after-delete.md) | a version that had been deleted and published again expired early |
+| [expiry-ends-a-deletion-at-an-origin](expiry-ends-a-deletion-at-an-origin.md) | an object that a publisher had deleted came back from the origin |
 | [expiry-late-with-many-buckets](expiry-late-with-many-buckets.md) | among many buckets an expiry was up to 66 s late, where 30 are promised |
 | [expiry-put-off](expiry-put-off.md) | versions outlived their expiry by up to a whole period |
 | [expiry-waits-for-a-big-bucket](expiry-waits-for-a-big-bucket.md) | while one bucket had a backlog to release, no other's names expired |
@@ -193,6 +199,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [fallback-hides-a-lost-page](fallback-hides-a-lost-page.md) | after a forced recovery, a client that had seen a given-up page got the site's fallback |
 | [fallback-refuses-min-version](fallback-refuses-min-version.md) | a deleted page at a site with a fallback got 503 for good |
 | [far-box-sends-a-part](far-box-sends-a-part.md) | long after a version's holders had stopped, a box said 200 and sent only the start |
+| [first-pipelined-write-replaces-a-confirmed-one](first-pipelined-write-replaces-a-confirmed-one.md) | the first write on a closed connection replaced a later, confirmed one |
 | [fleet-cannot-join](fleet-cannot-join.md) | boxes that joined at once by one token queued until most timed out |
 | [floor-stays-in-one-site](floor-stays-in-one-site.md) | after a restart, three copies in one site were taken for a floor |
 | [forgotten-loan-revives-a-record](forgotten-loan-revives-a-record.md) | a box that had said a name was gone could go back to its old record |
@@ -200,20 +207,26 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
 | [get-replaces-a-link](get-replaces-a-link.md) | `get` replaced a symbolic link, and left its file old |
+| [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted |
+| [given-up-token-links-cannot-be-revoked](given-up-token-links-cannot-be-revoked.md) | no command could end the links of a token that a recovery had given up |
 | [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
+| [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
 | [hung-disk-hangs-lent-reads](hung-disk-hangs-lent-reads.md) | at a box whose disk hung, reads of names that had changed hung too |
 | [hung-last-copy-revoked](hung-last-copy-revoked.md) | `revoke` gave no warning of a last copy whose disk was hanging |
 | [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
 | [js-client-cors](js-client-cors.md) | in a browser, the JavaScript client failed against a healthy box in three ways |
+| [js-forgets-an-origins-redirect](js-forgets-an-origins-redirect.md) | the JavaScript client got an old object back after its origin had redirected the name |
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
+| [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
+| [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
 | [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
 | [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
 | [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole |
@@ -221,16 +234,23 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [link-cookie-misses-an-accented-folder](link-cookie-misses-an-accented-folder.md) | the segments of a signed stream got 401 in a folder whose name is not ASCII |
 | [link-cookie-misses-its-folder](link-cookie-misses-its-folder.md) | a signed link opened a playlist and none of its segments, in a folder with punctuation in its name |
 | [link-cookies-crowd-out](link-cookies-crowd-out.md) | a player's ninth playlist in a folder had its segments refused |
+| [linked-ledger-is-thrown-away](linked-ledger-is-thrown-away.md) | a box threw away its link to a ledger on a second volume that was away for a moment |
 | [listing-lacks-a-seen-name](listing-lacks-a-seen-name.md) | the Go client's listing lacked a name that the client had seen, and was not marked |
 | [loan-falls-back-across-a-release](loan-falls-back-across-a-release.md) | a box that had been lent a name served a released version of it in a cut |
 | [loan-forgotten-in-a-cut](loan-forgotten-in-a-cut.md) | a box that was cut off again went back from the version that it had been lent |
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version was refused some listings for good |
+| [lost-staged-version-cannot-be-released](lost-staged-version-cannot-be-released.md) | `fsck` named a lost deployed file by a number that `rm --version` denied |
 | [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
+| [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object |
+| [new-disk-forgets-a-lent-deletion](new-disk-forgets-a-lent-deletion.md) | on an empty or old disk, a box served what it had been lent the deletion of |
 | [new-leader-expires-early](new-leader-expires-early.md) | a name that was published just after an election expired up to a second early |
+| [observer-locks-the-admin-port](observer-locks-the-admin-port.md) | an observer's unread answers shut admins out of the admin port |
+| [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
+| [origin-ignores-prefer-wait](origin-ignores-prefer-wait.md) | in a bucket with an origin, a read that asked to wait was refused at once in a cut |
 | [origin-redirect-drops-the-link](origin-redirect-drops-the-link.md) | an origin's redirect within a private bucket lost the reader's signature |
 | [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
 | [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
@@ -239,6 +259,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [parallel-curl-goes-backwards](parallel-curl-goes-backwards.md) | `curl -Z` with a well-used cookie file went backwards |
 | [parked-write-lands-after-a-later-one](parked-write-lands-after-a-later-one.md) | an unanswered write replaced its client's later, confirmed one |
 | [parked-writes-deadlock-and-are-dropped](parked-writes-deadlock-and-are-dropped.md) | later writes held the memory that the earlier ones needed |
+| [paused-box-misses-a-purge](paused-box-misses-a-purge.md) | a box that had been paused or restarted served purged bytes as current |
 | [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
 | [publisher-collapse](publisher-collapse.md) | among 4,000 boxes, a publisher that fell behind never caught up |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
@@ -252,12 +273,18 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [recovery-keeps-running-a-given-up-service](recovery-keeps-running-a-given-up-service.md) | a box went on running a version of a service that its ledger no longer had |
 | [recovery-leaves-a-floor-shut](recovery-leaves-a-floor-shut.md) | a box whose drain a recovery gave up took no copies, and looked healthy |
 | [recovery-strands-a-newcomer](recovery-strands-a-newcomer.md) | a box whose join a recovery gave up stayed out of the roster |
+| [refill-starves-its-own-mending](refill-starves-its-own-mending.md) | a box that was refilling did not mend its own corrupt copies |
 | [refill-times-out-and-starts-again](refill-times-out-and-starts-again.md) | copies on a thin link ran out of time, and their bytes were thrown away |
 | [released-files-outlive-a-remount](released-files-outlive-a-remount.md) | a file that was released while its volume was away stayed on it |
+| [remount-condemns-intact-copies](remount-condemns-intact-copies.md) | a box whose volume was away for a moment took every copy on it for corrupt, for good |
 | [remount-drops-files-in-doubt](remount-drops-files-in-doubt.md) | while its volume was away, a box deleted or forgot the files that it kept in doubt |
+| [removed-floor-folder-is-never-made-again](removed-floor-folder-is-never-made-again.md) | a box whose `floor/` was removed under it took no copy until a restart |
 | [renumbered-copies-stay-set-aside](renumbered-copies-stay-set-aside.md) | copies of a version that a recovery had renumbered were set aside again and again |
 | [repair-deadline-flakes](repair-deadline-flakes.md) | a repair after two deaths sometimes took just over its 60 s |
+| [rerouted-stand-in-refused-in-a-cut](rerouted-stand-in-refused-in-a-cut.md) | in a cut, the Go client was refused the stand-in that it had last read |
 | [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
+| [restore-from-before-the-upgrade-deletes-files](restore-from-before-the-upgrade-deletes-files.md) | upgraded holders deleted what voters that were put back to `903b918` had lost |
+| [restore-in-mid-upgrade-deletes-files](restore-in-mid-upgrade-deletes-files.md) | holders with no tenure deleted what restored voters with none had lost |
 | [resume-poisons-the-client](resume-poisons-the-client.md) | a resume at a cut-off box left the Go client asking for a version that doesn't exist |
 | [retention-outruns-its-lifting](retention-outruns-its-lifting.md) | versions were released after `retain --off` had been acknowledged |
 | [revoke-after-a-recovery-leaves-join-token](revoke-after-a-recovery-leaves-join-token.md) | revoking a box whose join was given up did not end its join token |
@@ -269,8 +296,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
 | [rewrite-hides-a-deletion](rewrite-hides-a-deletion.md) | a deleted file and its stand-in had one number, and the clients joined halves of the two |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |
+| [rollback-after-upgrade-does-nothing](rollback-after-upgrade-does-nothing.md) | `rollback` succeeded and changed nothing, if an earlier build's last deploy was a repeat |
 | [rollback-leaves-a-header](rollback-leaves-a-header.md) | a header that a rollback took away stayed in browsers, on pages that were of no release |
 | [runaway-test-flake](runaway-test-flake.md) | a test of a service's memory limit failed on a starved machine |
+| [s3-copy-cut-for-what-made-way](s3-copy-cut-for-what-made-way.md) | `aws s3 sync` copied only the start of a source that had made way and grown |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
 | [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
 | [s3-date-hides-a-version](s3-date-hides-a-version.md) | If-Modified-Since got 304 for an object that had changed |
@@ -293,14 +322,20 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
 | [service-cache-control-empty](service-cache-control-empty.md) | a service's empty Cache-Control lines left its answer with no directive |
 | [service-cache-control-lines](service-cache-control-lines.md) | a service's second Cache-Control line was dropped |
+| [service-folder-is-asked-of-the-origin](service-folder-is-asked-of-the-origin.md) | an origin's page hid a service's folder |
+| [service-head-passes-a-bad-length](service-head-passes-a-bad-length.md) | a service's malformed length was passed on in answer to a HEAD |
+| [service-head-says-empty](service-head-says-empty.md) | a HEAD of a service said that the answer was empty |
 | [service-ignores-a-purge](service-ignores-a-purge.md) | a service went on reading an origin's old bytes, unmarked |
 | [service-listing-fails-silently](service-listing-fails-silently.md) | a service that had listed much was told that folders don't exist, and its caller got 200 |
 | [service-lists-what-it-cannot-open](service-lists-what-it-cannot-open.md) | a service was shown folders that it could not open, and took two files of a release for one |
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
+| [service-loses-what-made-way](service-loses-what-made-way.md) | to a service, a fetched file that had made way was missing |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
+| [site-client-learns-boxes-early-in-a-cut](site-client-learns-boxes-early-in-a-cut.md) | in a cut's first seconds, a box still told clients that a new host name was no site's |
+| [site-client-learns-boxes-in-a-cut](site-client-learns-boxes-in-a-cut.md) | a client at a site's new host name failed over to URLs where its paths were another bucket's |
 | [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
 | [slow-module-keeps-a-compiler](slow-module-keeps-a-compiler.md) | two modules that were slow to fetch kept every other service from starting |
 | [slow-origin-stops-a-service](slow-origin-stops-a-service.md) | a service that opened a few files from a slow origin got 504 |
@@ -322,16 +357,23 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants |
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
+| [unmounted-full-box-deletes-its-copies](unmounted-full-box-deletes-its-copies.md) | a nearly full box deleted intact floor copies while its volume was out of place |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |
 | [unread-listings-lock-the-s3-port](unread-listings-lock-the-s3-port.md) | one key's unread listings locked everyone out of the S3 port |
 | [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
+| [unreadable-floor-evicts-files-in-doubt](unreadable-floor-evicts-files-in-doubt.md) | a box that could not read a few sizes deleted all its files in doubt |
 | [upgrade-expiry-tears-a-release](upgrade-expiry-tears-a-release.md) | after an upgrade, an expiry that the earlier build had set deleted a release's unchanged files early |
 | [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
 | [upgrade-revoke-leaves-join-token](upgrade-revoke-leaves-join-token.md) | revoking a box that had joined before the upgrade did not end its join token |
 | [upgrade-splits-lineages](upgrade-splits-lineages.md) | a death during an upgrade left versions on four boxes, or copied and deleted for ever |
 | [upgrade-splits-origin-buckets](upgrade-splits-origin-buckets.md) | boxes of two builds evicted different objects of an origin |
 | [upgrade-splits-the-roster](upgrade-splits-the-roster.md) | a join token that was ended during an upgrade gave two rosters, for good |
+| [upgrade-splits-the-rover](upgrade-splits-the-rover.md) | after a rolling upgrade, a version's holders disagreed on which of them was the rover |
+| [upgraded-files-have-no-tenure](upgraded-files-have-no-tenure.md) | after an upgrade and a restore, an acknowledged upload could be taken for a failed one |
 | [vanished-file-condemned-for-good](vanished-file-condemned-for-good.md) | a floor file that was out of sight for a moment never counted again |
 | [variants-outgrow-the-quota](variants-outgrow-the-quota.md) | a bucket could take nearly three times its quota |
+| [watch-of-a-missing-name-spins](watch-of-a-missing-name-spins.md) | at a deployed site, a watch of a missing name made 20 requests a second |
 | [wiped-snapshot-maker](wiped-snapshot-maker.md) | a box that had made the snapshot on offer could not refill its own disk |
 | [worker-outlives-its-box](worker-outlives-its-box.md) | a worker that was starting went on writing after the services had stopped |
+| [write-behind-a-download-replaces-a-later-one](write-behind-a-download-replaces-a-later-one.md) | a write that lay behind a read replaced a later, confirmed one |
+| [writers-of-one-name-queue-one-by-one](writers-of-one-name-queue-one-by-one.md) | each rival waited for the gate's whole line in turn |

@@ -19,4 +19,4 @@ the box applied that change with an earlier build. If such a change took all the
 
 **Attack.** Its tests fail with the fix undone. On real boxes, an independent check read old pages in a cut after a rollback, plain, by range, asking for gzip, through a rewrite, and
 after a restart. All 24 such answers had their own release's headers, and revalidated. A page that a release has dropped still gets the new ones, with no cut
-(`dropped-page-gets-the-new-headers`). The new test is stricter than the one that it replaced, whose page was no release's.
+(`dropped-page-gets-the-new-headers`), which was left: that page is current, and the rules in force are the present release's. The new test is stricter than the one that it replaced, whose page was no release's.

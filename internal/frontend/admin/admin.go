@@ -174,13 +174,12 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/reference/api.md lists what it has", r.Method, r.URL.Path))
 }
 
-// order runs an order that could undo another. It is begun only if its client is still there: one that has given up,
-// perhaps on a box that was paused, may since have had a later order confirmed.
+// order runs an order that could undo another. It is begun only if its client is still there.
 func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ifAwaited := func(detached *http.Request) (any, error) {
-			if r.Context().Err() != nil || api.ClientOf(r.Context()).Peer().HungUp() {
-				return nil, object.Refuse(object.NotNow, "the order was not carried out, since its client did not wait for the answer")
+			if err := api.CheckAwaited(r.Context()); err != nil {
+				return nil, err
 			}
 			return work(detached)
 		}

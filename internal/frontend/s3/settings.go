@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/object"
 )
@@ -25,8 +26,19 @@ const (
 	maxExpiryDays = 100_000
 )
 
+// permitSetting comes before each change of a setting. The first needs the client to be there still, and the rest only finish the work.
+func (c *call) permitSetting() error {
+	if !c.hasSet {
+		if err := api.CheckAwaited(c.r.Context()); err != nil {
+			return err
+		}
+	}
+	c.hasSet = true
+	return c.permit()
+}
+
 func (c *call) configure(change object.BucketChange) error {
-	if err := c.permit(); err != nil {
+	if err := c.permitSetting(); err != nil {
 		return err
 	}
 	return c.Buckets.Configure(c.ctx, c.bucket, change)

@@ -1,8 +1,11 @@
 package s3_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	nethttp "net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -145,4 +149,22 @@ func TestALifecycleThatSaysMoreThanAnExpiryIsRefused(t *testing.T) {
 	if b := r.box.Bucket(*r.bucket); !reflect.DeepEqual(b, object.Bucket{}) {
 		t.Errorf("the settings are %+v", b)
 	}
+}
+
+func TestASettingIsNotChangedForAClientThatHasGivenUp(t *testing.T) {
+	r := newRig(t)
+	door := r.server.Config.Handler
+	gone, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	leaver := r
+	leaver.server = httptest.NewTLSServer(nethttp.HandlerFunc(func(w nethttp.ResponseWriter, req *nethttp.Request) {
+		door.ServeHTTP(w, req.WithContext(gone))
+	}))
+	defer leaver.server.Close()
+	leaver = leaver.as(access.Root([]byte(secret)))
+
+	leaver.refused("ServiceUnavailable")(leaver.DeleteBucketLifecycle(r.ctx, &sdk.DeleteBucketLifecycleInput{Bucket: r.bucket}))
+	leaver.refused("ServiceUnavailable")(leaver.DeleteBucketTagging(r.ctx, &sdk.DeleteBucketTaggingInput{Bucket: r.bucket}))
+	leaver.refused("ServiceUnavailable")(leaver.DeleteBucket(r.ctx, &sdk.DeleteBucketInput{Bucket: r.bucket}))
+	leaver.put("whole", "an object is published all the same")
 }

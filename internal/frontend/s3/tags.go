@@ -157,7 +157,7 @@ func (c *call) retag(tags string) error {
 }
 
 func (c *call) set(key, value string) error {
-	if err := c.permit(); err != nil {
+	if err := c.permitSetting(); err != nil {
 		return err
 	}
 	return c.Settings.Set(c.ctx, key, []byte(value))

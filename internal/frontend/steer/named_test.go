@@ -56,3 +56,26 @@ func TestANameUnderTheDomainLeadsToTheOneBoxThatHasIt(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBoxesOwnTheirNamesAndTheDomainJustAboveThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := peertest.New(1)
+		defer w.Close()
+		d := New(Config{
+			Net:     w.Add(roster.Member{Box: "quay-1", Site: "quay"}),
+			Roster:  w.Roster,
+			Address: Address{URL: "https://quay-1.edge.harbor.example"},
+			Ready:   func() bool { return true },
+		})
+		for host, want := range map[string]bool{
+			"quay-1.edge.harbor.example": true,
+			"edge.harbor.example":        true,
+			"harbor.example":             false,
+			"app.edge.harbor.example":    false,
+		} {
+			if d.Owns(host) != want {
+				t.Errorf("%s is the boxes' own: want %v", host, want)
+			}
+		}
+	})
+}

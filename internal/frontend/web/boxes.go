@@ -16,15 +16,15 @@ const hostConfirmWait = time.Second
 // A Directory lists the boxes that a client may fail over to.
 type Directory interface {
 	http.Handler
-	// Lists reports whether a listed box's own URL has this host name.
-	Lists(host string) bool
+	// Owns reports whether a host name is the boxes' own, and so no site's.
+	Owns(host string) bool
 }
 
 // serveBoxes answers /-/boxes. A client takes a list that names no bucket to mean that it is not at a site's host name,
 // and goes by that for a minute. So a box makes sure of it, as before a 404, and marks the list stale if it can't.
 func (fe *Frontend) serveBoxes(w http.ResponseWriter, r *http.Request) {
 	host := api.HostIn(r.Host)
-	couldBeASite := object.IsHostName(host) && !fe.cfg.Boxes.Lists(host)
+	couldBeASite := object.IsHostName(host) && !fe.cfg.Boxes.Owns(host)
 	if couldBeASite && !fe.confirmHost(r) {
 		w.Header().Set(reply.HeaderStale, "1")
 	}

@@ -14,7 +14,7 @@ type onlyBox string
 
 func (onlyBox) ServeHTTP(http.ResponseWriter, *http.Request) {}
 
-func (b onlyBox) Lists(host string) bool { return host == string(b) }
+func (b onlyBox) Owns(host string) bool { return host == string(b) }
 
 func TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites(t *testing.T) {
 	box := newSite(t).box
