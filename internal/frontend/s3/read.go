@@ -86,6 +86,8 @@ func (c *call) getObject() (err error) {
 	if answer.Private {
 		delete(c.w.Header(), "cache-control")
 		c.w.Header().Set("Cache-Control", private.CacheControl)
+	} else if len(c.Catalog.Bucket(c.bucket).CORS) == 0 {
+		reply.AllowAnyOrigin(c.w.Header().Set) // a cache may give this answer to a page, whoever asked first
 	}
 	if !head && q.Version == 0 {
 		c.splices.Watch(c.reader(), &answer)

@@ -168,3 +168,21 @@ func TestASettingIsNotChangedForAClientThatHasGivenUp(t *testing.T) {
 	leaver.refused("ServiceUnavailable")(leaver.DeleteBucket(r.ctx, &sdk.DeleteBucketInput{Bucket: r.bucket}))
 	leaver.put("whole", "an object is published all the same")
 }
+
+func TestAPublicObjectInABrowsersCacheIsOpenToAnyPageUnlessTheBucketHasRules(t *testing.T) {
+	r := newRig(t)
+	r.put("k.png", "a picture")
+	allowed := func() string {
+		answer := must(r.server.Client().Get(r.server.URL + "/clips/k.png"))
+		answer.Body.Close()
+		return answer.Header.Get("Access-Control-Allow-Origin")
+	}
+	if got := allowed(); got != "*" {
+		t.Errorf("with no rules, %q is allowed", got)
+	}
+	rule := types.CORSRule{AllowedOrigins: []string{"https://a.example"}, AllowedMethods: []string{"GET"}}
+	must(r.PutBucketCors(r.ctx, &sdk.PutBucketCorsInput{Bucket: r.bucket, CORSConfiguration: &types.CORSConfiguration{CORSRules: []types.CORSRule{rule}}}))
+	if got := allowed(); got != "" {
+		t.Errorf("with a rule, %q is allowed", got)
+	}
+}
