@@ -6,9 +6,12 @@
 
 **Cause.** A stand-in for a silent holder stopped at 90%, to leave publishes room. That held for as long as the holder was silent and not revoked.
 
-**Fix.** That limit holds for the first 20 s of a repair, so that an emptier box is still preferred. It is then 99%, as for a last copy. So is that for making a floor from a demand copy.
+**Fix.** That limit holds for the first 20 s of a repair, so that an emptier box is still preferred. It is then 99%, if all that is short would take under 1% of the disks. That for making a floor from a demand copy is 99%.
+At first there was no such condition, which caused [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md).
 
-**Test.** `TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull` in `internal/custody/repair` fails without the fix.
+**Open.** A dead box that held more is still replaced only up to 90%, even if the rest would fit, until it is revoked or a version is down to one copy. That file has what was tried.
+
+**Test.** `TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull` in `internal/custody/repair` fails without the fix. `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` is expected to fail.
 
 **Cost.** In a nearly full network, a long silence can now take room that publishes would have had, until the silent box returns. The last 1% is still kept for copies that are known to be lost,
 and the small side of a cut still stops at half full.

@@ -127,7 +127,7 @@ func errNoRecruit(h *holding) error {
 
 // askToAdopt returns once a box has made a floor copy.
 func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int, waits *patience) error {
-	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h)}
+	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h), Short: rp.shortFor(h)}
 	began := time.Now()
 	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, waits.wait(h.size))
 	if time.Since(began) >= waits.wait(h.size) {
@@ -187,7 +187,7 @@ func (rp *Repairer) adopt(ctx context.Context, asker roster.Box, request adoptio
 	members := rp.cfg.Ledger.Roster()
 	rp.mu.Lock()
 	if request.FillPercent < custody.WholeDiskPercent && rp.inMinorityLocked(members) {
-		request.FillPercent = min(request.FillPercent, custody.MinorityFillPercent)
+		request.FillPercent = min(request.FillPercent, custody.MinorityFillPercent(len(request.From), request.Short))
 	}
 	rp.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], rp.isGone)

@@ -312,9 +312,8 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 	if work != nil {
 		s.Emptied = work.emptied
 		s.Recruited = slices.Clone(work.recruited)
-		if !work.dueSince.IsZero() {
-			s.Short = time.Since(work.dueSince)
-		}
+		s.Short = work.short()
+		s.BacklogIsSmall = rp.backlogIsSmall
 	}
 	return s
 }

@@ -63,3 +63,29 @@ func TestTheSmallSideOfACutReplacesEvenLastCopiesAtItsShareOfTheNetworksRate(t *
 		t.Logf("it made %d copies, of %d allowed", made, share)
 	})
 }
+
+// Most of the network really has gone, with its leader, so that nobody can revoke the dead.
+func TestLastCopiesDoNotStaySingleForGoodOnDisksThatAreHalfFull(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(20, 2000)
+		left := []roster.Box{"s0-0", "s1-0"}
+		dead := n.Names(left...)
+		for _, box := range left {
+			occupy(t, n, box, roomy/100*60)
+		}
+		n.Log.SetLeader(false)
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		time.Sleep(2 * time.Hour)
+		if made := adopted(n, left...); made != 0 {
+			t.Errorf("%d copies were made while it could well have been a cut", made)
+		}
+		time.Sleep(time.Hour + 10*time.Minute)
+		for _, rec := range records {
+			if holders := without(n.Holding(rec), dead...); len(holders) == 1 {
+				t.Errorf("version %d is only on %v", rec.Version, holders)
+			}
+		}
+	})
+}

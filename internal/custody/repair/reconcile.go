@@ -58,6 +58,14 @@ func (item *workItem) report(box roster.Box) {
 	}
 }
 
+// short is how long a repair has been due.
+func (item *workItem) short() time.Duration {
+	if item.dueSince.IsZero() {
+		return 0
+	}
+	return time.Since(item.dueSince)
+}
+
 // enqueueLocked has a version reconciled within the delay.
 func (rp *Repairer) enqueueLocked(h *holding, delay time.Duration) *workItem {
 	item := rp.work[h.version]
@@ -129,10 +137,16 @@ func (rp *Repairer) reconcileAll(ctx context.Context) {
 func (rp *Repairer) workDue() (due agenda, count int, idle bool) {
 	due = agenda{}
 	defer due.rank() // with the lock let go
+	diskBytes := rp.cfg.Floor.Usage().Limit
+	boxes := len(rp.cfg.Ledger.Roster().Members())
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	now := time.Now()
+	var shortBytes int64
 	for v, item := range rp.work {
+		if !item.dueSince.IsZero() {
+			shortBytes += rp.cfg.Floor.Footprint(rp.copies[v].size)
+		}
 		if now.Before(item.next) || rp.claims[v] != nil {
 			continue
 		}
@@ -145,6 +159,7 @@ func (rp *Repairer) workDue() (due agenda, count int, idle bool) {
 		due[item.inLineFor] = append(due[item.inLineFor], entry)
 		count++
 	}
+	rp.backlogIsSmall = custody.IsSmallBacklog(shortBytes, diskBytes, boxes)
 	return due, count, len(rp.work) == 0
 }
 
@@ -312,6 +327,17 @@ func (rp *Repairer) decide(h *holding, s custody.Situation) custody.Plan {
 		item.dueSince = time.Now()
 	}
 	return plan
+}
+
+// shortFor is how long this box has seen a version's repair to be due.
+func (rp *Repairer) shortFor(h *holding) time.Duration {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	item := rp.work[h.version]
+	if item == nil {
+		return 0
+	}
+	return item.short()
 }
 
 // hasReportedHolders reports whether some box is said to hold the version that this one knows nothing of.

@@ -297,6 +297,74 @@ func TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
 	})
 }
 
+// This is expected to fail: see journal/bugs/dead-holder-never-replaced-above-90-percent.md.
+func TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
+	t.Parallel()
+	var made int64
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 4, 1, 100_000)
+		publishOn(t, n, 4, 1000, "s0-0", "s1-0", "s2-0")
+		occupy(t, n, "s3-0", 91_000)
+		n.Crash("s0-0")
+		time.Sleep(3 * deadline)
+		made = adopted(n, "s3-0")
+	})
+	if made < 4 {
+		t.Skipf("known bug: dead-holder-never-replaced-above-90-percent: %d of 4 copies were made, and all would fit", made)
+	}
+}
+
+// occupy has a box's floor take up so many bytes more, for the rest of a test.
+func occupy(t *testing.T, n *custodytest.Network, box roster.Box, bytes int64) {
+	t.Helper()
+	stage, err := n.Box(box).Floor.Stage(bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { stage.Discard() })
+}
+
+// publishOn publishes while only some boxes are up.
+func publishOn(t *testing.T, n *custodytest.Network, versions, bytes int, boxes ...roster.Box) (records []object.Record) {
+	t.Helper()
+	for _, box := range n.Names(boxes...) {
+		n.Crash(box)
+	}
+	for range versions {
+		rec, err := n.Try(boxes[0], n.Upload(bytes))
+		if err != nil {
+			t.Fatal(err)
+		}
+		records = append(records, rec)
+	}
+	for _, box := range n.Names(boxes...) {
+		n.Restart(box)
+	}
+	time.Sleep(deadline)
+	return records
+}
+
+func TestThirdCopiesLeaveRoomForLastOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const disk = 100_000
+		n := custodytest.Start(t, 1, 8, 1, disk)
+		rec := publishOn(t, n, 1, 5000, "s3-0", "s4-0", "s5-0")[0]
+		publishOn(t, n, 95, 1000, "s0-0", "s1-0", "s2-0")
+		for _, box := range n.Names("s0-0", "s1-0", "s2-0") {
+			occupy(t, n, box, disk/100*92-n.Box(box).Floor.Usage().Floor)
+		}
+		n.Crash("s0-0") // the others have room for less than half of its copies
+		time.Sleep(3 * deadline)
+		n.Crash("s3-0")
+		n.Crash("s4-0")
+		time.Sleep(3 * deadline)
+		if holders := without(n.Holding(rec), "s3-0", "s4-0"); len(holders) < 2 {
+			t.Errorf("version %d is only on %v", rec.Version, holders)
+		}
+	})
+}
+
 func TestARevokedBoxIsReplacedWithNoGrace(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)

@@ -49,6 +49,8 @@ type adoption struct {
 	FillPercent int            `cbor:"3,keyasint"`
 	// Unheard are unnamed holders that the asker can't hear. The box may, and then need make no copy.
 	Unheard []roster.Box `cbor:"4,keyasint,omitempty"`
+	// Short is how long the asker has seen the repair to be due.
+	Short time.Duration `cbor:"5,keyasint,omitempty"`
 	// Subject is filled in as it is sent.
 	Subject subject `cbor:"20,keyasint,omitzero"`
 }

@@ -56,24 +56,49 @@ func (s Situation) IsUrgent(p Plan) bool { return len(p.Vouching) < FloorBoxes-1
 const (
 	// WholeDiskPercent is for a copy that is needed for certain.
 	WholeDiskPercent = 100
-	// pressingFillPercent is for replacing a silent holder when at most one copy is left, or no emptier box has been found.
-	pressingFillPercent = 99
-	// speculativeFillPercent is for the first tries at replacing any other silent holder.
+	// lastCopyFillPercent is for replacing a silent holder when at most one copy is left.
+	lastCopyFillPercent = 99
+	// speculativeFillPercent is for replacing any other silent holder. The room between the two is the last copies' reserve.
 	speculativeFillPercent = 90
-	// MinorityFillPercent applies if either the repairer or the recruit is in the minority.
-	MinorityFillPercent = 50
+	// cutFillPercent leaves the small side of a cut its demand copies, which are all that it has of most versions.
+	cutFillPercent = 50
 )
 
-// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative copy should leave publishes
-// room, and on the small side of a cut it must. Elsewhere an acknowledged version comes first, once the other holders have had their turns.
+// longCut is how long the small side bets a last copy on its being a cut. The other sites may be gone for good, and with no leader nobody can say so.
+// Most cuts are over far sooner, and a disk seldom dies in that time.
+const longCut = 3 * time.Hour
+
+// FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative copy should leave room for publishes and
+// last copies. It has that room only when no emptier box has been found, and all that is short would hardly dent it.
 func (s Situation) FillPercent(p Plan) int {
 	switch {
 	case p.Action != Replace:
 		return WholeDiskPercent
 	case s.InMinority:
-		return MinorityFillPercent
-	case len(p.Vouching) >= FloorBoxes-1 && s.Short < turns*turnLength:
-		return speculativeFillPercent
+		return MinorityFillPercent(len(p.Vouching), s.Short)
+	case len(p.Vouching) < FloorBoxes-1 || s.BacklogIsSmall && s.Short >= turns*turnLength:
+		return lastCopyFillPercent
 	}
-	return pressingFillPercent
+	return speculativeFillPercent
+}
+
+const (
+	// usualCoHolders is about how many boxes share a dead one's versions.
+	usualCoHolders = 12
+	// smallBacklog is the share of all disks that third copies may take from the reserve. No holder knows
+	// the others' backlogs, so any more would let those with little to repair use up what the rest need.
+	smallBacklog = 0.01
+)
+
+// IsSmallBacklog reports whether so many bytes at each of a dead box's co-holders would be little among so many disks of a size.
+func IsSmallBacklog(shortBytes, diskBytes int64, boxes int) bool {
+	return float64(shortBytes)*float64(min(boxes, usualCoHolders)) <= smallBacklog*float64(diskBytes)*float64(boxes)
+}
+
+// MinorityFillPercent applies if either the repairer or the recruit is in the minority. So many copies are left, and the repair has been due for so long.
+func MinorityFillPercent(left int, short time.Duration) int {
+	if left < FloorBoxes-1 && short >= longCut {
+		return lastCopyFillPercent
+	}
+	return cutFillPercent
 }

@@ -22,7 +22,7 @@ func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue b
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
 		return false, 0
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.IsUnknown() }):
-		return !inMinority && unseen >= GraceWithNoneLeft, pressingFillPercent
+		return !inMinority && unseen >= GraceWithNoneLeft, lastCopyFillPercent
 	}
 	return unseen >= confirmLoss, WholeDiskPercent
 }
