@@ -43,3 +43,29 @@ func (r *Record) MayRelieveRover(box roster.Box) bool {
 func (r *Record) IsBelowRover(box roster.Box) bool {
 	return slices.Contains(r.Lineages.Line(box)[1:], r.Rover())
 }
+
+// MayMakeWay lists, best first, the holders that may hand their copy to a box of their own choice if the rover is silent, so that there is
+// a name new enough to take over from it. There are none if a newer name is in reach, or so few older ones that a stand-in will come.
+//
+// First come the marked names of the rover's lineage, whose successors inherit the mark. Then come those that are all of their lineage,
+// whose successors will head one. Either way a claim decides only that a copy moves, and not where.
+func (r *Record) MayMakeWay(inReach func(roster.Box) bool) []roster.Box {
+	place := slices.Index(r.Holders, r.Rover())
+	if place < 0 || slices.ContainsFunc(r.Holders[place+1:], inReach) {
+		return nil
+	}
+	older := slices.DeleteFunc(slices.Clone(r.Holders[:place]), func(box roster.Box) bool { return !inReach(box) })
+	if len(older) < firstRoverPlace {
+		return nil
+	}
+	var marked, alone []roster.Box
+	for _, box := range slices.Backward(older) {
+		kin := r.Lineages.Sharing(r.Holders, box)
+		if len(kin) == 1 {
+			alone = append(alone, box)
+		} else if slices.Contains(kin, r.Rover()) && slices.Contains(r.Drawn, box) {
+			marked = append(marked, box)
+		}
+	}
+	return append(marked, alone...)
+}

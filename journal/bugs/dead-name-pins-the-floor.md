@@ -16,6 +16,11 @@ To count the marked names as one, apart from lineages, was worked through and dr
 **Open.** Another holder's junior may not relieve the rover, or a thief's could leave its branch that way. So if the rover and another holder are both dead, and the last holder is ordinary, no copy follows an ordinary box's demand
 until the rover returns or is revoked. The same holds once five rovers of a version have died in turn, since their lineage must keep room for a drain. Nothing is lost, and clones are drawn as ever.
 
+Three ways round that were worked through, and each gives a thief a name. If the junior goes under the rover, a stolen holder can split its accomplices off, and is counted twice.
+If the rover goes under the junior, an honest rover that was silent for a moment takes a stolen holder's word, and counts all of its accomplices.
+If the two lineages go under one vacancy, the last holder still counts the drawn junior and the returned rover apart, and there is no other lineage to find the floor short.
+[Making way](dead-rover-with-no-stand-in.md) doesn't help either, since a junior's successor is a junior too.
+
 **Test.** `TestDemandDrawsAFloorCopyThoughADeadHolderIsStillNamed` and `TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover` in `internal/read/delivery`. `TestAStolenRoverGainsNoSecondCopyByFallingSilent` and
 `TestAVersionWhoseRoverWasRelievedComesToRestOnThreeBoxes` in `internal/custody/repair`. `TestAStandInRelievesARoverOnlyByCountingAsOneWithIt` and `TestAStandInRelievesTheRoverOnlyIfTheLeaderFindsThatSilent` have the ledger's rules.
 `TestDemandDrawsTheSuccessorOfARoverThatNeverResigned` has a case that a real drain showed, in which the first form of this fix drew nothing.

@@ -52,6 +52,20 @@ func (rp *Repairer) AskToRove(v object.Version) {
 	}
 }
 
+// MakeWay is HandOn to the box that a repair would choose, whose name is then the newest. It refuses if the floor is short.
+func (rp *Repairer) MakeWay(ctx context.Context, rec object.Record) error {
+	m, err := rp.beginMove(ctx, rec, migrationFillPercent, func(s custody.Situation, staying []roster.Member) []roster.Member {
+		if len(staying) < custody.FloorBoxes-1 {
+			return nil
+		}
+		return rp.recruits(s, staying)
+	})
+	if err != nil {
+		return err
+	}
+	return m.finish(ctx)
+}
+
 // A choice lists the boxes that a copy may move to, best first.
 type choice func(s custody.Situation, staying []roster.Member) []roster.Member
 

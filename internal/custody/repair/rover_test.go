@@ -74,3 +74,37 @@ func TestAVersionWhoseRoverWasRelievedComesToRestOnThreeBoxes(t *testing.T) {
 		})
 	}
 }
+
+func TestAHolderDoesNotMakeWayWhileTheFloorIsShort(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		n.Crash(rec.Rover())
+		err := n.Box(rec.Holders[1]).Repairer.MakeWay(t.Context(), rec)
+		if made := adopted(n, n.Names(rec.Rover())...); err == nil || made > 0 {
+			t.Errorf("%d copies were made for a short outage, and the error is %v", made, err)
+		}
+	})
+}
+
+// The thief draws a copy, and falls silent when the holder that it relieved is back. That one makes way, and its successor is drawn too.
+func TestAThiefGainsNoSecondCopyByHavingAHolderMakeWay(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		first := drawStandIn(t, n, rec)
+		n.Crash(first)
+		n.Restart(rec.Rover())
+		time.Sleep(custody.SpreadTime)
+		if err := n.Box(rec.Rover()).Repairer.MakeWay(t.Context(), rec); err != nil {
+			t.Fatal(err)
+		}
+		successor := without(n.Holding(rec), append(rec.Holders[:2:2], first)...)[0]
+		second := n.Names(append(n.Holding(rec), rec.Holders...)...)[0]
+		if err := n.Box(successor).Repairer.HandOn(t.Context(), rec, second); err != nil {
+			t.Fatal(err)
+		}
+		lineages := n.Log.Lineages(rec)
+		for _, holder := range rec.Holders[:2] {
+			if lineages.Branch(holder, first) != lineages.Branch(holder, second) {
+				t.Errorf("%s counts both %s and %s: the lineages are %v", holder, first, second, lineages)
+			}
+		}
+	})
+}

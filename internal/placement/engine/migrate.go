@@ -202,16 +202,26 @@ func (e *Engine) move(ctx context.Context, m move) {
 	}
 	present, _ := e.Catalog.Lookup(m.rec.Version) // the names may have changed since
 	isRover := present.KnowsDrawn() && present.Rover() == e.self.Box
-	if !m.to.Trusted && !isRover {
-		e.custody.AskToRove(m.rec.Version) // by the time that the move has been earned again, the ledger will have answered
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)
 	defer cancel()
+	if !m.to.Trusted && !isRover {
+		e.seekRover(ctx, present)
+		return
+	}
 	if e.custody.HandOn(ctx, m.rec, m.to.Box) == nil {
 		e.decide(placement.Migrate, m.rec.Version, m.rec.Name, "to "+string(m.to.Box)+": "+m.reason)
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.stats.Migrations++
 	}
+}
+
+// seekRover takes one step toward a rover that is in reach. It will be over by the time that the move has been earned again.
+func (e *Engine) seekRover(ctx context.Context, rec object.Record) {
+	roverIsSilent := placement.KnowsRover(rec, e.Catalog.Roster()) && !e.isInReach(rec.Rover())
+	if roverIsSilent && slices.Contains(rec.MayMakeWay(e.isInReach), e.self.Box) {
+		_ = e.custody.MakeWay(ctx, rec) // if it fails, further claims will bring this box here again
+		return
+	}
+	e.custody.AskToRove(rec.Version)
 }

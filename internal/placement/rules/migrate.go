@@ -53,7 +53,7 @@ func KnowsRover(rec object.Record, members *roster.Roster) bool {
 }
 
 // Rovers lists the holders in reach whose copy may come to follow an ordinary box's demand: the rover, and then those that could relieve it,
-// newest first. If the record doesn't say who the rover is, that may be any.
+// newest first. If the record doesn't say who the rover is, that may be any. If none could, it is those that could make way for one.
 func Rovers(rec object.Record, members *roster.Roster, inReach func(roster.Box) bool) (rovers []roster.Box) {
 	for _, box := range slices.Backward(rec.Holders) {
 		switch {
@@ -63,6 +63,9 @@ func Rovers(rec object.Record, members *roster.Roster, inReach func(roster.Box) 
 		case rec.MayRelieveRover(box) || !KnowsRover(rec, members):
 			rovers = append(rovers, box)
 		}
+	}
+	if KnowsRover(rec, members) {
+		rovers = append(rovers, rec.MayMakeWay(inReach)...)
 	}
 	return rovers
 }

@@ -129,6 +129,45 @@ func TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover(t *testing.T) {
 	})
 }
 
+// The three that are left make a floor, so no stand-in comes.
+func TestDemandDrawsAFloorCopyThoughEveryLiveNameIsOlderThanTheDeadRover(t *testing.T) {
+	for name, c := range map[string]struct {
+		namings []catalog.Naming
+		moves   roster.Box
+	}{
+		"another holder came back": {
+			namings: []catalog.Naming{{Box: "d0", Sponsor: "a0"}, {Box: "d0", Sponsor: "c0"}, {Box: "e0", Sponsor: "c0"}, {Box: "c0", Seen: 1}},
+			moves:   "d0",
+		},
+		"a rover that was relieved came back": {
+			namings: []catalog.Naming{{Box: "e0", Sponsor: "a0"}, {Box: "e0", Sponsor: "b0"}, {Box: "e0", Sponsor: "e0"}},
+			moves:   "c0",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, brisk(6, 2), func(r *rig) {
+				menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0", "c1", "d0", "d1")
+				menu.Holders = menu.Holders[:3]
+				for _, n := range c.namings {
+					r.record(&menu, n)
+				}
+				r.world.Kill("e0")
+				r.demand("f1", menu.Name, time.Minute)
+				after, _ := r.Lookup(menu.Version)
+				if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
+					t.Errorf("moves: %v", got)
+				}
+				if got := after.Rover(); got != c.moves[:1]+"1" || after.Lineages.Of(got) != after.Lineages.Of("e0") {
+					t.Errorf("the rover is %s, and the lineages are %v", got, after.Lineages)
+				}
+				if len(after.Holders) != len(menu.Holders) || !slices.Equal(after.Holders[:2], menu.Holders[:2]) {
+					t.Errorf("the names went from %v to %v", menu.Holders, after.Holders)
+				}
+			})
+		})
+	}
+}
+
 // This is expected to fail: see journal/bugs/dead-name-pins-the-floor.md.
 func TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead(t *testing.T) {
 	var moves []string

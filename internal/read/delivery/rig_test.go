@@ -390,6 +390,12 @@ func (c custodyAt) AskToRove(v object.Version) {
 	}
 }
 
+// MakeWay records a move to the second box of the holder's site, which must have been given the bytes.
+func (c custodyAt) MakeWay(_ context.Context, rec object.Record) error {
+	c.recordMove(&rec, c.box, c.box[:1]+"1")
+	return nil
+}
+
 // recordMove changes a record as the ledger does for a move between ordinary boxes.
 func (r *rig) recordMove(rec *object.Record, from, to roster.Box) {
 	r.record(rec, catalog.Naming{Box: to, Sponsor: from})
