@@ -23,7 +23,7 @@ type Client interface {
 	Peer() Peer
 	// IsStream reports whether the connection's requests are handled at once, as in HTTP/2, so that none lies behind another.
 	IsStream() bool
-	// IsFirst reports whether no request has been answered on the connection before this one.
+	// IsFirst reports whether no request has been begun on the connection before this one.
 	IsFirst() bool
 	// IdleSince is when the connection's previous request ended, if this is not its first.
 	IdleSince() time.Time

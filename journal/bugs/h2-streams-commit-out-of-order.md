@@ -7,7 +7,10 @@
 
 **Cause.** Each stream has a goroutine of its own, and takes its place in line when that runs.
 
-**Open.** net/http doesn't tell a handler its stream's number. The port would have to add that to each header as it passes, or hold back a stream until the one before
-had taken its place, which would slow every reader. Neither was tried.
+**Fix.** A stream is held back until those before it have reached their handlers, where they are dated, if it or the one before has a body.
+And only a connection's very first stream is dated by its accepting.
 
-**Test.** `TestKnownIssueStreamsThatComeTogetherReachTheirHandlersInAnyOrder` in `internal/httpd/server`.
+**Test.** `TestUploadsThatComeTogetherAreDatedInTheOrderOfTheirStreams` in `internal/httpd/server`. On real boxes none of 40 is misordered.
+
+**Cost.** A connection's uploads begin one after another, though they then run at once. This was not measured. The wait ends after 100 ms, so a box that starved for longer may still
+misorder them. After a stream that net/http refuses itself, each upload waits those 100 ms until the connection is idle.

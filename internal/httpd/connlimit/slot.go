@@ -146,7 +146,7 @@ func (s *Slot) Begin() (first bool) {
 	if s.served {
 		s.limiter.repeats.Add(1)
 	}
-	return !s.served
+	return !s.served && s.requests == 1
 }
 
 // End marks the end of a request. That is progress, unless others on the connection are still open.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 )
 
 // As much of HTTP/2 as it takes to see a stream open.
@@ -13,6 +14,7 @@ const (
 	frameHeadBytes    = 9
 	headersFrame      = 1
 	continuationFrame = 9
+	endStreamFlag     = 1
 	streamIDMask      = 1<<31 - 1
 )
 
@@ -22,6 +24,8 @@ const (
 	unclaimedBytes = 80 << 10
 	// packedCost is about the most that it makes of each further byte. It gives each name in a Trailer line a place in a map.
 	packedCost = 32
+	// claimPatience is how long a stream is held back for those before it. One that net/http refuses itself reaches no handler.
+	claimPatience = 100 * time.Millisecond
 )
 
 var errNoPreface = errors.New("the client chose HTTP/2, and speaks something else")
@@ -35,10 +39,11 @@ type streamWatch struct {
 	net.Conn
 	socket *Socket
 	// What comes next is the rest of the preface, then skip bytes of a frame's body, and then the rest of head.
-	preface    string
-	skip       int
-	head       []byte
-	lastStream uint32
+	preface     string
+	skip        int
+	head        []byte
+	lastStream  uint32
+	lastHasBody bool
 }
 
 func watchStreams(secure *secureConn, s *Socket) *streamWatch {
@@ -86,6 +91,7 @@ func (w *streamWatch) beginFrame() error {
 	w.skip = int(binary.BigEndian.Uint32(w.head) >> 8)
 	stream := binary.BigEndian.Uint32(w.head[5:]) & streamIDMask
 	kind := w.head[3]
+	hasBody := w.head[4]&endStreamFlag == 0
 	w.head = w.head[:0]
 	if kind != headersFrame && kind != continuationFrame {
 		return nil
@@ -93,6 +99,11 @@ func (w *streamWatch) beginFrame() error {
 	opened := 0
 	if kind == headersFrame && stream > w.lastStream {
 		w.lastStream = stream
+		// A write is dated as it reaches its handler, and those start in any order. Among reads, or among deletions, none matters.
+		if hasBody || w.lastHasBody {
+			w.socket.unclaimed.awaitNone()
+		}
+		w.lastHasBody = hasBody
 		w.socket.Slot.AwaitStream(w.socket.unclaimed.count())
 		opened = 1
 	}
@@ -109,6 +120,24 @@ type unclaimedStreams struct {
 	streams int
 	// packed is the most that their headers can have been, as they were sent. A handler can't tell which stream it has claimed.
 	packed int
+	// none is closed when there next are none. It is made only if somebody waits for that.
+	none chan struct{}
+}
+
+// awaitNone returns once every stream has reached a handler, or after claimPatience. Only the connection's reader calls it.
+func (u *unclaimedStreams) awaitNone() {
+	u.mu.Lock()
+	if u.streams == 0 {
+		u.mu.Unlock()
+		return
+	}
+	none := make(chan struct{})
+	u.none = none
+	u.mu.Unlock()
+	select {
+	case <-none:
+	case <-time.After(claimPatience):
+	}
 }
 
 func (u *unclaimedStreams) count() int {
@@ -124,6 +153,10 @@ func (u *unclaimedStreams) add(streams, packed int) (bytes int) {
 	defer u.mu.Unlock()
 	before := u.streams*unclaimedBytes + u.packed*packedCost
 	u.streams = max(u.streams+streams, 0)
+	if u.streams == 0 && u.none != nil {
+		close(u.none)
+		u.none = nil
+	}
 	u.packed = min(u.packed+packed, u.streams*MaxHeaderBytes)
 	return u.streams*unclaimedBytes + u.packed*packedCost - before
 }

@@ -8,11 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/express"
 )
@@ -174,22 +174,27 @@ func TestTheBodiesOfAConnectionAreChargedForTheOneWindowThatTheyShare(t *testing
 	c.conn.Close()
 }
 
-func TestKnownIssueStreamsThatComeTogetherReachTheirHandlersInAnyOrder(t *testing.T) {
-	const streams = 50
-	begun := make(chan string, streams)
-	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) { begun <- r.Header.Get("N") })
+func TestUploadsThatComeTogetherAreDatedInTheOrderOfTheirStreams(t *testing.T) {
+	const streams = 20
+	dates := make([]time.Time, streams)
+	var begun sync.WaitGroup
+	begun.Add(streams)
+	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) {
+		dates[r.Header.Get("N")[0]-'a'] = api.ClientOf(r.Context()).Arrived()
+		begun.Done()
+		begun.Wait()
+	})
 	var frames []byte
 	for i := range byte(streams) {
-		header := fmt.Sprintf("%s\x00\x01n\x02%02d", postRoot, i)
-		frames = append(frames, 0, 0, byte(len(header)), headersFrame, wholeRequest, 0, 0, 0, 2*i+1)
+		header := fmt.Sprintf("%s\x00\x01n\x01%c", postRoot, 'a'+i)
+		frames = append(frames, 0, 0, byte(len(header)), headersFrame, openRequest, 0, 0, 0, 2*i+1)
 		frames = append(frames, header...)
 	}
 	c.conn.Write(frames)
-	var order []string
-	for range streams {
-		order = append(order, <-begun)
-	}
-	if !slices.IsSorted(order) {
-		t.Skipf("known bug: h2-streams-commit-out-of-order: the handlers began as %v", order)
+	begun.Wait()
+	for i := range streams - 1 {
+		if !dates[i].Before(dates[i+1]) {
+			t.Fatalf("upload %d is not dated before the next", i)
+		}
 	}
 }
