@@ -8,14 +8,16 @@ it with S3's `DeleteObjects`, and that was confirmed. The first write then repla
 
 **Cause.** Each port kept its own order. And `DeleteObjects` had no place in it, since its names are in its body.
 
-**Fix.** A box has one queue for both ports. `DeleteObjects` takes a place for each of its keys once it has read them.
+**Fix.** A box has one queue for both ports. `DeleteObjects` takes a place for each of its keys once it has read them. A deploy or a rollback
+was undone in the same way, and now takes one for each of its names that has an open write.
 
-**Open.** A deploy or a rollback changes names without a place in the queue. By reading, an earlier write whose client has left may commit
-after one. That was not tried, and has no test.
+**Open.** A write that the box has yet to come to, as behind a download, may still undo a later release. Remembering each of a release's 20,000 names
+would push out all other commits, and remembering its bucket would drop writes of other names. Neither was tried.
+`TestKnownIssueAWriteBehindADownloadUndoesALaterRelease` shows it.
 
-**Test.** `TestAWriteWhoseClientHasLeftUndoesNoneAtTheOtherPortNorADeletionOfManyKeys` in `lab/e2e/tools`, and
+**Test.** `TestAWriteWhoseClientHasLeftUndoesNoneAtTheOtherPortNorADeletionOfManyKeys` and `TestAWriteWhoseClientHasLeftUndoesNoDeployOrRollback` in `lab/e2e/tools`, and
 `TestADeletionWhoseNamesAreReadLateDoesNotUndoALaterWrite` in `internal/api/writes`, whose random scenarios now have such requests too.
 On real boxes none of 24 is undone.
 
-**Cost.** Each key of a `DeleteObjects` waits as a `DeleteObject` does, and a playlist waits up to 5 s for the keys in its folder.
+**Cost.** Each key of a `DeleteObjects` waits as a `DeleteObject` does, and so does a release for its busy names, and a playlist waits up to 5 s for the keys in its folder.
 One whose client has left deletes a key's versions one at a time. The ports share the memory of the last 16,384 commits.

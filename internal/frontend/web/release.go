@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -79,7 +80,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	case kind == "rollback":
 		done.Release, err = fe.rollBack(ctx, grant, bucket, request)
 	default:
-		done, err = fe.deploy(ctx, bucket, offered, request)
+		done, err = fe.deploy(ctx, grant, bucket, offered, request)
 	}
 	if err != nil {
 		return err
@@ -119,7 +120,7 @@ func readManifest(body io.Reader) (offered manifest, err error) {
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.
-func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
+func (fe *Frontend) deploy(ctx context.Context, grant access.Grant, bucket string, offered manifest, request string) (done deployment, err error) {
 	files := offered.Files
 	err = checkFiles(bucket, files)
 	if err != nil {
@@ -129,9 +130,11 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 	if err != nil {
 		return done, err
 	}
+	names := make([]object.Name, len(files))
 	candidates := make([][]object.Record, len(files))
 	for i, file := range files {
-		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
+		names[i] = object.Name(bucket + "/" + file.Key)
+		candidates[i] = fe.stagedAs(names[i], file)
 	}
 	chosen := fe.chooseSaved(ctx, candidates)
 	for i, file := range files {
@@ -144,9 +147,23 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
+		done.Release, err = fe.inTurn(ctx, grant, names, func() (object.Version, error) {
+			return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
+		})
 	}
 	return done, err
+}
+
+// inTurn commits a release of some names, so that no open write whose client has left lands on top of it.
+func (fe *Frontend) inTurn(ctx context.Context, grant access.Grant, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
+	err = fe.cfg.Writes.CommitAll(ctx, names, grant.ID, func() (err error) {
+		if err := fe.cfg.Keyring.Recheck(grant); err != nil {
+			return err
+		}
+		release, err = commit()
+		return err
+	})
+	return release, err
 }
 
 // chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, or else zero.

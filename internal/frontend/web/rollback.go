@@ -27,8 +27,10 @@ func (fe *Frontend) rollBack(ctx context.Context, grant access.Grant, bucket, re
 	if err != nil {
 		return 0, err
 	}
+	names := make([]object.Name, len(release.Files))
 	candidates := make([][]object.Record, len(release.Files))
 	for i, file := range release.Files {
+		names[i] = file.Name
 		candidates[i] = append(candidates[i], file)
 		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
 			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
@@ -53,10 +55,9 @@ func (fe *Frontend) rollBack(ctx context.Context, grant access.Grant, bucket, re
 	if err := restaging.Wait(); err != nil {
 		return 0, err
 	}
-	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
-		return 0, err
-	}
-	return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
+	return fe.inTurn(ctx, grant, names, func() (object.Version, error) {
+		return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
+	})
 }
 
 // restage saves a staged file's bytes as a new staged version, from whatever copy can be read.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -225,4 +226,26 @@ func endAtOnce(t *testing.T, conn *net.TCPConn, body string) {
 	harness.Must(t, err)
 	io.WriteString(conn, body)
 	conn.CloseWrite()
+}
+
+func TestAWriteWhoseClientHasLeftUndoesNoDeployOrRollback(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 1)
+	box := n.Boxes[0]
+	run := func(args ...string) {
+		args = append(args, "--dir", n.Dir, "--box", box.Name)
+		if out, err := exec.CommandContext(t.Context(), harness.Binary(t), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", args[0], err, out)
+		}
+	}
+	run("deploy", tree{"page": []byte("first")}.write(t), "app")
+	for _, args := range [][]string{{"deploy", tree{"page": []byte("second")}.write(t), "app"}, {"rollback", "app"}} {
+		earlier := open(t, "PUT", box.URL+"/app/page", n.Token, len("old"))
+		box.Publish("app/other", nil) // by when the box has come to that one
+		run(args...)
+		endAtOnce(t, earlier, "old")
+		if status := harness.StatusOn(t, earlier); status != http.StatusServiceUnavailable {
+			t.Errorf("the write before a %s got %d", args[0], status)
+		}
+	}
 }
