@@ -20,3 +20,6 @@ And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) reques
 
 **Attack.** The tests in `server` and `admission` fail without the fix. An independent check tried to abuse the longer excuse on a real box, with up to 15,000 connections that sent one byte, or half a header.
 None of 60 other requests failed, at 133 MB or less. It didn't run the crowd again.
+A second check ran crowds on real boxes, and found that **the larger batch evicts honest riders under TLS.** A box on a quarter of a core had 500 riders who kept asking, and 3,000 who dialled for each read.
+In three runs of 18 s it broke off 3,978 to 5,832 requests, publishes among them, and served 9,000 to 13,000 reads. Without the fix, or with batches of 16, it broke off none and served over 41,000.
+Crowds of 4,000 and 9,000 in plain HTTP fared about as before. Eleven kinds of stalled connection cost none of 140 honest requests.

@@ -14,3 +14,7 @@
 It takes 24 GB and some minutes, so it runs only with `-large`.
 
 **Cost.** At most one more try for a patient read.
+
+**Attack.** After the fix for [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md), an independent check had too little memory to finish a run of 150 boxes. So it simulated fewer, with that fix and without.
+The usual p99 was back in 30 s among 30 boxes, in one run of each, and in 35 s among 60. In four runs of 60, 8, 16, 3 and 3 reads broke `visible` with the fix, and 2, 0, 0 and 5 without.
+Those that were printed had run out of time. So the bug shows among 60 boxes too, in 9 GB, and these runs are too few to say whether it has grown.
