@@ -11,10 +11,12 @@ A second check of the 20 ended after 298 s and 36 MB, and after 295 s with [the 
 By reading, and not traced: a box whose requests wait behind the others' takes that for silence, and drops its transfers. What it had asked for still crosses the link.
 The refilling box also logged that no floor copy could be found of 34 versions, whose other two holders were up and had them.
 
-**Open.** No fix was tried. An asker would have to see that its own site's link is the thin one, and then ask no more boxes. That is not a small change,
-since a stolen recipient must not be able to keep a version waiting by fetching slowly.
+**Fix.** An asker still can't tell, so it finds out cheaply. It gives up on a box that may still be fetching with only one version of each kind at a time, and the rest keep waiting for theirs.
+If the recipient was at fault, each of those is soon over. If the link is the source's, only a few copies cross it twice. A stolen recipient can keep a version waiting only until its turn, and never past the longest patience.
+On real boxes the 64 clips then took 448 s and 109 MB, and the 20 took 228 and 232 s, and 28 MB. The dropped transfers were not traced.
 
-**Test.** `TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk` in `internal/custody/repair` skips while it shows. With its stand-ins left down, it passes.
-It shows the crowding only, since it does not use the real read path.
+**Test.** `TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk` in `internal/custody/repair` fails without the fix. It shows the crowding only, since it does not use the real read path.
+`TestStandInsSoonTakeAllThatABoxOnAThinLinkIsOwed` has the opposite case.
 
-**Cost.** None.
+**Cost.** A refill from a thin source still carries 40 to 70% more than it needs to. Where the recipient is the slow one, the copies that were under way go to a stand-in one after another, and no longer together.
+One that gets no turn waits for eight minutes, and 40 s for each MB, and is otherwise left alone by its holder meanwhile.

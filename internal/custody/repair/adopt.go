@@ -39,6 +39,15 @@ func (p *patience) wait(bytes int64) time.Duration {
 	return adoptionTime(bytes) << min(p.timeouts, maxPatienceDoublings)
 }
 
+// note takes account of a wait that has just ended.
+func (p *patience) note(began time.Time, bytes int64) {
+	if time.Since(began) >= p.wait(bytes) {
+		p.timeouts++
+	}
+}
+
+func longestPatience(bytes int64) time.Duration { return adoptionTime(bytes) << maxPatienceDoublings }
+
 // recruits lists the boxes worth asking for one more copy. After failures it
 // reaches further down the list, since the first on it may all be full.
 func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []roster.Member {
@@ -75,9 +84,15 @@ func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes, from []roster.M
 		if i == 0 && len(boxes) > 1 && rp.isUntriedStandIn(h, m.Box) {
 			limit = firstPatience + transferTime(h.size)
 		}
-		asking, cancel := context.WithTimeout(ctx, limit)
-		err = rp.askToAdopt(asking, h, m.Box, from, fillPercent, &waits)
-		cancel()
+		began := time.Now()
+		if len(boxes) == 1 {
+			err = rp.askToAdopt(ctx, h, m.Box, from, fillPercent, limit)
+		} else {
+			err = rp.askUntilDetour(ctx, t, limit, func(ctx context.Context) error {
+				return rp.askToAdopt(ctx, h, m.Box, from, fillPercent, longestPatience(h.size))
+			})
+		}
+		waits.note(began, h.size)
 		if err == nil {
 			rp.noteRecruited(h, m.Box)
 			rp.nameRecruit(ctx, h, m.Box)
@@ -126,13 +141,10 @@ func errNoRecruit(h *holding) error {
 }
 
 // askToAdopt returns once a box has made a floor copy.
-func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int, waits *patience) error {
+func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int, limit time.Duration) error {
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h), Short: rp.shortFor(h)}
 	began := time.Now()
-	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, waits.wait(h.size))
-	if time.Since(began) >= waits.wait(h.size) {
-		waits.timeouts++
-	}
+	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, limit)
 	rp.timeAnswer(box, began, h.size)
 	if err == nil {
 		rp.heard(box)

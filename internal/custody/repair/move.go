@@ -155,7 +155,9 @@ func (m *move) findSuccessor(ctx context.Context, fillPercent int, recipients ch
 			rp.timeAnswer(recipient.Box, asked, 0) // the fault is probably the ledger's, but its consent may have been false
 			return err
 		}
-		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent, &waits)
+		began := time.Now()
+		err = rp.askToAdopt(ctx, m.h, recipient.Box, plan.Vouching, fillPercent, waits.wait(m.h.size))
+		waits.note(began, m.h.size)
 		if err == nil {
 			m.countedOn = append(staying, recipient)
 			return nil

@@ -81,6 +81,7 @@ type Repairer struct {
 	verifying                                           chan struct{} // slots for work that other boxes ask of this one
 	drainPass                                           chan struct{} // one slot
 	fetching                                            *copySlots
+	detours                                             detours
 	// bound is set once the files found at the start have been matched with their records.
 	bound    atomic.Bool
 	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
@@ -137,6 +138,7 @@ func New(cfg Config) *Repairer {
 		turnEnded:     make(chan struct{}, 1),
 		shares:        shares{of: map[roster.Box]int{}},
 		fetching:      newCopySlots(),
+		detours:       newDetours(),
 		verifying:     make(chan struct{}, maxVerifying),
 		disputed:      make(chan *holding, maxDisputes),
 		drainPass:     make(chan struct{}, 1),

@@ -132,7 +132,21 @@ func TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk(t *testing.T) {
 		time.Sleep(crossing(len(records), bytesPerS) + deadline)
 		short := slices.DeleteFunc(records, func(rec object.Record) bool { return len(n.Holding(rec)) >= 3 })
 		if len(short) > 0 {
-			t.Skipf("known bug: thin-source-refill-never-ends: %d versions are short, after %d bytes", len(short), link.Carried())
+			t.Errorf("%d versions are short, after %d bytes", len(short), link.Carried())
+		}
+	})
+}
+
+// Going round one version at a time must be quick when it is the recipient's link that is thin.
+func TestStandInsSoonTakeAllThatABoxOnAThinLinkIsOwed(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 60, clipBytes, "s0-0", "s1-0", "s2-0")
+		n.Throttle("s2-0", 2000)
+		n.Wipe("s2-0")
+		time.Sleep(2 * deadline)
+		short := slices.DeleteFunc(records, func(rec object.Record) bool { return len(n.Holding(rec)) >= 3 })
+		if len(short) > 0 {
+			t.Errorf("%d versions are short", len(short))
 		}
 	})
 }

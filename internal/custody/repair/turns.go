@@ -52,6 +52,8 @@ type turn struct {
 	// awaited is the recipient that the version was in line for. It is charged to the end, or its whole line would be let in.
 	// asked is any other that is being asked now, and wanted is one that had its share.
 	awaited, asked, wanted roster.Box
+	// isDetour is set once it has given up on a box that may still be fetching, and so has its kind's place among the detours.
+	isDetour bool
 }
 
 // charge counts a turn toward a recipient's share, or returns errInLine.
@@ -135,6 +137,9 @@ func (rp *Repairer) startTurn(due agenda) *turn {
 
 func (rp *Repairer) endTurn(t *turn) {
 	t.release()
+	if t.isDetour {
+		<-rp.detours.placeFor(t.dueVersion)
+	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	rp.turns--
