@@ -10,8 +10,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | bug | what went wrong | mended | test |
 | --- | --- | --- | --- |
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
+| [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
-| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | no | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
+| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
@@ -22,19 +23,23 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
+| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | no | `TestKnownIssueStreamsThatComeTogetherReachTheirHandlersInAnyOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
 | [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part |  |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
+| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
+| [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one | in part | `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterOnesConnectionWasOpenedFirst` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
+| [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once | in part | `TestKnownIssueARuleThatARestoreMayHaveBroughtBackDeletesNoFileForAWhile` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
 | [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted | in part | `TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem` |
@@ -207,6 +212,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
 | [get-replaces-a-link](get-replaces-a-link.md) | `get` replaced a symbolic link, and left its file old |
+| [given-up-deploy-loses-a-reused-file](given-up-deploy-loses-a-reused-file.md) | a file that a given-up deploy had used again was deleted, and not set aside |
 | [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted |
 | [given-up-token-links-cannot-be-revoked](given-up-token-links-cannot-be-revoked.md) | no command could end the links of a token that a recovery had given up |
 | [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones |
@@ -223,11 +229,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [js-forgets-an-origins-redirect](js-forgets-an-origins-redirect.md) | the JavaScript client got an old object back after its origin had redirected the name |
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
+| [js-second-redirected-read-needs-cors](js-second-redirected-read-needs-cors.md) | from another origin, the JavaScript client's second read of a redirected path failed |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
 | [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
 | [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
 | [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
+| [late-s3-setting-undoes-a-later-one](late-s3-setting-undoes-a-later-one.md) | a bucket's setting that its S3 client had given up on undid a later one |
 | [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
 | [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole |
 | [lineages-split-the-holders](lineages-split-the-holders.md) | an upgraded box and an old one could name different holders after the same entries |
@@ -299,6 +307,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [rollback-after-upgrade-does-nothing](rollback-after-upgrade-does-nothing.md) | `rollback` succeeded and changed nothing, if an earlier build's last deploy was a repeat |
 | [rollback-leaves-a-header](rollback-leaves-a-header.md) | a header that a rollback took away stayed in browsers, on pages that were of no release |
 | [runaway-test-flake](runaway-test-flake.md) | a test of a service's memory limit failed on a starved machine |
+| [s3-cached-picture-is-kept-from-scripts](s3-cached-picture-is-kept-from-scripts.md) | a page could not fetch a picture from the S3 port once it had shown it |
 | [s3-copy-cut-for-what-made-way](s3-copy-cut-for-what-made-way.md) | `aws s3 sync` copied only the start of a source that had made way and grown |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
 | [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
@@ -330,6 +339,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-lists-what-it-cannot-open](service-lists-what-it-cannot-open.md) | a service was shown folders that it could not open, and took two files of a release for one |
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
 | [service-loses-what-made-way](service-loses-what-made-way.md) | to a service, a fetched file that had made way was missing |
+| [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
@@ -354,6 +364,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
 | [thieves-steer-a-stand-in](thieves-steer-a-stand-in.md) | a stolen holder could work out which accomplice honest holders would choose |
 | [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
+| [tls13-ticket-drops-an-unawaited-write](tls13-ticket-drops-an-unawaited-write.md) | under TLS 1.3, a client that sent a whole write and closed lost it |
 | [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants |
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
