@@ -130,6 +130,7 @@ func parseBox(s string) (*url.URL, error) {
 
 // Discover asks a box which others are ready, so that reads can fail over to them.
 // Reads do that by themselves, in the background, once a minute. Call it to be sure that it has been done.
+// Nothing is learned at a site's host name, or at one that the box can't tell from a site's. There DNS does the failing over.
 func (c *Client) Discover(ctx context.Context) (err error) {
 	c.boxes.claimDiscovery()
 	c.boxes.mu.Lock()
@@ -162,7 +163,7 @@ func (c *Client) discoverAt(ctx context.Context, box *url.URL, _ func()) error {
 		return nil
 	}
 	if isStale(resp) {
-		return fmt.Errorf("%s can't tell whether that is a site's host name: %w", box, ErrStale)
+		return nil // it may be a site's host name, unknown to this box
 	}
 	var answer struct{ Boxes []listedBox }
 	if json.NewDecoder(io.LimitReader(resp.Body, maxListBytes)).Decode(&answer) != nil || len(answer.Boxes) == 0 {

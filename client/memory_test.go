@@ -119,7 +119,7 @@ func TestNoBoxesAreLearnedFromOneThatMayNotKnowThatItIsAtASitesHostName(t *testi
 	})
 	rider := patientClientOf(t, cutOff)
 	err := rider.Discover(t.Context())
-	if err == nil || len(rider.forReads()) != 1 {
+	if err != nil || len(rider.forReads()) != 1 {
 		t.Errorf("reads would go to %v (%v)", rider.forReads(), err)
 	}
 }

@@ -7,11 +7,11 @@
 **Cause.** The box went by its lease, which allows it to be some seconds behind. A client goes by the list for a minute.
 
 **Fix.** The box asks the ledger, as it does before a 404, and marks the list stale if it has no answer in a second.
-That made `TestAClientThatFollowsTheSteeringGuideFailsOverByHTTPS` fail, whose clients start during an election. So the domain just above the boxes' own names counts as theirs too, as it is in that guide, and needs no asking.
+That made `TestAClientThatFollowsTheSteeringGuideFailsOverByHTTPS` fail, whose clients start during an election. So `Discover` takes such a list as it does a site's: it learns nothing, and reports no error.
 
 **Test.** `TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites` in `internal/frontend/web` now has a box that is cut off and still seems fresh, and fails without the fix. The case passes.
 
-**Cost.** At any other name that boxes share, `/-/boxes` takes a round trip to the voters, which callers share, or a second in a cut.
+**Cost.** At a name that boxes share, `/-/boxes` takes a round trip to the voters, which callers share, or a second in a cut.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass. On real boxes, none of 400 lists at a shared name was marked with no fault, and all 16 in a cut's first seconds were, within 1.7 s.
 Lists are marked too while the voters have no majority, so a client that starts then learns no boxes. The changed test asks more than the old one, of a box that still seems fresh.

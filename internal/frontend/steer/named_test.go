@@ -57,7 +57,7 @@ func TestANameUnderTheDomainLeadsToTheOneBoxThatHasIt(t *testing.T) {
 	})
 }
 
-func TestTheBoxesOwnTheirNamesAndTheDomainJustAboveThem(t *testing.T) {
+func TestTheBoxesOwnTheirNamesAndNoDomainAboveThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := peertest.New(1)
 		defer w.Close()
@@ -69,7 +69,7 @@ func TestTheBoxesOwnTheirNamesAndTheDomainJustAboveThem(t *testing.T) {
 		})
 		for host, want := range map[string]bool{
 			"quay-1.edge.harbor.example": true,
-			"edge.harbor.example":        true,
+			"edge.harbor.example":        false,
 			"harbor.example":             false,
 			"app.edge.harbor.example":    false,
 		} {

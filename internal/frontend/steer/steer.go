@@ -89,12 +89,9 @@ func (d *Directory) Boxes() []Box {
 	}
 }
 
-// Owns reports whether a host name is that of a listed box, or is the domain that such a name is directly under.
+// Owns reports whether a host name is that of a listed box.
 func (d *Directory) Owns(host string) bool {
-	return slices.ContainsFunc(d.Boxes(), func(b Box) bool {
-		_, domain, _ := strings.Cut(b.host(), ".")
-		return host == b.host() || host == domain
-	})
+	return slices.ContainsFunc(d.Boxes(), func(b Box) bool { return b.host() == host })
 }
 
 // Named finds the ready box whose URL has a host name. If the name's first label is a box's name, then only that box

@@ -131,6 +131,24 @@ func TestTheOriginIsNotAskedForAServicesFolder(t *testing.T) {
 	}
 }
 
+func TestDeletionsMakeNoFolder(t *testing.T) {
+	l, reader := newLoner(t)
+	l.Horizon = 9
+	for _, meal := range []object.Name{"/breakfast", "/lunch", "/supper", "/tea"} {
+		_, err := l.Delete(t.Context(), menu+meal, object.Condition{})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !reader.mayHaveFetched(api.Query{Name: menu}) {
+		t.Error("the origin is not asked for a name that has only deletions below it")
+	}
+	_, err := l.Publish(t.Context(), api.Upload{Name: menu + "/wine", Body: http.NoBody})
+	if err != nil || reader.mayHaveFetched(api.Query{Name: menu}) {
+		t.Errorf("the origin is asked for a folder whose only file comes after deletions (%v)", err)
+	}
+}
+
 func TestToAServiceANameThatTheOriginRedirectsIsMissing(t *testing.T) {
 	p := newPair(t, http.StatusFound)
 	p.kiosk.cfg.Ledger.(frozen).Horizon = 1

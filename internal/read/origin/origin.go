@@ -195,8 +195,27 @@ func (r *Reader) mayHaveFetched(q api.Query) bool {
 		return false
 	}
 	// A service looks for a file of a folder's name first, and the origin's page there would hide the folder.
-	isFolder := len(r.cfg.Ledger.List(string(q.Name)+"/", "", 1)) > 0
-	return !isFolder
+	return !r.mayBeFolder(q.Name)
+}
+
+// maxFolderPageRecords ends the look for a live name in a folder. By then it has passed more deletions than a service may
+// look through, so the service's own listing is refused, and does not say that the name is missing.
+const maxFolderPageRecords = 1 << 15
+
+// mayBeFolder reports whether a name has, below it, one that is not deleted.
+func (r *Reader) mayBeFolder(name object.Name) bool {
+	after := ""
+	for pageRecords := 1; pageRecords <= maxFolderPageRecords; pageRecords *= 2 {
+		page := r.cfg.Ledger.List(string(name)+"/", after, pageRecords)
+		if slices.ContainsFunc(page, func(rec object.Record) bool { return !rec.Deleted }) {
+			return true
+		}
+		if len(page) < pageRecords {
+			return false
+		}
+		after = string(page[len(page)-1].Name)
+	}
+	return true
 }
 
 func (r *Reader) backs(q api.Query) bool {
