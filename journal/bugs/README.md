@@ -15,6 +15,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
@@ -23,11 +24,10 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
-| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | no | `TestKnownIssueStreamsThatComeTogetherReachTheirHandlersInAnyOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
-| [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part |  |
+| [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part | `TestKnownIssueAWriteBehindADownloadUndoesALaterRelease` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` |
@@ -51,7 +51,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
 | [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | in part | `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` |
-| [thin-source-refill-never-ends](thin-source-refill-never-ends.md) | stand-ins crowd a source's thin link, and a refill's last versions stay at two copies | no | `TestARefillFromAThinSourceEndsThoughThereAreStandInsToAsk` |
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
@@ -183,8 +182,9 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
 | [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
 | [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach |
-| [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced |
+| [dead-rover-with-no-stand-in](dead-rover-with-no-stand-in.md) | no floor copy followed demand while the rover was dead and three older names were alive |
 | [dead-site-mate-pins-the-floor](dead-site-mate-pins-the-floor.md) | demand drew no floor copy to a site whose own holder had died |
+| [deleted-child-hides-what-made-way](deleted-child-hides-what-made-way.md) | a deleted name below a file kept a service from having that file fetched again |
 | [deletion-needs-the-first-four-sites](deletion-needs-the-first-four-sites.md) | with three sites down, every deletion, release and deploy got 503 |
 | [deletions-pass-no-gate](deletions-pass-no-gate.md) | one token's deletions locked riders out, and took a gigabyte |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room |
@@ -219,6 +219,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
+| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
@@ -250,6 +251,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [lost-staged-version-cannot-be-released](lost-staged-version-cannot-be-released.md) | `fsck` named a lost deployed file by a number that `rm --version` denied |
 | [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
+| [minority-leaves-last-copies-single](minority-leaves-last-copies-single.md) | when most sites were gone for good, disks that were half full never took a second copy |
 | [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object |
 | [new-disk-forgets-a-lent-deletion](new-disk-forgets-a-lent-deletion.md) | on an empty or old disk, a box served what it had been lent the deletion of |
 | [new-leader-expires-early](new-leader-expires-early.md) | a name that was published just after an election expired up to a second early |
@@ -344,6 +346,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
+| [site-at-the-boxes-domain-learns-boxes](site-at-the-boxes-domain-learns-boxes.md) | a site whose new host name was just above the boxes' names still lost its clients to another bucket |
 | [site-client-learns-boxes-early-in-a-cut](site-client-learns-boxes-early-in-a-cut.md) | in a cut's first seconds, a box still told clients that a new host name was no site's |
 | [site-client-learns-boxes-in-a-cut](site-client-learns-boxes-in-a-cut.md) | a client at a site's new host name failed over to URLs where its paths were another bucket's |
 | [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md) | the cure for a hung disk stopped a ledger whose disks were only slow |
@@ -358,11 +361,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
 | [stale-deletion-taken-as-final](stale-deletion-taken-as-final.md) | the word of a box that was cut off was taken as final, or lost its mark |
 | [stalled-upload-refused](stalled-upload-refused.md) | an upload that paused for 45 to 60 s was read to its end, and then refused |
+| [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md) | third copies used up the room that was kept for last ones |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
 | [thief-says-released](thief-says-released.md) | a stolen box made its site-mate refuse its own old copies in a cut, by saying that a newer one was released |
 | [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
 | [thieves-steer-a-stand-in](thieves-steer-a-stand-in.md) | a stolen holder could work out which accomplice honest holders would choose |
+| [thin-source-refill-never-ends](thin-source-refill-never-ends.md) | stand-ins crowd a source's thin link, and a refill's last versions stay at two copies |
 | [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
 | [tls13-ticket-drops-an-unawaited-write](tls13-ticket-drops-an-unawaited-write.md) | under TLS 1.3, a client that sent a whole write and closed lost it |
 | [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants |
