@@ -22,3 +22,7 @@ A release's names count as one, so a deployed site doesn't have it. Nor does a b
 Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which each request has its own connection, is expected to fail.
 
 **Cost.** Up to 2 KB for a connection. Browsers that share one through a proxy, and have much the same cookies, may be held to each other's versions, and so be refused those names by a box that is cut off.
+
+**Attack.** An independent check saw both tests fail with the merge turned off. On real boxes, Chromium did not go backwards after a burst of 400 directly (2 runs), over HTTP/2 (3), or through a quiet nginx (2).
+It still did, in 2 runs of 2, when nginx's few connections also carried another browser's requests (`busy-proxy-undoes-the-cookie-merge`). With its default limit of 8 KB, nginx refused the request after the burst, which was over that before the fix too.
+None of 36 forged cookies and headers had another client on the same connection refused. But such a client was given the hash and version of a private name that the other had read (`shared-connection-tells-of-a-private-name`).

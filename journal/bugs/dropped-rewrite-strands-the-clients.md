@@ -22,3 +22,4 @@ still gives the stand-in's number for that change. A client that has had the 404
 earlier, or at a missing file. So was the JavaScript client when it was dropped in a bucket with an origin.
 After the second fix, an independent check found those ways mended on real boxes, and saw the tests fail with it undone. The changed test is as strict as it was. But a
 watch of a missing or deleted name at a deployed site then made 20 requests a second, where it had made two or fewer (`watch-of-a-missing-name-spins`).
+A further check read both changed tests. The first still asks for one exact number, and the old one was the number with which a box that was behind gave the stand-in again. The bucket's test still compares every field, and now has one more.

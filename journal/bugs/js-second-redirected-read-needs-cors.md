@@ -11,3 +11,5 @@
 **Test.** `TestEveryRuleAllowsALeastVersion` in `internal/httpd/reply`, which fails without the fix.
 
 **Cost.** A box of an earlier build still refuses that preflight.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. Beyond that it only read the change, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestASettingIsNotChangedForAClientThatHasGivenUp` in `internal/frontend/s3` fails without the fix. The case passes.
 
 **Cost.** A client that sends such a change and closes its connection may not have it made.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It tried nothing else.

@@ -11,3 +11,5 @@
 **Test.** `TestInACutAClientMayAskAgainForTheStandInThatItLastRead` in `internal/frontend/web`, which fails without the fix.
 
 **Cost.** Such a read looks for the newest version twice. If it asked to wait, it does so first.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. Beyond that it only read the change, and found nothing.

@@ -11,3 +11,6 @@
 **Test.** `TestTheOriginIsNotAskedForAServicesFolder` in `internal/read/origin`, which fails without the fix.
 
 **Cost.** A file that has a folder's name, and has made way, is that folder to a service until someone reads it directly.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass. On real boxes, a file that had made way was "no such file" to a service if the only name below it was a deletion,
+in 3 runs of 3. The build before fetched it again (`deleted-child-hides-what-made-way`).

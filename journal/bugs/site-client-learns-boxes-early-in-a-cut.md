@@ -16,3 +16,5 @@ That made `TestAClientThatFollowsTheSteeringGuideFailsOverByHTTPS` fail, whose c
 **Attack.** An independent check saw the test fail without the fix, and the case pass. On real boxes, none of 400 lists at a shared name was marked with no fault, and all 16 in a cut's first seconds were, within 1.7 s.
 Lists are marked too while the voters have no majority, so a client that starts then learns no boxes. The changed test asks more than the old one, of a box that still seems fresh.
 A box that takes the name for a site's no longer marks its list in a cut. By reading, neither client looks for the mark there. Nothing was found.
+Another check, of the exception for the boxes' domain, gave that very domain to a bucket during a cut. On real boxes, all 10 clients there then read another bucket's bytes after the heal, in 2 runs of 2,
+and none at a name beside the boxes' own (`site-at-the-boxes-domain-learns-boxes`).

@@ -11,3 +11,5 @@
 **Test.** `TestAWatchOfAMissingNameIsNotToldOfEveryRelease` in `internal/frontend/web`, which fails without the fix.
 
 **Cost.** A read that asks to wait is taken for a watch's if the number that it has seen is just one above the name's deletion. It is then refused until it asks without waiting.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. Beyond that it only read the change, and found nothing.
