@@ -12,3 +12,5 @@ After the day it goes like any version that is released: nothing shows which fil
 **Test.** `TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain` in `internal/ledger/catalog`, which fails without the fix.
 
 **Cost.** Every such file is set aside, even one that is released by hand, and has a small row for good. A box on an earlier build still deletes its copy.
+
+**Attack.** An independent check reran the case, and saw the test fail with the fix undone. On real boxes of mixed builds, a deployed file that was released after a recovery was set aside with its name by the new ones, and all served the live release. The end of the day was not tried on real boxes.

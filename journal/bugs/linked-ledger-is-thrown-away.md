@@ -11,3 +11,6 @@
 **Test.** `TestAFileBehindALinkToAVolumeThatIsAwayIsNotTakenForDeleted` in `internal/custody/store`, and `TestALinkToALedgerWhoseVolumeIsAwayStopsTheStartAndIsKept` in `internal/box`. Both fail without the fix.
 
 **Cost.** If the second volume is lost, the operator must remove the link, or make its folder again.
+
+**Attack.** An independent check reran the case, and saw both tests fail with the fix undone. Three real voters were also started with the link leading nowhere, with it leading to an empty folder, and with `floor/` and `staging/` as links that led nowhere.
+Each time the links were kept, and reads and publishes worked once the volumes were back and the boxes restarted. With `floor/`, the start stops with only "file exists".

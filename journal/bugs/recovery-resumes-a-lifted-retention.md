@@ -16,3 +16,6 @@ By reading, nor is anything kept if the recovered box has seen no election since
 
 **Cost.** The versions are still released, and must be published again. Those that the rules rightly release in that hour are set aside too, take room until the operator deletes them, and each have a small row for good.
 A release has one more field. A box on an earlier build passes over it, and deletes its copy.
+
+**Attack.** An independent check reran the case, and saw the test fail with the fix undone. Six real boxes, half of them on the build before or on `903b918`, went through a recovery, releases, lost ledgers, an election and the rest of the upgrade, and did not split. The versions that only earlier builds held were deleted.
+**The fix caused recovery-fills-the-disks-of-a-stream:** a live stream under an expiry had three disks 58% full. After a recovery that gave nothing up, its expired segments were set aside and filled them. 105 of 240 publishes got 507 in two minutes, and they all worked again only once `set-aside/` was deleted. The build before refused none.

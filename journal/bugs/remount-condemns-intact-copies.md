@@ -23,3 +23,4 @@ Two tests moved there from `internal/box`, and tests that used a real folder now
 A real box kept every copy with its data directory or its folders as links, `ledger/` as a mount, a `tmpfs` mounted over it, a lazy unmount, a full disk, and folders that were unwritable or forbidden. With `floor/` as a mount of its own, publishes failed. Too few descriptors was not tried.
 **The fix caused linked-ledger-is-thrown-away:** if `ledger/` is a link to a volume that goes away, the running box sets the link aside and starts an empty ledger. With three voters so, publishing stopped, also after a restart. The build before came through.
 A `floor/` that can't be entered now stops the start with "file exists". And a start that can't `stat` ten floor files deletes every file in doubt (unreadable-floor-evicts-files-in-doubt). The build before did that too, with such a `floor/`.
+A later check ran the reader of `strace` on real boxes. The old one counted no sync in 12 sound publishes, so it was wrong. The new one counted three in each, and none with the file's sync, or the folder's, taken out of the product.

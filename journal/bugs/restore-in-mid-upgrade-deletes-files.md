@@ -12,3 +12,6 @@ Its earlier files with no tenure are then set aside if the catalogue lacks them,
 **Test.** `TestAFileWithNoTenureIsKeptIfItsCatalogueIsReplacedByAnotherWithNone` in `internal/ledger`, which fails without the fix.
 
 **Cost.** A box that takes a snapshot, or loses its ledger, before the first election after its upgrade sets aside the files whose release it has missed. The operator must delete them.
+
+**Attack.** An independent check saw the test fail with the fix undone. On real boxes whose upgrade replayed no election, all 40 files were set aside, and 34 were deleted with the fix undone.
+**It found kill-at-a-snapshot-forgets-the-break:** the break is noted only after the snapshot is in place. Holders that were killed in between deleted all 40, in three runs of three.

@@ -11,3 +11,5 @@
 **Test.** `TestAFileInDoubtMakesNoWayForASizeThatIsOnlyPresumed` in `internal/custody/store`, which fails without the fix.
 
 **Cost.** While files in doubt seem to be in the way, a look through the list of floor files each second, and for each new copy.
+
+**Attack.** An independent check saw the test fail with the fix undone, and reran the case on real boxes, with `stat` failing and with a `floor/` that could not be searched. Every file in doubt stayed. What happens on a full file system was checked only by reading.
