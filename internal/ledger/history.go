@@ -94,7 +94,7 @@ const (
 	Committed                      // it is an unreleased version
 	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
 	Foreign                        // this history has no record of it, but another may have acknowledged it
-	InDoubt                        // it is Never, unless the voters were put back from a backup and left no sign
+	InDoubt                        // it is Never, unless the voters were put back from a backup and left no sign, or a recovery brought back the rule that released it
 )
 
 // Outcome says what became of an upload that was given a ticket, however long ago.
@@ -115,16 +115,20 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 	if found := l.FindUploads([]object.UploadID{upload}, t.Since); len(found) > 0 {
 		return found[0], Committed
 	}
-	if outcome, isKept := l.ifUnclaimed(upload); isKept {
+	if outcome, isKept := l.ifUnclaimed(upload, t.Place()); isKept {
 		return object.Record{}, outcome
 	}
 	return object.Record{}, l.ifAbsentAfter(t)
 }
 
-// ifUnclaimed is what became of an upload, if it was released for want of a deploy that another history may have, and is still to be kept.
-func (l *Ledger) ifUnclaimed(upload object.UploadID) (outcome UploadOutcome, isKept bool) {
+// ifUnclaimed is what became of an upload, if it was released for want of a deploy that another history may have, and is still to be kept,
+// or by a rule that another history may have lifted. given is where this box was given it.
+func (l *Ledger) ifUnclaimed(upload object.UploadID, given Place) (outcome UploadOutcome, isKept bool) {
 	if l.catalog.MayBeClaimed(upload) {
 		return Foreign, true
+	}
+	if tick, spared := l.catalog.SparedAt(upload); spared {
+		return l.ifSpared(tick, given), true
 	}
 	doubt, noted := l.catalog.DoubtOf(upload)
 	if !noted {
@@ -134,6 +138,17 @@ func (l *Ledger) ifUnclaimed(upload object.UploadID) (outcome UploadOutcome, isK
 	return outcome, outcome != InDoubt || !l.doubtHasEnded(doubt.Tick)
 }
 
+// ifSpared is what became of an upload that a rule released at a tick soon after a recovery. Most such releases are right,
+// and a stream's would fill the disks, so it is only InDoubt. This history committed it, so it is no matter that its ticket was cut short.
+func (l *Ledger) ifSpared(tick uint64, given Place) UploadOutcome {
+	doubtEnded := l.doubtHasEnded(tick)
+	outcome := l.ifAbsent(given)
+	if outcome == Never && !doubtEnded {
+		return InDoubt
+	}
+	return outcome
+}
+
 // doubtHasEnded reports whether a file that came into doubt at a tick has been kept for long enough.
 func (l *Ledger) doubtHasEnded(since uint64) bool {
 	return l.catalog.Summary().Tick > since+uint64(cmp.Or(l.config.DoubtFor, usualDoubt)/voting.LedgerTick)
@@ -141,7 +156,7 @@ func (l *Ledger) doubtHasEnded(since uint64) bool {
 
 // Doubts reports whether an upload with an ended ticket and no record is InDoubt. It reads no records.
 func (l *Ledger) Doubts(upload object.UploadID, t Ticket) bool {
-	if outcome, isKept := l.ifUnclaimed(upload); isKept {
+	if outcome, isKept := l.ifUnclaimed(upload, t.Place()); isKept {
 		return outcome == InDoubt
 	}
 	return l.ifAbsent(t.Place()) == Never && l.ifAbsentAfter(t) == InDoubt
@@ -169,7 +184,7 @@ func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 func (l *Ledger) VersionOutcome(upload object.UploadID, v object.Version, known Place) UploadOutcome {
 	reached := l.Position() >= v // first, or a record that arrives meanwhile would look released
 	rec, found := l.Lookup(v)
-	unclaimed, isKept := l.ifUnclaimed(upload)
+	unclaimed, isKept := l.ifUnclaimed(upload, known)
 	outcome := l.ifAbsent(known)
 	switch {
 	case found && rec.Upload == upload:

@@ -27,7 +27,7 @@ const (
 	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
 	// The versions that a rule kept by count stay as long, so that a deletion can be undone.
 	forgetAfter = 24 * time.Hour
-	// recoveryGrace is how long after a forced recovery a rule or an expiry deletes no file from before it, but has that set aside.
+	// recoveryGrace is how long after a forced recovery a rule or an expiry deletes no file from before it, but has that kept in doubt.
 	// The order that lifted it may have been given up, and the operator needs time to give that again.
 	recoveryGrace = time.Hour
 )

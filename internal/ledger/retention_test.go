@@ -311,8 +311,9 @@ func TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T
 	expect := func(r object.Record, kept bool) {
 		s.publish(r.Name, 1)
 		s.wait(0)
-		if _, found := s.Lookup(r.Version); found || s.MayBeClaimed(r.Upload) != kept {
-			t.Errorf("%s is released: %t; its file is kept: %t", r.Name, !found, s.MayBeClaimed(r.Upload))
+		_, spared := s.SparedAt(r.Upload)
+		if _, found := s.Lookup(r.Version); found || spared != kept {
+			t.Errorf("%s is released: %t; its file is kept: %t", r.Name, !found, spared)
 		}
 	}
 	s.tickFor(recoveryGrace - time.Minute)
@@ -341,7 +342,8 @@ func TestKnownIssueARuleThatARestoreMayHaveBroughtBackDeletesNoFileForAWhile(t *
 	elected := s.do(catalog.Command{Op: catalog.OpLead})
 	s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: fmt.Append(nil, elected)})
 	s.wait(0)
-	if _, kept := s.Lookup(old.Version); !kept && !s.MayBeClaimed(old.Upload) {
+	_, spared := s.SparedAt(old.Upload)
+	if _, kept := s.Lookup(old.Version); !kept && !spared && !s.MayBeClaimed(old.Upload) {
 		t.Skip("known bug: recovery-resumes-a-lifted-retention: after a restore from a backup, the rule has files deleted at once")
 	}
 }

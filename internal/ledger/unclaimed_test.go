@@ -75,6 +75,32 @@ func TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds(t *testing.T) {
 	expect("long after", Never)
 }
 
+// A file that is set aside keeps its room for good, and a stream has many that are rightly released.
+func TestAFileThatARuleReleasesJustAfterARecoveryIsOnlyInDoubt(t *testing.T) {
+	s, l := newShelfAndLedger(t)
+	s.do(catalog.Command{Op: catalog.OpLead})
+	given := s.PlaceOf(s.do(catalog.Command{Op: catalog.OpTick}))
+	ticket := Ticket{Since: given.Position, Until: s.Summary().Tick, Tenure: given.Tenure}
+	segment := s.publishUpload("b/segment", 1)
+	s.publishUpload(segment.Name, 2)
+	s.do(catalog.Command{Op: catalog.OpFound}) // which cuts the ticket short
+	s.outlastDoubt()
+	s.do(catalog.Command{Op: catalog.OpRelease, Record: segment, KeepBytes: true})
+	expect := func(when string, want UploadOutcome) {
+		byVersion := l.VersionOutcome(segment.Upload, segment.Version, given)
+		_, byTicket := l.Outcome(segment.Upload, ticket)
+		if byVersion != want || byTicket != want || l.Doubts(segment.Upload, ticket) != (want == InDoubt) {
+			t.Errorf("%s: %d by its version and %d by its ticket, not %d", when, byVersion, byTicket, want)
+		}
+	}
+	expect("at first", InDoubt)
+	if got := l.VersionOutcome(segment.Upload, segment.Version, Place{Position: given.Position, Tenure: given.Tenure + 1}); got != Foreign {
+		t.Errorf("a copy that another history gave: %d", got)
+	}
+	s.outlastDoubt()
+	expect("when the doubt has ended", Never)
+}
+
 const doubtTicks = 3
 
 func newShelfAndLedger(t *testing.T) (shelf, *Ledger) {

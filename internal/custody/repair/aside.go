@@ -29,12 +29,12 @@ func (rp *Repairer) setAside(was object.Record) error {
 
 // doubt takes a file out of the floor, and keeps it while there is room, until the ledger has no more doubt.
 func (rp *Repairer) doubt(was object.Record) error {
-	if err := rp.cfg.Floor.Doubt(was.Upload); err != nil {
+	if err := rp.cfg.Floor.Doubt(was); err != nil {
 		return err
 	}
 	rp.forget(was)
-	rp.cfg.Log.Warn("kept an upload that an election cut short, in case the voters were put back from a backup (see docs/guides/recovery.md)",
-		"upload", hex.EncodeToString(was.Upload[:]))
+	rp.cfg.Log.Warn("kept a file in doubt, in case a restore or a recovery gave up what needed it (see docs/guides/recovery.md)",
+		"upload", hex.EncodeToString(was.Upload[:]), "name", was.Name, "version", was.Version)
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (f *Floor) SetAside(was object.Record) error {
 		return f.faults.note(err)
 	}
 	if was.Name != "" {
-		f.faults.note(f.writeNote(c.label, was))
+		f.faults.note(f.writeNote(asidePath(c.label), was))
 	}
 	f.faults.note(f.disk.SyncDir(asideDir))
 	return nil
@@ -68,8 +68,8 @@ func (f *Floor) renameAside(path string, label Label) error {
 	return f.disk.Rename(path, asidePath(label))
 }
 
-func (f *Floor) writeNote(label Label, was object.Record) error {
-	out, err := f.disk.Create(asidePath(label) + noteSuffix)
+func (f *Floor) writeNote(beside string, was object.Record) error {
+	out, err := f.disk.Create(beside + noteSuffix)
 	if err != nil {
 		return err
 	}

@@ -11,15 +11,16 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A file is in doubt when it is most likely a failed upload, but may be all that is left of an acknowledged one.
+// A file is in doubt when it is most likely a failed upload, or was rightly released, but may be all that is left of a version that is wanted.
 // It has only the room that the floor doesn't need, and has that before any demand copy.
 
 const doubtDir = "in-doubt"
 
 func doubtPath(label Label) string { return doubtDir + "/" + label.String() }
 
-// Doubt moves an upload's file out of the floor, to be among those in doubt.
-func (f *Floor) Doubt(upload object.UploadID) error {
+// Doubt moves an upload's file out of the floor, to be among those in doubt. was has its name and version, unless those aren't known.
+func (f *Floor) Doubt(was object.Record) error {
+	upload := was.Upload
 	defer f.lockStripe(upload)()
 	c := f.find(upload)
 	if c == nil {
@@ -37,6 +38,9 @@ func (f *Floor) Doubt(upload object.UploadID) error {
 	bytes := c.bytes.Swap(goneBytes)
 	f.chargeInDoubt(c.label, bytes)
 	f.budget.ReleaseFloor(bytes)
+	if was.Name != "" {
+		f.faults.note(f.writeNote(doubtPath(c.label), was))
+	}
 	return f.faults.note(errors.Join(f.disk.SyncDir(doubtDir), f.disk.SyncDir(c.dir())))
 }
 
@@ -53,6 +57,7 @@ func (f *Floor) KeepInDoubt(label Label) error {
 	if err := f.renameAside(doubtPath(label), label); err != nil {
 		return fmt.Errorf("keep %s: %w", doubtPath(label), err)
 	}
+	_ = f.disk.Rename(doubtPath(label)+noteSuffix, asidePath(label)+noteSuffix) // there may be none
 	bytes := f.forgetInDoubt(label)
 	f.budget.addFloor(bytes)
 	f.mu.Lock()
@@ -111,6 +116,7 @@ func (f *Floor) chargeInDoubt(label Label, bytes int64) {
 }
 
 func (f *Floor) forgetInDoubt(label Label) (bytes int64) {
+	_ = f.disk.Remove(doubtPath(label) + noteSuffix) // there may be none
 	f.mu.Lock()
 	bytes = f.inDoubt[label]
 	delete(f.inDoubt, label)

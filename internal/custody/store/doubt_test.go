@@ -1,18 +1,20 @@
 package store_test
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/object"
 )
 
 func mustDoubt(t *testing.T, floor *store.Floor, id byte, size int) store.Label {
 	t.Helper()
 	rec, _ := mustSave(t, floor, id, size)
 	label, _ := floor.Label(rec.Upload)
-	if err := floor.Doubt(rec.Upload); err != nil || floor.Has(rec) {
+	if err := floor.Doubt(object.Record{Upload: rec.Upload}); err != nil || floor.Has(rec) {
 		t.Fatalf("it is still a floor copy: %v", err)
 	}
 	return label
@@ -89,5 +91,28 @@ func TestAFileInDoubtMakesNoWayForASizeThatIsOnlyPresumed(t *testing.T) {
 	budget.Fit(-500)
 	if len(floor.InDoubt()) > 0 {
 		t.Error("it made no way for the ledger on a full file system")
+	}
+}
+
+func TestTheNameOfAFileInDoubtGoesWhereTheFileGoes(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 3000)
+	doubt := func(id byte) store.Label {
+		rec, _ := mustSave(t, floor, id, 1000)
+		rec.Name = "b/named"
+		label, _ := floor.Label(rec.Upload)
+		if err := floor.Doubt(rec); err != nil || !slices.Contains(disk.Paths(), "in-doubt/"+label.String()+".name") {
+			t.Fatalf("the disk has %v: %v", disk.Paths(), err)
+		}
+		return label
+	}
+	kept := doubt(1)
+	doubt(2)
+	if err := floor.KeepInDoubt(kept); err != nil {
+		t.Fatal(err)
+	}
+	mustSave(t, floor, 3, 2000)
+	if len(disk.Files("in-doubt/")) > 0 || !slices.Contains(disk.Paths(), "set-aside/"+kept.String()+".name") {
+		t.Errorf("one was kept and one made way, and the disk has %v", disk.Paths())
 	}
 }

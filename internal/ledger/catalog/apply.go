@@ -146,7 +146,7 @@ func (s *step) request(c Command) Result {
 		first := len(s.changes)
 		refused := s.release(c.Record)
 		if c.KeepBytes {
-			s.keepReleased(first)
+			s.keepReleased(first, sparedKey, wire.Encode(s.Tick))
 		}
 		return Result{Refused: refused}
 	case OpForget:

@@ -82,7 +82,7 @@ type Command struct {
 	Markings []Marking `cbor:"35,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
-	// KeepBytes has an OpRelease's files set aside, and not deleted.
+	// KeepBytes has an OpRelease's files kept in doubt, and not deleted.
 	KeepBytes bool `cbor:"50,keyasint,omitempty"`
 }
 
@@ -210,7 +210,7 @@ type Change struct {
 	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
 	Released bool
-	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed or DoubtOf says.
+	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed, DoubtOf or SparedAt says.
 	MayBeClaimed bool
 	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.
 	Renamed object.Record

@@ -62,15 +62,16 @@ func (s *step) unlink(link object.Record) {
 	first := len(s.changes)
 	s.unrefer(link.Name, link.Stored)
 	if s.recoveredWithin(&s.View, link.Stored, reuseTicks) {
-		s.keepReleased(first)
+		s.keepReleased(first, claimedKey, []byte(present))
 	}
 }
 
-// keepReleased has holders set aside the files that the changes release, from one of those on. Compressed variants are not needed.
-func (s *step) keepReleased(first int) {
+// keepReleased has holders keep the files that the changes release, from one of those on. A setting for each says why.
+// Compressed variants are not needed.
+func (s *step) keepReleased(first int, key func(object.UploadID) string, value []byte) {
 	for i := first; i < len(s.changes); i++ {
 		if c := &s.changes[i]; c.Released && !c.Record.Deleted && !c.Record.Upload.IsEncoded() {
-			s.Put(settings, claimedKey(c.Record.Upload), []byte(present))
+			s.Put(settings, key(c.Record.Upload), value)
 			c.MayBeClaimed = true
 		}
 	}
@@ -125,7 +126,7 @@ func (s *step) discardUnclaimed(name object.Name, v object.Version) {
 	switch {
 	case upload.IsEncoded():
 	case s.cutShortSince(&s.View, v):
-		s.keepReleased(release)
+		s.keepReleased(release, claimedKey, []byte(present))
 	case v < s.Tenure.From:
 		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Staged: v, Tick: s.Tick}))
 		s.changes[release].MayBeClaimed = true
@@ -149,9 +150,20 @@ func (c *Catalog) DoubtOf(upload object.UploadID) (Doubt, bool) {
 	return decode[Doubt](value), true
 }
 
+func sparedKey(upload object.UploadID) string { return "spared/" + hex.EncodeToString(upload[:]) }
+
+// SparedAt reports whether an upload was released with KeepBytes, and at which tick.
+func (c *Catalog) SparedAt(upload object.UploadID) (tick uint64, spared bool) {
+	value, noted := c.Setting(sparedKey(upload))
+	if !noted {
+		return 0, false
+	}
+	return decode[uint64](value), true
+}
+
 func claimedKey(upload object.UploadID) string { return "claimed/" + hex.EncodeToString(upload[:]) }
 
-// MayBeClaimed reports whether an upload was released, though another history may have a deploy of it, or no rule that releases it.
+// MayBeClaimed reports whether an upload was released, though another history may have a deploy of it.
 func (c *Catalog) MayBeClaimed(upload object.UploadID) bool {
 	_, noted := c.Setting(claimedKey(upload))
 	return noted
