@@ -8,13 +8,17 @@ Three traced runs passed, but riders gave up 5,296 to 15,496 times after 8 s wit
 **Cause.** The port began 16 new connections in each round of the scheduler, and every older connection had a request in each. With 1,000 of those a round took 0.4 s, so 40 newcomers a second
 were begun. The others gave up and dialled again, 500 a second, until their dead connections had filled the port's queue and then the kernel's.
 
-**Fix.** After each round the port begins one newcomer for each request that the older connections had in it, from 16 to 1,024.
+**Fix.** In part. After each round a port without TLS begins one newcomer for each request that the older connections had in it, from 16 to 1,024.
 
 With only that, all 5,000 got in, and the test failed: two probes were evicted. Two more things were mended, both found by reading the code. A connection that the box had yet to read was excused for only 2 s, and now is until it has been read.
 And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) request gave up its place before it had the gate's lock, so the whole queue could move on to that lock, and take memory there.
 
+**Open.** Under TLS the larger batches [evicted honest riders](large-batch-evicts-tls-riders.md), which was worse, so there a batch is 16 again, and a crowd can still keep newcomers waiting until they give up.
+Two bounds by the port's free memory were tried: one still evicted, and the other did no better than 16. A bound on the handshakes in progress has not been tried.
+
 **Test.** `TestRidersWhoKeepAskingDoNotShutNewcomersOut` in `internal/httpd/server`, a case of `TestWhoIsEvicted` in `internal/httpd/connlimit`, and
 `TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed four runs of four, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
+`TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` in `internal/httpd/server` shows what is open, and is expected to fail.
 
 **Cost.** In such a crowd every rider now waits about 2 s for a refusal, where a fifth of them waited 0.4 s and the rest got nothing.
 

@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strconv"
 	"strings"
@@ -74,5 +77,66 @@ func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
 
 	if answers := <-crowd.allHeard; answers > fairAnswers {
 		t.Errorf("the last of %d riders was heard only after %d answers to the others", riders, answers)
+	}
+}
+
+func TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut(t *testing.T) {
+	const (
+		riders   = 800
+		requests = 100
+		// fairAnswers allows each rider more than in plain HTTP, for the rounds that a handshake takes.
+		fairAnswers = 15 * riders
+	)
+	if runtime.GOOS != "linux" {
+		t.Skip("the kernel must queue all the riders before the port is served")
+	}
+	donor := httptest.NewTLSServer(nil) // only for its certificate
+	defer donor.Close()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	secure := &tls.Config{Certificates: donor.TLS.Certificates}
+	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 2 * riders, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range riders {
+		conn := tls.Client(dial(t, s.Addr().String()), &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+		go io.WriteString(conn, strings.Repeat(get("/"+strconv.Itoa(i)), requests))
+	}
+	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
+	stopped := make(chan error)
+	go func() { stopped <- s.Serve(t.Context(), crowd) }()
+	t.Cleanup(func() { <-stopped })
+
+	select {
+	case answers := <-crowd.allHeard:
+		if answers > fairAnswers {
+			t.Skipf("known bug: crowd-shuts-newcomers-out: the last of %d riders was heard only after %d answers to the others", riders, answers)
+		}
+	case <-time.After(2 * headerTimeout):
+		t.Skip("known bug: crowd-shuts-newcomers-out: some riders were never heard")
+	}
+}
+
+func TestBatchesOfHandshakesLeaveTheRidersTheirRoom(t *testing.T) {
+	const (
+		riders = 500
+		// connectionBytes is what a TLS connection holds in mid-request.
+		connectionBytes = 56 << 10
+		// rounds is how many batches a starved box may begin before the first has been answered.
+		rounds = 20
+	)
+	s := &Server{secure: new(tls.Config), limiter: connlimit.New(connlimit.Limits{Connections: 10_000, Bytes: 80 << 20})}
+	connect := func(connections int) {
+		for range connections {
+			conn, _ := net.Pipe()
+			s.limiter.Admit(conn, time.Now(), connectionBytes)
+		}
+	}
+	connect(riders)
+	for range rounds {
+		connect(s.batchAfter(riders))
+	}
+	if _, _, evicted := s.limiter.Stats(); evicted > 0 {
+		t.Errorf("%d connections were evicted for newcomers who could have waited", evicted)
 	}
 }

@@ -212,7 +212,16 @@ func (s *Server) admit(newcomers <-chan pendingConn, silent *lobby, fastPath *ex
 func (s *Server) yield() (batch int) {
 	before := s.limiter.Repeats()
 	runtime.Gosched()
-	return int(min(max(s.limiter.Repeats()-before, leastBatch), largestBatch))
+	return s.batchAfter(s.limiter.Repeats() - before)
+}
+
+// batchAfter bounds a batch. Under TLS it never grows: a handshake holds its memory for many rounds, so large batches
+// would pile up and evict riders, who would come back with more handshakes.
+func (s *Server) batchAfter(repeats uint64) int {
+	if s.secure != nil {
+		return leastBatch
+	}
+	return int(min(max(repeats, leastBatch), largestBatch))
 }
 
 func (s *Server) begin(n pendingConn, fastPath *express.FastPath) {
