@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -21,7 +22,11 @@ func (anySeal) Verify(_, _ []byte) bool { return true }
 
 // ticked is a ledger, on a new disk, of so many ticks in one term. In term zero it records no tenure, as an early build did in any.
 func ticked(t *testing.T, progress Progress, term uint64, ticks object.Version) *Ledger {
-	r, err := replica.Open(t.TempDir(), progress, anySeal{}, slog.New(slog.DiscardHandler))
+	return tickedIn(t, t.TempDir(), progress, term, ticks)
+}
+
+func tickedIn(t *testing.T, dir string, progress Progress, term uint64, ticks object.Version) *Ledger {
+	r, err := replica.Open(dir, progress, anySeal{}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -72,4 +77,33 @@ func TestAFileWithNoTenureIsKeptIfItsCatalogueIsReplacedByAnotherWithNone(t *tes
 	progress := newProgress()
 	ticked(t, progress, 0, 10)
 	expect("after a lost ledger", ticked(t, progress, 0, 20), Foreign)
+}
+
+// The box gets no further than the renaming, which here fails and is then as good as done: it starts again with the other catalogue.
+func TestABoxWithNoTenureThatDiesAsItTakesASnapshotRemembersTheBreak(t *testing.T) {
+	for term, want := range map[uint64]catalog.Relation{0: catalog.Foreign, 1: catalog.Ours} {
+		progress := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "the only one"}
+		before := t.TempDir()
+		after := t.TempDir()
+		holder := tickedIn(t, before, progress, 0, 10)
+		snapshot, err := holder.catalog.BeginImport()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer snapshot.Discard()
+		other := tickedIn(t, after, Progress{}, term, 20)
+		mark, err := other.catalog.Export(snapshot.Add)
+		if err := errors.Join(err, other.replica.Close(), os.Remove(filepath.Join(before, replica.CatalogFile+".arriving"))); err != nil {
+			t.Fatal(err)
+		}
+		if holder.replica.Adopt(snapshot, mark.Position) == nil {
+			t.Fatal("the snapshot was taken")
+		}
+		if got := holder.replica.RelateSince(3); got != want {
+			t.Errorf("with a snapshot of term %d, the relation is %d", term, got)
+		}
+		if got := tickedIn(t, after, progress, term, 0).replica.RelateSince(3); term == 0 && got != want {
+			t.Errorf("after the restart it is %d", got)
+		}
+	}
 }

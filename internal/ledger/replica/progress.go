@@ -155,6 +155,14 @@ func (r *Replica) saveProgress() error {
 		return err
 	}
 	f.advance(r.Origin(), position, position)
+	return f.sync()
+}
+
+// sync makes the latest write durable.
+func (f *progressFile) sync() error {
+	if f.file == nil {
+		return nil
+	}
 	err := f.file.Sync()
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -84,7 +84,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	r.remembered = r.progress.read()
 	if r.Position() < r.Reached() {
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
-		r.noteBreak(r.Reached())
+		r.noteBreak(r.Reached(), cat.TenureOf)
 	}
 	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
 		r.progress.advance(r.Origin(), r.Position(), 0)
@@ -200,12 +200,14 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	if position <= r.Position() {
 		return nil
 	}
+	if r.noteBreak(position, snapshot.TenureOf) {
+		r.saveTrail() // first, since nothing would show the break after a crash
+	}
 	r.Lease.expectAfterSnapshot() // before any read can see it
 	if err := r.Catalog.Adopt(snapshot); err != nil {
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
-	r.noteBreak(position)
 	r.extendTrail()
 	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})

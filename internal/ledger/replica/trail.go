@@ -33,13 +33,23 @@ func (r *Replica) extendTrail() {
 	r.progress.setTrail(t)
 }
 
-// noteBreak is for a catalogue that was lost, or replaced by one with no tenure there. If the box's last place has none either, nothing
+// noteBreak is for a catalogue that was lost, or is about to be replaced by one with no tenure there. If the box's last place has none either, nothing
 // can ever show that it goes on in the same history. So it takes itself to have strayed, as far as a position.
-func (r *Replica) noteBreak(upTo object.Version) {
+func (r *Replica) noteBreak(upTo object.Version, tenureOf func(object.Version) catalog.Tenure) (noted bool) {
 	t := r.progress.readTrail()
-	if t.Last.Position > 0 && t.Last.Tenure == 0 && r.Catalog.TenureOf(t.Last.Position).ID == 0 {
+	if t.Last.Position > 0 && t.Last.Tenure == 0 && tenureOf(t.Last.Position).ID == 0 {
 		t.Strayed = max(t.Strayed, upTo)
 		r.progress.setTrail(t)
+		return true
+	}
+	return false
+}
+
+// saveTrail makes the trail durable.
+func (r *Replica) saveTrail() {
+	r.progress.write()
+	if err := r.progress.sync(); err != nil {
+		r.slog.Warn("can't record that this box may have gone over to another history", "err", err)
 	}
 }
 

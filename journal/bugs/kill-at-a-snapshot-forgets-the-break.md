@@ -1,0 +1,13 @@
+# kill-at-a-snapshot-forgets-the-break: a box with no tenure that died as it took a snapshot deleted what restored voters had lost
+
+**Found by** an independent check of the fix for [restore-in-mid-upgrade-deletes-files](restore-in-mid-upgrade-deletes-files.md).
+
+**Showed.** In that case, each holder was killed as soon as a snapshot had replaced its catalogue. All 40 acknowledged files were then deleted.
+
+**Cause.** The box noted that it had strayed only after the replacement. At the next start nothing showed that there had been one.
+
+**Fix.** It looks for the tenure in the snapshot itself, and syncs the note before the replacement.
+
+**Test.** `TestABoxWithNoTenureThatDiesAsItTakesASnapshotRemembersTheBreak` in `internal/ledger`, which fails without the fix.
+
+**Cost.** One sync, at a box with no tenure. The note stands if the replacement then fails, so more may be set aside. A box that can't write `progress` warns and goes on, and is as exposed as before.
