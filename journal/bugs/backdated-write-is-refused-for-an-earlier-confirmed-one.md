@@ -18,3 +18,5 @@ date can't say whether one that was confirmed within those 10 ms came before it 
 
 **Cost.** A later write could be replaced if the box received, committed and confirmed it within about 10 ms of the earlier one's bytes, and all that
 while didn't read those from an idle connection. That was not seen.
+
+**Attack.** An independent check saw the test fail without the fix. It read the change, and found nothing. It did not try this case on real boxes.

@@ -11,3 +11,5 @@
 **Test.** `TestDeletionsMakeNoFolder` in `internal/read/origin` fails without the fix. The case passes.
 
 **Cost.** Such a look goes through the deletions below the name, as the service's listing does.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It read the change, and found nothing.

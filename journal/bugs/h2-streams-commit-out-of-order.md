@@ -14,3 +14,7 @@ And only a connection's very first stream is dated by its accepting.
 
 **Cost.** A connection's uploads begin one after another, though they then run at once. This was not measured. The wait ends after 100 ms, so a box that starved for longer may still
 misorder them. After a stream that net/http refuses itself, each upload waits those 100 ms until the connection is idle.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass. With Go's client and 32 to 500 uploads at once, small and large, all of about 8,000 were confirmed, and no slower than before.
+It found that the fix stalls a connection (unbegun-stream-stalls-a-connections-uploads). After one stream that net/http refused, 120 uploads a second became 10. When half of 250 workers gave up for a second,
+the slowest of the others took two or three times as long as before, and in one run of ten 134 had no answer in 40 s.

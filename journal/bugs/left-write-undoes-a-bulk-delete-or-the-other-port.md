@@ -21,3 +21,7 @@ On real boxes none of 24 is undone.
 
 **Cost.** Each key of a `DeleteObjects` waits as a `DeleteObject` does, and so does a release for its busy names, and a playlist waits up to 5 s for the keys in its folder.
 One whose client has left deletes a key's versions one at a time. The ports share the memory of the last 16,384 commits.
+
+**Attack.** An independent check saw the case pass, and an unanswered write undo a deploy 4 times of 4 before the fix and never after. For 35 s one real box took 25 deploys, 9 rollbacks, 142 `DeleteObjects`,
+1,520 awaited writes at both ports and 649 unanswered ones, all of the same names, beside `aws s3 sync --delete` and ffmpeg. Nothing that was awaited was refused, and no write took over 2 s.
+It found that a deploy whose client has left, and whose last byte is late, still undoes a later write or deploy that has been confirmed (left-deploy-undoes-a-later-write).

@@ -20,3 +20,7 @@ to wait for a commit. `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterO
 
 **Cost.** Up to two more system calls for each write. One whose client has left is also refused if it was in truth the later, but came within about 20 ms
 of a write of its name and token that is then confirmed, or on a connection that had been accepted before that.
+
+**Attack.** An independent check saw the tests fail without the fix, and the case pass. On real boxes a 5 s upload on such a connection was kept 3 times of 3, and never before the fix.
+One of 24 s gets 503 for the earlier write, as it did before (slow-upload-on-an-early-connection-is-refused). The second set of random scenarios excuses that, and without the excuse fails at seed 587.
+The fault is the box's, and not the test's. The excuse doesn't touch the first set, and both pass 8,000 seeds.

@@ -11,3 +11,6 @@
 **Test.** `TestTheBoxesOwnTheirNamesAndNoDomainAboveThem` in `internal/frontend/steer` fails without the fix. The case passes.
 
 **Cost.** A client that starts at the boxes' domain with no leader in reach has only DNS to fail over by, for a minute.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. The changed test of `Owns` allows less than the old one. By reading, `Discover` now reports no error
+when it has learned nothing from a stale list, so its caller can't tell that it should ask again. The client's test was turned round to expect that, and still asks that nothing is learned.

@@ -12,3 +12,5 @@
 
 **Cost.** A TLS 1.3 client that doesn't offer HTTP/2 can't resume a session. That costs it no round trip, but the certificate's bytes and a signature for each
 connection. This was not measured.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It read the change, and found nothing.
