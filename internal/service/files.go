@@ -67,6 +67,9 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	}
 	answer, err := f.read(ctx, name, q)
 	if err == nil {
+		if q.Op != guest.Read {
+			f.noteFolders(string(name), object.Version(answer.Version))
+		}
 		return answer
 	}
 	refusal := object.AsRefusal(err)
@@ -106,10 +109,24 @@ func (f *files) isAFolder(name object.Name) bool {
 	if !f.list(prefix, 1).Dir {
 		return false
 	}
-	if deletion := f.services.Catalog.List(string(name), "", 1); len(deletion) > 0 && deletion[0].Name == name {
-		f.noteRecord(&object.Record{Name: session.Subfolder(prefix), Version: f.newest}) // only then could a box that is cut off say that it is missing
-	}
+	f.noteFolders(prefix, f.newest)
 	return true
+}
+
+// noteFolders has the client remember the folders on a path, which a version below them shows to exist.
+// It passes over those whose name was never a file's, since a box that is cut off can't say that they are missing.
+func (f *files) noteFolders(path string, version object.Version) {
+	for end := strings.IndexByte(path, '/') + 1; end < len(path); end++ {
+		if path[end] == '/' && f.hasRecord(object.Name(path[:end])) {
+			f.noteRecord(&object.Record{Name: session.Subfolder(path[:end+1]), Version: version})
+		}
+	}
+}
+
+// hasRecord reports whether the box knows of an object with a name, or of its deletion.
+func (f *files) hasRecord(name object.Name) bool {
+	first := f.services.Catalog.List(string(name), "", 1)
+	return len(first) > 0 && first[0].Name == name
 }
 
 // isOnlyAFolder reports whether there are objects below a name, and neither the box nor the client knows of one that hides them.
@@ -120,11 +137,7 @@ func (f *files) isOnlyAFolder(name object.Name) bool {
 	if bounds.MinVersion != 0 {
 		return false
 	}
-	first := f.services.Catalog.List(string(name), "", 1)
-	if len(first) > 0 && first[0].Name == name {
-		return false
-	}
-	return f.list(string(name)+"/", 1).Dir
+	return !f.hasRecord(name) && f.isAFolder(name)
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {

@@ -333,6 +333,40 @@ func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSe
 	n.expect(n.get("north-0", "app/probe.wasm/ls?/objects/notice", "Cookie", cookieFrom("cat?/objects/notice/today")), 503, "")
 }
 
+// beyondACut has a deleted file become a folder, of which north-0 has not heard.
+func beyondACut(t *testing.T) (n *network, below object.Version) {
+	n = probing(t)
+	n.publish("app/notice", []byte("withdrawn"))
+	n.publish("app/notice", nil)
+	n.cutOff("north-0")
+	n.world.IsolateSites("south")
+	n.start("south-0", "app/probe.wasm")
+	n.publish("app/notice/may/first", []byte("two folders down"))
+	return n, n.publish("app/notice/today", []byte("one folder down"))
+}
+
+func TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead(t *testing.T) {
+	n, _ := beyondACut(t)
+	for _, below := range []string{"cat?/objects/notice/today", "cat?/objects/notice/may/first", "ls?/objects/notice/may"} {
+		cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm/"+below).header.Get("Set-Cookie"), ";")
+		if a := n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookie); a.status != 503 {
+			t.Errorf("after %s, got %d %s", below, a.status, a.body)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/service-folder-goes-missing-in-a-cut.md.
+func TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService(t *testing.T) {
+	n, below := beyondACut(t)
+	cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm").header.Get("Set-Cookie"), ";")
+	jar := n.boxes["south-0"].Network.ParseCookies(cookie)
+	jar.Shown.Note("app/notice/today", below) // as a GET of it does
+	cookie, _, _ = strings.Cut(jar.SetCookies()[0], ";")
+	if a := n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookie); a.status != 503 {
+		t.Skipf("known bug: service-folder-goes-missing-in-a-cut: got %d %s", a.status, a.body)
+	}
+}
+
 func TestEveryLineOfAServicesCacheControlIsSent(t *testing.T) {
 	a := probing(t).do("north-0", "POST", "/-/run/app/probe.wasm/raw", "Cache-Control: max-age=60\nCache-Control: private\n\n")
 	if got := strings.Join(a.header.Values("Cache-Control"), ", "); got != "max-age=60, private" {

@@ -10,7 +10,7 @@
 
 **Test.** `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSeen` in `internal/service`, which fails without the fix.
 
-**Cost.** A deleted file's name may have become a folder beyond the cut. For a client that has only read files below it, opening that name as a file then gives "no such file", marked stale, where it was refused.
+**Cost.** A deleted file's name may have become a folder beyond the cut. For a client that has read files below it, but [through no service](service-folder-goes-missing-in-a-cut.md), opening that name as a file then gives "no such file" where it was refused.
 
 **Attack.** An independent check saw the test fail without the fix. On real boxes, a client whose service had opened a new folder was refused it by a cut-off box, whether its name had been a deleted file, an emptied folder or nothing.
 One that had only read a file below a deleted file's name, or listed a folder below it, was told that it was missing, and in the cut's first seconds with no mark (`service-folder-goes-missing-in-a-cut`).
