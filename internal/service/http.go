@@ -76,7 +76,6 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
 	jar.SentBy(r.UserAgent())
-	jar.CameBy(w)
 	if jar.IsCutShort() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
 		s.setCookies(w, name, &jar)
 		return session.ErrCutShort
@@ -180,10 +179,14 @@ func idempotent(method string) bool {
 
 func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
+	isPrivate := r.Private || s.Gate.IsPrivate(c.Name.Bucket())
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
 		jar.Shown = cmp.Or(r.Shown, r.Seen)
+		if !isPrivate && r.Shown != "" { // Seen has other buckets' names too
+			jar.CameBy(w)
+		}
 		s.setCookies(w, c.Name, jar)
 	}
 	if r.Stale {
@@ -196,7 +199,7 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 	if err != nil {
 		return err
 	}
-	if r.Private || s.Gate.IsPrivate(c.Name.Bucket()) {
+	if isPrivate {
 		private.Uncacheable(response.header)
 	}
 	response.keepUnder(runPrefix+string(c.Name), pathInfo)

@@ -125,7 +125,6 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	l.cookies = from.Joined("Cookie", ";")
 	l.jar = a.network.ParseCookies(l.cookies)
 	l.jar.SentBy(from.First("User-Agent"))
-	l.jar.CameBy(w)
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
@@ -134,6 +133,9 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 
 	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
 	isPrivate := l.settings.Private || l.answer.Private
+	if !isPrivate {
+		l.jar.CameBy(w)
+	}
 	if l.settings.Rules != nil {
 		a.headers = fe.headersOf(a, isPrivate)
 		if err == nil && a.namesBucket {
