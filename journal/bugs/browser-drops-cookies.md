@@ -12,6 +12,7 @@ A first try merged only for requests with the same cookies, and failed in Chromi
 Now a request continues a burst if it is a browser's, and has the newest cookie of the one before, and most of the others.
 
 **Open.** It still shows if the answers are spread over ten connections or more, as by a proxy that keeps none open, or over as many boxes, or if the client had no cookie when the burst began, and so may keep none.
+It also shows if [four other browsers or more](busy-proxy-undoes-the-cookie-merge.md) use a proxy's connection between two of its requests, and for [a private bucket's names](shared-connection-tells-of-a-private-name.md), which no connection merges.
 For answers that know nothing of each other, no fix keeps both the third promise and the fourth. Of 300, some must share a cookie or lose theirs. A shared cookie is
 safe in any order only if each answer's value covers the others' names, which it doesn't know. So it would have to hold back every name, at the box's present position, and a cut-off box
 would refuse that client everything. Such an answer can't tell a burst from one request, so that would be every client's lot.
@@ -19,9 +20,9 @@ would refuse that client everything. Such an answer can't tell a burst from one 
 A release's names count as one, so a deployed site doesn't have it. Nor does a browser that still has the object, and revalidates it.
 
 **Test.** `TestABurstOverAFewConnectionsNeverHasMoreCookiesThanABrowserKeeps` and `TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers` in `internal/auth/session`, which fail without the fix, and the two after them.
-Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which each request has its own connection, is expected to fail.
+Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which each request has its own connection, is expected to fail, as is `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany`.
 
-**Cost.** Up to 2 KB for a connection. Browsers that share one through a proxy, and have much the same cookies, may be held to each other's versions, and so be refused those names by a box that is cut off.
+**Cost.** Up to 8 KB for a connection. Browsers that share one through a proxy, and have much the same cookies, may be held to each other's versions, and so be refused those names by a box that is cut off.
 
 **Attack.** An independent check saw both tests fail with the merge turned off. On real boxes, Chromium did not go backwards after a burst of 400 directly (2 runs), over HTTP/2 (3), or through a quiet nginx (2).
 It still did, in 2 runs of 2, when nginx's few connections also carried another browser's requests (`busy-proxy-undoes-the-cookie-merge`). With its default limit of 8 KB, nginx refused the request after the burst, which was over that before the fix too.

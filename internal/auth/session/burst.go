@@ -15,10 +15,19 @@ const browserAgent = "Mozilla/"
 // comparedParts, the newest of a request, tell one client from another. It bounds the work and the memory.
 const comparedParts = 2 * groupParts
 
-// A Burst is the parts that one connection has been given for what looks like one client.
-// The zero value has had none. Clients that share a connection through a proxy, and look alike, may be given each other's. That can only raise a position.
+// keptClients is how many a connection remembers, for a proxy that mixes their requests. Each takes up to 2 KB.
+const keptClients = 4
+
+// A Burst is the parts that one connection has lately been given. The zero value has had none.
+// Clients that share a connection through a proxy, and look alike, may be given each other's. That can only raise a position.
 type Burst struct {
 	mu sync.Mutex
+	// clients ends with the one that was last heard from.
+	clients []*earned
+}
+
+// earned is the parts that were given for what looks like one client.
+type earned struct {
 	// sent has hashes of the names of the last request's parts, oldest first.
 	sent  []uint32
 	names []string
@@ -29,7 +38,7 @@ type Burst struct {
 // A Connection is whatever a request was answered through, if it remembers the earlier ones.
 type Connection interface{ Burst() *Burst }
 
-// CameBy takes the request's http.ResponseWriter.
+// CameBy takes the request's http.ResponseWriter. What is shown may then reach another client's cookies, so it must not be private.
 func (j *Jar) CameBy(w any) {
 	if connection, ok := w.(Connection); ok {
 		j.burst = connection.Burst()
@@ -51,44 +60,65 @@ func (j *Jar) setNews(news Versions) (header string, ends []string) {
 
 // addToBurst notes a part. If that completes a group, it gives the union that is to be set in its place, and the names to end.
 func (j *Jar) addToBurst(p part) (covers Versions, ends []string) {
-	b := j.burst
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	isSameClient := b.follow(j.parts)
-	isKeepingUp := len(b.names) == 1 && slices.ContainsFunc(j.parts, func(sent part) bool { return sent.name == b.names[0] })
-	if !isSameClient || isKeepingUp || j.hasLostAnyOf(b.covers) {
-		b.names = append(b.names[:0], p.name)
-		b.covers = p.value
+	j.burst.mu.Lock()
+	defer j.burst.mu.Unlock()
+	e := j.burst.follow(j.parts)
+	isKeepingUp := len(e.names) == 1 && slices.ContainsFunc(j.parts, func(sent part) bool { return sent.name == e.names[0] })
+	if len(e.names) == 0 || isKeepingUp || j.hasLostAnyOf(e.covers) {
+		e.names = append(e.names[:0], p.name)
+		e.covers = p.value
 		return "", nil
 	}
-	b.covers = union(b.covers, p.value).withMarks(j.marksFor(0, b.covers, p.value))
-	if len(b.names) < groupParts {
-		if !slices.Contains(b.names, p.name) {
-			b.names = append(b.names, p.name)
+	e.covers = union(e.covers, p.value).withMarks(j.marksFor(0, e.covers, p.value))
+	if len(e.names) < groupParts {
+		if !slices.Contains(e.names, p.name) {
+			e.names = append(e.names, p.name)
 		}
 		return "", nil
 	}
-	name := j.nameOf(b.covers)
-	ends = slices.DeleteFunc(b.names, func(other string) bool { return other == name })
-	b.names = []string{name}
-	return b.covers, ends
+	name := j.nameOf(e.covers)
+	ends = slices.DeleteFunc(e.names, func(other string) bool { return other == name })
+	e.names = []string{name}
+	return e.covers, ends
 }
 
-// follow notes a request's parts, and reports whether it has the newest of the last request's, and most of the others.
-// Clients that read one live name often have the same newest part, and no more in common.
-func (b *Burst) follow(parts []part) (isSameClient bool) {
-	before := b.sent
-	b.sent = make([]uint32, 0, min(len(parts), comparedParts))
-	for _, p := range parts[len(parts)-cap(b.sent):] {
-		b.sent = append(b.sent, uint32(fnv(p.name)))
+// follow notes a request's parts, and gives what its client has earned. A new client takes the place of the one that has been quiet longest.
+func (b *Burst) follow(parts []part) *earned {
+	parts = parts[max(0, len(parts)-comparedParts):]
+	sent := make([]uint32, len(parts))
+	for i, p := range parts {
+		sent[i] = uint32(fnv(p.name))
 	}
+	found := b.take(sent)
+	found.sent = sent
+	b.clients = append(b.clients, found)
+	return found
+}
+
+// take removes and gives the latest client that a request continues, or makes room for a new one.
+func (b *Burst) take(sent []uint32) *earned {
+	for i, e := range slices.Backward(b.clients) {
+		if e.isContinuedBy(sent) {
+			b.clients = slices.Delete(b.clients, i, i+1)
+			return e
+		}
+	}
+	if len(b.clients) == keptClients {
+		b.clients = slices.Delete(b.clients, 0, 1)
+	}
+	return new(earned)
+}
+
+// isContinuedBy reports whether a request has the newest of the last request's parts, and most of the others.
+// Clients that read one live name often have the same newest part, and no more in common.
+func (e *earned) isContinuedBy(sent []uint32) bool {
 	shared := 0
-	for _, name := range before {
-		if slices.Contains(b.sent, name) {
+	for _, name := range e.sent {
+		if slices.Contains(sent, name) {
 			shared++
 		}
 	}
-	return 2*shared > len(before) && slices.Contains(b.sent, before[len(before)-1])
+	return 2*shared > len(e.sent) && slices.Contains(sent, e.sent[len(e.sent)-1])
 }
 
 // hasLostAnyOf reports whether the box's ledger has become another since it made a value, so that no later position may cover that.

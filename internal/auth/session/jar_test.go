@@ -344,6 +344,41 @@ func TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers(t *testing.T) {
 	}
 }
 
+// mostCookiesAmid gives the most cookies that a burst leaves with a browser, when so many others use each connection between its requests.
+func mostCookiesAmid(others int) (most int) {
+	proxy := make([]connection, 1)
+	c := &client{connections: proxy}
+	flying := c.burst(0)
+	for i := range 300 {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+		for other := range others {
+			stranger := &client{connections: proxy}
+			stranger.ask("b/live", object.Version(2+i*others+other))()
+			stranger.ask("b/logo", 1)()
+		}
+	}
+	for _, arrive := range flying {
+		arrive()
+		most = max(most, len(c.cookies))
+	}
+	return most
+}
+
+func TestNorDoesOneThatSharesItsConnectionWithAFewOtherBrowsers(t *testing.T) {
+	for _, others := range []int{1, 3} {
+		if most := mostCookiesAmid(others); most > 150 {
+			t.Errorf("amid %d others, it has %d cookies", others, most)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/browser-drops-cookies.md.
+func TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany(t *testing.T) {
+	if most := mostCookiesAmid(10); most > 150 {
+		t.Skipf("known bug: browser-drops-cookies: it has %d cookies", most)
+	}
+}
+
 func TestABurstForgetsNothingWhicheverOfItsAnswersComeInWhateverOrder(t *testing.T) {
 	for seed := range uint64(10) {
 		c := &client{connections: make([]connection, 2)}
