@@ -12,9 +12,11 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
-| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
+| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany`, `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
+| [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst | in part |  |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
 | [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
@@ -47,6 +49,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part |  |
+| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
@@ -175,7 +178,6 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
-| [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect |
 | [cure-keeps-the-other-sides-redirects](cure-keeps-the-other-sides-redirects.md) | after the cure for two ledgers, boxes went on applying the given-up side's rules |
 | [cure-keeps-the-other-sides-validators](cure-keeps-the-other-sides-validators.md) | after the cure for two ledgers, an origin was asked about one name with another's validator |
 | [cure-serves-the-other-sides-bytes](cure-serves-the-other-sides-bytes.md) | after two ledgers were made one, boxes served the other side's bytes under this side's numbers |
@@ -231,7 +233,9 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [js-second-redirected-read-needs-cors](js-second-redirected-read-needs-cors.md) | from another origin, the JavaScript client's second read of a redirected path failed |
+| [kill-at-a-snapshot-forgets-the-break](kill-at-a-snapshot-forgets-the-break.md) | a box with no tenure that died as it took a snapshot deleted what restored voters had lost |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
+| [large-batch-evicts-tls-riders](large-batch-evicts-tls-riders.md) | under TLS a starved box began more newcomers than it had room for, and evicted honest riders |
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
 | [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
 | [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
@@ -279,6 +283,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
 | [read-only-disks-stop-publishing](read-only-disks-stop-publishing.md) | publishes were refused though three sound boxes had room |
 | [recover-look-changes-the-format](recover-look-changes-the-format.md) | `tidewater recover` without `--force` relabelled an older release's disk |
+| [recovery-fills-the-disks-of-a-stream](recovery-fills-the-disks-of-a-stream.md) | after a recovery a stream's expired segments were set aside, and publishes were refused |
 | [recovery-gives-a-number-twice](recovery-gives-a-number-twice.md) | a recovery on a deposed leader gave acknowledged numbers to other bytes |
 | [recovery-keeps-running-a-given-up-service](recovery-keeps-running-a-given-up-service.md) | a box went on running a version of a service that its ledger no longer had |
 | [recovery-leaves-a-floor-shut](recovery-leaves-a-floor-shut.md) | a box whose drain a recovery gave up took no copies, and looked healthy |
@@ -344,6 +349,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
+| [shared-connection-tells-of-a-private-name](shared-connection-tells-of-a-private-name.md) | a browser's cookie could be given the hash and version of a private name that another had read |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
 | [site-at-the-boxes-domain-learns-boxes](site-at-the-boxes-domain-learns-boxes.md) | a site whose new host name was just above the boxes' names still lost its clients to another bucket |
