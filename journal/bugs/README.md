@@ -13,7 +13,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany`, `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst | in part |  |
+| [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst | in part | `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
@@ -48,7 +48,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
-| [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part |  |
+| [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
