@@ -14,3 +14,9 @@ The ledger's rules are unchanged, and a claim has no say in where that copy goes
 
 **Cost.** One more move of each such version that is in demand, and one more time to earn it: up to 30 minutes in all with the usual `--idle-after`.
 While a version has four live names and the rover's is the newest, a claim goes to the others too.
+
+**Attack.** An independent check had demand draw 17 such versions on real boxes, while the other boxes were killed or paused in turn. All were drawn, the last after 96 s. None was seen on fewer than three disks,
+none was copied more than three times, and all came to rest on three when the rover returned. The first two tests fail without their rules, and all three passed 30 runs with the race detector.
+No thief was tried on real boxes. The thief's test asserts lineages, because a first form of it failed now and then. A form that counts honest copies after a further death was tried, and failed in 25 runs of 112:
+in 16 the second stolen box was first in the version's lot, and in 9 no honest stand-in was made, as when the stolen box is the repair's own choice. That is [holder-sponsors-accomplices](holder-sponsors-accomplices.md), and it shows on the earlier build, where nobody makes way.
+It also showed *false-consent-churns-a-stand-in*, on both builds and only in the simulated network: if that box's consent is false, the honest stand-in is copied and deleted every 13 s.

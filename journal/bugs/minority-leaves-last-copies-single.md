@@ -12,3 +12,5 @@
 
 **Cost.** In a cut of over three hours, second copies may push out the small side's demand copies, until the heal. A holder that restarts begins the three hours again.
 A request for a copy has one more field. An earlier build passes over it, and stops at half full as before.
+
+**Attack.** An independent check read the change and found no fault. It did not wait three hours on real boxes. The test fails without the fix, and passed 30 runs with the race detector.

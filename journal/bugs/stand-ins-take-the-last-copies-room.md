@@ -15,3 +15,6 @@ holders with little to repair had filled a disk to 98%. A repair that fills the 
 **Test.** `TestThirdCopiesLeaveRoomForLastOnes` in `internal/custody/repair` fails without the fix, and with 96%.
 
 **Cost.** The earlier bug is open again for a dead box that held much. Third copies may still take about 1% of the disks from the reserve: they took four places in that second run. And it can run out, as it always could: a last copy never displaces another version's third.
+
+**Attack.** An independent check killed two of seven nearly full real boxes, 110 s apart, after one other's disk had been enlarged. With that at 500 MB, third copies stopped at 92%, and all 27 last copies had a second within 45 s.
+With it at 8,000 MB, third copies took four disks of 50 MB to 96% or more, since an asker measures its backlog against its own disk. No version was left on one box in that run. The test fails without the fix, and passed 30 runs with the race detector.

@@ -20,3 +20,8 @@ On real boxes the 64 clips then took 448 s and 109 MB, and the 20 took 228 and 2
 
 **Cost.** A refill from a thin source still carries 40 to 70% more than it needs to. Where the recipient is the slow one, the copies that were under way go to a stand-in one after another, and no longer together.
 One that gets no turn waits for eight minutes, and 40 s for each MB, and is otherwise left alone by its holder meanwhile.
+
+**Attack.** An independent check found that the fix caused a new bug, *last-copies-queue-behind-a-thin-site*. On real boxes, two of the three holders of 30 clips died, and the first two stand-ins shared a downlink of 400 kbit/s.
+Before the fix every clip had a second copy after 111 and 110 s. With it that took 431 s, and over 480 s: each version in turn keeps the one place while it waits for the second slow box.
+With one holder dead, 8 were short after 270 s in one run of three. With one slow stand-in the repair took 70 s, and 77 s when the recipients ran the earlier build. The thin source itself was not run again.
+The first test fails without the fix, and both passed 30 runs with the race detector.
