@@ -11,3 +11,6 @@
 **Test.** `TestABoxWithNoTenureThatDiesAsItTakesASnapshotRemembersTheBreak` in `internal/ledger`, which fails without the fix.
 
 **Cost.** One sync, at a box with no tenure. The note stands if the replacement then fails, so more may be set aside. A box that can't write `progress` warns and goes on, and is as exposed as before.
+
+**Attack.** An independent check killed four real holders just after the replacement, with and without a slow sync, and in a third run just before it. Each time all 40 files were set aside. The build before, killed just after, deleted all 40.
+The test fails with the fix undone, and with only the saving of the note removed. The older test only had a function split in two. No power was cut, so the sync itself was only read. Nothing was found.

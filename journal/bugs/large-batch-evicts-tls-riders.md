@@ -23,3 +23,6 @@ The third was not kept, because newcomers fared no better than with 16.
 
 **Cost.** The older bug is open again under TLS. Newcomers waited about 5 s in two of the three runs, and in the third 4,050 of 6,504 gave up after 8 s. With 1,000 riders, 4,557 of 6,229 did.
 That is the lesser harm: with 1,000 riders and large batches, 5,290 of 7,358 failed too, and the kept connections had 3,905 reads and 1,796 breaks, against 45,450 and none.
+
+**Attack.** An independent check reran the case once each with 500 and 1,000 riders under TLS, and with 500 in plain HTTP. Nobody was evicted. The test fails with the fix undone.
+The cost is as stated, and falls on publishers too: with 1,000 riders under TLS, all 6 publishes on new connections gave up after 8 s.
