@@ -10,10 +10,13 @@
 **Fix.** A stream is held back until those before it have reached their handlers, where they are dated, if it or the one before has a body.
 And only a connection's very first stream is dated by its accepting.
 
+**Open.** The wait is bounded for each connection, since without that it [stalled ordinary clients](unbegun-stream-stalls-a-connections-uploads.md). So uploads that come together
+may still be misordered on a box that starves, on a connection with more streams than net/http runs at once, or after a stream that reached no handler.
+An exact order needs net/http to tell a handler its stream's number. `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` in `internal/httpd/express` shows it.
+
 **Test.** `TestUploadsThatComeTogetherAreDatedInTheOrderOfTheirStreams` in `internal/httpd/server`. On real boxes none of 40 is misordered.
 
-**Cost.** A connection's uploads begin one after another, though they then run at once. This was not measured. The wait ends after 100 ms, so a box that starved for longer may still
-misorder them. After a stream that net/http refuses itself, each upload waits those 100 ms until the connection is idle.
+**Cost.** A connection's uploads begin one after another, though they then run at once. This was not measured.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass. With Go's client and 32 to 500 uploads at once, small and large, all of about 8,000 were confirmed, and no slower than before.
 It found that the fix stalls a connection (unbegun-stream-stalls-a-connections-uploads). After one stream that net/http refused, 120 uploads a second became 10. When half of 250 workers gave up for a second,

@@ -24,8 +24,11 @@ const (
 	unclaimedBytes = 80 << 10
 	// packedCost is about the most that it makes of each further byte. It gives each name in a Trailer line a place in a map.
 	packedCost = 32
-	// claimPatience is how long a stream is held back for those before it. One that net/http refuses itself reaches no handler.
-	claimPatience = 100 * time.Millisecond
+	// claimPatience is how long a connection's streams may be held back, all together, for those before them. That stops all
+	// its frames, and may be in vain: a stream that net/http refuses itself, or that is reset in its queue, reaches no handler.
+	claimPatience = 250 * time.Millisecond
+	// patienceRegainedIn is how long it takes to earn that again. So a connection waits for a twentieth of its time at most.
+	patienceRegainedIn = 20 * claimPatience
 )
 
 var errNoPreface = errors.New("the client chose HTTP/2, and speaks something else")
@@ -122,12 +125,18 @@ type unclaimedStreams struct {
 	packed int
 	// none is closed when there next are none. It is made only if somebody waits for that.
 	none chan struct{}
+	// restedAt is when the connection will have all its patience again. Only its reader uses this.
+	restedAt time.Time
 }
 
-// awaitNone returns once every stream has reached a handler, or after claimPatience. Only the connection's reader calls it.
+// awaitNone returns once every stream has reached a handler, or the connection's patience is spent. Only the connection's reader calls it.
 func (u *unclaimedStreams) awaitNone() {
+	const restPerWait = patienceRegainedIn / claimPatience
+	begun := time.Now()
+	restOwed := max(u.restedAt.Sub(begun), 0)
+	patience := claimPatience - restOwed/restPerWait
 	u.mu.Lock()
-	if u.streams == 0 {
+	if u.streams == 0 || patience <= 0 {
 		u.mu.Unlock()
 		return
 	}
@@ -136,8 +145,9 @@ func (u *unclaimedStreams) awaitNone() {
 	u.mu.Unlock()
 	select {
 	case <-none:
-	case <-time.After(claimPatience):
+	case <-time.After(patience):
 	}
+	u.restedAt = time.Now().Add(restOwed + time.Since(begun)*restPerWait)
 }
 
 func (u *unclaimedStreams) count() int {
