@@ -22,5 +22,5 @@ to wait for a commit. `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterO
 of a write of its name and token that is then confirmed, or on a connection that had been accepted before that.
 
 **Attack.** An independent check saw the tests fail without the fix, and the case pass. On real boxes a 5 s upload on such a connection was kept 3 times of 3, and never before the fix.
-One of 24 s gets 503 for the earlier write, as it did before (slow-upload-on-an-early-connection-is-refused). The second set of random scenarios excuses that, and without the excuse fails at seed 587.
-The fault is the box's, and not the test's. The excuse doesn't touch the first set, and both pass 8,000 seeds.
+One of 24 s gets 503 for the earlier write, as it did before (slow-upload-on-an-early-connection-is-refused). The second set of random scenarios excused that, and without the excuse failed at seed 587.
+The fault was the box's, and not the test's. It [has been mended](slow-upload-on-an-early-connection-is-refused.md), and the excuse is gone.

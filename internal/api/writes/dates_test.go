@@ -231,3 +231,19 @@ func TestAWriteThatIsAcceptedAMomentLateDoesNotUndoAConfirmedOneOnAKeptConnectio
 		p.expect(t, 1)
 	})
 }
+
+func TestASlowUploadOnAConnectionThatWasOpenedEarlyIsNotRefusedForOneSentBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(roomyBytes)
+		early := newConnection()
+		time.Sleep(time.Second)
+		p.come(closedConnection(), p.write(0))
+		time.Sleep(leastGap)
+		early.speak(false)
+		p.come(early, p.handler(encoder, "b/k", short, false, func(turn *Turn) {
+			time.Sleep(2 * patience)
+			p.publish("b/k", 1)(turn)
+		}))
+		p.expect(t, 0, 1)
+	})
+}

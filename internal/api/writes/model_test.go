@@ -50,7 +50,6 @@ type modelWrite struct {
 	readTime, saveTime, commitTime time.Duration
 	fails                          bool // at its commit
 	isNamedInBody                  bool // as in S3's DeleteObjects
-	isFromPool                     bool
 
 	took        time.Duration
 	isCommitted bool
@@ -167,7 +166,6 @@ func (s *scenario) connect() {
 			handlers = append(handlers, download(oneOf(s, s.someTime(), s.someTime(), endless)))
 		}
 		w := s.newWrite(token, m)
-		w.isFromPool = isFromPool
 		handlers = append(handlers, s.handlerOf(w, c))
 	}
 	s.writing.Go(func() { c.handle(handlers...) })
@@ -256,8 +254,7 @@ func (s *scenario) checkNoneIsRefusedForNothing(t *testing.T) {
 	}
 	for _, w := range s.writes {
 		mustCommit := !w.fails && (s.isCalm || last[w.name] == w)
-		mayBeOvertaken := w.isFromPool && w.readTime+w.saveTime+segmentPatience >= patience // and its client hears so
-		if mustCommit && !mayBeOvertaken && !w.isCommitted {
+		if mustCommit && !w.isCommitted {
 			t.Errorf("%v had no effect", w)
 		}
 	}

@@ -45,7 +45,7 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 		case !isOwedOrder && !mayBeOwedOrder:
 		case !isOwedOrder && mayFollowToGate:
 			atGate++
-		case hasStalled && isToCommit && isOwedOrder:
+		case hasStalled && isToCommit && isOwedOrder && !earlier.mayBeAwaitedSuccessorLocked(t, lookedAfter):
 			earlier.becomeLocked(ended)
 		case hasStalled: // it may yet finish, and t may not
 		case ahead == 0 || earlier.state == unread || earlier.state == reserved:
@@ -55,6 +55,11 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 		}
 	}
 	return nil
+}
+
+// mayBeAwaitedSuccessorLocked reports whether t, whose client is waiting, may stand before another only because its connection was opened early.
+func (t *Turn) mayBeAwaitedSuccessorLocked(other *Turn, lookedAfter time.Time) bool {
+	return t.wasOpenedEarly && !t.hasLeftLocked(lookedAfter) && t.mayBeLaterThan(other, true)
 }
 
 // mayFollowUnseenLocked reports whether t's client may have sent all of an earlier write that was parked, and left. One that was parked only
