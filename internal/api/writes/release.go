@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
 // CommitAll runs a commit that changes many names at once, in its turn among the open writes of each.
 // Only names that have any take a place, or one release would push all else out of the memory of commits.
+// So a release can't tell whether it is outdated, and is refused if its client has left.
 func (q *Queue) CommitAll(client context.Context, names []object.Name, token string, commit func() error) error {
 	var turns []*Turn
 	for _, name := range q.busyAmong(names) {
@@ -21,6 +23,9 @@ func (q *Queue) CommitAll(client context.Context, names []object.Name, token str
 		if err := turn.Await(); err != nil {
 			return err
 		}
+	}
+	if err := api.CheckAwaited(client); err != nil {
+		return err
 	}
 	if err := commit(); err != nil {
 		return err

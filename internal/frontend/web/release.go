@@ -78,9 +78,9 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	switch {
 	case err != nil || done.Release != 0:
 	case kind == "rollback":
-		done.Release, err = fe.rollBack(ctx, grant, bucket, request)
+		done.Release, err = fe.rollBack(ctx, r.Context(), grant, bucket, request)
 	default:
-		done, err = fe.deploy(ctx, grant, bucket, offered, request)
+		done, err = fe.deploy(ctx, r.Context(), grant, bucket, offered, request)
 	}
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func readManifest(body io.Reader) (offered manifest, err error) {
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.
-func (fe *Frontend) deploy(ctx context.Context, grant access.Grant, bucket string, offered manifest, request string) (done deployment, err error) {
+func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, bucket string, offered manifest, request string) (done deployment, err error) {
 	files := offered.Files
 	err = checkFiles(bucket, files)
 	if err != nil {
@@ -147,7 +147,7 @@ func (fe *Frontend) deploy(ctx context.Context, grant access.Grant, bucket strin
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.inTurn(ctx, grant, names, func() (object.Version, error) {
+		done.Release, err = fe.inTurn(client, grant, names, func() (object.Version, error) {
 			return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
 		})
 	}
@@ -155,8 +155,9 @@ func (fe *Frontend) deploy(ctx context.Context, grant access.Grant, bucket strin
 }
 
 // inTurn commits a release of some names, so that no open write whose client has left lands on top of it.
-func (fe *Frontend) inTurn(ctx context.Context, grant access.Grant, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
-	err = fe.cfg.Writes.CommitAll(ctx, names, grant.ID, func() (err error) {
+// client is the request's own context, which ends when its client leaves.
+func (fe *Frontend) inTurn(client context.Context, grant access.Grant, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
+	err = fe.cfg.Writes.CommitAll(client, names, grant.ID, func() (err error) {
 		if err := fe.cfg.Keyring.Recheck(grant); err != nil {
 			return err
 		}

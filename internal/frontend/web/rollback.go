@@ -22,7 +22,7 @@ const (
 
 // rollBack deploys the earlier release again, and so is held to the floor as a deploy is. But it is wanted most when other
 // things are failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
-func (fe *Frontend) rollBack(ctx context.Context, grant access.Grant, bucket, request string) (object.Version, error) {
+func (fe *Frontend) rollBack(ctx, client context.Context, grant access.Grant, bucket, request string) (object.Version, error) {
 	release, err := fe.cfg.Releaser.Earlier(bucket)
 	if err != nil {
 		return 0, err
@@ -55,7 +55,7 @@ func (fe *Frontend) rollBack(ctx context.Context, grant access.Grant, bucket, re
 	if err := restaging.Wait(); err != nil {
 		return 0, err
 	}
-	return fe.inTurn(ctx, grant, names, func() (object.Version, error) {
+	return fe.inTurn(client, grant, names, func() (object.Version, error) {
 		return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
 	})
 }
