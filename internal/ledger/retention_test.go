@@ -312,7 +312,7 @@ func TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T
 		s.publish(r.Name, 1)
 		s.wait(0)
 		_, spared := s.SparedAt(r.Upload)
-		if _, found := s.Lookup(r.Version); found || spared != kept {
+		if _, found := s.Lookup(r.Version); found || spared != kept || s.MayBeClaimed(r.Upload) {
 			t.Errorf("%s is released: %t; its file is kept: %t", r.Name, !found, spared)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -17,6 +18,8 @@ const (
 	asideDir = "set-aside"
 	// noteSuffix ends the name of the small file that says which object the one beside it was.
 	noteSuffix = ".name"
+	// noteHeadBytes of one hold its version and its bucket.
+	noteHeadBytes = 128
 )
 
 func asidePath(label Label) string { return asideDir + "/" + label.String() }
@@ -75,6 +78,20 @@ func (f *Floor) writeNote(beside string, was object.Record) error {
 	}
 	_, err = out.WriteAt(fmt.Appendf(nil, "%d %s\n", was.Version, was.Name), 0)
 	return errors.Join(err, out.Sync(), out.Close())
+}
+
+// bucketInNote is the bucket that writeNote named, or is empty if there is no note that can be read.
+func (f *Floor) bucketInNote(beside string) string {
+	stamp, err := f.disk.Stat(beside + noteSuffix)
+	if err != nil {
+		return ""
+	}
+	note := make([]byte, min(stamp.Bytes, noteHeadBytes))
+	if openAndRead(f.disk, beside+noteSuffix, note, 0) != nil {
+		return ""
+	}
+	_, name, _ := strings.Cut(string(note), " ")
+	return object.Name(name).Bucket()
 }
 
 // Aside lists the files that are set aside, in no order.

@@ -16,6 +16,13 @@ import (
 
 const doubtDir = "in-doubt"
 
+// A doubtedFile is what the floor knows of one.
+type doubtedFile struct {
+	bytes int64
+	// bucket is empty if the file's name is not known.
+	bucket string
+}
+
 func doubtPath(label Label) string { return doubtDir + "/" + label.String() }
 
 // Doubt moves an upload's file out of the floor, to be among those in doubt. was has its name and version, unless those aren't known.
@@ -36,7 +43,7 @@ func (f *Floor) Doubt(was object.Record) error {
 		return f.faults.note(err)
 	}
 	bytes := c.bytes.Swap(goneBytes)
-	f.chargeInDoubt(c.label, bytes)
+	f.chargeInDoubt(c.label, doubtedFile{bytes: bytes, bucket: was.Name.Bucket()})
 	f.budget.ReleaseFloor(bytes)
 	if was.Name != "" {
 		f.faults.note(f.writeNote(doubtPath(c.label), was))
@@ -75,10 +82,27 @@ func (f *Floor) RemoveInDoubt(label Label) error {
 	return nil
 }
 
-// makeWayInDoubt deletes files in doubt, oldest first, until the floor has its room.
+// inOrderOfMakingWay lists the files in doubt so that each is the oldest of the bucket that has most left.
+// Otherwise a live stream's segments would soon push out the few files of another bucket.
+func (f *Floor) inOrderOfMakingWay() []Label {
+	labels := f.InDoubt()
+	bucketBytes := map[string]int64{}
+	leftAt := make(map[Label]int64, len(labels))
+	f.mu.RLock()
+	for _, label := range slices.Backward(labels) {
+		file := f.inDoubt[label]
+		bucketBytes[file.bucket] += file.bytes
+		leftAt[label] = bucketBytes[file.bucket]
+	}
+	f.mu.RUnlock()
+	slices.SortStableFunc(labels, func(a, b Label) int { return cmp.Compare(leftAt[b], leftAt[a]) })
+	return labels
+}
+
+// makeWayInDoubt deletes files in doubt until the floor has its room.
 func (f *Floor) makeWayInDoubt() {
 	presumed := f.sumPresumed()
-	for _, label := range f.InDoubt() {
+	for _, label := range f.inOrderOfMakingWay() {
 		if !f.budget.doubtIsInTheWay(presumed) || f.Stalled() {
 			return
 		}
@@ -104,13 +128,13 @@ func (f *Floor) sumPresumed() (sum int64) {
 	return sum
 }
 
-func (f *Floor) chargeInDoubt(label Label, bytes int64) {
-	if bytes == f.presumedBytes() {
-		bytes = 0 // see recountInDoubt
+func (f *Floor) chargeInDoubt(label Label, file doubtedFile) {
+	if file.bytes == f.presumedBytes() {
+		file.bytes = 0 // see recountInDoubt
 	}
 	f.mu.Lock()
-	more := bytes - f.inDoubt[label]
-	f.inDoubt[label] = bytes
+	more := file.bytes - f.inDoubt[label].bytes
+	f.inDoubt[label] = file
 	f.mu.Unlock()
 	f.budget.addInDoubt(more)
 }
@@ -118,7 +142,7 @@ func (f *Floor) chargeInDoubt(label Label, bytes int64) {
 func (f *Floor) forgetInDoubt(label Label) (bytes int64) {
 	_ = f.disk.Remove(doubtPath(label) + noteSuffix) // there may be none
 	f.mu.Lock()
-	bytes = f.inDoubt[label]
+	bytes = f.inDoubt[label].bytes
 	delete(f.inDoubt, label)
 	f.mu.Unlock()
 	f.budget.addInDoubt(-bytes)
@@ -145,7 +169,7 @@ func (f *Floor) recountInDoubt() {
 	for _, name := range names {
 		if label, ok := parseLabel(name); ok && !f.isWeighedInDoubt(label) {
 			stamp, _ := f.disk.Stat(doubtPath(label))
-			f.chargeInDoubt(label, f.budget.Footprint(stamp.Bytes))
+			f.chargeInDoubt(label, doubtedFile{bytes: f.budget.Footprint(stamp.Bytes), bucket: f.bucketInNote(doubtPath(label))})
 		}
 	}
 }
@@ -153,5 +177,5 @@ func (f *Floor) recountInDoubt() {
 func (f *Floor) isWeighedInDoubt(label Label) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.inDoubt[label] > 0
+	return f.inDoubt[label].bytes > 0
 }

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -115,4 +116,41 @@ func TestTheNameOfAFileInDoubtGoesWhereTheFileGoes(t *testing.T) {
 	if len(disk.Files("in-doubt/")) > 0 || !slices.Contains(disk.Paths(), "set-aside/"+kept.String()+".name") {
 		t.Errorf("one was kept and one made way, and the disk has %v", disk.Paths())
 	}
+}
+
+func TestTheBucketThatHasMostInDoubtMakesWayFirst(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		disk := storetest.New(1 << 20)
+		floor := open(t, disk.Mount(), 4000)
+		var labels []store.Label
+		for i, name := range []object.Name{"maps/north", "live/1.ts", "live/2.ts", "live/3.ts"} {
+			labels = append(labels, doubtNamed(t, floor, name, byte(i+1)))
+		}
+		if restarts {
+			floor = open(t, disk.Mount(), 4000)
+		}
+		mustSave(t, floor, 9, 2000)
+		if got, want := floor.InDoubt(), []store.Label{labels[0], labels[3]}; !slices.Equal(got, want) {
+			t.Errorf("after a restart: %t; it kept %v, want the map and the last segment, %v", restarts, got, want)
+		}
+	}
+}
+
+// doubtNamed puts 1,000 bytes in doubt. A higher id is a later upload.
+func doubtNamed(t *testing.T, floor *store.Floor, name object.Name, id byte) store.Label {
+	t.Helper()
+	rec, content := version(id, 1000)
+	rec.Name = name
+	label := store.Label{Upload: rec.Upload, Since: 1, Until: 1 + uint64(id)}
+	stage, err := floor.Stage(rec.Size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stage.Discard()
+	_, err = stage.WriteAt(content, 0)
+	err = errors.Join(err, stage.Seal(label, rec.Size, rec.Root), floor.Doubt(rec))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return label
 }

@@ -50,8 +50,8 @@ type Floor struct {
 
 	mu      sync.RWMutex // never held across I/O
 	files   map[object.UploadID]*file
-	aside   map[Label]int64 // the bytes that each file under set-aside/ is charged
-	inDoubt map[Label]int64 // and each under in-doubt/
+	aside   map[Label]int64       // the bytes that each file under set-aside/ is charged
+	inDoubt map[Label]doubtedFile // and each under in-doubt/
 	onRot   func(object.Record, error)
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
@@ -107,7 +107,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		budget:    budget,
 		files:     map[object.UploadID]*file{},
 		aside:     map[Label]int64{},
-		inDoubt:   map[Label]int64{},
+		inDoubt:   map[Label]doubtedFile{},
 		leftovers: map[string]int64{},
 		onRot:     func(object.Record, error) {},
 	}
