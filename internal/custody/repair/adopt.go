@@ -75,7 +75,12 @@ func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes, from []roster.M
 	var waits patience
 	err := errNoRecruit(h)
 	needless := 0
-	for i, m := range rp.recruitedLast(h, boxes) {
+	boxes = rp.recruitedLast(h, boxes)
+	for i := range boxes {
+		if i > 0 { // more may have proved slow meanwhile
+			copy(boxes[i:], rp.recruitedLast(h, rp.slowLast(boxes[i:], "")))
+		}
+		m := boxes[i]
 		err = rp.charge(t, m.Box)
 		if err != nil {
 			break

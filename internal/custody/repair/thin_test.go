@@ -150,3 +150,20 @@ func TestStandInsSoonTakeAllThatABoxOnAThinLinkIsOwed(t *testing.T) {
 		}
 	})
 }
+
+// Only the first version that goes round a slow box need find out that the next is slow too.
+func TestLastCopiesDoNotQueueBehindSeveralSlowStandIns(t *testing.T) {
+	scenario(t, 6, 3, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 30, clipBytes, "s0-0", "s1-0", "s2-0")
+		for _, mate := range []roster.Box{"s1-1", "s1-2", "s2-1", "s2-2"} {
+			n.Throttle(mate, 2000)
+		}
+		n.Crash("s1-0")
+		n.Crash("s2-0")
+		time.Sleep(10 * deadline) // in which one version can wait for each of the four
+		single := slices.DeleteFunc(records, func(rec object.Record) bool { return len(without(n.Holding(rec), "s1-0", "s2-0")) >= 2 })
+		if len(single) > 0 {
+			t.Errorf("%d versions have one copy", len(single))
+		}
+	})
+}
