@@ -21,14 +21,17 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
+| [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever | no | `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
+| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
+| [left-deploy-undoes-a-later-write](left-deploy-undoes-a-later-write.md) | a deploy whose client had left landed on top of a later write that was confirmed | in part | `TestKnownIssueAReleaseWhoseClientLeavesDuringItsCommitUndoesALaterWrite` |
 | [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part | `TestKnownIssueAWriteBehindADownloadUndoesALaterRelease` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
@@ -221,7 +224,6 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
-| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
@@ -237,6 +239,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [large-batch-evicts-tls-riders](large-batch-evicts-tls-riders.md) | under TLS a starved box began more newcomers than it had room for, and evicted honest riders |
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
+| [last-copies-queue-behind-a-thin-site](last-copies-queue-behind-a-thin-site.md) | last copies stayed single for many minutes, if the first stand-ins shared a thin link |
 | [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
 | [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
 | [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
@@ -361,6 +364,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [slow-refill-holds-up-every-repair](slow-refill-holds-up-every-repair.md) | one box on a thin link took all of its co-holders' turns |
 | [slow-snapshots](slow-snapshots.md) | a snapshot stalled on a thin link, or at the will of its source |
 | [slow-text-upload-stalls-origin-reads](slow-text-upload-stalls-origin-reads.md) | one slow upload of large text held up the readers of another bucket's origin |
+| [slow-upload-on-an-early-connection-is-refused](slow-upload-on-an-early-connection-is-refused.md) | a slow upload got 503 for a write that was sent before it |
 | [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md) | a publish of 100 bytes waited 74 s behind its token's slow uploads |
 | [small-read-buried-in-the-queue](small-read-buried-in-the-queue.md) | a flood of large reads had a smaller one refused, if that was already waiting |
 | [snapshot-saved-under-the-mount](snapshot-saved-under-the-mount.md) | with its volume away, a box took a snapshot, its pages and S3 parts into the folder underneath |
@@ -369,6 +373,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [stalled-upload-refused](stalled-upload-refused.md) | an upload that paused for 45 to 60 s was read to its end, and then refused |
 | [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md) | third copies used up the room that was kept for last ones |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
+| [stream-evicts-what-a-lifted-rule-released](stream-evicts-what-a-lifted-rule-released.md) | a stream's expired segments pushed another bucket's files out of doubt |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
 | [thief-says-released](thief-says-released.md) | a stolen box made its site-mate refuse its own old copies in a cut, by saying that a newer one was released |
 | [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
@@ -378,6 +383,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [tls13-ticket-drops-an-unawaited-write](tls13-ticket-drops-an-unawaited-write.md) | under TLS 1.3, a client that sent a whole write and closed lost it |
 | [two-slow-texts-each-keep-a-part](two-slow-texts-each-keep-a-part.md) | two slow uploads of large text wait for each other, and one loses its variants |
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
+| [unbegun-stream-stalls-a-connections-uploads](unbegun-stream-stalls-a-connections-uploads.md) | one HTTP/2 stream that reached no handler held up every later upload |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
 | [unmounted-full-box-deletes-its-copies](unmounted-full-box-deletes-its-copies.md) | a nearly full box deleted intact floor copies while its volume was out of place |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |

@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. Such a move could wait until the ledger has the seconding. The thieves gain less by this than by [a true consent](holder-sponsors-accomplices.md).
 
-**Test.** `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` in `internal/custody/repair` is expected to fail.
+**Test.** `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` in `internal/custody/repair` is expected to fail. It shows the bug in some runs, as the lot falls.
 
 **Cost.** None.

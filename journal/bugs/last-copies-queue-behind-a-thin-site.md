@@ -8,6 +8,6 @@
 
 **Fix.** After each box, the rest of the list is sorted again, with the slow ones last. It is the tester's own patch.
 
-**Test.** `TestLastCopiesDoNotQueueBehindSeveralSlowStandIns` in `internal/custody/repair` fails without the fix. On real boxes the tester then had no last copy after 80 and 112 s.
+**Test.** `TestLastCopiesDoNotQueueBehindSeveralSlowStandIns` in `internal/custody/repair` fails without the fix. On real boxes the tester then had no last copy after 80 and 112 s, and the case passes.
 
 **Cost.** None.
