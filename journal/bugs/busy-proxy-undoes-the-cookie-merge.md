@@ -14,3 +14,5 @@
 **Test.** `TestNorDoesOneThatSharesItsConnectionWithAFewOtherBrowsers` in `internal/auth/session`, which fails without the fix. `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany` is expected to fail.
 
 **Cost.** Up to 8 KB for a connection, where it was 2. Browsers that look alike are more often held to each other's versions of public names.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes Chromium did not go backwards after a burst of 400, in one run directly and one through the busy nginx.

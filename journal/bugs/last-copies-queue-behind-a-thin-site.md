@@ -11,3 +11,5 @@
 **Test.** `TestLastCopiesDoNotQueueBehindSeveralSlowStandIns` in `internal/custody/repair` fails without the fix. On real boxes the tester then had no last copy after 80 and 112 s, and the case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. In one run on real boxes no version had a single copy after 111 s, though 21 of 30 still had after 90 s. It read the change, and found nothing.

@@ -14,3 +14,5 @@ A cookie's six bits for a name's folder are too few to go by, since they would r
 **Test.** `TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead` in `internal/service`, which fails without the fix. `TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService` is expected to fail.
 
 **Cost.** A look in the catalogue for each folder on the path of what a service opens, and an entry in the cookie for each that was once a file.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass once on real boxes. A client that had read only elsewhere was still told that a deleted file was missing.

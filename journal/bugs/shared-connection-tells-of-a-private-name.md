@@ -11,3 +11,5 @@
 **Test.** `TestABrowserIsToldNothingOfAPrivateNameThatAnotherReadOverItsConnection` in `internal/frontend/web` and `TestAConnectionRemembersNothingOfWhatAPrivateServiceRead` in `internal/service`, which fail without the fix.
 
 **Cost.** A burst of over 150 private names can make a browser forget some, as it could before connections merged anything.
+
+**Attack.** An independent check saw the tests fail without the fix. In one run on real boxes nothing of the private name crossed, and none of 36 forged requests had the other client refused.

@@ -13,3 +13,6 @@ refused as overtaken, 3 times of 3. The random scenarios had found this too, and
 `TestNorDoesOneWithConnectionsOpenedEarlyAndNamesInBodies`, which passes 5,000 seeds.
 
 **Cost.** If the two were sent within about 20 ms, the slow one may in truth be the earlier. It is confirmed, and ends as the newest.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It then had 39 such uploads end just as the 1 or 12 writes before them lost patience.
+Each was confirmed, and stayed the newest. The random scenarios are stricter than they were.

@@ -11,3 +11,5 @@
 **Test.** `TestTheBucketThatHasMostInDoubtMakesWayFirst` in `internal/custody/store` fails without the fix. The case passes.
 
 **Cost.** A start reads the note beside each file in doubt.
+
+**Attack.** An independent check saw the test fail without the fix. In one run on real boxes all 19 versions were kept and named, and no segment was refused. It read the change, and found nothing.

@@ -15,3 +15,6 @@ streams, it waits for at most 250 ms and a twentieth of any stretch of time.
 in `internal/httpd/express`. On real boxes the rate stays at about 190 a second, and beside cancelled uploads the slowest took 0.8 s.
 
 **Cost.** Such a stream stops its connection once for 250 ms. A connection that has spent its patience may misorder uploads that come together, so the first bug is partly open again.
+
+**Attack.** An independent check saw the first test fail without the fix, and this case and the first bug's pass on real boxes. Bursts of 90 uploads whose client left kept their order for all of 270 names,
+on new connections and after 1,200 uploads, and with up to three busy loops to a core.
