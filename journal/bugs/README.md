@@ -64,7 +64,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## The reviews of `903b918`, and their cases
 
-The cases were run at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
+The cases on real boxes were last run at `1a357785`, and those in Go at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
 
 | bug | what went wrong | its case |
 | --- | --- | --- |
@@ -76,8 +76,8 @@ The cases were run at `365f8991`. One that passes may have left a narrower bug, 
 | [claimed-disk-draws-the-floor](claimed-disk-draws-the-floor.md) | a stolen box drew most new versions, and its join token then took all three copies | passes |
 | [cut-ignores-site-mate](cut-ignores-site-mate.md) | a cut-off box refused what its site-mate had whole | passes |
 | [cut-other-variant](cut-other-variant.md) | a cut-off box that had an object whole, in gzip, refused it | passes |
-| [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy | passes, at the second try: its scenario did not arise in the first |
-| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked | passes |
+| [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy | passes |
+| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked | passes, at the second try: its scenario did not arise in the first |
 | [decode-memory-bomb](decode-memory-bomb.md) | 31 MB from a stolen box took a voter to 2.8 GB | passes |
 | [deploy-repeated](deploy-repeated.md) | deploy said that nothing had changed while its release was live, and rollback then did nothing | passes |
 | [drain-stops-ledger](drain-stops-ledger.md) | `drain` said "it can be switched off" of a box that the ledger needed | passes |
@@ -150,7 +150,7 @@ The cases were run at `365f8991`. One that passes may have left a narrower bug, 
 | [too-many-versions-back](too-many-versions-back.md) | a cut-off box refused the version that it held, since 1,030 had followed it | passes |
 | [trusted-pair-stays-expired](trusted-pair-stays-expired.md) | trusted boxes shut each other out by their certificates' dates | passes |
 | [two-ledgers-guide](two-ledgers-guide.md) | the recovery guide's cure destroyed versions that both ledgers had | passes with the guide's new cure; the case has the old one written into it |
-| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version | passes; only 2 of its 40 publishes are now acknowledged |
+| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version | passes, but few of its 40 publishes are now acknowledged |
 | [two-old-disks-fork](two-old-disks-fork.md) | two voters that knew that their disks were old voted anyway | passes |
 | [two-slow-uploads-block-text](two-slow-uploads-block-text.md) | two slow uploads made every other bucket's large text 503 | passes |
 | [undated-after-an-ack](undated-after-an-ack.md) | a new leader acknowledged writes before it had logged the date | passes |
