@@ -150,7 +150,7 @@ The cases on real boxes were last run at `1a357785`, and those in Go at `365f899
 | [too-many-versions-back](too-many-versions-back.md) | a cut-off box refused the version that it held, since 1,030 had followed it | passes |
 | [trusted-pair-stays-expired](trusted-pair-stays-expired.md) | trusted boxes shut each other out by their certificates' dates | passes |
 | [two-ledgers-guide](two-ledgers-guide.md) | the recovery guide's cure destroyed versions that both ledgers had | passes with the guide's new cure; the case has the old one written into it |
-| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version | passes, but few of its 40 publishes are now acknowledged |
+| [two-ledgers-publishes](two-ledgers-publishes.md) | holders on the rival ledger deleted all three copies of a fresh version | passes, but only because none of its 40 publishes is now acknowledged |
 | [two-old-disks-fork](two-old-disks-fork.md) | two voters that knew that their disks were old voted anyway | passes |
 | [two-slow-uploads-block-text](two-slow-uploads-block-text.md) | two slow uploads made every other bucket's large text 503 | passes |
 | [undated-after-an-ack](undated-after-an-ack.md) | a new leader acknowledged writes before it had logged the date | passes |
