@@ -26,6 +26,8 @@ Another was refused after 8.7 s, half a second into a cut, with an older version
 One way to such a refusal is now known, though not that it was that read's. A fetch is late, the search beside it is told that the holders have the newest version, and then the cut comes.
 That search has found nothing else, and the one after the miss has 0.6 s, in which it waits for the same holders. The first could go on to the older versions. That has not been tried.
 
+`TestALongTheft` failed with the same signs at `d42c56bc`, seed 10300, on a busy machine: one read of 43,199 was refused after 8.6 s, with an older version owed. That was not traced either.
+
 **Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its next two without the second.
 `TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion` there is expected to fail.
 
