@@ -256,3 +256,11 @@ Someone who wrote neither read commits `76d32ff3` and `b4c4186b`, and ran the pl
   but its sizes are not compared. A put with a wrong signature or checksum need not be taken, and must not be published.
 - **No deadline or limit has changed, but the load has.** There are new clients, and one more step in the opening. A client that doesn't wait sends two to six puts, and the former two alone one time in six.
   So a seed from before these commits doesn't repeat its run.
+
+## After the fixes of those
+
+One run at `d42c56bc`, seed 15958, on 6 sites of 3 boxes, beside the fault check: 923,119 reads and 12,015 acknowledged writes. Nothing saved was lost, no single answer had wrong bytes, and no client that remembers went backwards.
+
+- **New: [15 versions kept a fourth copy](../bugs/fourth-copy-outlasts-a-drain.md)** (P28).
+- **13 downloads in parts [were spliced](../bugs/s3-download-spliced.md)** (P38). 11 changed box. The other two kept to one, and which way they took was not traced. [The guard](../bugs/s3-guard-refuses-a-reader.md) refused 59 reads.
+- **Two reads with cookies were refused an old version in a cut** (P16). They look like [those of a full cookie](../bugs/cookie-hides-old-version.md), and were not traced.

@@ -23,6 +23,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever | no | `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [fourth-copy-outlasts-a-drain](fourth-copy-outlasts-a-drain.md) | after a drain that was called off, some versions stayed on four boxes | no | none yet; `settled` in `lab/promises` showed it once |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
