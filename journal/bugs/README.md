@@ -178,6 +178,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [broken-module-goes-backwards](broken-module-goes-backwards.md) | a client whose call had failed on a new module was then given the old one |
 | [browser-keeps-the-stale-mark](browser-keeps-the-stale-mark.md) | in a browser, a version that was once stale stayed so after the cut had healed |
 | [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault |
+| [choked-uplink-flake](choked-uplink-flake.md) | a test of a choked uplink had a data race of its own |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |

@@ -24,6 +24,13 @@ type thinUplink struct {
 	slower time.Duration
 }
 
+// freeAt is when all that the uplink has been given will have crossed.
+func (u *thinUplink) freeAt() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.free
+}
+
 const thinChunkTime = 10 * time.Millisecond
 
 type behindThinUplink struct {
@@ -61,7 +68,7 @@ func TestReadersWhoChokeAnUplinkWaitTheirTurnAndAreNotAskedForTwice(t *testing.T
 			time.Sleep(thinChunkTime * 2 / 3)
 		}
 		readers.Wait()
-		if turns := int(uplink.free.Sub(began) / thinChunkTime); turns > reads*11/10 {
+		if turns := int(uplink.freeAt().Sub(began) / thinChunkTime); turns > reads*11/10 {
 			t.Errorf("%d reads took %d turns on the uplink", reads, turns)
 		}
 	})
