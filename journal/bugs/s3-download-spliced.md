@@ -12,18 +12,28 @@ newest. That leaves a cut that begins or heals during the download. So a box rem
 with, and refuses a part that a cut would make of another. It now does so after a publish too, if the download looks in every way like a tool's: it began with a `HEAD`,
 its parts are of whole mebibytes, and it has had another part or the size has changed.
 
-**Open.** A tool that sends `If-Match` is safe. One that doesn't can still get a wrong file in these ways. In each, the box is sent just what
-an innocent reader would send, who is owed the new version by the fourth promise. It must answer the two alike, so no rule keeps both promises. Where the innocent reader is rare, [it is refused](s3-guard-refuses-a-reader.md). Here it is not.
-1. The rest goes to another box. There it is a new reader's range. To refuse it would be to refuse every large range in a cut, and after every publish.
-2. A publish comes, and the tool sent this box no `HEAD` or listing. A player reads one range and, 10 s after a publish, the next.
-3. A publish makes longer an object of whole mebibytes, between the tool's `HEAD` and its first part, and another client with its address and key then asks for the size. The tool's last part is the other's middle one.
-4. Such a client's `HEAD` comes between a broken `GET` and its repeat. That is how a tool begins again.
-5. Bytes are lost after the box has handed all of them to its kernel. The rest is then a range that follows a finished read.
-6. The box has forgotten the download. It does after five idle minutes, or one after another `HEAD` or a restart, or after 1,024 other readers. A download that has paused looks like one that was given up,
-   so a memory with no end would refuse that address for ever, and any other can be outlasted. [After a restart](s3-restart-and-longer-version-splices.md), another client's `HEAD` is enough.
-7. The parts are not of whole mebibytes, and are under 5 MiB or it is a publish that comes. A player asks for just such ranges, one after another.
-8. The tool's only part is `bytes=0-`, it is broken off, and a publish comes before the repeat. [Every player asks so](s3-player-refused-after-a-sync.md).
-9. [Another copy of the tool](s3-neighbours-range-ends-the-guard.md), with its address and key, asks for just the parts that it lacks. That is one download that has finished, and then a new reader's range.
+Any box now also refuses [a last part that was cut for another version's size](s3-last-part-of-another-size.md), with no memory of the download.
+
+**Open.** A tool that sends `If-Match` is safe. One that doesn't can still get a wrong file in the ways below, and no fix can keep both promises.
+
+Each way has a twin: a history in which the box is sent the same requests at the same times, with the same address, key and agent, and the last of them is a new read.
+Let that come over 10 s after the publish. The twin is then owed the new version, so it may have neither a refusal nor the old bytes, and the tool may have anything but the new ones. The box can't answer them apart.
+Nor can it have the tool say more, since such a tool keeps no cookie and no redirect, and compares no `ETag`. Where the twin is rare, [it is refused](s3-guard-refuses-a-reader.md). Here it is not.
+
+| | the tool | its twin |
+| --- | --- | --- |
+| 1 | The rest goes to another box. | A new reader's range. Even if boxes shared their memories, which a cut would stop, this would only become one of the ways below. |
+| 2 | A publish comes, and it sent this box no `HEAD` or listing. | A player reads one range and, later, the next. |
+| 3 | An object of whole mebibytes grows between its `HEAD` and its first part, and a neighbour then asks for the size. | The first `HEAD` only asked whether the name exists, and the range is the neighbour's middle part. |
+| 4 | A neighbour's `HEAD` comes between its broken `GET` and the repeat. | One tool begins again. |
+| 5 | Bytes are lost after the box has sent them all, and it asks for the rest. | A finished read, and then a range. TCP's acknowledgements would not part them, since a proxy gives those for bytes that it then loses. |
+| 6 | The box has forgotten it: after five idle minutes, or one after another `HEAD` or [a restart](s3-restart-and-longer-version-splices.md), or after 1,024 other readers. After a restart a neighbour's `HEAD` is enough. | A download that was given up, and then a new one. A memory with no end would refuse that address for ever, any other can be outlasted, and a box may come back with an empty disk. |
+| 7 | Its parts are not of whole mebibytes, and are under 5 MiB or it is a publish that comes. | A player asks for just such ranges, one after another. |
+| 8 | Its only part is `bytes=0-`, which is broken off, and a publish comes before the repeat. | [Every player asks so](s3-player-refused-after-a-sync.md). |
+| 9 | [Another copy of it](s3-neighbours-range-ends-the-guard.md) asks for just the parts that it lacks, and not before its `HEAD`. | One download that has finished, and then a new reader's range. |
+
+A neighbour is another client with the tool's address and key. In 1, 2, 6 and 9 the download now fails if the size has changed, the old version is kept and ended on no whole mebibyte,
+and the tool names its last byte and has yet to ask for it. rclone names it, and `aws s3` does not.
 
 [More was mended later](s3-splice-guard-forgotten.md).
 

@@ -8,7 +8,7 @@
 for proof that the download had begun since. And it went by its disk's position to tell whether the name might have been served in another version.
 
 **Fix.** A later part is any range that begins on a whole mebibyte. It is refused unless the reader has asked for the size since the restart. A box that has run before, on whatever disk, does so for any name that has another version.
-The `HEAD` of another client with the same address and key still lets it through. That is [way 6](s3-download-spliced.md): the box is sent just what a new download sends.
+The `HEAD` of another client with the same address and key still lets it through, unless [it was cut for another size](s3-last-part-of-another-size.md). That is [way 6](s3-download-spliced.md): the box is sent just what a new download sends.
 
 **Test.** `TestAfterARestartAPartThatWasCutForAShorterVersionIsRefused` in `internal/frontend/s3/splice` fails without the fix. Of the case's four wrong files, only that one is left.
 

@@ -109,6 +109,23 @@ func TestRangesThatNoToolWouldAskForFollowAPublishAtOnce(t *testing.T) {
 	r.reads(r.part("5242881-"), "bb")
 }
 
+// The box has seen nothing of the download, as when that began at another box, or has been forgotten.
+func TestALastPartThatWasCutForAnotherVersionIsRefusedByAnyBox(t *testing.T) {
+	for _, end := range []string{"longer", "s"} {
+		r := tool{newRig(t)}
+		r.overwrite("a")
+		r.put("tiles", "between")
+		r.put("tiles", strings.Repeat("b", 5<<20)+end)
+		last := r.part("5242880-5242882")
+		r.refused("PreconditionFailed")(r.GetObject(r.ctx, last))
+		r.reads(r.part("5242879-5242882"), "b"+end[:min(3, len(end))]) // which is no tool's part
+		r.reads(r.part("5242880-5242899"), end)                        // and no version ended there
+
+		last.IfMatch = must(r.HeadObject(r.ctx, &sdk.HeadObjectInput{Bucket: r.bucket, Key: new("tiles")})).ETag
+		r.reads(last, end[:min(3, len(end))])
+	}
+}
+
 // A piecemeal reader gives its answers two bytes at a time, and breaks them off while it is told to.
 type piecemeal struct {
 	api.Reader

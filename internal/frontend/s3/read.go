@@ -104,9 +104,25 @@ func (c *call) refuseSplice(answer *api.Answer) error {
 	case c.r.Method == http.MethodHead:
 		c.splices.Sized(c.reader(), answer)
 	case h.Get("If-Match") == "" && h.Get("If-Range") == "":
+		if size, ok := splice.SizeCutFor(h.Get("Range"), answer.Record.Size); ok && c.latelyHadSize(size) {
+			return object.Refuse(object.ConditionFailed, "this range was cut for another version, of %d bytes; begin the download again, or send If-Match", size)
+		}
 		return c.splices.Admit(c.reader(), h.Get("Range"), answer)
 	}
 	return nil
+}
+
+// latelyHadSize reports whether a tool may have planned a download of the name by a size. Any box can tell, whichever gave it that.
+func (c *call) latelyHadSize(size int64) bool {
+	since := c.Catalog.Now().Add(-splice.ListingLife)
+	rec, kept := c.Catalog.Newest(c.name)
+	for range maxVersionsSearched {
+		if !kept || rec.Size == size || published(&rec).Before(since) {
+			break
+		}
+		rec, kept = c.Catalog.Before(c.name, rec.Version)
+	}
+	return kept && rec.Size == size
 }
 
 func (c *call) client() splice.Client {

@@ -2,6 +2,7 @@ package splice
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +19,8 @@ const (
 	longPause = 5 * time.Minute
 	// shortPause takes its place where a refusal is likely to hold up another client, or the same tool's next try. It is more than a tool backs off.
 	shortPause = time.Minute
-	// listingLife is how long a tool may take to work through a listing.
-	listingLife = 24 * time.Hour
+	// ListingLife is how long a tool may take to work through a listing.
+	ListingLife = 24 * time.Hour
 	// maxDownloads and maxTransfers are remembered for one reader. That is more versions than it has in hand, and more requests than a tool has under way.
 	maxDownloads = 4
 	maxTransfers = 16
@@ -53,6 +54,28 @@ type download struct {
 	isTools bool
 	// looseEnds is the sum of the ends of the parts that were sent.
 	looseEnds uint64
+	// sinceHead is what they cover, but for those that began before the latest HEAD. That may have been another tool's, which has none of them.
+	sinceHead []object.Span
+	// onlyPart is empty once two different ones have been asked for.
+	onlyPart object.Span
+}
+
+func (d download) isFinished() bool {
+	return d.looseEnds == 0 && slices.Contains(d.sinceHead, object.Span{Length: d.size})
+}
+
+// covering adds a span to some that don't touch. If they become too many it forgets one, so that a download may seem unfinished.
+func covering(spans []object.Span, added object.Span) []object.Span {
+	var apart []object.Span
+	for _, s := range spans {
+		if s.End() < added.Offset || added.End() < s.Offset {
+			apart = append(apart, s)
+			continue
+		}
+		from := min(s.Offset, added.Offset)
+		added = object.Span{Offset: from, Length: max(s.End(), added.End()) - from}
+	}
+	return appendLatest(apart, added, maxTransfers)
 }
 
 // A transfer is an answer that has not all been sent.
@@ -64,6 +87,8 @@ type transfer struct {
 	isBroken bool
 	// isSized is set if the reader knew the size beforehand, and has not begun again since.
 	isSized bool
+	// precedesHead is set if there has been a HEAD of its version since it began.
+	precedesHead bool
 }
 
 var endSeed = maphash.MakeSeed()
@@ -107,7 +132,7 @@ func (h *history) knowsSize(s sighting) bool {
 	wasTold := slices.ContainsFunc(h.heads, func(told sighting) bool {
 		return told.version == s.version && s.at.Sub(told.at) <= longPause
 	})
-	return wasTold || h.sized.version != 0 || s.at.Sub(h.listed) <= listingLife
+	return wasTold || h.sized.version != 0 || s.at.Sub(h.listed) <= ListingLife
 }
 
 // splicedBy gives what a request's answer would be joined to, if that is of another version.
@@ -167,7 +192,7 @@ func (s sighting) cutsShort(asked string, next sighting) bool {
 // be a new read, which is owed the new version, so then it must look in every way like a tool's.
 func (d download) goesOnWith(asked string, next sighting) bool {
 	span := d.spanOf(asked)
-	if replacesAll := next.size == d.size && next.endsOf(span) == d.looseEnds; replacesAll {
+	if replacesAll := next.size == d.size && span == d.onlyPart && next.endsOf(span) == d.looseEnds; replacesAll {
 		return false
 	}
 	if d.stale || next.stale {
@@ -193,8 +218,20 @@ func (t *transfer) goesOnWith(asked string, next sighting) bool {
 // mayBeLaterPart reports whether a span begins where a tool's second or later part would. Where it ends says nothing, since it may have been cut for any size.
 func mayBeLaterPart(span object.Span) bool { return span.Offset > 0 && span.Offset%partUnit == 0 }
 
+// SizeCutFor gives the size that a Range header was cut for, if it looks like a tool's last part, and not that of an object of this size.
+func SizeCutFor(asked string, size int64) (other int64, ok bool) {
+	span := sighting{size: math.MaxInt64}.spanOf(asked)
+	other = span.End()
+	isOpen := other == math.MaxInt64
+	return other, mayBeLaterPart(span) && !isOpen && other%partUnit != 0 && other != size
+}
+
 // hasPlanned reports whether the reader is known to have asked for the size, and then to be downloading this version.
-func (h *history) hasPlanned(s sighting) bool {
+// The HEAD that gave this version's size was another client's, if the request was cut for some other.
+func (h *history) hasPlanned(asked string, s sighting) bool {
+	if _, isMiscut := SizeCutFor(asked, s.size); isMiscut {
+		return false
+	}
 	return h.sized.version == s.version || h.downloadOf(s.version) >= 0 && h.knowsSize(s)
 }
 
@@ -209,6 +246,12 @@ func (h *history) noteSize(s sighting) {
 		h.heads = slices.DeleteFunc(h.heads, func(told sighting) bool { return told.version == s.version })
 		h.heads = appendLatest(h.heads, s, maxDownloads)
 	}
+	if i := h.downloadOf(s.version); i >= 0 {
+		h.downloads[i].sinceHead = nil
+	}
+	for _, t := range h.transfers {
+		t.precedesHead = t.precedesHead || t.version == s.version
+	}
 	h.allowRepeats()
 }
 
@@ -221,12 +264,16 @@ func (h *history) allowRepeats() {
 
 // notePart notes that a part of a version is about to be sent.
 func (h *history) notePart(s sighting, part object.Span) {
-	d := download{sighting: s, isTools: h.knowsSize(s) && s.isToolsPart(part)}
+	d := download{sighting: s, isTools: h.knowsSize(s) && s.isToolsPart(part), onlyPart: part}
 	if i := h.downloadOf(s.version); i >= 0 {
 		if before := h.downloads[i]; s.at.Sub(before.at) <= longPause {
 			d.stale = d.stale || before.stale
 			d.isTools = d.isTools || before.isTools
 			d.looseEnds = before.looseEnds
+			d.sinceHead = before.sinceHead
+			if part != before.onlyPart {
+				d.onlyPart = object.Span{}
+			}
 		}
 		h.downloads = slices.Delete(h.downloads, i, i+1)
 	}
@@ -258,8 +305,12 @@ func (h *history) noteProgress(t *transfer, bytes int, now time.Time) {
 func (h *history) noteSent(t *transfer) {
 	h.transfers = slices.DeleteFunc(h.transfers, func(other *transfer) bool { return other == t })
 	if i := h.downloadOf(t.version); i >= 0 && t.mayBePart(t.span) {
-		h.downloads[i].looseEnds += t.endsOf(t.span)
-		if h.downloads[i].looseEnds == 0 && !h.owesPartOf(t.version) {
+		d := &h.downloads[i]
+		d.looseEnds += t.endsOf(t.span)
+		if !t.precedesHead {
+			d.sinceHead = covering(d.sinceHead, t.span)
+		}
+		if d.isFinished() && !h.owesPartOf(t.version) {
 			h.downloads = slices.Delete(h.downloads, i, i+1)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxReaders are remembered, in about three megabytes at most.
+	// maxReaders are remembered, in about five megabytes at most.
 	maxReaders = 1024
 	// healWait is how long a tool is told to try again, in case its own version comes back in reach. Some would do that until they had been
 	// forgotten, so after it they get what the condition that they left out would have given them.
@@ -123,7 +123,7 @@ func (g *Guard) Admit(who Reader, asked string, answer *api.Answer) (err error) 
 			if object.AsRefusal(err).Reason == object.ConditionFailed {
 				h.allowRepeats() // no tool goes on after that
 			}
-		case mayBeLaterPart(span) && !h.hasPlanned(next) && g.mayHaveForgotten(answer):
+		case mayBeLaterPart(span) && !h.hasPlanned(asked, next) && g.mayHaveForgotten(answer):
 			err = refusal(next.at.Sub(g.began))
 		case next.mayBePart(span):
 			h.notePart(next, span)

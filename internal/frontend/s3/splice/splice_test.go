@@ -176,6 +176,45 @@ func TestAnotherProgramsRangeDoesNotFinishADownload(t *testing.T) {
 	})
 }
 
+// The other copy of the tool was resuming, or had its first parts from another box.
+func TestPartsThatWereSentBeforeAToolsHeadDoNotFinishItsDownload(t *testing.T) {
+	for others := 1; others <= 2; others++ {
+		scenario(t, func(b *box) {
+			for range others {
+				b.get(part(2), served)
+			}
+			b.download(0, 1)
+			b.serve(2, 12*mb)
+			b.get(part(2), object.NotNow)
+		})
+	}
+}
+
+func TestNorDoesOneThatWasStillOnItsWay(t *testing.T) {
+	scenario(t, func(b *box) {
+		others := b.now
+		others.Span = object.Span{Offset: 8 * mb, Length: 4 * mb}
+		others.Rest = rest{io.EOF}
+		if err := b.guard.Admit(who, part(2), &others); err != nil {
+			t.Fatal(err)
+		}
+		b.guard.Watch(who, &others)
+		b.download(0, 1)
+		_, _ = others.Rest.Next()
+		b.serve(2, 12*mb)
+		b.get(part(2), object.NotNow)
+	})
+}
+
+func TestTwoDownloadsThatOverlappedHoldNothingBack(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0)
+		b.download(2, 1, 2, 0, 1)
+		b.serve(2, 12*mb)
+		b.download(0, 1, 2)
+	})
+}
+
 func TestOneProgramsRequestsNeedNotHaveQuiteTheSameAgent(t *testing.T) {
 	scenario(t, func(b *box) {
 		b.agent = "aws-cli/2.9.19 m/A"
@@ -407,6 +446,19 @@ func TestAfterARestartAPartThatWasCutForAShorterVersionIsRefused(t *testing.T) {
 		b.get(part(0), served)
 		b.get("bytes=4194304-", served)
 	})
+}
+
+func TestSoItIsThoughAnotherClientHasAskedForTheSizeSince(t *testing.T) {
+	for _, size := range []int64{5*mb + 9, 4*mb + 9} {
+		scenario(t, func(b *box) {
+			b.serve(2, size)
+			b.guard = splice.New(true)
+			b.download(0)
+			b.get("bytes=4194304-4200000", object.NotNow)
+			b.get(fmt.Sprint("bytes=4194304-", size-1), served)
+			b.download(0, 1) // by a tool that asks for more than there is
+		})
+	}
 }
 
 func TestReadsThatAreNoToolsFollowEveryChangeAtOnce(t *testing.T) {
