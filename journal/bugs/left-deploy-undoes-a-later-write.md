@@ -8,12 +8,14 @@
 
 **Fix.** A deploy or a rollback is refused if its client has left by the time that it would commit.
 
-**Open.** If the client leaves after that, while the release is on its way to the ledger, a later write may still get there first. This is known from
-the test below, and was not tried on real boxes. Closing it needs a place in line for each of up to 20,000 names, or one that stands for a bucket. Neither was tried.
+That left a client who leaves while the release is on its way to the ledger, when a later write could get there first. So a release now has one place
+of its own, which stands in the line of each of its names, busy or not, and of its bucket's other releases (`internal/api/writes/release.go`). Later writes wait for it as for any write.
 
-**Test.** `TestAReleaseWhoseClientHasLeftDoesNotUndoALaterWrite` in `internal/api/writes`. `TestKnownIssueAReleaseWhoseClientLeavesDuringItsCommitUndoesALaterWrite` shows what is left.
+**Test.** `TestAReleaseWhoseClientHasLeftDoesNotUndoALaterWrite`, `TestAReleaseWhoseClientLeavesDuringItsCommitDoesNotUndoALaterWrite`, `TestNorALaterReleaseOfOtherNames` and
+the random scenarios of `TestNorDoesOneAmongReleases`, in `internal/api/writes`. The second window is known only from those: real boxes showed it in none of 24 tries, before the fix or after.
 
 **Cost.** A client must wait for the answer to a deploy or a rollback, and must not close its own half of the connection first.
+A write of one of a release's names waits for its commit if the client of either has left. While the release is itself waiting, that is for 20 s at most.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. No client that waited was refused, in 22 deploys and rollbacks: by the command,
 over HTTP/1.0, 1.1 and 2, through nginx, and with another box paused for 3 s.

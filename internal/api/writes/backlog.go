@@ -60,7 +60,7 @@ func (t *Turn) noteBacklog(client api.Client) {
 	defer t.queue.mu.Unlock()
 	b := t.queue.backlogLocked(client)
 	if !b.isFinal {
-		b.advanceTo(t.sentAfter())
+		b.arrived = laterOf(b.arrived, t.sentAfter())
 		if hasLeft {
 			b.finalize(t.peer)
 		}
@@ -84,13 +84,7 @@ func (q *Queue) backlogLocked(client api.Client) *backlog {
 
 func (b *backlog) finalize(peer api.Peer) {
 	b.isFinal = true
-	b.advanceTo(time.Now().Add(-peer.SinceData() - kernelTick))
-}
-
-func (b *backlog) advanceTo(date time.Time) {
-	if date.After(b.arrived) {
-		b.arrived = date
-	}
+	b.arrived = laterOf(b.arrived, time.Now().Add(-peer.SinceData()-kernelTick))
 }
 
 // reserveLocked keeps a place for the next write of a name, after one that has had its turn.

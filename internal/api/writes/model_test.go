@@ -3,10 +3,12 @@ package writes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,12 +52,31 @@ type modelWrite struct {
 	readTime, saveTime, commitTime time.Duration
 	fails                          bool // at its commit
 	isNamedInBody                  bool // as in S3's DeleteObjects
+	// releases is set for a release, and has its name among others.
+	releases []object.Name
 
 	took        time.Duration
 	isCommitted bool
 }
 
 func (w *modelWrite) String() string { return fmt.Sprintf("%+v", *w) }
+
+func (w *modelWrite) names() []object.Name {
+	if w.releases != nil {
+		return w.releases
+	}
+	return []object.Name{w.name}
+}
+
+// isAbandonedRelease is for one that was rightly refused. It is no reason to refuse another.
+func (w *modelWrite) isAbandonedRelease() bool {
+	return w.releases != nil && w.manner != waitsForItsAnswer && !w.isCommitted
+}
+
+func (w *modelWrite) replaces(other *modelWrite) bool {
+	areReleases := w.releases != nil && other.releases != nil
+	return areReleases || slices.ContainsFunc(w.names(), func(name object.Name) bool { return slices.Contains(other.names(), name) })
+}
 
 // A connection is one whose client may be seen to leave at any moment, though its requests' contexts don't end.
 type connection struct {
@@ -110,11 +131,12 @@ type scenario struct {
 	*port
 	random *rand.Rand
 	// hasExtras adds the rarer habits: connections that are opened early, and names that are in bodies.
-	hasExtras bool
-	isCalm    bool
-	pool      []*connection // opened early, and yet to be used
-	writes    []*modelWrite
-	history   []*modelWrite // in the order of their commits, under the port's lock
+	hasExtras   bool
+	hasReleases bool
+	isCalm      bool
+	pool        []*connection // opened early, and yet to be used
+	writes      []*modelWrite
+	history     []*modelWrite // in the order of their commits, under the port's lock
 }
 
 func oneOf[T any](s *scenario, choices ...T) T { return choices[s.random.IntN(len(choices))] }
@@ -136,6 +158,9 @@ func (s *scenario) newWrite(token string, m manner) *modelWrite {
 	w.commitTime = min(s.someTime(), time.Second)
 	w.fails = !s.isCalm && s.random.IntN(10) == 0
 	w.isNamedInBody = s.hasExtras && s.random.IntN(8) == 0
+	if s.hasReleases && s.random.IntN(4) == 0 {
+		w.releases = []object.Name{w.name, oneOf[object.Name](s, "b/k", "b/l", "b/only-released")}
+	}
 	s.writes = append(s.writes, w)
 	return w
 }
@@ -178,6 +203,10 @@ func (s *scenario) connect() {
 func (s *scenario) handlerOf(w *modelWrite, c *connection) func(context.Context) {
 	return func(ctx context.Context) {
 		defer func() { w.took = time.Since(c.Arrived()) }()
+		if w.releases != nil {
+			s.commitAll(ctx, w, c)
+			return
+		}
 		if w.isNamedInBody {
 			s.joinWhole(ctx, w, c)
 			return
@@ -203,24 +232,35 @@ func (s *scenario) joinWhole(ctx context.Context, w *modelWrite, c *connection) 
 	s.finish(w, turn)
 }
 
+func (s *scenario) commitAll(ctx context.Context, w *modelWrite, c *connection) {
+	time.Sleep(w.readTime)
+	if w.manner == leavesUnseen {
+		c.hungUp.Store(true)
+	}
+	s.queue.CommitAll(ctx, "b", w.releases, w.token, func() error { return s.commit(w) })
+}
+
 func (s *scenario) finish(w *modelWrite, turn *Turn) {
 	if _, err := io.Copy(io.Discard, turn.Body(strings.NewReader("bytes"))); err != nil {
 		return
 	}
 	time.Sleep(w.saveTime)
-	if turn.Await() != nil {
-		return
+	if turn.Await() == nil && s.commit(w) == nil {
+		turn.Committed()
 	}
+}
+
+func (s *scenario) commit(w *modelWrite) error {
 	time.Sleep(w.commitTime / 2)
 	if w.fails {
-		return
+		return errors.New("the ledger refuses")
 	}
 	s.mu.Lock()
 	s.history = append(s.history, w)
 	s.mu.Unlock()
 	w.isCommitted = true
 	time.Sleep(w.commitTime / 2) // the ledger's answer is on its way
-	turn.Committed()
+	return nil
 }
 
 func (s *scenario) play(t *testing.T) {
@@ -239,7 +279,7 @@ func (s *scenario) play(t *testing.T) {
 func (s *scenario) checkNoneIsUndone(t *testing.T) {
 	for i, w := range s.history {
 		for _, replaced := range s.history[:i] {
-			isOwedOrder := w.manner != waitsForItsAnswer && w.name == replaced.name && w.token == replaced.token
+			isOwedOrder := w.manner != waitsForItsAnswer && w.replaces(replaced) && w.token == replaced.token
 			if isOwedOrder && w.number < replaced.number {
 				t.Errorf("%v replaced the later %v", w, replaced)
 			}
@@ -250,10 +290,16 @@ func (s *scenario) checkNoneIsUndone(t *testing.T) {
 func (s *scenario) checkNoneIsRefusedForNothing(t *testing.T) {
 	last := map[object.Name]*modelWrite{}
 	for _, w := range s.writes {
-		last[w.name] = w
+		if w.isAbandonedRelease() {
+			continue
+		}
+		for _, name := range w.names() {
+			last[name] = w
+		}
 	}
 	for _, w := range s.writes {
-		mustCommit := !w.fails && (s.isCalm || last[w.name] == w)
+		isAwaitedRelease := w.releases != nil && w.manner == waitsForItsAnswer
+		mustCommit := !w.fails && !w.isAbandonedRelease() && (s.isCalm || last[w.name] == w || isAwaitedRelease)
 		if mustCommit && !w.isCommitted {
 			t.Errorf("%v had no effect", w)
 		}
@@ -273,18 +319,23 @@ func (s *scenario) checkNobodyIsKeptWaiting(t *testing.T) {
 
 // A seed fixes what the clients do, though not which of two goroutines that wake at once runs first.
 func TestWhateverClientsDoNoneWhoHasLeftUndoesALaterWrite(t *testing.T) {
-	playAll(t, false)
+	playAll(t, false, false)
 }
 
 func TestNorDoesOneWithConnectionsOpenedEarlyAndNamesInBodies(t *testing.T) {
-	playAll(t, true)
+	playAll(t, true, false)
 }
 
-func playAll(t *testing.T, hasExtras bool) {
+func TestNorDoesOneAmongReleases(t *testing.T) {
+	playAll(t, true, true)
+}
+
+func playAll(t *testing.T, hasExtras, hasReleases bool) {
 	for seed := range *seeds {
 		synctest.Test(t, func(t *testing.T) {
 			s := &scenario{port: newPort(roomyBytes), random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%4 == 0}
 			s.hasExtras = hasExtras && !s.isCalm
+			s.hasReleases = hasReleases
 			s.play(t)
 			s.checkNoneIsUndone(t)
 			s.checkNoneIsRefusedForNothing(t)

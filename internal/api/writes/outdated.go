@@ -1,24 +1,16 @@
 package writes
 
 import (
-	"hash/maphash"
 	"slices"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
-
-	"harborline.example/tidewater/internal/object"
 )
 
-// mostRemembered commits, of about 170 bytes each, are the names that a box writes in some minutes.
-const mostRemembered = 16_384
-
-// Committed says that the write has changed what its name holds. That outdates its token's earlier writes: those that
+// Committed says that the write has changed what its names hold. That outdates its token's earlier writes: those that
 // are open now, and those that the port has yet to come to. One that is outdated is refused if its client has left.
 func (t *Turn) Committed() {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
-	turns := t.queue.byName[t.name]
+	turns := t.lineLocked()
 	own := slices.Index(turns, t)
 	isAwaited := own < len(turns)-1 && !t.hasLeftLocked(time.Now())
 	for i, other := range turns {
@@ -26,7 +18,11 @@ func (t *Turn) Committed() {
 			other.isOutdated = true
 		}
 	}
-	t.queue.commits.note(t)
+	done := commit{arrived: t.sentAfter(), ended: time.Now()}
+	t.queue.commits.note(t.name, t.token, done)
+	for _, name := range t.releases {
+		t.queue.commits.note(name, t.token, done)
+	}
 }
 
 // mayBeLaterThan reports whether a write that stands behind t may yet have been sent before it. The line goes by the order of
@@ -56,7 +52,7 @@ func (t *Turn) begunBy() time.Time { return earlierOf(t.joined, t.lastBytes.Add(
 // overtakerLocked gives a later write that has gone ahead of t, and is committing. How that ends decides whether t may,
 // if t's client has left. If the other's has, that may in truth be the earlier, and must not land on top of t.
 func (t *Turn) overtakerLocked(now time.Time) *Turn {
-	turns := t.queue.byName[t.name]
+	turns := t.lineLocked()
 	for _, later := range turns[slices.Index(turns, t)+1:] {
 		if later.state == committing && later.token == t.token && (t.hasLeftLocked(now) || later.hasLeftLocked(t.joined)) {
 			return later
@@ -68,7 +64,10 @@ func (t *Turn) overtakerLocked(now time.Time) *Turn {
 // identifyLocked gives a write its token, whose later ones may have committed already.
 func (t *Turn) identifyLocked(token string) {
 	t.token = token
-	t.isOutdated = t.isOutdated || t.queue.commits.hasLaterThan(t)
+	latest := t.queue.commits.latestOf(t.name, token)
+	if latest.arrived.After(t.sentBy) && latest.ended.After(t.follows) {
+		t.isOutdated = true
+	}
 }
 
 func earlierOf(a, b time.Time) time.Time {
@@ -76,38 +75,4 @@ func earlierOf(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// commits remembers, for a name and a token, the latest write to commit.
-type commits struct {
-	seed   maphash.Seed
-	latest *lru.Cache[uint64, commit]
-}
-
-type commit struct{ arrived, ended time.Time }
-
-func newCommits() commits {
-	latest, _ := lru.New[uint64, commit](mostRemembered) // fails only for a size below one
-	return commits{seed: maphash.MakeSeed(), latest: latest}
-}
-
-// keyOf is a hash, since a name would keep its whole request's line alive.
-func (c commits) keyOf(name object.Name, token string) uint64 {
-	type writer struct {
-		name  object.Name
-		token string
-	}
-	return maphash.Comparable(c.seed, writer{name: name, token: token})
-}
-
-func (c commits) note(t *Turn) {
-	key := c.keyOf(t.name, t.token)
-	if latest, _ := c.latest.Peek(key); !latest.arrived.After(t.sentAfter()) {
-		c.latest.Add(key, commit{arrived: t.sentAfter(), ended: time.Now()})
-	}
-}
-
-func (c commits) hasLaterThan(t *Turn) bool {
-	latest, _ := c.latest.Peek(c.keyOf(t.name, t.token))
-	return latest.arrived.After(t.sentBy) && latest.ended.After(t.follows)
 }

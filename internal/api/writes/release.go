@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,42 +10,63 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// CommitAll runs a commit that changes many names at once, in its turn among the open writes of each.
-// Only names that have any take a place, or one release would push all else out of the memory of commits.
-// So a release can't tell whether it is outdated, and is refused if its client has left.
-func (q *Queue) CommitAll(client context.Context, names []object.Name, token string, commit func() error) error {
-	var turns []*Turn
-	for _, name := range q.busyAmong(names) {
-		turn := q.JoinWhole(client, name, token, time.Now())
-		defer turn.Done()
-		turns = append(turns, turn)
-	}
-	for _, turn := range turns {
-		if err := turn.Await(); err != nil {
-			return err
-		}
-	}
-	if err := api.CheckAwaited(client); err != nil {
-		return err
+// CommitAll runs a commit that changes many names of a bucket at once. It has one Turn, which stands in the line of each.
+// It is refused if its client leaves before that turn comes, since that client may have gone on to another box.
+func (q *Queue) CommitAll(client context.Context, bucket string, names []object.Name, token string, commit func() error) error {
+	sorted := slices.Sorted(slices.Values(names))
+	q.mu.Lock()
+	t := q.joinLocked(client, object.Name(bucket))
+	t.releases = sorted
+	t.token = token
+	t.isWhole = true
+	t.isOutdated = true
+	q.mu.Unlock()
+	defer t.Done()
+	if err := t.wait(0, committing); err != nil {
+		return cmp.Or(api.CheckAwaited(client), err)
 	}
 	if err := commit(); err != nil {
 		return err
 	}
-	for _, turn := range turns {
-		turn.Committed()
-	}
+	t.Committed()
 	return nil
 }
 
-// busyAmong is sorted, so that two releases can't each hold a turn that the other waits for.
-func (q *Queue) busyAmong(names []object.Name) (busy []object.Name) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, name := range names {
-		if len(q.byName[name]) > 0 {
-			busy = append(busy, name)
+// lineLocked gives the turns that t must keep its order with, and t among them, in order of arrival.
+// Two releases of a bucket are in one line whatever their names, since each replaces the other.
+func (t *Turn) lineLocked() []*Turn {
+	byName := t.queue.byName
+	var others []*Turn
+	if t.isRelease() {
+		for name, turns := range byName {
+			if t.covers(name) {
+				others = append(others, turns...)
+			}
+		}
+	} else {
+		for _, release := range byName[object.Name(t.name.Bucket())] {
+			if release.covers(t.name) {
+				others = append(others, release)
+			}
 		}
 	}
-	slices.Sort(busy)
-	return busy
+	if others == nil {
+		return byName[t.name]
+	}
+	line := append(others, byName[t.name]...)
+	slices.SortFunc(line, compareArrivals)
+	return line
+}
+
+func (t *Turn) isRelease() bool { return t.releases != nil }
+
+func (t *Turn) covers(name object.Name) bool {
+	_, found := slices.BinarySearch(t.releases, name)
+	return found
+}
+
+// mayPassLocked reports whether t has waited long enough for a release that is itself waiting. That may be for
+// another name's long line, and so outlast t's time in which to commit.
+func (t *Turn) mayPassLocked(earlier *Turn, now time.Time) bool {
+	return earlier.isRelease() && earlier.state != committing && t.hasWaitedEnoughLocked(now)
 }

@@ -32,9 +32,9 @@ func (t *Turn) obstacleLocked(ahead int, now time.Time) *Turn {
 		lookedAfter = t.joined // a client that left before t came must not be missed now
 	}
 	atGate := 0
-	turns := t.queue.byName[t.name]
+	turns := t.lineLocked()
 	for _, earlier := range slices.Backward(turns[:slices.Index(turns, t)]) {
-		if earlier.state == ended || earlier.state == reserved && !t.heedsLocked(earlier, now) {
+		if earlier.state == ended || earlier.state == reserved && !t.heedsLocked(earlier, now) || t.mayPassLocked(earlier, now) {
 			continue
 		}
 		isOwedOrder := t.hasLeftLocked(lookedAfter) || earlier.hasLeftLocked(lookedAfter)
@@ -82,7 +82,7 @@ func (t *Turn) mustGiveWayLocked(now time.Time) bool {
 	if !t.isOfBacklog {
 		return false
 	}
-	turns := t.queue.byName[t.name]
+	turns := t.lineLocked()
 	return slices.ContainsFunc(turns[slices.Index(turns, t)+1:], func(later *Turn) bool {
 		return later.token == t.token && later.state == inLine && later.isSaved && later.hasWaitedEnoughLocked(now)
 	})

@@ -4,6 +4,7 @@
 // last sent must end as the newest, although the box works on them all at once. Rivals who both wait for an answer are promised no order.
 //
 // One rule makes that safe (outdated.go): a write whose client has left never commits after a later one of its name and token.
+// So each write has one Turn, in the line of every name that it changes (release.go), and no commit is ever wholly forgotten.
 //
 // All else is waiting, so that the rule seldom has to refuse anything (waiting.go). A write waits for the earlier ones of its name if
 // the client of either has left, or may have: that can't be seen while it lies behind a body that the box hasn't read. It gives each of them
@@ -42,17 +43,22 @@ const (
 // A Queue holds the writes in progress at one box. The zero value is ready.
 type Queue struct {
 	mu       sync.Mutex
-	byName   map[object.Name][]*Turn // in order of arrival
+	byName   map[object.Name][]*Turn // in order of arrival; a release is under its bucket's name
 	backlogs map[api.Peer]*backlog
-	commits  commits
+	commits  *commits
+	inserted uint64
 }
 
 // A Turn is one write's place. It is kept while its request is parked.
 type Turn struct {
-	queue   *Queue
-	name    object.Name
-	peer    api.Peer
-	arrived time.Time
+	queue *Queue
+	name  object.Name
+	// releases is the names that a release changes, sorted. Its own name is its bucket's.
+	releases []object.Name
+	peer     api.Peer
+	arrived  time.Time
+	// number orders those that arrived together.
+	number uint64
 	// seen is when the port came to it. That is later than it arrived if it is of a backlog.
 	seen   time.Time
 	joined time.Time
@@ -75,7 +81,7 @@ type Turn struct {
 	isWhole     bool      // its body has been read
 	isSaved     bool      // its time in which to commit is running
 	cameToGate  time.Time // when it took a place in the gate's own line
-	isOutdated  bool      // a later write of its token has committed
+	isOutdated  bool      // a later write of its token has committed, or for a release may have
 	looked      time.Time // when peer was last asked
 	state       state
 	changed     chan struct{} // closed when the state next changes; made only if somebody waits for that
@@ -102,6 +108,10 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 		t.client = client
 		return t
 	}
+	return q.joinLocked(client, name)
+}
+
+func (q *Queue) joinLocked(client context.Context, name object.Name) *Turn {
 	from := api.ClientOf(client)
 	t := &Turn{queue: q, name: name, peer: from.Peer(), arrived: from.Arrived(), seen: from.Arrived(), joined: time.Now(), gone: make(chan struct{}), client: client}
 	t.lastBytes = t.joined.Add(-t.peer.SinceData())
@@ -135,9 +145,15 @@ func (q *Queue) JoinWhole(client context.Context, name object.Name, token string
 }
 
 func (q *Queue) insertLocked(t *Turn) {
-	turns := append(q.byName[t.name], t)
-	slices.SortStableFunc(turns, func(a, b *Turn) int { return a.arrived.Compare(b.arrived) })
-	q.byName[t.name] = turns
+	q.inserted++
+	t.number = q.inserted
+	at, _ := slices.BinarySearchFunc(q.byName[t.name], t, compareArrivals)
+	q.byName[t.name] = slices.Insert(q.byName[t.name], at, t)
+}
+
+// compareArrivals is one order for all lines, so that no two turns can wait for each other.
+func compareArrivals(a, b *Turn) int {
+	return cmp.Or(a.arrived.Compare(b.arrived), cmp.Compare(a.number, b.number))
 }
 
 func (q *Queue) removeLocked(t *Turn) {
@@ -175,7 +191,7 @@ func (t *Turn) Behind() <-chan struct{} {
 func (t *Turn) IsAwaited() bool {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
-	turns := t.queue.byName[t.name]
+	turns := t.lineLocked()
 	first := slices.IndexFunc(turns, func(other *Turn) bool { return other.state == unread })
 	if first < 0 || turns[first] != t {
 		return false

@@ -147,17 +147,17 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.inTurn(client, grant, names, func() (object.Version, error) {
+		done.Release, err = fe.inTurn(client, grant, bucket, names, func() (object.Version, error) {
 			return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
 		})
 	}
 	return done, err
 }
 
-// inTurn commits a release of some names, so that no open write whose client has left lands on top of it.
+// inTurn commits a release of some names, in its order among the writes of each.
 // client is the request's own context, which ends when its client leaves.
-func (fe *Frontend) inTurn(client context.Context, grant access.Grant, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
-	err = fe.cfg.Writes.CommitAll(client, names, grant.ID, func() (err error) {
+func (fe *Frontend) inTurn(client context.Context, grant access.Grant, bucket string, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
+	err = fe.cfg.Writes.CommitAll(client, bucket, names, grant.ID, func() (err error) {
 		if err := fe.cfg.Keyring.Recheck(grant); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func (fe *Frontend) rollBack(ctx, client context.Context, grant access.Grant, bu
 	if err := restaging.Wait(); err != nil {
 		return 0, err
 	}
-	return fe.inTurn(client, grant, names, func() (object.Version, error) {
+	return fe.inTurn(client, grant, bucket, names, func() (object.Version, error) {
 		return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
 	})
 }
