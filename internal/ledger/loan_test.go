@@ -248,3 +248,29 @@ func TestAKeptLoanOfAForgottenNameRevivesNoOldRecordWhenTheSettingsChange(t *tes
 		}
 	})
 }
+
+func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late = "s3-1"
+		leader := n.status().Leader
+		n.seen(5*time.Second, n.publish(leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+
+		changed := n.publish(leader, "maps/a")
+		loan := n.at(late).loanOf(changed.Name)
+		if loan == nil || n.at(late).Keep(changed.Name, loan) != nil {
+			n.Fatalf("it was lent %+v, and could not keep that", loan)
+		}
+		from, id := n.at(leader).Tenure(changed.Version)
+		want := object.Tenure{ID: id, From: from, Through: changed.Version}
+		if lent := n.at(late).Lent(); len(lent) != 1 || lent[0] != want {
+			n.Errorf("it knows of %+v, and not %+v", lent, want)
+		}
+		n.stickPulls(late, false)
+		time.Sleep(time.Minute)
+		if lent := n.at(late).Lent(); len(lent) != 0 {
+			n.Errorf("having caught up, it still has %+v", lent)
+		}
+	})
+}

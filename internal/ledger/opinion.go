@@ -54,6 +54,9 @@ func (l *Ledger) Kept(name object.Name) ([]object.Loan, error) {
 	return loans[:other], nil
 }
 
+// Lent has the tenures of the loans that are kept. It is cheap enough for every read. Do not modify them.
+func (l *Ledger) Lent() []object.Tenure { return l.loans.Tenures() }
+
 // isReplacedBy reports whether a loan shows this box's record of a name to be old. One with no version does
 // if the box has the name as published: that has been deleted for so long that the lender has forgotten it.
 func (l *Ledger) isReplacedBy(name object.Name, loan *object.Loan) bool {
@@ -124,6 +127,9 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	loan.Newest, _ = l.Newest(name)
 	if loan.Newest.Version > loan.AsOf {
 		return nil // its entry is still being applied
+	}
+	if from, id := l.Tenure(loan.Newest.Version); id != 0 {
+		loan.Tenure = object.Tenure{ID: id, From: from, Through: loan.Newest.Version}
 	}
 	for _, v := range []object.Version{loan.Newest.Stored, loan.Newest.Encoded.Brotli, loan.Newest.Encoded.Gzip} {
 		if staged, ok := l.Lookup(v); ok {

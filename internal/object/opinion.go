@@ -25,6 +25,15 @@ type Loan struct {
 	Unbroken Version `cbor:"6,keyasint,omitempty"`
 	// AfterRelease, if set, is a version of the name whose predecessor has been released. Nothing earlier may stand in for it.
 	AfterRelease Version `cbor:"7,keyasint,omitempty"`
+	// Tenure is the one in which Newest was written, as far as that version. An earlier build leaves it out.
+	Tenure Tenure `cbor:"8,keyasint,omitzero"`
+}
+
+// A Tenure is some of the positions that one leader wrote, from its first. It says which ledger they are of.
+type Tenure struct {
+	ID      uint64  `cbor:"1,keyasint"`
+	From    Version `cbor:"2,keyasint"`
+	Through Version `cbor:"3,keyasint"`
 }
 
 // TokenPrefix begins the ledger's settings that hold tokens. They bear on every read of a private bucket.

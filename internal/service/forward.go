@@ -80,7 +80,7 @@ type result struct {
 	Private bool `cbor:"9,keyasint,omitempty"`
 	// AsOf is a position in the ledger. The result tells of nothing that was published after it.
 	AsOf object.Version `cbor:"10,keyasint,omitempty"`
-	// Shown is the part of Seen that this call came across. An older box leaves it out.
+	// Shown is the part of Seen that this call came across, marked as of the host's ledger. An older box leaves it out.
 	Shown session.Versions `cbor:"11,keyasint,omitzero"`
 }
 

@@ -396,3 +396,39 @@ func TestAHeadHasTheLengthThatItsServiceGives(t *testing.T) {
 		}
 	}
 }
+
+// A putBack is a ledger that parted from the network's at a position, and has got further.
+type putBack struct {
+	view
+	partedAt object.Version
+}
+
+func (p putBack) Position() object.Version { return p.partedAt + 100 }
+
+func (p putBack) Tenure(position object.Version) (object.Version, uint64) {
+	if position >= p.partedAt {
+		return p.partedAt, 2
+	}
+	return p.view.Tenure(position)
+}
+
+func TestWhatAServiceReadAtAHostThatIsAheadIsMarkedAsOfTheHostsLedger(t *testing.T) {
+	n := newNetwork(t, time.Hour, "north-0", "south-0")
+	n.publish(hello, servicetest.Probe(t))
+	n.start("north-0", hello)
+	n.freeze("south-0")
+	fares := n.publish("app/fares", []byte("new"))
+	a := n.get("south-0", hello+"/cat?/objects/fares")
+	n.expect(a, 200, "new")
+	cookie, _, _ := strings.Cut(a.header.Get("Set-Cookie"), ";")
+
+	own := n.boxes["north-0"].Network
+	if jar := own.ParseCookies(cookie); jar.Lost("app/").MayHideEntries() {
+		t.Error("the client has lost something in its own ledger")
+	}
+	rival := own
+	rival.History = putBack{view: view{n, "north-0"}, partedAt: fares}
+	if jar := rival.ParseCookies(cookie); jar.Lost("app/").Names.Position("app/fares") != fares {
+		t.Error("another ledger takes that version for its own")
+	}
+}

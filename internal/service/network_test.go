@@ -144,6 +144,8 @@ func (view) Recovered() bool { return true }
 
 func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }
 
+func (view) Lent() []object.Tenure { return nil }
+
 func (view) Opening(object.Version) object.Version { return 1 }
 
 func (v view) GivenUp(version object.Version) bool {

@@ -101,7 +101,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	}
 	r = result{
 		Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale,
-		Seen: files.seen, Shown: files.shown, AsOf: files.newest,
+		Seen: files.seen, Shown: s.Network.Marked(files.shown), AsOf: files.newest,
 	}
 	if err != nil {
 		r = r.refused(err)
@@ -133,7 +133,8 @@ func (f *files) noService(name object.Name, v *version, stale bool, err error) r
 		record = v.record
 	}
 	f.noteRecord(&record)
-	return result{Version: record.Version, Stale: stale || refusal.Stale, Seen: f.seen, Shown: f.shown, AsOf: f.newest}.refused(err)
+	shown := f.services.Network.Marked(f.shown)
+	return result{Version: record.Version, Stale: stale || refusal.Stale, Seen: f.seen, Shown: shown, AsOf: f.newest}.refused(err)
 }
 
 // versionFor chooses the version that a call runs, and waits until it can.

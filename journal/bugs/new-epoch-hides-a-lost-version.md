@@ -26,17 +26,25 @@ Three narrower ones were mended after those:
 - A listing lacked a subfolder that its client knew only from reading a name below it. A cookie has no hash of the folders above a name's own. So a client that has lost a name is now refused every listing
   that does not account for it, and every file that a service looks for in vain, [until it has seen that name again](lost-cookie-never-ends.md).
 
-**Open.** Three ways are left, and each needs two ledgers that give the same numbers to different versions.
-1. A cookie has 18 bits of a tenure's id, so one pair of ledgers in 262,144 would pass for one. Any mark that is shorter than the id has some such pair. More bits would move the odds, at 10 to 22 bytes in every cookie for each 18. That has not been tried.
-2. A box that has not reached a cookie's tenure, or is still in it, can't tell. It has just what it would have if there were one ledger and it were merely cut off, and is sent the same cookie. Then it owes an answer, so no fix is possible.
-3. A version that was lent to a box, ahead of its ledger, is marked with the tenure that the box is in. If the ledgers part between the two positions, the other takes that mark for its own.
-   A loan could carry its lender's tenure, and the answer pass that to the cookie. That has not been tried.
+Two more were mended last:
+
+- A cookie had 18 bits of a tenure's id, so one pair of ledgers in 262,144 passed for one. It now has all 64, which is what the ledger itself goes by. The rest follows in pairs that earlier builds pass over.
+  A first try, with three such pairs, had curl refused with 50 requests in flight. So their numbers carry bits too, and one or two are enough.
+- A version that was lent to a box, ahead of its ledger, was marked with the tenure that the box was in. If the ledgers parted between the two positions, the other took that mark for its own.
+  A loan now carries the tenure of its version, and the cookie has that. So did what a service read at a host that was ahead of the client's box, and now the host marks it.
+
+**Open.** One way is left, and needs two ledgers that give the same numbers to different versions. A box whose ledger has not reached a cookie's tenure, or is still in it, can't tell. It has just what it would have if there
+were one ledger and it were merely cut off, and is sent the same cookie. Then it owes an answer. To tell the two apart a cookie would need a mark for every tenure of which it has a position. That grows with each election,
+so any cookie of a bounded size can be outlasted. Nor is a cookie checked against the tenure of a loan that its own read brings.
 
 **Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, `TestNorDoesItWhenARecoveryHasGivenAVersionUp`, `TestAListingDoesNotLoseASubfolderToARecovery` and `TestNorOneThatItsClientKnowsOnlyByANameBelowIt` in `internal/service`, and
 `TestAClientThatSawAGivenUpReleaseIsNotRedirectedByAnEarlierOne` in `internal/frontend/web`, which fail without their fixes. On real boxes the client of the first check now gets 503 until the name is published again;
-of the later six, only the one-cookie client between two recovered ledgers was tried on them, and it got 503. `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` is expected to fail.
+of the later six, only the one-cookie client between two recovered ledgers was tried on them, and it got 503. The test of colliding marks, which was expected to fail, is now `TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart`.
+`TestALentVersionIsMarkedAsOfItsLendersLedger` beside it, `TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp` in `internal/ledger` and `TestWhatAServiceReadAtAHostThatIsAheadIsMarkedAsOfTheHostsLedger` in `internal/service`
+fail without the last fix. On real boxes a borrower's cookie named the lender's tenure, but two real ledgers were not tried. `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` is expected to fail.
 
-**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 10 to 22 bytes longer, or lists two names fewer, and every read scans them.
+**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 24 to 36 bytes longer, or lists three or four names fewer, and every read scans them.
+So curl is held to one position for every name once its parts come to 2.5 KB, where it was 3. A loan has one more field. A cookie that a box of an earlier build has set has the short mark, and its loans have no tenure.
 A cookie with a dot may have 1,800 bytes, and a box of the first release takes it for damaged, and so for empty. No box of an earlier build tells two ledgers apart by these cookies. Each subfolder that a service lists takes a name's room.
 Services that list, in any bucket, give 503 to a client that has lost a name which is never published again, until it forgets its cookies. So they do to one that has seen another ledger.
 

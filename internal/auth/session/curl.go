@@ -27,7 +27,7 @@ const (
 	curlSendsCookies = 150
 	// A jar is crowded when it has only just room for the 50 answers that curl may have in flight.
 	curlCrowdedCookies = 64
-	curlCrowdedBytes   = 3 << 10
+	curlCrowdedBytes   = 2560
 	// curlEndsParts in one answer, since it ignores all Set-Cookie headers after the fiftieth.
 	curlEndsParts = 40
 

@@ -55,7 +55,7 @@ type Jar struct {
 	// lost has the positions of all the cookies that this ledger lacks, and lostAsSent is the cookie that keeps them.
 	// lostInWhole is what came after the whole, in its place.
 	lost, lostAsSent, lostInWhole Versions
-	foundings                     []founding
+	foundings                     []mark
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound, so it gets none.
 	keepsEnded bool
 	curl       curlJar

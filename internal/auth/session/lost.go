@@ -32,6 +32,8 @@ type History interface {
 	GivenUp(object.Version) bool
 	// Tenure gives the first position and the id of the tenure that has a position. The id is zero if that is not known.
 	Tenure(object.Version) (from object.Version, id uint64)
+	// Lent has the tenures of the versions that the box has been lent, ahead of its position.
+	Lent() []object.Tenure
 	// Opening is the first position of another's epoch.
 	Opening(object.Version) object.Version
 	Bucket(name string) object.Bucket

@@ -29,6 +29,8 @@ func (r recovered) Tenure(v object.Version) (from object.Version, id uint64) {
 	return r.Opening(v), hash(fmt.Sprint(r.Opening(v)))
 }
 
+func (recovered) Lent() []object.Tenure { return nil }
+
 func (recovered) Opening(v object.Version) object.Version {
 	if v < newEpoch {
 		return 1

@@ -2,7 +2,10 @@ package session
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
@@ -30,6 +33,8 @@ func (l ledger) Position() object.Version { return l.position }
 func (ledger) Recovered() bool { return false }
 
 func (ledger) GivenUp(object.Version) bool { return false }
+
+func (ledger) Lent() []object.Tenure { return nil }
 
 func (ledger) Opening(object.Version) object.Version { return 1 }
 
@@ -144,16 +149,114 @@ func (w twin) Tenure(v object.Version) (from object.Version, id uint64) {
 	return from, id
 }
 
-// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
-func TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart(t *testing.T) {
+func TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart(t *testing.T) {
 	const saw = newEpoch + 7
 	_, id := recovered(0).Tenure(saw)
 	for bit := range 64 {
-		c := &client{history: recovered(0)}
-		c.ask("app/map", saw)()
-		c.history = twin{id: id ^ 1<<bit}
-		if c.minVersion("app/map") != saw {
-			t.Skipf("known bug: new-epoch-hides-a-lost-version: a ledger whose id differs only in bit %d passes for the same", bit)
+		for kind, c := range everyKindOfJar() {
+			c.history = recovered(0)
+			c.ask("app/map", saw)()
+			c.history = twin{id: id ^ 1<<bit}
+			if c.minVersion("app/map") != saw {
+				t.Errorf("to %s, a ledger whose id differs only in bit %d passes for the same", kind, bit)
+			}
 		}
+	}
+}
+
+func TestTheShortMarkOfAnEarlierBuildIsHonouredAndPassedOn(t *testing.T) {
+	const saw = newEpoch + 7
+	_, id := recovered(0).Tenure(saw)
+	head := string([]byte{hashDigit(id, 1), hashDigit(id, 2), hashDigit(id, 3)})
+	whole := table{width: 1}.with(keyText("app/map"), saw).with("!"+head, newEpoch).with("~"+head, saw).join()
+	c := &client{history: recovered(0), cookies: []string{CookiePrefix + network.mark + "=" + string(whole)}}
+	c.ask("app/older", newEpoch+1)()
+	if got := c.minVersion("app/map"); got != 0 {
+		t.Errorf("it has lost version %d in its own ledger", got)
+	}
+	c.history = rival{}
+	if got := c.minVersion("app/map"); got != saw {
+		t.Errorf("it would be given version %d", got)
+	}
+}
+
+// A borrower is a box that has been lent versions ahead of its ledger.
+type borrower struct {
+	ledger
+	lent []object.Tenure
+}
+
+func (b borrower) Lent() []object.Tenure { return b.lent }
+
+// The two ledgers part at 500, beyond the borrower. The lender's has had an election since, or has not.
+func TestALentVersionIsMarkedAsOfItsLendersLedger(t *testing.T) {
+	behind := ledger{position: 400, elections: []object.Version{100}}
+	putBack := ledger{position: 900, elections: []object.Version{100, 500}}
+	for _, elections := range [][]object.Version{{100}, {100, 550}} {
+		lender := ledger{position: 900, elections: elections}
+		from, id := lender.Tenure(600)
+		for kind, c := range everyKindOfJar() {
+			c.history = borrower{ledger: behind, lent: []object.Tenure{{ID: id, From: from, Through: 700}}}
+			c.ask("app/map", 600)()
+			c.ask("app/own", 300)()
+			for _, same := range []History{c.history, behind, lender} {
+				c.history = same
+				if got := c.minVersion("app/map"); got != 0 {
+					t.Errorf("%s has lost version %d in its own ledger", kind, got)
+				}
+			}
+			c.history = putBack
+			if got := c.minVersion("app/map"); got != 600 {
+				t.Errorf("%s, after elections at %v, would be given version %d", kind, elections, got)
+			}
+		}
+	}
+}
+
+func TestWhatAnotherLedgersHostHasShownDoesNotPassForThisOnes(t *testing.T) {
+	host := network
+	host.History = rival{}
+	var shown Versions
+	shown.Note("app/map", newEpoch+7)
+	c := &client{history: recovered(0)}
+	jar := c.jar()
+	jar.Shown = host.Marked(shown)
+	whole, _, _ := strings.Cut(jar.SetCookies()[0], ";")
+	c.cookies = []string{whole}
+	if got := c.minVersion("app/map"); got != newEpoch+7 {
+		t.Errorf("it would be given version %d", got)
+	}
+}
+
+func TestMarksAreReadAsTheyWereWrittenAndRaiseNoPosition(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		var marks []mark
+		var highest object.Version
+		for range 1 + random.IntN(maxMarks) {
+			through := 1 + object.Version(random.Uint64()>>(1+random.IntN(63)))
+			m := mark{Tenure: object.Tenure{ID: random.Uint64(), From: 1 + through/2, Through: through}}
+			if random.IntN(3) == 0 {
+				m.isShort = true
+				m.ID = m.ID >> tailBits << tailBits
+			}
+			marks = append(marks, m)
+			highest = max(highest, through)
+		}
+		v := Versions("").withMarks(marks)
+		if got := slices.Collect(v.eachMark); !slices.Equal(got, marks) || v.Highest() != highest {
+			t.Fatalf("%+v became %+v, with a position of %d", marks, got, v.Highest())
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
+func TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers(t *testing.T) {
+	c := &client{keepsOne: true, history: ledger{position: 900, elections: []object.Version{100, 500, 800}}}
+	c.ask("app/map", 600)()
+	c.ask("app/other", 850)()
+	c.history = ledger{position: 700, elections: []object.Version{100}}
+	if c.minVersion("app/map") != 600 {
+		t.Skip("known bug: new-epoch-hides-a-lost-version: the box takes the client for one that is merely ahead of it")
 	}
 }

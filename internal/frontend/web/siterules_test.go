@@ -132,6 +132,8 @@ func (allGivenUp) Position() object.Version { return 0 }
 
 func (allGivenUp) Tenure(object.Version) (object.Version, uint64) { return 0, 0 }
 
+func (allGivenUp) Lent() []object.Tenure { return nil }
+
 func (allGivenUp) Opening(object.Version) object.Version { return 1 }
 
 func (allGivenUp) Bucket(string) object.Bucket { return object.Bucket{} }

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,8 @@ type Store struct {
 
 	mu    sync.RWMutex // changing names takes writing too
 	names map[object.Name]entry
+	// tenures has one for each election that the loans span. It is replaced, and never changed.
+	tenures []object.Tenure
 }
 
 type entry struct {
@@ -137,6 +140,13 @@ func (s *Store) Of(name object.Name) []object.Loan {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.names[name].Loans
+}
+
+// Tenures gives those of the lent versions, each as far as the highest. Do not modify them.
+func (s *Store) Tenures() []object.Tenure {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.tenures
 }
 
 // Keep returns nil once a loan, or a later one of its name, is on disk. A disk that hangs holds up one goroutine, and no caller for long.
@@ -237,6 +247,7 @@ func (s *Store) dropUpTo(position object.Version) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.names, isReached)
+	s.tenures = slices.DeleteFunc(slices.Clone(s.tenures), func(t object.Tenure) bool { return t.Through <= position })
 }
 
 func (s *Store) put(e entry, fileBytes int) {
@@ -245,6 +256,17 @@ func (s *Store) put(e entry, fileBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.names[e.Name] = e
+	for _, loan := range e.Loans {
+		s.tenures = withTenure(s.tenures, loan.Tenure)
+	}
+}
+
+func withTenure(tenures []object.Tenure, added object.Tenure) []object.Tenure {
+	isSame := func(t object.Tenure) bool { return t.ID == added.ID }
+	if i := slices.IndexFunc(tenures, isSame); added.ID == 0 || i >= 0 && tenures[i].Through >= added.Through {
+		return tenures
+	}
+	return append(slices.DeleteFunc(slices.Clone(tenures), isSame), added)
 }
 
 func (s *Store) write(name object.Name, data []byte) error {
