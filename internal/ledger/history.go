@@ -94,7 +94,7 @@ const (
 	Committed                      // it is an unreleased version
 	Never                          // its bytes will never be wanted: it can't commit any more, or it was released
 	Foreign                        // this history has no record of it, but another may have acknowledged it
-	InDoubt                        // it is Never, unless the voters were put back from a backup and left no sign, or a recovery brought back the rule that released it
+	InDoubt                        // it is Never, unless the voters were put back from a backup and left no sign, or a recovery or a restore brought back the rule that released it
 )
 
 // Outcome says what became of an upload that was given a ticket, however long ago.
@@ -127,18 +127,19 @@ func (l *Ledger) ifUnclaimed(upload object.UploadID, given Place) (outcome Uploa
 	if l.catalog.MayBeClaimed(upload) {
 		return Foreign, true
 	}
+	if doubt, noted := l.catalog.DoubtOf(upload); noted {
+		outcome = l.ifAbsentInLaterTenure(doubt.Since)
+		if outcome != InDoubt || !l.doubtHasEnded(doubt.Tick) {
+			return outcome, true
+		}
+	}
 	if tick, spared := l.catalog.SparedAt(upload); spared {
 		return l.ifSpared(tick, given), true
 	}
-	doubt, noted := l.catalog.DoubtOf(upload)
-	if !noted {
-		return Pending, false
-	}
-	outcome = l.ifAbsentInLaterTenure(doubt.Staged)
-	return outcome, outcome != InDoubt || !l.doubtHasEnded(doubt.Tick)
+	return Pending, false
 }
 
-// ifSpared is what became of an upload that a rule released at a tick soon after a recovery. Most such releases are right,
+// ifSpared is what became of an upload that a rule released at a tick soon after a cold start. Most such releases are right,
 // and a stream's would fill the disks, so it is only InDoubt. This history committed it, so it is no matter that its ticket was cut short.
 func (l *Ledger) ifSpared(tick uint64, given Place) UploadOutcome {
 	doubtEnded := l.doubtHasEnded(tick)

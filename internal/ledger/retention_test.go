@@ -323,6 +323,22 @@ func TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T
 	expect(late, false)
 }
 
+// A box that has seen no election since its upgrade has no tenure to count from.
+func TestARecoveryKeepsFilesThoughNoTenureWasKnown(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 1})
+	s.tickFor(25 * time.Hour)
+	published := s.publishUpload("b/published", 1)
+	s.publish(published.Name, 1)
+	deployed := object.Record{Name: "b/deployed", Size: 1, Upload: object.UploadID{2}}
+	s.deploy(s.do(catalog.Command{Op: catalog.OpStage, Record: deployed}))
+	s.deploy(s.stage(deployed.Name))
+	s.do(catalog.Command{Op: catalog.OpFound})
+	s.wait(0)
+	if _, spared := s.SparedAt(published.Upload); !spared || !s.MayBeClaimed(deployed.Upload) {
+		t.Errorf("the published file is kept: %t; the deployed one: %t", spared, s.MayBeClaimed(deployed.Upload))
+	}
+}
+
 func (s shelf) publishUpload(name object.Name, id byte) object.Record {
 	r, _ := s.Lookup(s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Size: 1, Upload: object.UploadID{id}}}))
 	return r
@@ -331,19 +347,5 @@ func (s shelf) publishUpload(name object.Name, id byte) object.Record {
 func (s shelf) tickFor(d time.Duration) {
 	for range d / voting.LedgerTick {
 		s.do(catalog.Command{Op: catalog.OpTick})
-	}
-}
-
-// This is expected to fail: see journal/bugs/recovery-resumes-a-lifted-retention.md.
-func TestKnownIssueARuleThatARestoreMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T) {
-	s := newShelf(t, Retention{KeepVersions: 1})
-	old := s.publishUpload("b/before", 1)
-	s.publish(old.Name, 1)
-	elected := s.do(catalog.Command{Op: catalog.OpLead})
-	s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: fmt.Append(nil, elected)})
-	s.wait(0)
-	_, spared := s.SparedAt(old.Upload)
-	if _, kept := s.Lookup(old.Version); !kept && !spared && !s.MayBeClaimed(old.Upload) {
-		t.Skip("known bug: recovery-resumes-a-lifted-retention: after a restore from a backup, the rule has files deleted at once")
 	}
 }

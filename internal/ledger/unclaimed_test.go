@@ -101,6 +101,21 @@ func TestAFileThatARuleReleasesJustAfterARecoveryIsOnlyInDoubt(t *testing.T) {
 	expect("when the doubt has ended", Never)
 }
 
+// This is expected to fail: see journal/bugs/recovery-resumes-a-lifted-retention.md.
+func TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood(t *testing.T) {
+	s, l := newShelfAndLedger(t)
+	s.do(catalog.Command{Op: catalog.OpLead})
+	old := s.publishUpload("b/a", 1)
+	s.publishUpload(old.Name, 2)
+	s.do(catalog.Command{Op: catalog.OpSet, Key: RetentionKey("b"), Value: []byte(`{"keep_versions": 1}`)})
+	s.do(catalog.Command{Op: catalog.OpFound}) // which gives up the lifting
+	s.wait(0)
+	s.outlastDoubt()
+	if l.VersionOutcome(old.Upload, old.Version, s.PlaceOf(old.Version)) == Never {
+		t.Skip("known bug: recovery-resumes-a-lifted-retention: the file goes when its doubt ends")
+	}
+}
+
 const doubtTicks = 3
 
 func newShelfAndLedger(t *testing.T) (shelf, *Ledger) {

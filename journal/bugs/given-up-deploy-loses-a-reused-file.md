@@ -7,10 +7,11 @@
 **Cause.** The given-up deploy's reference was not counted, and only a file that had never been claimed was [kept after a recovery](given-up-deploy-loses-its-files.md).
 
 **Fix.** A deployed file from before a forced recovery is set aside if its last reference goes within a day of that.
-After the day it goes like any version that is released: nothing shows which files a given-up deploy had, and otherwise every old file would be set aside for ever. Nothing is done for a restore from a backup.
+After the day it goes like any version that is released: nothing shows which files a given-up deploy had, and otherwise every old file would be set aside for ever.
+A restore from a backup lost the file in the same way. So for a day after any [cold start](recovery-resumes-a-lifted-retention.md) such a file is kept in doubt, and a sign of the restore sets it aside.
 
-**Test.** `TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain` in `internal/ledger/catalog`, which fails without the fix.
+**Test.** `TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain` in `internal/ledger/catalog` and `TestAFileThatADeployUsedAgainOutlastsARestoreThatGivesTheDeployUp` in `internal/ledger`, which fail without the fix.
 
-**Cost.** Every such file is set aside, even one that is released by hand, and has a small row for good. A box on an earlier build still deletes its copy.
+**Cost.** Every such file is kept, even one that is released by hand or after a mere power cut, and has a small row for good. A box on an earlier build still deletes its copy.
 
 **Attack.** An independent check reran the case, and saw the test fail with the fix undone. On real boxes of mixed builds, a deployed file that was released after a recovery was set aside with its name by the new ones, and all served the live release. The end of the day was not tried on real boxes.

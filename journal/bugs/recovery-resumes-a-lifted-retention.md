@@ -9,13 +9,21 @@
 **Fix.** For an hour after a forced recovery, what a rule or an expiry releases from before it is kept in doubt, with its name. (It was set aside at first, which [filled a stream's disks](recovery-fills-the-disks-of-a-stream.md).) The guide's step 6 names both orders.
 To hold the rules for that hour was tried first. It kept the versions readable, but made expiry later than is promised, and failed a test that has retention go on after a recovery.
 
-**Open.** Voters that are put back from a backup give orders up too, and nothing is kept then: the leader's first scan may come before any sign of the restore, and an image leaves none.
-By reading, nor is anything kept if the recovered box has seen no election since its upgrade from `903b918`, since the hour counts from the end of a tenure.
+That left out voters that are put back from a backup (19 of 20 versions were on no disk under a rule, and all 20 under an expiry), and a box that had seen no election since its upgrade.
+So the hour now counts from any *cold start*, at which a voter sits with no leader to catch it up. No acknowledged entry can be lost without one, and the terms that such a voter skips
+show it in the log, with no sign and no message. The leader looks for it again after its empty entry, since its first scan may come before it has applied its own election.
+What holders know would not do: one that has seen a later head stops the voters anyway, and after images of every disk none has.
 
-**Test.** `TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile` in `internal/ledger`, which fails without the fix. The known-issue test after it shows what is open.
+**Open.** The versions are still released, and their files go after 30 days, or when the floor needs their room. The kept history is one in which nobody lifted the rule, and there it must be obeyed.
+To keep them for good was tried, and [refused publishes](recovery-fills-the-disks-of-a-stream.md).
 
-**Cost.** The versions are still released, and must be published again. Those that the rules rightly release in that hour are kept too, and each have a small row for good. All go after 30 days, or when the floor needs their room.
-A release has one more field. A box on an earlier build passes over it, and deletes its copy.
+**Test.** In `internal/ledger`, `TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile`, `TestARuleThatARestoreBringsBackDeletesNoFile` and `TestARecoveryKeepsFilesThoughNoTenureWasKnown`
+fail without the fix. The second replaces the known-issue test, whose restore was an election with no term, which voters can't make: it puts three voters' files back, for a rule and for an expiry.
+`TestAnElectionAndARollingRestartPutNoReleaseInDoubt` shows what does not count, and `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` what is open.
+
+**Cost.** The versions must be published again. Those that the rules rightly release in that hour are kept too, before demand copies, with a warning for each. That now also follows a power cut,
+a restart of the only voter, and some restarts of a leader. Each has a small row, which goes after 60 days.
+A release and the catalogue's summary each have one more field. A box on an earlier build passes over the first, and deletes its copy. A leader that was upgraded after the cold start knows nothing of it.
 
 **Attack.** An independent check reran the case, and saw the test fail with the fix undone. Six real boxes, half of them on the build before or on `903b918`, went through a recovery, releases, lost ledgers, an election and the rest of the upgrade, and did not split. The versions that only earlier builds held were deleted.
 **The fix caused recovery-fills-the-disks-of-a-stream:** a live stream under an expiry had three disks 58% full. After a recovery that gave nothing up, its expired segments were set aside and filled them. 105 of 240 publishes got 507 in two minutes, and they all worked again only once `set-aside/` was deleted. The build before refused none.

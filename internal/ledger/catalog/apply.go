@@ -102,6 +102,7 @@ func (s *step) apply(c Command) {
 		s.tick()
 		s.advanceTime(c.Time)
 		s.endGrace()
+		s.forgetSpared()
 		s.dateReleases()
 	case OpDate:
 		s.advanceTime(c.Time)

@@ -54,6 +54,8 @@ type Summary struct {
 	// Tenure is the present one. Gaps has one for each forced recovery, and is never modified.
 	Tenure Tenure `cbor:"20,keyasint,omitzero"`
 	Gaps   []Gap  `cbor:"21,keyasint,omitempty"`
+	// ColdStart is the latest.
+	ColdStart ColdStart `cbor:"22,keyasint,omitzero"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

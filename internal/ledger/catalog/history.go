@@ -37,6 +37,25 @@ type Gap struct {
 	// After is the last position that was kept, and Before the first of the new epoch.
 	After  object.Version `cbor:"1,keyasint"`
 	Before object.Version `cbor:"2,keyasint"`
+	// Tick is the ledger's then. An earlier build left it zero.
+	Tick uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// A ColdStart is a place where the log went on with a voter that no leader had caught up. Only there can acknowledged
+// entries have been lost, by a forced recovery or a restore from a backup. An image of a disk leaves no other sign,
+// so a power cut counts too. An earlier build noted none, so no record may depend on it.
+type ColdStart struct {
+	// After is the last position before it, and Tick the ledger's then.
+	After object.Version `cbor:"1,keyasint"`
+	Tick  uint64         `cbor:"2,keyasint"`
+}
+
+// BeforeColdStart is the last position before the latest cold start, if that was fewer than so many ticks ago, and otherwise zero.
+func (s Summary) BeforeColdStart(ticks uint64) object.Version {
+	if s.Tick >= s.ColdStart.Tick+ticks {
+		return 0
+	}
+	return s.ColdStart.After
 }
 
 // A Relation is how a Place stands to the catalogue's history.
@@ -50,8 +69,12 @@ const (
 
 // recordHistory notes what the entry at hand begins. previous is the mark before it.
 func (s *step) recordHistory(previous chain.Mark, op Op) {
-	if op == OpFound && previous.Position > 0 {
-		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position})
+	isRecovery := op == OpFound && previous.Position > 0
+	if isRecovery {
+		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position, Tick: s.Tick})
+	}
+	if isRecovery || previous.SkipsTo(s.Mark.Term) {
+		s.ColdStart = ColdStart{After: previous.Position, Tick: s.Tick}
 	}
 	// Raft's own first entry of a term comes before the leader's, and must not pass for the last leader's.
 	if op != OpFound && op != OpLead && s.Mark.Term == previous.Term {
@@ -81,20 +104,14 @@ func (s *Summary) recoveredSince(position object.Version) bool {
 	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return position < g.Before })
 }
 
-// RecoveredWithin reports whether the last forced recovery came after a position, and fewer than so many ticks ago.
-func (c *Catalog) RecoveredWithin(position object.Version, ticks uint64) (lately bool) {
-	if c.RecoveredSince(position) {
-		c.store.View(func(v *tables.View) { lately = c.summary.Load().recoveredWithin(v, position, ticks) })
-	}
-	return lately
-}
-
+// recoveredWithin reports whether the last forced recovery came after a position, and fewer than so many ticks ago.
 func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks uint64) bool {
 	if !s.recoveredSince(position) {
 		return false
 	}
-	ended, _ := get[Tenure](v, tenures, numberKey(s.Gaps[len(s.Gaps)-1].After))
-	return s.Tick < ended.LastTick+ticks
+	gap := s.Gaps[len(s.Gaps)-1]
+	ended, _ := get[Tenure](v, tenures, numberKey(gap.After))
+	return s.Tick < max(gap.Tick, ended.LastTick)+ticks
 }
 
 // PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.

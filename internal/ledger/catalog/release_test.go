@@ -361,3 +361,28 @@ func TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain(t *testing.
 	}
 	expect("one from before it, a day later", second, false)
 }
+
+func TestTheRowsOfSparedFilesGoLongAfterTheirDoubt(t *testing.T) {
+	const files = 3 * duePerTick
+	s := &site{Catalog: open(t), t: t}
+	for range files {
+		r := object.Record{Name: "app/segment", Size: 1, Upload: object.UploadID(NewRequestID())}
+		r.Version = s.order(Command{Op: OpPublish, Record: r}).Position
+		s.order(Command{Op: OpRelease, Record: r, KeepBytes: true})
+	}
+	rowsAfter := func(ticks uint64) int {
+		summary := s.Summary()
+		summary.Tick = ticks
+		s.summary.Store(&summary)
+		for range files {
+			s.wait(0)
+		}
+		return len(s.Settings(sparedPrefix))
+	}
+	if rows := rowsAfter(sparedTicks - files); rows != files {
+		t.Errorf("%d of %d rows lasted their time", rows, files)
+	}
+	if rows := rowsAfter(sparedTicks); rows > files/10 {
+		t.Errorf("%d of %d rows are left", rows, files)
+	}
+}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -19,6 +20,8 @@ const (
 	graceMs = (24*60 + 1) * 60 * 1000
 	// reuseTicks is at least a day, which leaves an operator time to find that a recovery gave a deploy up.
 	reuseTicks = 24 * 60 * 6
+	// sparedTicks is at least 60 days, which is twice as long as a file is kept in doubt.
+	sparedTicks = 60 * 24 * 60 * 6
 	// duePerTick bounds how long a tick keeps readers waiting. The rest wait for the next.
 	duePerTick = 256
 	// maxStagedSearched bounds the search for a file's bytes to its last twenty or so changes.
@@ -56,13 +59,16 @@ func (s *step) unrefer(name object.Name, v object.Version) {
 	}
 }
 
-// unlink is unrefer for a link. A deploy that a recovery has lately given up may have been another reference to
-// its file, so if this was the last, the bytes are to be kept.
+// unlink is unrefer for a link. A deploy that a recovery or a restore has lately given up may have been another reference to
+// its file, so if this was the last, the bytes are to be kept. Most cold starts give nothing up, so those raise only a Doubt.
 func (s *step) unlink(link object.Record) {
 	first := len(s.changes)
 	s.unrefer(link.Name, link.Stored)
-	if s.recoveredWithin(&s.View, link.Stored, reuseTicks) {
+	switch {
+	case s.recoveredWithin(&s.View, link.Stored, reuseTicks):
 		s.keepReleased(first, claimedKey, []byte(present))
+	case link.Stored <= s.BeforeColdStart(reuseTicks):
+		s.keepReleased(first, doubtedKey, wire.Encode(Doubt{Since: s.ColdStart.After, Tick: s.Tick}))
 	}
 }
 
@@ -128,15 +134,15 @@ func (s *step) discardUnclaimed(name object.Name, v object.Version) {
 	case s.cutShortSince(&s.View, v):
 		s.keepReleased(release, claimedKey, []byte(present))
 	case v < s.Tenure.From:
-		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Staged: v, Tick: s.Tick}))
+		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Since: v, Tick: s.Tick}))
 		s.changes[release].MayBeClaimed = true
 	}
 }
 
-// A Doubt is of a file that waited for its deploy through an election, and was released at a tick.
+// A Doubt is of a file that was released at a tick, and that a deploy may have claimed if entries have been lost since a position.
 type Doubt struct {
-	Staged object.Version `cbor:"1,keyasint"`
-	Tick   uint64         `cbor:"2,keyasint"`
+	Since object.Version `cbor:"1,keyasint"`
+	Tick  uint64         `cbor:"2,keyasint"`
 }
 
 func doubtedKey(upload object.UploadID) string { return "doubted/" + hex.EncodeToString(upload[:]) }
@@ -150,7 +156,29 @@ func (c *Catalog) DoubtOf(upload object.UploadID) (Doubt, bool) {
 	return decode[Doubt](value), true
 }
 
-func sparedKey(upload object.UploadID) string { return "spared/" + hex.EncodeToString(upload[:]) }
+const sparedPrefix = "spared/"
+
+func sparedKey(upload object.UploadID) string { return sparedPrefix + hex.EncodeToString(upload[:]) }
+
+// forgetSpared drops the rows of files whose doubt is long over, or each cold start would add a stream's for good.
+// It looks at a few, from a place that is drawn by the entry's hash, and so is the same on every box.
+func (s *step) forgetSpared() {
+	var ended []string
+	looked := 0
+	s.Ascend(settings, sparedKey(object.UploadID(s.Mark.Hash[:len(object.UploadID{})])), func(key string, value []byte) bool {
+		if !strings.HasPrefix(key, sparedPrefix) {
+			return false
+		}
+		if decode[uint64](value)+sparedTicks < s.Tick {
+			ended = append(ended, key)
+		}
+		looked++
+		return looked < duePerTick
+	})
+	for _, key := range ended {
+		s.Delete(settings, key)
+	}
+}
 
 // SparedAt reports whether an upload was released with KeepBytes, and at which tick.
 func (c *Catalog) SparedAt(upload object.UploadID) (tick uint64, spared bool) {

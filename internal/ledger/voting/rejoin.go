@@ -28,7 +28,8 @@ const (
 	witnesses = 6
 	// A cleared voter skips between termSkip and twice as many terms. Its last run may have voted in
 	// a term that only the candidate knows of, and a leader of an old term must not count on it.
-	termSkip = 256
+	// The skip is also how the log comes to show a catalog.ColdStart.
+	termSkip = chain.TermSkip
 )
 
 // seekRejoinTerms asks the voters, and a few other boxes, how they stand.
