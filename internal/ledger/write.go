@@ -187,7 +187,7 @@ func explain(c catalog.Command, reason object.Reason) error {
 	case c.Op == catalog.OpRelease || c.Op == catalog.OpForget:
 		return object.Refuse(reason, "%s has no version %d", c.Record.Name, c.Record.Version)
 	case c.Op == catalog.OpEnrol && reason == object.Unauthenticated:
-		return object.Refuse(reason, "the join token is used up, or it or a box that it may have admitted was revoked; make another with `tidewater invite`")
+		return object.Refuse(reason, "the join token is used up, or it or a box that it may have admitted was revoked, or a recovery has lost count of its uses; make another with `tidewater invite`")
 	case reason == object.ConditionFailed:
 		return object.Refuse(reason, "another box is already called %s; choose another name, or remove that one", c.Member.Box)
 	case reason == object.Forbidden:

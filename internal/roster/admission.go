@@ -10,4 +10,9 @@ type Admission struct {
 	DiskBytes int64 `cbor:"3,keyasint,omitempty"`
 	// MadeUnix is when the token was made, in seconds.
 	MadeUnix int64 `cbor:"4,keyasint,omitempty"`
+	// Named says that the token is for one name, and so admits nobody else once that is taken.
+	Named bool `cbor:"5,keyasint,omitempty"`
 }
+
+// CanBeUsedUp reports whether joins bring the token to an end.
+func (a Admission) CanBeUsedUp() bool { return a.Boxes > 0 || a.Named }

@@ -116,6 +116,7 @@ func (s *step) advanceTime(t Time) {
 		UnixMs:    cmp.Or(t.UnixMs, s.Time.UnixMs+t.ElapsedMs),
 	}
 	s.Dated = t.UnixMs != 0
+	s.dateRecovery(t.UnixMs)
 }
 
 // request carries out a box's request, the first time that it is seen.

@@ -54,6 +54,8 @@ type Summary struct {
 	// Tenure is the present one. Gaps has one for each forced recovery, and is never modified.
 	Tenure Tenure `cbor:"20,keyasint,omitzero"`
 	Gaps   []Gap  `cbor:"21,keyasint,omitempty"`
+	// RecoveredUnixMs is a date by which the last recovery had been made, or zero. An earlier build kept none, so only Vet goes by it.
+	RecoveredUnixMs int64 `cbor:"23,keyasint,omitempty"`
 	// ColdStart is the latest.
 	ColdStart ColdStart `cbor:"22,keyasint,omitzero"`
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,7 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 	isRecovery := op == OpFound && previous.Position > 0
 	if isRecovery {
 		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position, Tick: s.Tick})
+		s.RecoveredUnixMs = math.MaxInt64 // until dateRecovery
 	}
 	if isRecovery || previous.SkipsTo(s.Mark.Term) {
 		s.ColdStart = ColdStart{After: previous.Position, Tick: s.Tick}
@@ -85,6 +87,14 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 		s.Put(tenures, numberKey(previous.Position), wire.Encode(s.Tenure))
 	}
 	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
+}
+
+// dateRecovery takes the earliest date that any leader has given since the last recovery, so a clock that was fast then does harm only until it is mended.
+// The recovery's own tenure has only the entries that it salvaged, whose dates are from before it.
+func (s *step) dateRecovery(unixMs int64) {
+	if s.RecoveredUnixMs != 0 && unixMs != 0 && s.Tenure.From > s.Gaps[len(s.Gaps)-1].Before {
+		s.RecoveredUnixMs = min(s.RecoveredUnixMs, unixMs)
+	}
 }
 
 // Here is the place that the summary is of.

@@ -100,7 +100,7 @@ func (e enrolment) believedBytes() int64 {
 	return min(e.ClaimedBytes, e.AllowedBytes)
 }
 
-// isUninvited reports whether a box would join by a token that has been ended or used up.
+// isUninvited reports whether a box would join by a token that has been ended, or may have been used up.
 func isUninvited(v *tables.View, c Command) bool {
 	was, known := get[enrolment](v, boxes, string(c.Member.Box))
 	if was.Revoked {
@@ -110,7 +110,13 @@ func isUninvited(v *tables.View, c Command) bool {
 	isNewcomer := !known || was.Removed
 	usedUp := c.Admission.Boxes > 0 && use.Admitted >= c.Admission.Boxes
 	all, _ := get[tokenUse](v, joinTokens, unknownToken)
-	return use.Ended || c.Admission.MadeUnix < all.EndedBeforeUnix || isNewcomer && usedUp
+	return use.Ended || c.Admission.MadeUnix < all.EndedBeforeUnix || isNewcomer && (usedUp || mayHaveLostCount(v, c.Admission))
+}
+
+// mayHaveLostCount reports whether a recovery may have given up the joins that used a token up. Their boxes need not come back to say so.
+func mayHaveLostCount(v *tables.View, a roster.Admission) bool {
+	s, _ := get[Summary](v, summary, "")
+	return a.CanBeUsedUp() && a.MadeUnix < time.UnixMilli(s.RecoveredUnixMs).Unix()
 }
 
 // redeem counts a newcomer against its join token. A box that asks again is not counted twice.

@@ -136,3 +136,36 @@ func TestBoxesThatDifferOnAJoinTokenKeepOneRoster(t *testing.T) {
 	}
 	same(t, "the roster", early.Roster().Members(), late.Roster().Members())
 }
+
+func TestARecoveryEndsTheJoinTokensWhoseUsesItMayHaveGivenUp(t *testing.T) {
+	const recoveredAt = 1000
+	c := open(t)
+	join := func(box roster.Box, a roster.Admission) Command {
+		a.Token = string(box)
+		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: a}
+	}
+	date := func(unix int64) Command { return Command{Op: OpDate, Time: Time{UnixMs: unix * 1000}} }
+	single := roster.Admission{Boxes: 1, MadeUnix: recoveredAt - 1}
+	for _, step := range []struct {
+		what    string
+		command Command
+		want    object.Reason
+	}{
+		{what: "a join that is kept", command: join("kept", single)},
+		{what: "a recovery", command: Command{Op: OpFound}},
+		{what: "it salvages an old date", command: date(recoveredAt / 2)},
+		{what: "its box leads", command: Command{Op: OpLead}},
+		{what: "with a fast clock", command: date(2 * recoveredAt)},
+		{what: "which is mended", command: date(recoveredAt)},
+		{what: "time passes", command: date(recoveredAt + 10)},
+		{what: "a counted token from before", command: join("counted", single), want: object.Unauthenticated},
+		{what: "one for a name", command: join("named", roster.Admission{Named: true, MadeUnix: single.MadeUnix}), want: object.Unauthenticated},
+		{what: "the box that was kept asks again", command: join("kept", single)},
+		{what: "one for any number", command: join("fleet", roster.Admission{MadeUnix: single.MadeUnix})},
+		{what: "one that was made since", command: join("later", roster.Admission{Boxes: 1, MadeUnix: recoveredAt})},
+	} {
+		if got := applyOne(c, step.command); got != step.want {
+			t.Errorf("%s: refused for %v, not %v", step.what, got, step.want)
+		}
+	}
+}
