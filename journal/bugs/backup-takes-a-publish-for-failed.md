@@ -18,6 +18,8 @@ It does not replace [the signs of a restore](restore-deletes-a-publish-under-way
 **Open.** The file still goes after those 30 days, or when the floor needs its room, if the backups were images of whole disks, no box heard of the lost history, and the operator gave no sign.
 Every disk is then as a power cut would have left it, with an upload that failed. So whatever keeps the one file for good keeps every such failed upload for good, and in the end refuses a publish for their sake.
 That was tried, and in 12 of the simulation's first 24 seeds it left failed uploads on disks, which the simulation forbids.
+To keep only those of a [cold start](recovery-resumes-a-lifted-retention.md) for good would not do either, since a power cut is one. Nor would having holders commit what they have sealed: an ordinary box could then publish.
+Only evidence from outside the images can tell the two apart, and that is the operator's sign. A publish that began a moment after the backup is on none of them.
 
 **Test.** In `internal/ledger`, `TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed`,
 `TestAHolderThatGoesOverToRestoredVotersKeepsAPublishThatWasUnderWayAtTheBackup`, `TestAHolderWaitsUntilRestoredVotersHaveGotAsFarAsItHad` and

@@ -55,13 +55,25 @@ func (l *Log) mayBeClaimed(upload object.UploadID) bool {
 	return slices.ContainsFunc(l.changes, func(c ledger.Change) bool { return c.MayBeClaimed && c.Record.Upload == upload })
 }
 
-// The network's own log is one tenure, and a fork adds another.
+// Elect begins a new tenure. A log may have one election.
+func (l *Log) Elect() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.changes = append(l.changes, ledger.Change{Roster: true})
+	l.elected.Store(uint64(len(l.changes)))
+}
+
+// The network's own log is one tenure, and a fork or an election adds another.
 const (
 	firstTenure = iota + 1
 	forksTenure
+	electedTenure
 )
 
 func (v *view) PlaceOf(position object.Version) ledger.Place {
+	if elected := v.log.elected.Load(); elected != 0 && uint64(position) >= elected {
+		return ledger.Place{Position: position, Tenure: electedTenure}
+	}
 	if v.log.forked != 0 && position >= v.log.forked {
 		return ledger.Place{Position: position, Tenure: forksTenure}
 	}
@@ -75,7 +87,7 @@ func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
 }
 
-// Doubts is always false, since a Log has no elections.
+// Doubts is always false, so a doubt ends with the ticket.
 func (v *view) Doubts(object.UploadID, ledger.Ticket) bool { return false }
 
 func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {

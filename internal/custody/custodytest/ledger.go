@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
@@ -19,7 +20,9 @@ type Log struct {
 	mu      sync.Mutex
 	changes []ledger.Change // change i is at position i+1
 	// forked is the first position that is its own, if it is a fork. It never changes.
-	forked  object.Version
+	forked object.Version
+	// elected is the position of its election, or zero.
+	elected atomic.Uint64
 	members *roster.Roster
 	refuse  func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.

@@ -190,7 +190,7 @@ func (u *upload) recordOutcome(m roster.Member, err error) {
 	}
 	u.outcomes[m] = err
 	if err != nil && err != errFull {
-		u.cfg.Net.Send(m.Box, u.unstageMessage(false))
+		u.cfg.Net.Send(m.Box, u.unstageMessage(unstage{}))
 	}
 }
 

@@ -133,6 +133,9 @@ func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byt
 	if a, err := r.arrive(u.Upload, from); err == nil {
 		r.end(a, errWithdrawn)
 	}
+	if u.Never && u.UnlessRecovered {
+		return nil, r.floor.Doubt(object.Record{Upload: u.Upload})
+	}
 	if u.Never {
 		return nil, r.floor.Remove(u.Upload)
 	}

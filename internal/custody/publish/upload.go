@@ -185,21 +185,25 @@ func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
 
 // withdraw frees the bytes of an upload that is certain never to commit.
 // A box that misses the message finds out from the ledger, when the ticket ends.
-func (u *upload) withdraw(ctx context.Context) {
+func (u *upload) withdraw(ctx context.Context) { u.unstageAll(ctx, unstage{Never: true}) }
+
+// unstageAll tells every box that may have some of the bytes.
+func (u *upload) unstageAll(ctx context.Context, order unstage) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for m, failure := range u.outcomes {
 		if failure == nil {
-			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(true)) })
+			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(order)) })
 		} else if failure != errFull {
-			u.cfg.Net.Send(m.Box, u.unstageMessage(true))
+			u.cfg.Net.Send(m.Box, u.unstageMessage(order))
 		}
 	}
 	calls.Wait()
 }
 
-func (u *upload) unstageMessage(never bool) peer.Message {
-	body, _ := cbor.Marshal(unstage{u.draft.Upload, never}) // can't fail
+func (u *upload) unstageMessage(order unstage) peer.Message {
+	order.Upload = u.draft.Upload
+	body, _ := cbor.Marshal(order) // can't fail
 	return peer.Message{Kind: peer.KindUnstage, Body: body}
 }

@@ -57,6 +57,8 @@ type unstage struct {
 	// Never says that the upload is certain never to commit. Without it a sealed copy
 	// stays, since it may be a floor copy by now, and only custody may remove one of those.
 	Never bool `cbor:"2,keyasint,omitempty"`
+	// UnlessRecovered, with Never, says that a deposed leader's log may have the commit, and that a forced recovery there would make it a version.
+	UnlessRecovered bool `cbor:"3,keyasint,omitempty"`
 }
 
 // A readBack is a KindReadBack request, for a chunk of a sealed upload. The reply is the chunk.
