@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
@@ -355,15 +356,15 @@ func TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead(
 	}
 }
 
-// This is expected to fail: see journal/bugs/service-folder-goes-missing-in-a-cut.md.
-func TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService(t *testing.T) {
+func TestNorOneBelowWhichTheClientHasReadWithNoService(t *testing.T) {
 	n, below := beyondACut(t)
 	cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm").header.Get("Set-Cookie"), ";")
 	jar := n.boxes["south-0"].Network.ParseCookies(cookie)
-	jar.Shown.Note("app/notice/today", below) // as a GET of it does
+	jar.Shown.Note("app/notice/today", below) // as a GET of it does, with the next line
+	jar.Shown.Note(session.Subfolder("app/notice/"), below)
 	cookie, _, _ = strings.Cut(jar.SetCookies()[0], ";")
 	if a := n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookie); a.status != 503 {
-		t.Skipf("known bug: service-folder-goes-missing-in-a-cut: got %d %s", a.status, a.body)
+		t.Errorf("got %d %s", a.status, a.body)
 	}
 }
 

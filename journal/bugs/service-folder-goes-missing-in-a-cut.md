@@ -8,11 +8,13 @@
 
 **Fix.** Whatever a service finds, the cookie notes each folder on its path whose name has been a file's.
 
-**Open.** A plain `GET` below the folder notes only the object. If a service then opens the folder's name as a file, a cut-off box still says that it is missing. No object goes backwards, and a `stat` or a listing is refused.
-A cookie's six bits for a name's folder are too few to go by, since they would refuse deletions that a box owes. Noting the folders at every `GET` would add a look in the catalogue for each, and has not been tried.
+A plain `GET` below the folder still noted only the object, and so did a `PUT`. They now note those folders too. All the folders on the path are noted if the box can't tell which were files,
+because it was lent the version or the bucket has forgotten some names. So they are for a private name's reader, who may not be told.
 
-**Test.** `TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead` in `internal/service`, which fails without the fix. `TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService` is expected to fail.
+**Test.** `TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead` in `internal/service` and `folders_test.go` in `internal/frontend/web`, which fail without their fixes.
+`TestNorOneBelowWhichTheClientHasReadWithNoService` was expected to fail. It makes a `GET`'s cookie by hand, and now puts the folder in that. On real boxes the service said "No such file" after a `GET`, and now gets 503.
 
-**Cost.** A look in the catalogue for each folder on the path of what a service opens, and an entry in the cookie for each that was once a file.
+**Cost.** A look in the catalogue, of 1.4 µs, for each folder on the path of what a service opens. A read pays that only if its folder is not among the last thousand or so, or its version is newer than that look.
+An entry in the cookie for each folder that is noted. So in a private bucket, or one that has forgotten names, folders count among the 60 or so new names that a cookie lists exactly.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass once on real boxes. A client that had read only elsewhere was still told that a deleted file was missing.

@@ -217,6 +217,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	answer := &l.answer
 	rec := &answer.Record
 	fe.note(&l.jar.Shown, answer)
+	fe.noteFolders(&l.jar.Shown, rec, l.settings.Private || answer.Private)
 	l.setCookies(add)
 	if varies := vary(rec.Name != l.query.Name, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)
