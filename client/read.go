@@ -228,7 +228,7 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, strin
 	}
 	req.Header.Set("Accept-Encoding", "identity") // or net/http would unpack an object published gzipped
 	if r.opts.Wait >= time.Second {
-		req.Header.Set("Prefer", fmt.Sprintf("wait=%d", r.opts.Wait/time.Second))
+		req.Header.Set("Prefer", fmt.Sprintf("wait=%d, processing", r.opts.Wait/time.Second))
 	}
 	if r.doneBytes > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.doneBytes))

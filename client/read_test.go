@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,8 +22,8 @@ const interimPause = 10 * time.Millisecond
 func holdingBox(t *testing.T, conn net.Conn, name string, hold time.Duration) {
 	defer conn.Close()
 	r, err := http.ReadRequest(bufio.NewReader(conn))
-	if err != nil || r.Header.Get("Prefer") == "" {
-		t.Error("the client did not ask the box to wait")
+	if err != nil || !strings.HasPrefix(r.Header.Get("Prefer"), "wait=") || !strings.HasSuffix(r.Header.Get("Prefer"), ", processing") {
+		t.Error("the client did not ask the box to wait, and to say so meanwhile")
 	}
 	for until := time.Now().Add(hold); time.Now().Before(until); time.Sleep(interimPause) {
 		if _, err := io.WriteString(conn, "HTTP/1.1 102 Processing\r\n\r\n"); err != nil {

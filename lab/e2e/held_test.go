@@ -24,7 +24,7 @@ func getPatiently(t *testing.T, url string, keepAlive bool, interims chan<- int)
 		t.Error(err)
 		return 0
 	}
-	request.Header.Set("Prefer", "wait=60")
+	request.Header.Set("Prefer", "wait=60, processing")
 	request.Close = !keepAlive // the fast path leaves such a request to net/http
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {

@@ -142,6 +142,20 @@ func patience(prefer string) time.Duration {
 	return 0
 }
 
+// takesInterims reports whether the client has asked for 102s, which many proxies take for the answer itself.
+// A HEAD gets none even so. Its answer has no body, so such a proxy would reuse the connection, and give the real answer to another client.
+func (a *ask) takesInterims() bool {
+	if a.head {
+		return false
+	}
+	for preference := range strings.SplitSeq(a.prefer, ",") {
+		if strings.TrimSpace(preference) == "processing" {
+			return true
+		}
+	}
+	return false
+}
+
 // decide gives the status and the bytes to send for a version, in the order of RFC 9110, 13.2.2.
 // Dates are ignored throughout: no Last-Modified is sent, because no clock orders versions.
 func (a *ask) decide(rec *object.Record) (status int, span object.Span) {

@@ -381,7 +381,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		return err
 	}
 	l.query.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: l.cookies}
-	l.query.Interim, _ = w.(api.Interim)
+	if a.takesInterims() {
+		l.query.Interim, _ = w.(api.Interim)
+	}
 	reply.Speculative(w, &l.query, position)
 	switch {
 	case l.jar.IsCutShort() && l.query.Version == 0 && !fe.cfg.Catalog.Bucket(l.query.Name.Bucket()).NoCookie:

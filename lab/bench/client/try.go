@@ -108,6 +108,7 @@ func (t *try) request() []byte {
 	}
 	// Every system is told how long the client will wait. nginx and Varnish are configured to wait that long anyway.
 	b = strconv.AppendInt(append(b, "\r\nPrefer: wait="...), int64((t.Patience.GiveUp-3*t.Patience.Silence)/time.Second), 10)
+	b = append(b, ", processing"...)
 	if span, ranged := t.span(); ranged {
 		b = append(strconv.AppendInt(append(b, "\r\nRange: bytes="...), span.First, 10), '-')
 		if span.Last != wholeObject {
