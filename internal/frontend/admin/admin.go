@@ -125,6 +125,7 @@ func New(cfg Config) *Frontend {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store") // the console's files have their own
 	if err := fe.mayJudgeTokens(r); err != nil {
 		reply.Problem(w, err)
 		return

@@ -151,3 +151,12 @@ func TestOnlyARevocationIsCarriedOutForAClientThatHasGivenUp(t *testing.T) {
 	leave("DELETE", "/v1/tokens/"+grant.ID, "")
 	r.want(401, "GET /v1/health", publisher, "")
 }
+
+// Behind a cache, a balancer would otherwise go on hearing that a box is well.
+func TestNoCacheMayKeepABoxsHealth(t *testing.T) {
+	answer := httptest.NewRecorder()
+	newRig(t).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/healthz", nil))
+	if got := answer.Header().Get("Cache-Control"); got != "no-store" {
+		t.Errorf("got %d with Cache-Control %q", answer.Code, got)
+	}
+}

@@ -90,6 +90,7 @@ type call struct {
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Config: fe.cfg, splices: fe.splices, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
+	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
 	if err := c.serve(); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r, err)

@@ -1,0 +1,13 @@
+# s3-404s-and-listings-are-cached: a cache kept the S3 port's 404s and listings
+
+**Found by** an independent tester of the clients and connectors.
+
+**Showed.** Behind a stock Varnish, a name was still missing 15 s after its publish, and a private listing was still served after its presigned URL had expired.
+
+**Cause.** Only an object's answer had a `Cache-Control`. A cache may keep a 200 or a 404 that has none.
+
+**Fix.** Every answer of the S3 port begins as `no-store`. So does every answer of the admin port, where `/healthz`, `/readyz` and `/metrics` had none either.
+
+**Test.** `TestNoCacheMayKeepAnAnswerThatIsNotAnObject` in `internal/frontend/s3` and `TestNoCacheMayKeepABoxsHealth` in `internal/frontend/admin` fail without the fix. The case passes.
+
+**Cost.** None.
