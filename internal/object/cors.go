@@ -17,8 +17,10 @@ type CORSRule struct {
 }
 
 // Allows reports whether a page at an origin may send a request with a method and some headers.
+// A HEAD shows less than a GET, so a rule for that allows both.
 func (r *CORSRule) Allows(origin, method string, headers ...string) bool {
-	return slices.Contains(r.AllowedMethod, method) && matchesAny(r.AllowedOrigin, origin) &&
+	allowsMethod := slices.Contains(r.AllowedMethod, method) || method == "HEAD" && slices.Contains(r.AllowedMethod, "GET")
+	return allowsMethod && matchesAny(r.AllowedOrigin, origin) &&
 		!slices.ContainsFunc(headers, func(h string) bool { return !matchesAny(r.AllowedHeader, h) })
 }
 

@@ -54,8 +54,10 @@ func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []o
 	origin := r.Header.Get("Origin")
 	asked := r.Header.Get("Access-Control-Request-Headers")
 	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
-	// The JavaScript client needs this one, which can only narrow what a read gets.
-	headers = slices.DeleteFunc(headers, func(name string) bool { return strings.EqualFold(name, HeaderMinVersion) })
+	// The JavaScript client needs these, which can only narrow what a read gets, or delay it.
+	headers = slices.DeleteFunc(headers, func(name string) bool {
+		return strings.EqualFold(name, HeaderMinVersion) || strings.EqualFold(name, "Prefer")
+	})
 	rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...)
 	switch {
 	case len(rules) == 0:

@@ -32,3 +32,18 @@ func TestEveryRuleAllowsALeastVersion(t *testing.T) {
 		}
 	}
 }
+
+// The JavaScript client's watch is a HEAD that prefers to wait, and the usual rule names only GET.
+func TestARuleThatLetsAPageReadLetsItWatch(t *testing.T) {
+	for method, mayWatch := range map[string]bool{http.MethodGet: true, http.MethodPut: false} {
+		rules := []object.CORSRule{{AllowedOrigin: []string{"*"}, AllowedMethod: []string{method}}}
+		r := httptest.NewRequest(http.MethodOptions, "/b/k", nil)
+		r.Header.Set("Origin", "https://a.example")
+		r.Header.Set("Access-Control-Request-Method", http.MethodHead)
+		r.Header.Set("Access-Control-Request-Headers", "prefer,tidewater-min-version")
+		err := Preflight(httptest.NewRecorder(), r, "GET, HEAD", rules)
+		if (err == nil) != mayWatch {
+			t.Errorf("under a rule for %s: %v", method, err)
+		}
+	}
+}
