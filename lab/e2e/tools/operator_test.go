@@ -106,6 +106,28 @@ func TestAPublishersDayAtTheCommandLine(t *testing.T) {
 	term.says(`3 boxes in 3 sites(?s:.*)they will last`, "status")
 }
 
+// rotForFsckToFind spoils a holder's copy, sees fsck report it, and returns that holder.
+// Every few seconds the box looks for rot itself. If that mends the copy first, fsck is right to pass, and the copy is spoilt again.
+func rotForFsckToFind(t *testing.T, n *harness.Network, o harness.Object) *harness.Box {
+	t.Helper()
+	const tries = 3
+	rot := make([]byte, len(o.Bytes))
+	for range tries {
+		holder := harness.Holders(n.Boxes[1:], o)[0]
+		catchUp(t, n.Boxes[0], holder)
+		harness.Must(t, os.WriteFile(holder.FloorFile(o.Bytes), rot, 0o600))
+		said, err := harness.Run(t, "fsck", "--box", holder.Name, "--dir", n.Dir)
+		if err != nil && strings.Contains(said, holder.Name+" needs repairs") {
+			return holder
+		}
+		if err != nil || holder.FloorFile(rot) != "" {
+			t.Fatalf("fsck did not report a corrupt copy: %v\n%s", err, said)
+		}
+	}
+	t.Fatalf("fsck found no corrupt copy in %d tries", tries)
+	return nil
+}
+
 func TestABoxIsCheckedAndThenDrained(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 2, 3)
@@ -114,10 +136,7 @@ func TestABoxIsCheckedAndThenDrained(t *testing.T) {
 	for i := range 12 {
 		objects = append(objects, n.Boxes[0].Publish(fmt.Sprint("maps/", i), harness.Noise(fmt.Sprint(i), 100_000)))
 	}
-	leaving := harness.Holders(n.Boxes[1:], objects[0])[0]
-	catchUp(t, n.Boxes[0], leaving)
-	harness.Must(t, os.WriteFile(leaving.FloorFile(objects[0].Bytes), make([]byte, 100_000), 0o600))
-	term.fails(leaving.Name+" needs repairs", "fsck", "--box", leaving.Name)
+	leaving := rotForFsckToFind(t, n, objects[0])
 
 	if out, err := harness.Run(t, "drain", leaving.Name, "--admin-url", n.Boxes[0].AdminURL, "--token", n.Token); err == nil {
 		t.Fatalf("the wrong box was drained: %s", out)
