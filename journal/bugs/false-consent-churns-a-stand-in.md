@@ -4,10 +4,12 @@
 
 **Showed.** A stolen holder named an accomplice, and another holder died. Honest boxes then made 10 to 20 copies in five minutes, if the accomplice was first in the version's lot.
 
-**Cause.** By reading, the stand-in hands its copy on to the accomplice, which is named already, so nothing waits for the ledger to record the seconding. The ledger drops that, as its consent is false. The other holder doesn't count the accomplice, and repairs again.
+**Cause.** The stand-in handed its copy on to the accomplice, which was named already, so nothing waited for the ledger to record the seconding. The ledger dropped that, as its consent was false. The other holder didn't count the accomplice, and repaired again.
 
-**Open.** No fix has been tried. Such a move could wait until the ledger has the seconding. The thieves gain less by this than by [a true consent](holder-sponsors-accomplices.md).
+**Fix.** A move waits until the ledger has its destination on a word that the mover takes, and not just for a name. If that doesn't come, no copy is made or let go, and the next try asks that box last.
+It is one more condition on the first step of a move. Letting go is unchanged, and so are the Spin models.
 
-**Test.** `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` in `internal/custody/repair` is expected to fail. It shows the bug in some runs, as the lot falls.
+**Test.** `TestAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` in `internal/custody/repair` was the test that was expected to fail. Without the fix it failed in 7 runs of 10, as the lot fell. No thief was tried on real boxes.
 
-**Cost.** None.
+**Cost.** A move to another holder's junior waits for one entry, as any other move does. Under a leader whose build has no lineages it fails after 8 s, and a drain then chooses another box.
+A stand-in that has only the accomplice ahead of it in the lot asks it again about every 30 s, which copies nothing. The thieves can still give [a true consent](holder-sponsors-accomplices.md).

@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// This is expected to fail for one accomplice, which is first in the version's lot: see journal/bugs/false-consent-churns-a-stand-in.md.
-func TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver(t *testing.T) {
+// Each box is the accomplice in turn, so that it is once the first in the version's lot.
+func TestAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver(t *testing.T) {
 	const (
 		sites = 12
 		// mostCopies allows for a stand-in, its move, and one more try.
@@ -32,7 +32,7 @@ func TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver(t *testing.
 				time.Sleep(5 * deadline)
 				made := adopted(n, n.Names(holder, accomplice, rec.Holders[0])...)
 				if made > mostCopies {
-					t.Skipf("known bug: false-consent-churns-a-stand-in: honest boxes made %d copies", made)
+					t.Errorf("honest boxes made %d copies", made)
 				}
 			})
 		})

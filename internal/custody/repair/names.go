@@ -222,13 +222,14 @@ func (rp *Repairer) keepsName(v object.Version) bool {
 	return !resigning && slices.Contains(rec.Holders, rp.self.Box)
 }
 
-// awaitName returns once this box's own catalogue names another box.
+// awaitName returns once this box's own catalogue names another box, on a word that this one takes. One that is
+// another holder's junior must be seconded, or the rest would not count it, and would make again the copy that moved to it.
 func (rp *Repairer) awaitName(ctx context.Context, h *holding, box roster.Box) error {
 	ctx, cancel := context.WithTimeout(ctx, namingTime)
 	defer cancel()
 	for {
 		rp.mu.Lock()
-		named := h.standing(box) == custody.Named
+		named := h.standing(box) == custody.Named && !h.isOthersJunior(rp.self.Box, box)
 		if h.renamed == nil {
 			h.renamed = make(chan struct{})
 		}
