@@ -12,7 +12,9 @@ In two runs on real boxes, 78 and 70 versions fell to one copy. All but one had 
 Two softer rules were tried first, with the same script. A fixed ceiling of 96% left 19 versions on one box. One of 99% less the asker's backlog left 25, in a run whose second box had unusually many:
 holders with little to repair had filled a disk to 98%. A repair that fills the reserve and doesn't finish does more harm than good, and no holder knows the others' backlogs.
 
-**Test.** `TestThirdCopiesLeaveRoomForLastOnes` in `internal/custody/repair` fails without the fix, and with 96%.
+The asker at first measured its backlog against its own disk, so a large box filled small ones, as the attack below found. It now measures it against the disk of each box that it asks.
+
+**Test.** `TestThirdCopiesLeaveRoomForLastOnes` in `internal/custody/repair` fails without the fix, and with 96%. `TestHoldersWithLargeDisksLeaveSmallOnesRoomForLastCopies` filled a small disk to 99% while the asker's own was the measure.
 
 **Cost.** The earlier bug is open again for a dead box that held much. Third copies may still take about 1% of the disks from the reserve: they took four places in that second run. And it can run out, as it always could: a last copy never displaces another version's third.
 

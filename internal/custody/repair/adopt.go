@@ -70,8 +70,9 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 
 // recruit asks the boxes in turn, until one has made a floor copy, or some find that none is needed.
 // A repair never waits for the ledger, so the name comes afterwards.
-func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes, from []roster.Member, fillPercent int) error {
+func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes []roster.Member, s custody.Situation, plan custody.Plan) error {
 	h := t.h
+	from := plan.Vouching
 	var waits patience
 	err := errNoRecruit(h)
 	needless := 0
@@ -85,6 +86,7 @@ func (rp *Repairer) recruit(ctx context.Context, t *turn, boxes, from []roster.M
 		if err != nil {
 			break
 		}
+		fillPercent := s.FillPercent(plan, m)
 		limit := waits.wait(h.size)
 		if i == 0 && len(boxes) > 1 && rp.isUntriedStandIn(h, m.Box) {
 			limit = firstPatience + transferTime(h.size)

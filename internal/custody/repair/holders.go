@@ -313,7 +313,7 @@ func (rp *Repairer) situation(h *holding, answers map[roster.Box]custody.Report)
 		s.Emptied = work.emptied
 		s.Recruited = slices.Clone(work.recruited)
 		s.Short = work.short()
-		s.BacklogIsSmall = rp.backlogIsSmall
+		s.Backlog = rp.backlog
 	}
 	return s
 }

@@ -137,7 +137,6 @@ func (rp *Repairer) reconcileAll(ctx context.Context) {
 func (rp *Repairer) workDue() (due agenda, count int, idle bool) {
 	due = agenda{}
 	defer due.rank() // with the lock let go
-	diskBytes := rp.cfg.Floor.Usage().Limit
 	boxes := len(rp.cfg.Ledger.Roster().Members())
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
@@ -159,7 +158,7 @@ func (rp *Repairer) workDue() (due agenda, count int, idle bool) {
 		due[item.inLineFor] = append(due[item.inLineFor], entry)
 		count++
 	}
-	rp.backlogIsSmall = custody.IsSmallBacklog(shortBytes, diskBytes, boxes)
+	rp.backlog = custody.Backlog{Bytes: shortBytes, Boxes: boxes}
 	return due, count, len(rp.work) == 0
 }
 
@@ -252,7 +251,7 @@ func (rp *Repairer) reconcile(ctx context.Context, t *turn) outcome {
 	case custody.Heal:
 		err = rp.charge(t, rp.self.Box)
 		if err == nil {
-			err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), s.FillPercent(plan))
+			err = rp.fetchCopy(ctx, rec, custody.Boxes(plan.Vouching), custody.WholeDiskPercent)
 		}
 	case custody.Restore, custody.Replace:
 		paid := expected.Action == custody.Replace
@@ -260,7 +259,7 @@ func (rp *Repairer) reconcile(ctx context.Context, t *turn) outcome {
 			return waiting
 		}
 		recruits := rp.slowLast(rp.recruits(s, plan.Vouching), s.Emptied)
-		err = rp.recruit(ctx, t, recruits, plan.Vouching, s.FillPercent(plan))
+		err = rp.recruit(ctx, t, recruits, s, plan)
 		copiedNothing := isNeedless(err) || errors.Is(err, errInLine) || err == nil && s.IsSpare(recruits[0].Box)
 		if plan.Action == custody.Replace && copiedNothing {
 			rp.refundPace(h, len(plan.Vouching))

@@ -365,6 +365,24 @@ func TestThirdCopiesLeaveRoomForLastOnes(t *testing.T) {
 	})
 }
 
+func TestHoldersWithLargeDisksLeaveSmallOnesRoomForLastCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const smallDisk = 100_000
+		large := []roster.Box{"s0-0", "s1-0", "s2-0"}
+		members := []roster.Member{{Box: "s3-0", Site: "s3", Trusted: true, DiskBytes: smallDisk}}
+		for _, box := range large {
+			members = append(members, roster.Member{Box: box, Site: roster.Site(box[:2]), Trusted: true, DiskBytes: 1000 * smallDisk})
+		}
+		n := custodytest.StartMembers(t, 1, members)
+		publishOn(t, n, 95, 1000, large...)
+		occupy(t, n, "s3-0", smallDisk/100*85)
+		n.Crash("s0-0")
+		time.Sleep(3 * deadline)
+		expectFills(t, n, []roster.Box{"s3-0"}, 89, 90)
+	})
+}
+
 func TestARevokedBoxIsReplacedWithNoGrace(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)

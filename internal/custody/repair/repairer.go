@@ -117,8 +117,8 @@ type Repairer struct {
 	share      custody.Share
 	// tidyFrom is when surplus copies may next be looked into. They come last after a heal.
 	tidyFrom time.Time
-	// backlogIsSmall is a Situation's, as of when the work was last ranked.
-	backlogIsSmall bool
+	// backlog is a Situation's, as of when the work was last ranked.
+	backlog custody.Backlog
 }
 
 // New makes a Repairer. Call it before the network and the ledger run.

@@ -54,8 +54,8 @@ type Situation struct {
 	Emptied roster.Box
 	// Short is how long this box has seen a repair to be due.
 	Short time.Duration
-	// BacklogIsSmall is IsSmallBacklog, of all the versions whose repair this box sees to be due.
-	BacklogIsSmall bool
+	// Backlog is all that this box sees to be due for repair.
+	Backlog Backlog
 	// Recruited are the boxes that this one has had make a copy during the present repair.
 	Recruited []roster.Box
 	// InMinority is set if most of the sites with which this box shares any version are silent.

@@ -1,6 +1,10 @@
 package rules
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
 
 // A silent holder may yet come back, so replacing it is speculative, and is done slowly. These rates are
 // for each repairing box; a dozen co-holders share the work of replacing one.
@@ -70,13 +74,13 @@ const longCut = 3 * time.Hour
 
 // FillPercent is how full of floor copies a recruit may get for the sake of this plan. A speculative copy should leave room for publishes and
 // last copies. It has that room only when no emptier box has been found, and all that is short would hardly dent it.
-func (s Situation) FillPercent(p Plan) int {
+func (s Situation) FillPercent(p Plan, recruit roster.Member) int {
 	switch {
 	case p.Action != Replace:
 		return WholeDiskPercent
 	case s.InMinority:
 		return MinorityFillPercent(len(p.Vouching), s.Short)
-	case len(p.Vouching) < FloorBoxes-1 || s.BacklogIsSmall && s.Short >= turns*turnLength:
+	case len(p.Vouching) < FloorBoxes-1 || s.Backlog.isSmallFor(recruit) && s.Short >= turns*turnLength:
 		return lastCopyFillPercent
 	}
 	return speculativeFillPercent
@@ -90,9 +94,15 @@ const (
 	smallBacklog = 0.01
 )
 
-// IsSmallBacklog reports whether so many bytes at each of a dead box's co-holders would be little among so many disks of a size.
-func IsSmallBacklog(shortBytes, diskBytes int64, boxes int) bool {
-	return float64(shortBytes)*float64(min(boxes, usualCoHolders)) <= smallBacklog*float64(diskBytes)*float64(boxes)
+// A Backlog is the bytes that one holder has to repair, in a network of so many boxes.
+type Backlog struct {
+	Bytes int64
+	Boxes int
+}
+
+// isSmallFor reports whether as much at each of a dead box's co-holders would be little among disks like a recruit's, whose reserve is at stake.
+func (b Backlog) isSmallFor(recruit roster.Member) bool {
+	return float64(b.Bytes)*float64(min(b.Boxes, usualCoHolders)) <= smallBacklog*diskOf(recruit)*float64(b.Boxes)
 }
 
 // MinorityFillPercent applies if either the repairer or the recruit is in the minority. So many copies are left, and the repair has been due for so long.
