@@ -21,7 +21,7 @@ import (
 	"harborline.example/tidewater/client"
 )
 
-// adminTimeout covers asking the most boxes that are ever asked, if all are silent. Drain and fsck have none.
+// adminTimeout covers asking the most boxes that are ever asked, if all are silent. Drain and fsck have none, and a revocation has its own.
 const adminTimeout = 30 * time.Second
 
 func (in *invocation) addFlags(cmd *cobra.Command) {
@@ -108,10 +108,15 @@ func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 // admin makes a request of the first admin port that takes a connection. A question passes over a box that is out of touch.
 // If no other answers, what that one said is given, with a warning.
 func (in *invocation) admin(ctx context.Context, method, path string, order, result any) error {
+	return in.adminWithin(ctx, adminTimeout, method, path, order, result)
+}
+
+// adminWithin is admin, with so long for each port.
+func (in *invocation) adminWithin(ctx context.Context, limit time.Duration, method, path string, order, result any) error {
 	err := errors.New("this command needs --admin-url, the address of a box's admin port")
 	var stale *staleAnswer
 	for _, base := range in.adminURLs {
-		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		ctx, cancel := context.WithTimeout(ctx, limit)
 		err = in.adminAt(ctx, base, method, path, order, result)
 		cancel()
 		if answer, ok := errors.AsType[*staleAnswer](err); ok {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,13 @@ import (
 
 // drainReportEvery is how often drain says how many copies are left.
 const drainReportEvery = 2 * time.Second
+
+const (
+	// revokeTimeout is time to read again a copy of all that a very large box holds.
+	revokeTimeout = 24 * time.Hour
+	// revokeReportEvery is how often revoke says that the box is still in. Most revocations are over sooner.
+	revokeReportEvery = 20 * time.Second
+)
 
 func retain(in *invocation) *cobra.Command {
 	var rule ledger.Retention
@@ -214,14 +222,10 @@ func revoke(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke BOX",
 		Short: "Shut a stolen or dead box out of the network for good",
-		Long:  "Shut a stolen or dead box out of the network for good. Its floor copies are replaced from the others,\nand the join token that it came by ends.\nFor a box that still works, drain is gentler.",
+		Long:  "Shut a stolen or dead box out of the network for good. Its floor copies are replaced from the others,\nand the join token that it came by ends.\nIt first has another copy of each of its versions read, which takes minutes for a large box. --force doesn't wait.\nFor a box that still works, drain is gentler.",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			path := "/v1/boxes/" + url.PathEscape(args[0])
-			if force {
-				path += "?force=true"
-			}
-			if err := in.admin(cmd.Context(), http.MethodDelete, path, nil, nil); err != nil {
+			if err := in.revokeBox(cmd.Context(), args[0], force); err != nil {
 				return err
 			}
 			return in.say(map[string]string{"revoked": args[0]}, "revoked %s; each box refuses it as soon as it hears", args[0])
@@ -231,4 +235,24 @@ func revoke(in *invocation) *cobra.Command {
 	// gain was not measured: journal/bugs/silent-loss.md.
 	cmd.Flags().BoolVar(&force, "force", false, "revoke it at once, even if it has the last copy of some versions")
 	return cmd
+}
+
+// revokeBox waits for a revocation, and says meanwhile that it has yet to happen.
+func (in *invocation) revokeBox(ctx context.Context, box string, force bool) error {
+	path := "/v1/boxes/" + url.PathEscape(box)
+	if force {
+		return in.admin(ctx, http.MethodDelete, path+"?force=true", nil, nil)
+	}
+	done := make(chan error, 1)
+	go func() {
+		done <- in.adminWithin(ctx, revokeTimeout, http.MethodDelete, path, nil, nil)
+	}()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(revokeReportEvery):
+			fmt.Fprintf(in.errOut, "%s is not revoked yet: other copies of its versions are read first. If it is stolen, run this again with --force.\n", box)
+		}
+	}
 }

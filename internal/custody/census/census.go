@@ -33,10 +33,14 @@ const (
 	// hashTime is how long a holder spends reading copies again for one question, oldest first. hashRoundTimeout leaves it time to finish the last.
 	hashTime         = 5 * time.Second
 	hashRoundTimeout = 12 * time.Second
+	// A thorough census has rounds until all is read. Each leaves time to finish the largest copy at about 4 MB/s, and all together to read terabytes.
+	thoroughRoundTimeout = hashTime + time.Minute
+	thoroughTimeout      = 12 * time.Hour
 	// Of the copies that it then has no time for, it vouches only for those that it hashed on receiving them, at most recentlyHashed ago.
 	// So a release of any size can be made, by uploading the rest.
 	recentlyHashed = 24 * time.Hour
 	// hashThem is no version. At the head of a question it asks for that reading. An earlier build takes it for a version that it lacks.
+	// A second one asks the holder to vouch for nothing that it has not read.
 	hashThem object.Version = 0
 )
 
@@ -67,28 +71,45 @@ func New(cfg Config) *Census {
 
 // BelowFloor returns those of the versions for which three boxes in two sites did not vouch, having read their copies again.
 func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, &count{enough: custody.Whole, hashed: true})
+	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout})
 }
 
 // Unreachable returns those of the versions for which no box vouched. Holders only look at their files, since it is asked often.
 func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, &count{enough: func(holders []roster.Member) bool { return len(holders) > 0 }})
+	return c.short(ctx, versions, &count{enough: anyHolder, timeout: roundTimeout})
 }
 
-// NowhereBut returns those of the versions for which no box vouched, having read its copy again, but perhaps one.
+// NowhereBut returns those of the versions for which no box vouched, having read its copy again. One box is not asked.
+// It takes as long as that reading does.
 func (c *Census) NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool {
-	isAnother := func(m roster.Member) bool { return m.Box != box }
-	return c.short(ctx, versions, &count{enough: func(holders []roster.Member) bool { return slices.ContainsFunc(holders, isAnother) }, hashed: true})
+	return c.short(ctx, versions, &count{enough: anyHolder, head: []object.Version{hashThem, hashThem}, except: box, timeout: thoroughTimeout})
 }
+
+func anyHolder(holders []roster.Member) bool { return len(holders) > 0 }
+
+// isThorough reports whether a question, or its head, takes no copy on trust.
+func isThorough(question []object.Version) bool { return len(question) > 1 && question[1] == hashThem }
 
 // A count is one census in progress.
 type count struct {
-	enough func([]roster.Member) bool
-	hashed bool // whether holders must read their copies
+	enough  func([]roster.Member) bool
+	head    []object.Version // begins each question
+	except  roster.Box
+	timeout time.Duration
 
 	mu sync.Mutex
 	// short has the versions that lack enough holders so far, with those that they have.
 	short map[object.Version][]roster.Member
+}
+
+// unvouched lists those of the versions for which no box has vouched yet.
+func (n *count) unvouched(versions []object.Version) []object.Version {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(versions), func(v object.Version) bool {
+		holders, wanted := n.short[v]
+		return !wanted || len(holders) > 0
+	})
 }
 
 // note takes a box's word for some versions, and reports whether the census is complete.
@@ -136,25 +157,19 @@ func (c *Census) questions(versions []object.Version) map[roster.Box][]object.Ve
 
 // ask puts the questions. It stops waiting for a slow box once the others' answers are enough.
 func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]object.Version) {
-	timeout := roundTimeout
-	var head []object.Version
-	if n.hashed {
-		timeout = hashRoundTimeout
-		head = append(head, hashThem)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, n.timeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
 	members := c.cfg.Ledger.Roster()
 	for box, versions := range questions {
 		holder, enrolled := members.Lookup(box)
-		if !enrolled {
+		if !enrolled || box == n.except {
 			continue
 		}
-		for page := range slices.Chunk(versions, versionsPerQuestion-len(head)) {
+		for page := range slices.Chunk(versions, versionsPerQuestion-len(n.head)) {
 			calls.Go(func() error {
-				if n.note(holder, c.heldBy(ctx, box, slices.Concat(head, page))) {
+				if c.askHolder(ctx, n, holder, page) {
 					cancel()
 				}
 				return nil
@@ -164,8 +179,25 @@ func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]o
 	_ = calls.Wait() // none fails
 }
 
+// askHolder reports whether a holder's answers have completed the census. A thorough one asks again about what there
+// was no time for, as long as each answer vouches for something.
+func (c *Census) askHolder(ctx context.Context, n *count, holder roster.Member, versions []object.Version) (complete bool) {
+	for len(versions) > 0 {
+		held := c.heldBy(ctx, holder.Box, slices.Concat(n.head, versions))
+		held = slices.DeleteFunc(held, func(v object.Version) bool { return v == hashThem }) // or a liar could be asked for ever
+		complete = n.note(holder, held)
+		if !isThorough(n.head) || len(held) == 0 {
+			break
+		}
+		versions = n.unvouched(versions)
+	}
+	return complete
+}
+
 // heldBy returns those of the versions for which a box vouches. Silence vouches for none, and nor does an answer that wasn't asked for.
 func (c *Census) heldBy(ctx context.Context, box roster.Box, versions []object.Version) (held []object.Version) {
+	ctx, cancel := context.WithTimeout(ctx, thoroughRoundTimeout) // any other census ends sooner
+	defer cancel()
 	ctx, stop := peer.WhileAlive(ctx, c.cfg.Net, box)
 	defer stop()
 	has, err := wire.Ask[[]bool](ctx, c.cfg.Net, box, peer.KindCensus, peer.Urgent, versions)
@@ -205,7 +237,7 @@ func (c *Census) answer(ctx context.Context, from roster.Member, versions []obje
 			has[i] = c.holds(rec)
 		case time.Now().Before(hashUntil) && ctx.Err() == nil:
 			has[i] = c.cfg.Floor.Verify(rec) == nil
-		default:
+		case !isThorough(versions):
 			has[i] = c.cfg.Ledger.Age(rec) < recentlyHashed && c.holds(rec)
 		}
 	}

@@ -29,8 +29,6 @@ const (
 	scanRest = 5 * time.Millisecond
 	// maxLossesNamed is how many lost versions are logged at a time, or listed by a check.
 	maxLossesNamed = 100
-	// rereadTime is how long a revocation waits for copies to be read that would not be left alone. A census's holders stop after 5 s.
-	rereadTime = 6 * time.Second
 )
 
 // A plight is what was last found of a version that this box answers for, and lacks.
@@ -351,60 +349,55 @@ func (rp *Repairer) findCopies(ctx context.Context, records []object.Record, exc
 
 // A Census has holders read their copies again.
 type Census interface {
-	// NowhereBut returns those of the versions for which no box vouched, but perhaps one.
+	// NowhereBut returns those of the versions for which no box vouched, however long that takes. One box is not asked.
 	NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool
 }
 
 // LastCopies counts the versions that would be lost with a box, whether the ledger names its copies or it has only announced them.
-// A copy that would be left alone counts only if it has been read again. Where more would be left, they are read as time allows.
+// Another box's copy counts only once it has been read again, so this may take as long as reading all that the box holds.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, err error) {
-	var held []object.Record
-	err = rp.eachRecord(ctx, func(rec object.Record) {
-		if needsCopies(rec) && slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box) {
-			held = append(held, object.Record{Version: rec.Version, Holders: rec.Holders})
-		}
-	})
+	held, err := rp.atStakeWith(ctx, box)
 	if err != nil {
 		return 0, err
 	}
-	var leftAlone []object.Version
-	var leftInCompany []object.Record
-	for page := range slices.Chunk(held, maxListed) {
+	var versions []object.Version
+	for _, rec := range held {
+		versions = append(versions, rec.Version)
+	}
+	unread := rp.cfg.Census.NowhereBut(ctx, box, versions)
+	for page := range slices.Chunk(held, maxListed) { // after the reading, in which a holder may have died
 		found := rp.findCopies(ctx, page, "")
 		for _, rec := range page {
 			lost, left := found[rec.Version].endWith(box)
-			switch {
-			case lost:
+			if lost || left > 0 && unread[rec.Version] {
 				last++
-			case left == 1:
-				leftAlone = append(leftAlone, rec.Version)
-			case left > 1:
-				leftInCompany = append(leftInCompany, rec)
 			}
 		}
 	}
-	last += len(rp.cfg.Census.NowhereBut(ctx, box, leftAlone))
-	return last + rp.countRottenElsewhere(ctx, box, leftInCompany), ctx.Err()
+	return last, ctx.Err()
 }
 
-// countRottenElsewhere has some versions' copies read again, and counts those that no other box than one has after that.
-// The census doesn't tell a rotten copy from one that there was no time for, but a holder that has found one rotten says that it lacks it.
-func (rp *Repairer) countRottenElsewhere(ctx context.Context, box roster.Box, records []object.Record) (rotten int) {
-	var versions []object.Version
-	for _, rec := range records {
-		versions = append(versions, rec.Version)
-	}
-	reading, cancel := context.WithTimeout(ctx, rereadTime)
-	defer cancel()
-	unread := rp.cfg.Census.NowhereBut(reading, box, versions)
-	records = slices.DeleteFunc(records, func(rec object.Record) bool { return !unread[rec.Version] })
-	for page := range slices.Chunk(records, maxListed) {
+// atStakeWith lists the versions that a box is named for, and those that it has announced, unless they have a floor without it.
+// Otherwise a stolen box could put its revocation off, by announcing all that there is.
+func (rp *Repairer) atStakeWith(ctx context.Context, box roster.Box) (held []object.Record, err error) {
+	var announced []object.Record
+	err = rp.eachRecord(ctx, func(rec object.Record) {
+		brief := object.Record{Version: rec.Version, Holders: rec.Holders}
+		switch {
+		case !needsCopies(rec):
+		case slices.Contains(rec.Holders, box):
+			held = append(held, brief)
+		case slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box):
+			announced = append(announced, brief)
+		}
+	})
+	for page := range slices.Chunk(announced, maxListed) {
 		found := rp.findCopies(ctx, page, box)
 		for _, rec := range page {
-			if len(found[rec.Version].have) == 0 {
-				rotten++
+			if rp.plightOf(found[rec.Version]) != plightWholeElsewhere {
+				held = append(held, rec)
 			}
 		}
 	}
-	return rotten
+	return held, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -149,40 +150,67 @@ func TestACopyIsALastOneIfBothOthersHaveRottedUnseen(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/revoke-overlooks-last-copies.md.
-func TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem(t *testing.T) {
-	last := 0
-	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
-		const slowRead = 3 * time.Second
-		records := n.Publish(4, 2000)
-		rotten := records[len(records)-1]
-		time.Sleep(deadline)
-		n.Crash("s0-0")
-		var reads sync.WaitGroup
-		defer reads.Wait()
-		for _, box := range []roster.Box{"s1-0", "s2-0"} {
-			disk := n.Box(box).Disk
-			disk.Rot(custodytest.Path(rotten), 5)
-			release := disk.Hang(custodytest.Path(records[0]))
-			reads.Go(func() {
-				for _, next := range records[1:] {
-					time.Sleep(slowRead)
-					releaseLast := release
-					release = disk.Hang(custodytest.Path(next))
-					releaseLast()
-				}
-				release()
-			})
+// readSlowly has a box take so long to read each of some copies, in their order, from now on.
+func readSlowly(reads *sync.WaitGroup, disk *storetest.Disk, records []object.Record) {
+	const slowRead = 3 * time.Second
+	release := disk.Hang(custodytest.Path(records[0]))
+	reads.Go(func() {
+		for _, next := range records[1:] {
+			time.Sleep(slowRead)
+			releaseLast := release
+			release = disk.Hang(custodytest.Path(next))
+			releaseLast()
 		}
-		var err error
-		last, err = n.Box("s1-0").Repairer.LastCopies(t.Context(), "s0-0")
-		if err != nil {
-			t.Error(err)
+		release()
+	})
+}
+
+func TestSlowDisksNeitherHideALastCopyNorMakeOneUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		revoked, rotten []roster.Box
+		last            int
+	}{
+		"both others have rotted":   {rotten: []roster.Box{"s1-0", "s2-0"}, last: 1},
+		"the only other has rotted": {revoked: []roster.Box{"s2-0"}, rotten: []roster.Box{"s1-0"}, last: 1},
+		"one other has rotted":      {rotten: []roster.Box{"s1-0"}},
+		"none has":                  {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+				records := n.Publish(4, 2000)
+				time.Sleep(deadline)
+				n.Crash("s0-0")
+				revoke(n, c.revoked...)
+				for _, box := range c.rotten {
+					n.Box(box).Disk.Rot(custodytest.Path(records[len(records)-1]), 5)
+				}
+				var reads sync.WaitGroup
+				defer reads.Wait()
+				readSlowly(&reads, n.Box("s1-0").Disk, records)
+				readSlowly(&reads, n.Box("s2-0").Disk, records)
+				last, err := n.Box("s1-0").Repairer.LastCopies(t.Context(), "s0-0")
+				if err != nil || last != c.last {
+					t.Errorf("it has %d last copies, not %d: %v", last, c.last, err)
+				}
+			})
+		})
+	}
+}
+
+func TestALiarCannotPutItsRevocationOffByAnnouncingEveryVersion(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 4, 2000, "s0-0", "s1-0", "s2-0")
+		n.Crash("s3-0")
+		n.Lie(t.Context(), "s3-0", records)
+		for _, box := range n.Names("s3-0") {
+			release := n.Box(box).Disk.Hang(custodytest.Path(records[0])) // so that no reading would end well
+			defer release()
+		}
+		last, err := n.Box("s1-0").Repairer.LastCopies(t.Context(), "s3-0")
+		if err != nil || last != 0 {
+			t.Errorf("it has %d last copies: %v", last, err)
 		}
 	})
-	if last == 0 {
-		t.Skip("known bug: revoke-overlooks-last-copies: two copies that nobody has read were counted")
-	}
 }
 
 func TestACopyThatTheLedgerHasYetToNameCanBeALastOne(t *testing.T) {

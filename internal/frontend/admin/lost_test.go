@@ -79,6 +79,18 @@ func TestARevocationWaitsForARepairThatIsUnderWay(t *testing.T) {
 	})
 }
 
+func TestARevocationEndsWithItsTokenThoughCopiesAreStillBeingRead(t *testing.T) {
+	r, ledger, token := withLastCopies(t, 0)
+	r.tokenOf(access.Grant{Role: access.Admin}) // the last admin's token can't be revoked
+	r.cfg.LastCopies = func(ctx context.Context, _ roster.Box) (int, error) {
+		return 0, r.cfg.Keyring.Revoke(ctx, access.IDOf(token))
+	}
+	r.want(401, "DELETE /v1/boxes/s1-0", token, "")
+	if ledger.revoked {
+		t.Error("the box was revoked")
+	}
+}
+
 func TestABoxWhoseJoinARecoveryGaveUpIsShutOutByForce(t *testing.T) {
 	r, ledger, token := withLastCopies(t, 0)
 	r.want(404, "DELETE /v1/boxes/s9-9?force=true", token, "")

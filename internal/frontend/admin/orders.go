@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// lastCopyWait is how long a revocation waits for last copies to be made again. The command waits twice as long for its answer.
+	// lastCopyWait is how long a revocation waits for last copies to be made again.
 	lastCopyWait = 15 * time.Second
 	lastCopyPoll = 2 * time.Second
 )
@@ -80,7 +81,11 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 		return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 	}
 	deadline := time.Now().Add(lastCopyWait)
-	return nil, fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error { return fe.checkLastCopies(r.Context(), box, deadline) })
+	return nil, fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error {
+		err := fe.checkLastCopies(r.Context(), box, deadline)
+		_, refusal := fe.admit(access.Grant.MayAdminister, r) // again, since that may have taken minutes
+		return cmp.Or(refusal, err)
+	})
 }
 
 // revokeUnknown shuts out a box whose join the ledger may have lost, and which would enrol itself again. It still refuses,
