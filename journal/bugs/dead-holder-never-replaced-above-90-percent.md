@@ -10,6 +10,7 @@
 At first there was no such condition, which caused [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md).
 
 **Open.** A dead box that held more is still replaced only up to 90%, even if the rest would fit, until it is revoked or a version is down to one copy. That file has what was tried.
+To know that the rest would fit, a holder would need every other holder's backlog and every disk's free room. To guess wrong leaves last copies with no room, which is worse than a version on two boxes.
 
 **Test.** `TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull` in `internal/custody/repair` fails without the fix. `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` is expected to fail.
 

@@ -23,6 +23,13 @@ So a rule chooses among the stolen and the honest alike, and a version must come
 is stolen for two placings of the thieves in five, whatever the rule. The second death then takes the last real copy. With the accomplices picked at random, the version was lost in 128 runs of 300, which is that.
 The brief's promises are for boxes that crash, pause, restart or are cut off. SECURITY.md promises only that honest holders choose each stolen box, or two stolen ones the third.
 
+So no fix is left to try. These were weighed, and each fails for that reason or gives up a promise:
+
+- **Have a holder prove that it has the bytes.** A thief keeps them until the last honest copy has gone. That would pass the tests below, whose thieves keep nothing, and save no version.
+- **Choose in another way,** by lot, by a trusted box or by good conduct. No chooser knows more than the stolen boxes let it see.
+- **Keep more copies.** A version must rest on exactly three, and with any number as many thieves do the same.
+- **Keep one copy on a trusted box.** Trusted disks would then bound the whole network's, and in the test below the only trusted box is one of the two that die.
+
 One case was against that, and has been mended. A holder counted all of its own lineage. So if it had chosen a stolen box by chance, and the other holder was dead too, it counted an accomplice that this box named.
 The record now says who sponsored each junior, so a lineage is a tree. A holder takes its own word and that of the boxes above it, and counts one name of each other branch.
 Where four copies result, those stay that all three would count.
@@ -32,7 +39,7 @@ the place stays *vacant* for as long as several branches stand on it. So nobody 
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
-`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, as chance has it, and is expected to fail.
+`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, as chance has it, and is expected to fail. So is `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance`.
 `TestALastHolderDoesNotCountWhomItsStandInHasNamed` failed before lineages were trees, and `TestAHolderDoesNotCountWhomItsFellowStandInHasNamed` before there were vacancies.
 One row of the test in `catalog` now has a vacancy at the head of the same lineage. `TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies` shows that honest boxes still come to rest,
 and `lineage_test.go` in `internal/object` that an earlier build still reads the same lineages.

@@ -14,6 +14,13 @@ A trusted holder's site-mate still stands in for it, and a box that is drained s
 and may be the stolen one. It was tried to count a stand-in as one with an ordinary site-mate. That passes the test below. But when one of three honest sites died, a version then stayed on four boxes, in three runs of three.
 The record looks the same in both cases: one dead name, and a stand-in beside a live one. Nor would it last, since a name no longer shows as a stand-in once the dead box has been revoked. It was dropped.
 
+A second attempt counted two ordinary site-mates as one only while a box in a third site was in reach, and had a third site come before lineage and age in who stays. That passed the test below, and the death of an honest site, in 20 runs of 20.
+But with the third site full, a version that had its floor could not be drained, in all 20. And the thief still won, in all 20, if the honest holder died with its whole site. It was dropped too.
+With more rules, for full disks and for sites that must hold two copies, it might narrow the bug. It can't close it.
+
+**No rule can.** Let site A's holder be away, and replaced by its site-mate. Let it return as all of site B goes down. If A is honest, the version must now rest on A's two boxes and C's one: that is its floor, and it may have only three copies.
+A stolen A can say all the same things, so it rests there too, with one real copy. To choose the stand-in in C instead only changes which site it pays to steal. What would end it is a floor of three sites, which a network of three can't keep while one is down.
+
 **Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` is expected to fail.
 
 **Cost.** A dead ordinary box's copies leave its site, and come back only by demand or to even the disks out. During an upgrade an old holder and a new one may choose different stand-ins, which the lot settles.
