@@ -89,6 +89,9 @@ func (c *call) getObject() (err error) {
 	} else if len(c.Catalog.Bucket(c.bucket).CORS) == 0 {
 		reply.AllowAnyOrigin(c.w.Header().Set) // a cache may give this answer to a page, whoever asked first
 	}
+	if len(c.Catalog.Bucket(c.bucket).CORS) > 0 && c.w.Header().Get("Access-Control-Allow-Origin") == "" {
+		reply.WithdrawCORS(c.w.Header().Set, status)
+	}
 	if !head && q.Version == 0 {
 		c.splices.Watch(c.reader(), &answer)
 	}

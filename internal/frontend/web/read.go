@@ -88,6 +88,8 @@ type lookup struct {
 	answer api.Answer
 	// settings are those of the query's bucket.
 	settings object.Bucket
+	// corsRule is the one of those that lets the request's page read the answer, or nil.
+	corsRule *object.CORSRule
 }
 
 // setCookies has the client remember what it has now seen, if that is anything new.
@@ -158,7 +160,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		}
 	}
 	if err == nil {
-		reply.CORS(addOwn, l.settings.CORS, a.origin, a.method())
+		l.corsRule = reply.CORS(addOwn, l.settings.CORS, a.origin, a.method())
 	} else {
 		a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
 		reply.CORS(add, l.settings.CORS, a.origin, a.method())
@@ -284,6 +286,9 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	hasLifetime := !answer.Private && (rec.Meta[object.MetaCacheControl] != "" || a.sets("Cache-Control"))
 	if (exact || hasLifetime) && a.origin == "" && len(l.settings.CORS) == 0 {
 		reply.AllowAnyOrigin(addOwn) // a cache may give this answer to a page, whoever asked first
+	}
+	if len(l.settings.CORS) > 0 && l.corsRule == nil {
+		reply.WithdrawCORS(addOwn, status)
 	}
 	w.WriteHeader(status)
 	reply.Body(w, answer)

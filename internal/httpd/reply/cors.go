@@ -48,6 +48,17 @@ func CORS(set func(name, value string), rules []object.CORSRule, origin, method 
 	return rule
 }
 
+// noOrigin is no page's origin, as "null" would be.
+const noOrigin = "none"
+
+// WithdrawCORS is for an answer that none of its bucket's rules allows. A cache lays the headers of a 304 or a 206 over those
+// that it has, and keeps the rest. So a grant that it was given under earlier rules must be overwritten, and not just left out.
+func WithdrawCORS(set func(name, value string), status int) {
+	if status == http.StatusNotModified || status == http.StatusPartialContent {
+		set("Access-Control-Allow-Origin", noOrigin)
+	}
+}
+
 // Preflight answers OPTIONS, or refuses what a bucket's rules don't allow.
 func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []object.CORSRule) error {
 	h := w.Header()
