@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"testing"
@@ -81,6 +82,35 @@ func TestANearHolderThatSendsNothingIsPassedOver(t *testing.T) {
 				})
 			}
 			reads.Wait()
+		}
+	})
+}
+
+// Nothing is cut. The lead gives the box all that it asks for, but for one version.
+func TestALeadThatSendsOtherChunksCannotKeepAStartBack(t *testing.T) {
+	scenario(t, line(3, 2), func(r *rig) {
+		lead, reader := r.roles("a", "b/menu")
+		r.publish("b/menu", kb, reader)
+		newest := r.publish("b/menu", kb, "b0", "c0")
+		var others []object.Record
+		for i := range 100 {
+			others = append(others, r.publish(object.Name(fmt.Sprint("b/image", i)), kb, lead))
+		}
+		time.Sleep(time.Hour)
+		r.world.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			return from != lead || m.Kind != peer.KindChunkData || object.Version(binary.BigEndian.Uint64(m.Tag[:])) != newest.Version
+		})
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		readers.Go(func() {
+			for _, other := range others {
+				r.get(reader, other.Name)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		o := r.try(reader, api.Query{Name: newest.Name})
+		if o.err != nil || o.Record.Version != newest.Version {
+			t.Errorf("after %v: version %d, %v", o.wait, o.Record.Version, o.err)
 		}
 	})
 }

@@ -61,10 +61,8 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		return
 	}
 	a := j.attemptAt(c.From)
-	if a.Mate || j.chunk != ChunkHashes {
-		m.senders[a.Box] = now
-	}
 	if !a.Mate && j.chunk != ChunkHashes { // those are so short that they slip through a full link
+		m.senders[a.Box] = now
 		m.flow.arrived(a, now)
 	}
 	if a.open {
@@ -82,6 +80,9 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	}
 	if (j.hashes != nil || j.chunk == ChunkHashes) && j.valid(c) {
 		m.noteBacklog(j, c.From, now)
+		if a.Mate {
+			m.senders[a.Box] = now // wrong bytes would show no more than that it runs: they need not have crossed the uplink
+		}
 		if j.chunk != ChunkHashes {
 			j.progressed = now
 		}

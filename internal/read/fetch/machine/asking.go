@@ -337,7 +337,7 @@ func (c *chooser) overdue(j *job, i int) {
 // That is made in a queue too, until a second box is seen to be as slow: one that sends slowly looks like a thin uplink.
 func (c *chooser) hedge(j *job, late *attempt) {
 	isStalled := !late.Mate && c.now-late.sent >= stalledAfter && !c.view.Starved()
-	isQueued := c.queued(late)
+	isQueued := c.queued(j, late)
 	isFree := !isQueued && (c.isMute(late.Box) || isStalled && c.isOvertaken(late))
 	isPaid := !isFree && !isQueued && c.hedges < hedgeBurst
 	isTrial := !isFree && !isPaid && isStalled && c.now >= c.nextTrial && !(isQueued && isRecent(c.flow.sharedAt, c.now))

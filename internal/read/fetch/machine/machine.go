@@ -160,7 +160,7 @@ type Machine struct {
 	ready, held []*job
 	uplink      uplink
 	flow        flow
-	// senders has when each box last sent bytes that it was asked for.
+	// senders has when each box last sent bytes that it was asked for. A site-mate's count only if they are right.
 	senders map[roster.Box]time.Duration
 	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.
 	ignoredBy map[roster.Box]time.Duration

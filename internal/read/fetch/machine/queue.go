@@ -190,12 +190,17 @@ func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
 }
 
 // queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second would wait too.
-func (c *chooser) queued(a *attempt) bool {
+func (c *chooser) queued(j *job, a *attempt) bool {
 	if !a.Mate {
 		return c.queuedSince(a.sent, a.RTT, c.now)
 	}
-	isMoving := c.now-a.sent < leadWait || c.senders[a.Box] > (a.sent+c.now)/2 && c.now-a.sent < longestQueue
-	return a.Role == Lead && (isMoving || c.queuedSince(a.sent, 0, c.now))
+	return a.Role == Lead && (c.now-a.sent < leadWait || c.isHeldByLead(j, a) || c.queuedSince(a.sent, 0, c.now))
+}
+
+// isHeldByLead reports whether a lead seems to be holding a request back, until the uplink has room: it is sending other chunks.
+// No lead holds a start back, so nothing else that it sends can explain why a start has not come.
+func (c *chooser) isHeldByLead(j *job, a *attempt) bool {
+	return j.priority != Start && c.senders[a.Box] > (a.sent+c.now)/2 && c.now-a.sent < longestQueue
 }
 
 // mayAskAgain reports whether a late request may be put to a second box, as far as a queue that has yet to show is concerned. If so, it counts that.
@@ -212,7 +217,7 @@ func (c *chooser) mayAskAgain(j *job, late *attempt) bool {
 
 // isLost reports whether to give a request up.
 func (c *chooser) isLost(j *job, a *attempt) bool {
-	isQueued := c.queued(a) // first, since it may find that the box is sending
+	isQueued := c.queued(j, a) // first, since it may find that the box is sending
 	contact := c.view.Contact(a.Box)
 	rested := c.now - max(a.sent, c.senders[a.Box])
 	switch {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -113,4 +114,35 @@ func TestALeadInAQueueIsRemindedOnlyOfWhatIsStillWanted(t *testing.T) {
 		t.Errorf("the lead was reminded %d times after the reader had left", asks)
 	}
 	s.idle()
+}
+
+// besideOthers has a lead sit on chunk 0 for twice lostAfter, while it answers for others with some bytes. It reports whether another box was asked for it.
+func besideOthers(t *testing.T, p Priority, answer func(chunk int) []byte) (askedAnother bool) {
+	const gap = 150 * ms
+	s := play(t, lead, near)
+	s.want("ann", p, 0).then("ask lead for 0")
+	for chunk := 1; chunk <= int(2*lostAfter/gap); chunk++ {
+		effects := s.want("bob", Start, chunk).effects()
+		effects = append(effects, s.send("lead", chunk, answer(chunk)).after(gap).effects()...)
+		s.send("near", chunk, bytesOf(chunk))
+		if slices.Contains(effects, "ask near for 0") {
+			return true
+		}
+	}
+	return false
+}
+
+func TestALeadThatSendsOtherChunksMayHoldBackTheRestOfAReadAndNotItsStart(t *testing.T) {
+	if besideOthers(t, Rest, bytesOf) {
+		t.Error("what was waiting its turn at the lead was asked for twice")
+	}
+	if !besideOthers(t, Start, bytesOf) {
+		t.Error("a start was left with the lead")
+	}
+}
+
+func TestALeadThatSendsWrongBytesMayHoldNothingBack(t *testing.T) {
+	if !besideOthers(t, Deep, func(int) []byte { return bytesOf(0) }) {
+		t.Error("the chunk was left with the lead")
+	}
 }
