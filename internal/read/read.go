@@ -227,8 +227,7 @@ func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duratio
 	var isOver atomic.Bool // set by the step's return or its being called off, whichever is first
 	var check func()
 	check = func() {
-		e := version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Patience(), Backlog: r.Fetcher.Backlog(began)}
-		if left := e.TimeLeft(); left > 0 && !isOver.Load() {
+		if left := r.timing(began).TimeLeft(); left > 0 && !isOver.Load() {
 			r.Clock.AfterFunc(min(left, overtimeCheck), check)
 		} else if isOver.CompareAndSwap(false, true) {
 			callOff(errOverdue)
@@ -241,6 +240,11 @@ func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duratio
 		return errOverdue
 	}
 	return err
+}
+
+// timing is the evidence that says how long a read has.
+func (r *Reader) timing(began time.Time) version.Evidence {
+	return version.Evidence{Waited: r.age(began), LinkPatience: r.Locator.Patience(), Backlog: r.Fetcher.Backlog(began)}
 }
 
 // refusal is a step's error, with what would have to change for the read to get further.

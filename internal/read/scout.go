@@ -9,10 +9,12 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
 // It takes seconds to give up on a box that is heard and doesn't answer, as across a cut that goes one way. A read has no time
 // to do that for its best choice's holders, and then again for its other choices'. So a fetch that is late has those sought beside it.
+// If the holders of the best choice answer, that search finds nothing else, and a cut may yet come. So it is made once more, as late as it can be.
 
 // A scout is a search that began before its read had missed anything.
 type scout struct {
@@ -21,6 +23,8 @@ type scout struct {
 	from    object.Version
 	setsOut *time.Timer
 	callOff context.CancelFunc
+	// missed is closed when the read needs the result.
+	missed chan struct{}
 	// spans is held for each call of the query's Span.
 	spans sync.Mutex
 	// done is closed once the seeker and err may be read.
@@ -37,13 +41,39 @@ func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Reco
 	query := *q
 	newest := *rec
 	ctx, callOff := context.WithCancel(ctx)
-	ahead := &scout{from: rec.Version, callOff: callOff, done: make(chan struct{})}
+	ahead := &scout{from: rec.Version, callOff: callOff, missed: make(chan struct{}), done: make(chan struct{})}
 	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, kept: s.kept, scout: ahead}
 	ahead.setsOut = time.AfterFunc(version.ScoutAfter, func() {
 		defer close(ahead.done)
 		ahead.err = ahead.seek(ctx, query, newest)
+		if ahead.err == nil && ahead.foundBestChoice(&query, &newest) && ahead.awaitLastSearch(ctx) {
+			ahead.err = ahead.seek(ctx, query, newest)
+		}
 	})
 	s.scout = ahead
+}
+
+// foundBestChoice reports whether the last search found the very bytes that the read began to fetch.
+func (s *seeker) foundBestChoice(q *api.Query, newest *object.Record) bool {
+	var first choice
+	return s.best != nil && s.fillBest(&first, q, newest) && first.needs.Record.Version == s.best.needs.Record.Version
+}
+
+// awaitLastSearch reports true once the read has time left for just one search, or false if its fetch ends first.
+func (s *scout) awaitLastSearch(ctx context.Context) bool {
+	for {
+		wait := s.timing(s.began).UntilLastSearch()
+		if wait == 0 {
+			return true
+		}
+		select {
+		case <-time.After(min(max(wait, liveness.Turn), overtimeCheck)):
+		case <-s.missed:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // keepScoutHome drops a scout that has yet to set out.
@@ -67,6 +97,7 @@ func (s *seeker) recallScout() {
 func (s *seeker) seekAfterScout(ctx context.Context, q api.Query, newest object.Record) error {
 	defer s.recallScout()
 	if ahead := s.scout; ahead != nil && ahead.from == newest.Version {
+		close(ahead.missed)
 		select {
 		case <-ahead.done:
 			if s.adopt(ahead, &q, &newest) {
@@ -79,11 +110,7 @@ func (s *seeker) seekAfterScout(ctx context.Context, q api.Query, newest object.
 }
 
 func (s *seeker) adopt(ahead *scout, q *api.Query, newest *object.Record) bool {
-	var missed choice
-	if ahead.err != nil || ahead.best == nil || !s.fillBest(&missed, q, newest) {
-		return false
-	}
-	if found := ahead.best.needs.Record.Version; found == missed.needs.Record.Version || slices.Contains(s.stalled, found) {
+	if ahead.err != nil || ahead.best == nil || ahead.foundBestChoice(q, newest) || slices.Contains(s.stalled, ahead.best.needs.Record.Version) {
 		return false
 	}
 	s.best = ahead.best

@@ -24,14 +24,19 @@ One was refused after 8.6 s with its version's plain bytes on the box. By readin
 Another was refused after 8.7 s, half a second into a cut, with an older version on its side. The third got the right version after 16 s. The seed has not been replayed since.
 
 One way to such a refusal is now known, though not that it was that read's. A fetch is late, the search beside it is told that the holders have the newest version, and then the cut comes.
-That search has found nothing else, and the one after the miss has 0.6 s, in which it waits for the same holders. The first could go on to the older versions. That has not been tried.
+That search has found nothing else, and the one after the miss has 0.6 s, in which it waits for the same holders. So a search that finds only what is being fetched is now made once more, at the last moment
+that leaves time for it and for a fetch: 5.2 s into the read, or later on a choked uplink. To have the first go on to the older versions would not do. It would say where they are, and nothing would show that the newest is out of reach.
 
-`TestALongTheft` failed with the same signs at `d42c56bc`, seed 10300, on a busy machine: one read of 43,199 was refused after 8.6 s, with an older version owed. That was not traced either.
+What is left is a read that has had no bytes for over 5.2 s from holders that answer, and only then meets a one-way cut. To show that a holder which is heard is out of reach takes 3 to 4 s. Until then the read can't be told from one
+whose bytes are only late, which must not get an older version. It can be refused within 10 s, or answered after them, and it is refused. The client's next read is served.
+
+`TestALongTheft` failed with the same signs at `d42c56bc`, seed 10300. That was [another bug](lead-keeps-a-start-back.md).
 
 **Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its next two without the second.
-`TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion` there is expected to fail.
+`TestACutThatComesAfterALateReadsFirstSearchLeavesTimeForAnOlderVersion` was the test of the open bug, and fails without the last search.
+`TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` is expected to fail.
 
-**Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding. Site-mates whose reads are that late may each fetch
+**Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding, and a second if it is 5.2 s late though its holders answer. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s, and over 10 s if answers are queueing for half a second or more.
 Steady readers of one name start a search each second, where they shared one until it ended.
 

@@ -159,21 +159,37 @@ func TestAReadWhoseTimeIsUpTakesTheSameVersionInAnotherEncoding(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/mute-cut-refuses-old-version.md.
-func TestKnownIssueACutThatComesJustAfterALateReadsSearchLeavesTimeForAnOlderVersion(t *testing.T) {
-	var o outcome
+// cutDuringALateFetch reads a name whose holders answer questions and send no bytes, until a one-way cut comes. The version before is on this side.
+func cutDuringALateFetch(t *testing.T, cutAfter time.Duration) (o outcome) {
 	l := line(5, 1)
 	l.wrap = func(net peer.Network) peer.Network { return hearsEveryone{net} }
 	scenario(t, l, func(r *rig) {
 		owed := r.publish("b/menu", kb, "b0")
 		r.publish("b/menu", kb, "c0", "d0", "e0")
 		time.Sleep(time.Hour)
-		cut := time.Now().Add(version.ScoutAfter + 500*time.Millisecond)
+		cut := time.Now().Add(cutAfter)
 		r.world.SetFilter(func(from, to roster.Box, m peer.Message) bool {
 			return from >= "c" || to < "c" || m.Kind == peer.KindHave && time.Now().Before(cut)
 		})
 		o = r.try("a0", api.Query{Name: owed.Name})
 	})
+	return o
+}
+
+func TestACutThatComesAfterALateReadsFirstSearchLeavesTimeForAnOlderVersion(t *testing.T) {
+	for _, cutAfter := range []time.Duration{version.ScoutAfter + 500*time.Millisecond, 4 * time.Second, 5 * time.Second} {
+		t.Run(cutAfter.String(), func(t *testing.T) {
+			o := cutDuringALateFetch(t, cutAfter)
+			if o.err != nil || !o.Stale || o.wait >= version.VisibleIn {
+				t.Errorf("after %v: stale %t, %v", o.wait, o.Stale, o.err)
+			}
+		})
+	}
+}
+
+// This is expected to fail: see journal/bugs/mute-cut-refuses-old-version.md.
+func TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion(t *testing.T) {
+	o := cutDuringALateFetch(t, 7*time.Second)
 	if o.err != nil {
 		t.Skipf("known bug: mute-cut-refuses-old-version: after %v: %v", o.wait, o.err)
 	}

@@ -207,6 +207,14 @@ func (e Evidence) TimeLeft() time.Duration {
 	return max(allowed-e.Waited.Listened, 0)
 }
 
+// UntilLastSearch is how much longer a search can be put off, and still end in time for a fetch of what it finds.
+func (e Evidence) UntilLastSearch() time.Duration {
+	if e.TimeLeft() == 0 {
+		return 0
+	}
+	return max(e.TimeLeft()+2*lastChance-searchFactor*e.LinkPatience, 0)
+}
+
 func choose(q Query, c Catalog, e Evidence) Step {
 	if q.Version != 0 {
 		return exact(q, c, e)
