@@ -127,7 +127,7 @@ func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*pag
 			return err
 		}
 		var p page
-		resp, err := c.authorised(req, http.StatusOK, &p)
+		resp, err := c.authorised(c.cfg.HTTP, req, http.StatusOK, &p)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ func (c *Client) Sign(ctx context.Context, prefix string, lifetime time.Duration
 	err = c.failOver(ctx, c.boxes.forToken, func(ctx context.Context, box *url.URL, _ func()) error {
 		req, err := newRequest(ctx, http.MethodPost, box, "-/sign/"+prefix, url.Values{"for": {lifetime.String()}}, nil)
 		if err == nil {
-			_, err = c.authorised(req, http.StatusOK, &link)
+			_, err = c.authorised(c.cfg.HTTP, req, http.StatusOK, &link)
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,8 +12,12 @@ import (
 	"net/url"
 )
 
-// askFirstBytes is the size above which a publish waits a round trip to hear that its token is good.
-const askFirstBytes = 1 << 20
+const (
+	// askFirstBytes is the size above which a publish waits a round trip to hear that its token is good.
+	askFirstBytes = 1 << 20
+	// mostWritesAtOnce is more than a box reads at once for a token, and a fraction of what it lets wait.
+	mostWritesAtOnce = 512
+)
 
 // PutOptions may be left empty.
 type PutOptions struct {
@@ -86,7 +91,7 @@ func (c *Client) write(name string, success int, answer any, build func(box *url
 			return 0, err
 		}
 		var resp *http.Response
-		resp, err = c.authorised(req, success, answer)
+		resp, err = c.authorised(c.writer, req, success, answer)
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 			continue
 		}
@@ -106,15 +111,33 @@ func (c *Client) write(name string, success int, answer any, build func(box *url
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
+// forWrites makes writes wait their turn however many there are, since one that a box refuses is never repeated.
+// Each has a connection of its own: a box can keep those waiting, but must refuse the streams of HTTP/2 that it has no room for.
+func forWrites(via http.Client) *http.Client {
+	usual, isPlain := cmp.Or(via.Transport, http.DefaultTransport).(*http.Transport)
+	if !isPlain {
+		return &via
+	}
+	transport := usual.Clone()
+	transport.MaxConnsPerHost = mostWritesAtOnce
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	if transport.TLSClientConfig != nil {
+		transport.TLSClientConfig.NextProtos = nil // which offered HTTP/2
+	}
+	via.Transport = transport
+	return &via
+}
+
 func noRoom(err error) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Status == http.StatusInsufficientStorage
 }
 
 // authorised sends a request with the token, and decodes its JSON into answer unless that is nil. The response's body is closed.
-func (c *Client) authorised(req *http.Request, success int, answer any) (*http.Response, error) {
+func (c *Client) authorised(via *http.Client, req *http.Request, success int, answer any) (*http.Response, error) {
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
-	resp, err := Do(c.cfg.HTTP, req, success)
+	resp, err := Do(via, req, success)
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,20 @@
 package client
 
 import (
+	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func serving(t *testing.T, handler http.HandlerFunc) string {
@@ -51,6 +59,65 @@ func TestAnotherServersSuccessIsNotAWrites(t *testing.T) {
 	for i, err := range writeAll(t, clientOf(t, portal)) {
 		if !errors.Is(err, ErrUnsure) {
 			t.Errorf("write %d: %v", i, err)
+		}
+	}
+}
+
+// aLine is a box that takes a second over each write, and refuses those beyond its line.
+type aLine struct{ open atomic.Int32 }
+
+func (l *aLine) dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		http.ReadRequest(bufio.NewReader(far))
+		status := http.StatusNoContent
+		if l.open.Add(1) > 2*mostWritesAtOnce {
+			status = http.StatusServiceUnavailable
+		}
+		time.Sleep(time.Second)
+		l.open.Add(-1)
+		answer := http.Response{StatusCode: status, Header: http.Header{headerVersion: {"7"}}, Close: true}
+		answer.Write(far)
+	}()
+	return near, nil
+}
+
+func TestAnImportWiderThanABoxsLineFinishes(t *testing.T) {
+	const width = 3 * mostWritesAtOnce
+	synctest.Test(t, func(t *testing.T) {
+		c := clientOf(t, "http://box")
+		c.writer.Transport.(*http.Transport).DialContext = new(aLine).dial
+		var refused atomic.Int32
+		var writing sync.WaitGroup
+		for range width {
+			writing.Go(func() {
+				if _, err := c.Delete(t.Context(), "menus/north"); err != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		writing.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d of %d writes failed", refused.Load(), width)
+		}
+	})
+}
+
+func TestAWriteHasAConnectionOfItsOwnWhereHTTP2IsOffered(t *testing.T) {
+	box := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Proto) }))
+	box.EnableHTTP2 = true
+	box.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	box.StartTLS()
+	defer box.Close()
+	for via, want := range map[*http.Client]int{box.Client(): 2, forWrites(*box.Client()): 1} {
+		resp, err := via.Get(box.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+		if resp.ProtoMajor != want {
+			t.Errorf("it spoke %s, want version %d", resp.Proto, want)
 		}
 	}
 }
