@@ -14,7 +14,18 @@ With only that, all 5,000 got in, and the test failed: two probes were evicted. 
 And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) request gave up its place before it had the gate's lock, so the whole queue could move on to that lock, and take memory there.
 
 **Open.** Under TLS the larger batches [evicted honest riders](large-batch-evicts-tls-riders.md), which was worse, so there a batch is 16 again, and a crowd can still keep newcomers waiting until they give up.
-Two bounds by the port's free memory were tried: one still evicted, and the other did no better than 16. A bound on the handshakes in progress has not been tried.
+Two bounds by the port's free memory were tried: one still evicted, and the other did no better than 16.
+
+A bound on the handshakes in progress was tried too: batches as in plain HTTP, while fewer than 256 handshakes were open and the port was under three quarters full.
+It passes the test below, and does nothing for a real box. One on a quarter of a core had 1,000 riders and 3,000 who dial for each read, for 18 s, four times each way:
+
+| a batch under TLS | newcomers served | gave up | evictions |
+| --- | --- | --- | --- |
+| 16 | 9,350, 9,569, 6,211 and 6,830 | 0, 0, 1,045 and 286 | 0, 0, 0 and 0 |
+| up to 256 handshakes | 7,251, 1,549, 7,659 and 7,169 | 218, 3,423, 0 and 113 | 0, 4,867, 0 and 0 |
+
+Neither 512 handshakes nor smaller crowds showed a clear gain. With batches of 16 that box already begins 350 to 530 newcomers a second, so what holds them back is
+probably the CPU that handshakes take, though that was not profiled. To give them more, the riders who are in would have to be slowed.
 
 **Test.** `TestRidersWhoKeepAskingDoNotShutNewcomersOut` in `internal/httpd/server`, a case of `TestWhoIsEvicted` in `internal/httpd/connlimit`, and
 `TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed four runs of four, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
