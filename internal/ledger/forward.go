@@ -33,7 +33,10 @@ const (
 	receiptRunBytes = 2 << 10
 )
 
-var errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
+var (
+	errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
+	errNoLeader = object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
+)
 
 type proposal struct {
 	Command catalog.Command `cbor:"1,keyasint"`
@@ -68,7 +71,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
-	receipt, err := l.propose(ctx, c)
+	receipt, err := l.proposeInOrder(ctx, c)
 	if err != nil {
 		return catalog.Result{}, err
 	}
@@ -146,7 +149,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		case <-retry.C:
 			due = true
 			if shouldGiveUp(time.Since(began), silence()) {
-				return voting.Receipt{}, object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
+				return voting.Receipt{}, errNoLeader
 			}
 		case <-ctx.Done():
 			return voting.Receipt{}, errTimedOut

@@ -111,6 +111,7 @@ type Ledger struct {
 	allowances  allowances
 	vetting     [vettingLanes]lane
 	fetches     pendingFetches
+	callOffs    callOffs
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -179,7 +180,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.reportRoom, l.retain} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.reportRoom, l.retain, l.commitCallOffs} {
 		wg.Go(func() { part(ctx) })
 	}
 	return l.review(ctx)

@@ -27,11 +27,10 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	draft.PublishedUnixMs = l.Now().UnixMilli()
 	op := catalog.OpPublish
 	// A staged version changes no name, so OpStage tests no condition. Its abort is a publish that must fail.
-	isAbort := c.Absent && c.Present
-	if draft.Staged && !isAbort {
+	if draft.Staged && !isAbort(c) {
 		op = catalog.OpStage
 	}
-	if err := l.checkRoom(object.NoRoom); err != nil && !isAbort {
+	if err := l.checkRoom(object.NoRoom); err != nil && !isAbort(c) {
 		return object.Record{}, err
 	}
 	result, err := l.write(ctx, catalog.Command{Op: op, Until: t.Until, Record: draft, Condition: c})
@@ -52,6 +51,9 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	draft.Previous = result.Previous
 	return draft, nil
 }
+
+// isAbort reports whether a condition can never hold.
+func isAbort(c object.Condition) bool { return c.Absent && c.Present }
 
 // Delete records a deletion, whether or not the name has a version. Earlier versions stay.
 func (l *Ledger) Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error) {

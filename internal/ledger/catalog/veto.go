@@ -75,6 +75,12 @@ func (c Command) Vetoed(reason object.Reason) Command {
 	return Command{Op: OpPublish, ID: c.ID, Until: c.Until, Record: object.Record{Name: "-"}, Condition: object.Never(), Veto: reason}
 }
 
+// CalledOff gives what a box proposes in place of a request that it has given up on. It is as Vetoed, but passes every build's Check.
+func (c Command) CalledOff() Command {
+	nothing := object.Record{Name: "ledger/called-off", Upload: object.UploadID(c.Request())}
+	return Command{Op: OpPublish, Until: c.Until, Record: nothing, Condition: object.Never()}
+}
+
 // VetTogether is Vet for the first of some requests, and for as many more as have a verdict that no order among them would change.
 // Those are joins, which come by the thousand.
 func (c *Catalog) VetTogether(requests []Command) (entries []Command) {

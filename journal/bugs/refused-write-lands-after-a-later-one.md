@@ -1,0 +1,17 @@
+# refused-write-lands-after-a-later-one: a write that had got 503 undid later, confirmed ones at the same box
+
+**Found by** an independent check.
+
+**Showed.** A trusted box was cut off for 4 to 5 s. A client there got 503 for a deletion, repeated it, and published the name again. Some 1.5 s after that 201 the name was deleted, in 7 of 21 rounds.
+In the same way `private: false` undid a confirmed `private: true`.
+
+**Cause.** The box gave up with its proposal still in a stalled connection. Later ones overtook that on a new connection, and then TCP delivered it.
+
+**Fix.** A box calls off each write that it gives up on, as soon as it has a leader, and proposes no other until then. A call-off has the write's ID and is always refused, so whichever is first in the log stands.
+It holds for every kind of write together, since a deploy, a deletion and an order can undo each other.
+A write that is repeated at another box can still be overtaken, until the first box is back in touch or the ticket ends. So can one that follows a restart of the box, or an ordinary box's order to drain.
+
+**Test.** `TestAWriteThatWasGivenUpUndoesNoLaterOneAtItsBox` and `TestABoxProposesNoWriteUntilThoseThatItGaveUpAreCalledOff` in `internal/ledger`, which fail without the fix.
+
+**Cost.** One more entry for each such write, which every build understands. After an outage, or a client that hung up in mid-commit, the box's writes wait a commit longer for each 256 of them.
+If those can't be committed, they get 503.
