@@ -11,16 +11,23 @@ Real Chromium did the same: a cut-off box then gave it the old version of 11 of 
 A first try merged only for requests with the same cookies, and failed in Chromium, whose first answers come while it is still making the requests.
 Now a request continues a burst if it is a browser's, and has the newest cookie of the one before, and most of the others.
 
-**Open.** It still shows if the answers are spread over ten connections or more, as by a proxy that keeps none open, or over as many boxes, or if the client had no cookie when the burst began, and so may keep none.
-It also shows if [four other browsers or more](busy-proxy-undoes-the-cookie-merge.md) use a proxy's connection between two of its requests, and for [a private bucket's names](shared-connection-tells-of-a-private-name.md), which no connection merges.
-For answers that know nothing of each other, no fix keeps both the third promise and the fourth. Of 300, some must share a cookie or lose theirs. A shared cookie is
-safe in any order only if each answer's value covers the others' names, which it doesn't know. So it would have to hold back every name, at the box's present position, and a cut-off box
-would refuse that client everything. Such an answer can't tell a burst from one request, so that would be every client's lot.
+A box now does so for [all of a browser's connections together](busy-proxy-undoes-the-cookie-merge.md), so a proxy no longer undoes it.
+
+**Open.** It still shows where no memory has enough of the burst:
+- its answers come from seven boxes or more;
+- the browser had no cookie when it began, so that nothing tells its requests from so many clients';
+- a proxy mixes it with others, and 2,048 of them have news from the box between two of its requests;
+- the names are [a private bucket's](shared-connection-tells-of-a-private-name.md), which are never merged.
+
+For answers that know nothing of each other, no fix keeps both the third promise and the fourth. A browser keeps 150 cookies, so of 300 answers most must share a cookie or lose theirs, and of those that share one, any may come last.
+Each must then cover the others' names and versions, which it doesn't know. So it holds back names that its client has never read, and a cut-off box refuses those, though it owes them.
+That could be kept for a jar that is full, as [curl's](parallel-curl-goes-backwards.md) is. But curl keeps what it leaves out, and a browser doesn't. So every answer with news would have to set that cookie beforehand,
+named by its position so that none could lower it, and a burst of names that are being published would have as many of those as of the others.
 
 A release's names count as one, so a deployed site doesn't have it. Nor does a browser that still has the object, and revalidates it.
 
 **Test.** `TestABurstOverAFewConnectionsNeverHasMoreCookiesThanABrowserKeeps` and `TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers` in `internal/auth/session`, which fail without the fix, and the two after them.
-Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which each request has its own connection, is expected to fail, as is `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany`.
+Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, in which no answer knows of another, is expected to fail.
 
 **Cost.** Up to 8 KB for a connection. Browsers that share one through a proxy, and have much the same cookies, may be held to each other's versions, and so be refused those names by a box that is cut off.
 

@@ -8,11 +8,13 @@
 
 **Fix.** It remembers the last four. In 3 runs of 3, Chromium no longer went backwards.
 
-**Open.** Four others between two of a browser's requests still make a connection forget it. A proxy may carry any number, so no bounded memory is enough, and
-[the limit in the guarantees](../../docs/GUARANTEES.md#3-forward) no longer depends on connections. The rest is in [browser-drops-cookies](browser-drops-cookies.md).
+Four others between two of a browser's requests still made a connection forget it, and a proxy that keeps no connection had nothing merged. Cookies can't tell one browser from another that has seen the same.
+So a browser is now given a random name for its visit, and the box merges by that, whichever connections it uses. It goes by the connection only for a visit that it doesn't know.
+What is left is in [browser-drops-cookies](browser-drops-cookies.md).
 
-**Test.** `TestNorDoesOneThatSharesItsConnectionWithAFewOtherBrowsers` in `internal/auth/session`, which fails without the fix. `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany` is expected to fail.
+**Test.** `TestNorDoesOneThatSharesItsConnectionWithAFewOtherBrowsers` in `internal/auth/session`, which fails without the first fix. `TestNorDoesOneThatSharesItsConnectionWithMany` was expected to fail. It now gives its box
+that memory, and fails without the second, as `visit_test.go` does. With twelve other browsers on nginx's connections, Chromium went backwards in 2 runs of 2 before, and in none of 2 after.
 
-**Cost.** Up to 8 KB for a connection, where it was 2. Browsers that look alike are more often held to each other's versions of public names.
+**Cost.** Up to 8 KB for a connection, and 4 MB for a box's 2,048 visits. A browser has one more cookie, by which a box could follow it until it is closed. No box logs that, or passes it to a service.
 
 **Attack.** An independent check saw the test fail without the fix. On real boxes Chromium did not go backwards after a burst of 400, in one run directly and one through the busy nginx.

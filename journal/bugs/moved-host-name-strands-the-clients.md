@@ -2,13 +2,13 @@
 
 **Found by** an independent check of the fix for [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md), whose sibling it is.
 
-**Showed.** A host name went from a bucket whose file was version 15 to one whose file was 14. A plain read got 14. The Go watch reported 503s, and the JavaScript one stayed on 15. By reading, a new index document does the same.
+**Showed.** A host name went from a bucket whose file was version 15 to one whose file was 14. A plain read got 14. The Go watch reported 503s, and the JavaScript one stayed on 15. In a test, a new index document that is older does the same to a folder's path.
 
 **Cause.** The clients keep one number for a path, and only a stand-in is ranked by when it became the path's answer.
 
 **Open.** No fix was built. Every file that is older than its bucket's host name could be ranked as a stand-in is. But that is most files of an ordinary site, and the Go client would make two requests for each read of them.
 A new client, or a publish of the file, ends it. Browsers and cookies are not touched.
 
-**Test.** `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` in `internal/frontend/web`, which is expected to fail.
+**Test.** `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` and `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` in `internal/frontend/web`, which are expected to fail.
 
 **Cost.** None.

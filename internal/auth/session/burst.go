@@ -8,6 +8,7 @@ import (
 // A browser gives a request its cookies before it queues it, so hundreds may come with much the same, and none shows the parts that the
 // others have earned. It keeps only some 150. But those requests share a few connections, so each connection merges the parts that
 // it has carried. As always, an answer ends parts only as it sets their union, so it doesn't matter which answers arrive, or in what order.
+// Where it can, a box does the same for all of a browser's connections together: see visit.go.
 
 // browserAgent begins the User-Agent of every browser.
 const browserAgent = "Mozilla/"
@@ -60,25 +61,35 @@ func (j *Jar) setNews(news Versions) (header string, ends []string) {
 
 // addToBurst notes a part. If that completes a group, it gives the union that is to be set in its place, and the names to end.
 func (j *Jar) addToBurst(p part) (covers Versions, ends []string) {
+	if v := j.knownVisit(); v != nil {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		return j.addTo(&v.earned, p, overtakenParts)
+	}
 	j.burst.mu.Lock()
 	defer j.burst.mu.Unlock()
-	e := j.burst.follow(j.parts)
-	isKeepingUp := len(e.names) == 1 && slices.ContainsFunc(j.parts, func(sent part) bool { return sent.name == e.names[0] })
-	if len(e.names) == 0 || isKeepingUp || j.hasLostAnyOf(e.covers) {
+	return j.addTo(j.burst.follow(j.parts), p, 0)
+}
+
+// addTo is addToBurst for one memory. So many of the latest parts are spared until the next group.
+func (j *Jar) addTo(e *earned, p part, spared int) (covers Versions, ends []string) {
+	isLatest := func(sent part) bool { return sent.name == e.names[len(e.names)-1] }
+	isKeepingUp := len(e.names) == 0 || slices.ContainsFunc(j.parts, isLatest)
+	if isKeepingUp || j.hasLostAnyOf(e.covers) {
 		e.names = append(e.names[:0], p.name)
 		e.covers = p.value
 		return "", nil
 	}
 	e.covers = union(e.covers, p.value).withMarks(j.marksFor(0, e.covers, p.value))
-	if len(e.names) < groupParts {
+	if len(e.names) < groupParts+spared {
 		if !slices.Contains(e.names, p.name) {
 			e.names = append(e.names, p.name)
 		}
 		return "", nil
 	}
 	name := j.nameOf(e.covers)
-	ends = slices.DeleteFunc(e.names, func(other string) bool { return other == name })
-	e.names = []string{name}
+	ends = slices.DeleteFunc(slices.Clone(e.names[:groupParts]), func(other string) bool { return other == name })
+	e.names = append(slices.Delete(e.names, 0, groupParts), name)
 	return e.covers, ends
 }
 

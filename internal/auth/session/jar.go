@@ -62,6 +62,8 @@ type Jar struct {
 	// burst is the connection's, or nil.
 	burst     *Burst
 	isBrowser bool
+	// visit is the browser's name for now, if it has one.
+	visit string
 }
 
 type part struct {
@@ -97,6 +99,10 @@ func (j *Jar) take(cookie string) {
 		j.lostAsSent = Versions(value)
 	case suffix == curlSuffix:
 		j.curl.isFoundOut = true
+	case suffix == visitSuffix:
+		if len(value) == visitLetters {
+			j.visit = value
+		}
 	case value == ended:
 		j.keepsEnded = true
 	case strings.HasPrefix(suffix, epochSuffix):
@@ -149,10 +155,10 @@ func (j *Jar) SetCookies() []string {
 	}
 	// A part may cover what the whole doesn't, and an older box may not understand that part.
 	if news == "" && len(headers) == 0 && j.uncoveredBy(j.whole) == "" {
-		return nil
+		return j.nameVisit(nil)
 	}
 	whole := j.set(j.name(""), j.newWhole(lost))
-	headers = slices.Insert(headers, 0, whole)
+	headers = slices.Insert(j.nameVisit(headers), 0, whole)
 	headers = append(headers, j.endRivalFoundings()...)
 	switch {
 	case len(j.parts) == 0 && len(headers) > 1:
@@ -285,9 +291,12 @@ func (j *Jar) set(name string, value Versions) string {
 
 // setFor keeps a cookie on every path, and away from scripts.
 func (j *Jar) setFor(seconds, name, value string) string {
-	secure := ""
+	return name + "=" + value + "; Path=/; Max-Age=" + seconds + "; HttpOnly" + j.secure()
+}
+
+func (j *Jar) secure() string {
 	if j.network.HTTPS {
-		secure = "; Secure"
+		return "; Secure"
 	}
-	return name + "=" + value + "; Path=/; Max-Age=" + seconds + "; HttpOnly" + secure
+	return ""
 }

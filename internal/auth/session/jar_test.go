@@ -33,6 +33,8 @@ type client struct {
 	lastHeader string
 	// connections are used in turn. With none, each request has its own.
 	connections []connection
+	// boxes are asked in turn. With none, no box remembers its visit.
+	boxes []*Visits
 }
 
 // requestsInASecond is more than a curl makes that is started for each.
@@ -41,6 +43,9 @@ const requestsInASecond = 300
 func (c *client) jar() Jar {
 	n := network
 	n.History = c.history
+	if len(c.boxes) > 0 {
+		n.Visits = c.boxes[c.now%len(c.boxes)]
+	}
 	agent := "Mozilla/5.0"
 	if c.isCurl {
 		agent = "curl/7.88.1"
@@ -345,14 +350,14 @@ func TestNorDoesOneWhoseLaterRequestsShowAFewOfItsAnswers(t *testing.T) {
 }
 
 // mostCookiesAmid gives the most cookies that a burst leaves with a browser, when so many others use each connection between its requests.
-func mostCookiesAmid(others int) (most int) {
+func mostCookiesAmid(others int, boxes ...*Visits) (most int) {
 	proxy := make([]connection, 1)
-	c := &client{connections: proxy}
+	c := &client{connections: proxy, boxes: boxes}
 	flying := c.burst(0)
 	for i := range 300 {
 		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
 		for other := range others {
-			stranger := &client{connections: proxy}
+			stranger := &client{connections: proxy, boxes: boxes}
 			stranger.ask("b/live", object.Version(2+i*others+other))()
 			stranger.ask("b/logo", 1)()
 		}
@@ -372,10 +377,9 @@ func TestNorDoesOneThatSharesItsConnectionWithAFewOtherBrowsers(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/browser-drops-cookies.md.
-func TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany(t *testing.T) {
-	if most := mostCookiesAmid(10); most > 150 {
-		t.Skipf("known bug: browser-drops-cookies: it has %d cookies", most)
+func TestNorDoesOneThatSharesItsConnectionWithMany(t *testing.T) {
+	if most := mostCookiesAmid(10, NewVisits()); most > 150 {
+		t.Errorf("it has %d cookies", most)
 	}
 }
 

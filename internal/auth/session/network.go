@@ -13,6 +13,8 @@ type Network struct {
 	HTTPS bool
 	// History, if set, tells which of a client's positions were given up.
 	History History
+	// Visits, if set, merges a browser's cookies whichever connections it uses.
+	Visits *Visits
 }
 
 // NetworkOf makes a short mark, of hexadecimal digits, from a network's ID.

@@ -256,6 +256,23 @@ func TestKnownIssueAClientFollowsAHostNameToAnOlderBucket(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/moved-host-name-strands-the-clients.md.
+func TestKnownIssueAClientFollowsAFolderToAnOlderIndex(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/docs/home.html", "older")
+	r.publish("/app/docs/index.html", "newer")
+	rider := riderOf(t, &r.box)
+	_, _, err := rider.Get(t.Context(), "docs/", client.ReadOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.configure(object.BucketChange{Index: new("home.html")})
+	_, _, err = rider.Get(t.Context(), "docs/", client.ReadOptions{})
+	if err != nil {
+		t.Skipf("known bug: moved-host-name-strands-the-clients: %v", err)
+	}
+}
+
 func TestAnOlderStandInIsNeverGivenForALeastVersion(t *testing.T) {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/live.json", "older")
