@@ -130,11 +130,11 @@ The numbers are those of [the fourth promise](../docs/GUARANTEES.md#4-visible).
 
 | limit | why no fix is possible, or which bug it is |
 | --- | --- |
-| 1. A box that is far behind | A bug, for the names that it can't be lent: [heal-refuses-everything](bugs/heal-refuses-everything.md). |
-| 2. It waits, and may then refuse | The 503 is that same bug, or else no copy of the lent version came. The wait is within the 10 s. A holder that claims bytes and sends none can be told from a slow one only by waiting, and a link carries only what it can. |
+| 1. A box that is far behind | A bug, for the names that it can't be lent, or has no room to keep: [heal-refuses-everything](bugs/heal-refuses-everything.md). |
+| 2. It waits, and may then refuse | The 503 is that same bug, or else no copy of the lent version came. The wait is within the 10 s. A box that gets neither entries nor an opinion in that time can't be told from one that is cut off beside a box which shows a head and keeps back the entries, so it [serves as in a cut](bugs/thin-link-worse-than-cut.md). A holder that claims bytes and sends none can be told from a slow one only by waiting, and a link carries only what it can. |
 | 3. Just after a start or a heal | It takes nothing from the promise, which is owed only after 10 s of running and reach. That holds only if a heal is noticed within 7 s: see limit 10. |
 | 4. A second of silence | A holder that says nothing can't be told from one that is cut off. With no such time, no old version could ever be served in a cut. |
-| 5. Longer on a choked uplink | An answer that is queued is silence too. A box must either wait for the queue, or serve an old version with the new one in reach. It waits. |
+| 5. Longer on a choked uplink | An answer that is queued is silence too. A box must either wait for the queue, or serve an old version with the new one in reach. It waits, but not for ever, or a full uplink would hide every cut. That a site-mate can feign a queue is a bug: [false-queue-holds-a-read](bugs/false-queue-holds-a-read.md). |
 | 6. Paused or starved | A box that doesn't run hears nothing, so that time says nothing of the others. |
 | 7. Starved and behind, or a busy holder | The box has evidence that a newer version is in reach, and no means to get it. The old one would be a wrong answer. |
 | 8. Overload | A box can't do more work than it has time for. |

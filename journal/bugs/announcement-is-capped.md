@@ -12,7 +12,8 @@ To say exactly which k of n versions a box has takes at least k·log₂(n/k) bit
 An inexact one, such as a range or a filter, must claim a share of the versions that its box lacks, and that share tends to all as k grows. Every read that misses then asks every such box,
 and in a large cut those grow with the network.
 
-So the limit can be moved, and not removed. A filter would move it several times as far, and has not been tried. A box that has reached it must either refuse
+So the limit can be moved, and not removed. A filter would move it several times as far, and has not been tried: it is a new form of a signed message, which boxes of an earlier build could
+neither read nor pass on, and each of its false claims is a question, or a dial, in a cut. A box that has reached it must either refuse
 repairs or keep copies that it doesn't announce. Keeping them is safer. Their holders watch and repair them like any others,
 and they are named when there is a leader.
 

@@ -9,7 +9,11 @@ Its site-mate's read then got the old version, right and marked stale, but only 
 
 **Open.** No fix was tried. Believing a report for under 10 s would give the old version with no fault at all, whenever an honest site-mate's queue is longer. That is the wrong answer that
 the report was added to prevent, and it is worse than this wait. A report would have to carry something recent from beyond the site, which a thief in a cut can't have.
-Signed freshness is such a thing, but it waits in the same queue.
+Signed freshness is such a thing, but it waits in the same queue. A chunk that passes its hash is not, since the thief may have had it before the cut.
+
+So for one read no fix is possible: a box whose site-mate has taken all of the link sees just what it sees in a cut beside a thief, and must wait in both or fall back in both.
+It could stop believing reports once it has itself heard no other site for 30 s, which would spare the later reads of a long cut. But an honest site-mate's downloads can last longer than that, and its
+neighbours would then get old versions at once, with no fault. Nor would it help in a cut that leaves any site in reach. Revoking the thief ends it.
 
 **Test.** `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` in `internal/read/delivery` is expected to fail.
 

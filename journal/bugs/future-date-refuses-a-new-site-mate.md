@@ -6,7 +6,13 @@
 
 **Cause.** A certificate's date is forgiven only in a box that is on the roster, and the newcomer was not yet on this box's.
 
-**Open.** No fix has been tried. To such a box the newcomer looks like one that left long ago, which must be refused.
+**Open.** No fix has been tried, since each lets in a box that must be refused. Such a box has a date, a roster that lacks the caller, and a certificate that ran out before that date.
+It has just the same if its date is right, and the caller was given a certificate long ago and never enrolled, or joined and left while the box was off. Only the date keeps those out.
+- To go by its own clock, when that is earlier, would let one wall clock grant trust.
+- To forgive the date while no trusted box is in reach would let any old certificate in during any cut.
+- To take the newcomer's word for the date needs a signed date that is later in the log than the box's own. Only the newcomer has that, so the handshake would have to carry entries from a caller that has yet to be let in.
+
+The last is sound, but it is a new protocol at the port that strangers reach. What it would spare needs a majority of the voters' clocks wrong by months, a box that is off just then, and every trusted box down when it returns.
 
 **Test.** `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` in `internal/transport/mesh`, which is expected to fail.
 

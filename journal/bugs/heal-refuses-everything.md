@@ -11,7 +11,13 @@ comes with a loan: the name's newest record and its variants', sealed with the a
 A loan is made only within one history, and used only while the box's own settings, rules, tokens and recoveries are the lender's, since the frontends and the gate go by those.
 
 **Open.** So a name still waits for the catalogue, and is refused after 9 s, if its bucket's settings or rules have changed too, or any token has and the bucket is private, or there
-has been a recovery. Lending those as well has not been tried: every frontend would need a second source of settings. Listings wait too.
+has been a recovery. Listings wait too, and so does every changed name once a box has [kept 32 MB of loans](loan-forgotten-in-a-cut.md): that can be moved, and not removed, since a disk is finite and a loan that is not kept lets the box go back.
+
+A fix for the rest is possible, but none is small, and none has been tried.
+- To use a loan under the box's own settings would give wrong answers: a bucket's bytes after it has turned private, or to a revoked token, or a new page under old rules.
+- To lend the settings too, each request would need one view of them, from before its host name is looked up to its last header, and in services too. Host names and tokens are no one bucket's, and all of it must be kept on disk like any loan.
+  That is a second catalogue, beneath every check of access, to spare a refusal that ends when the box has caught up.
+- To leave out of the comparison what bears on no read, such as a quota, changes the hash that is compared. Two builds would then lend nothing in any bucket that has one, for as long as an upgrade takes.
 
 An independent check saw two more refusals at a box that is being lent, and both are mended. A `_redirects` rule was held for 9 s, and refused to a client with a lent release's cookie:
 a loan of the redirected name now vouches for the rules, though the name doesn't exist. And the first `?version=N` of a lent version got 503, since its wait ended before the question was put:

@@ -13,7 +13,10 @@ Let N sites all be cut off from each other, by links that drop packets and say n
 with no heal, and so sends the same. So the heal is found in 10 s only if that pair would have been probed in those 10 s anyway. That holds for each of the N(N−1)/2 pairs, so
 the average site sends at least (N−1)/20 probes a second, for as long as the cut lasts: 25 among 500 sites. Choosing at random only turns that into a chance. That is the storm which the lap prevents.
 
-The argument is about sites that are alone. Sites that still reach each other could divide the lap among them. That has not been tried.
+The same holds for news that must cross a side with no leader. Let a cut leave only one pair joined, of those that don't usually talk. Neither can tell that from being alone until one sends to the other, so to be sure of 10 s every pair must be tried in that time.
+
+The argument is about sites that are alone, so the limit can't go. It doesn't show that the side of 73 boxes which was measured had to be so slow. Sites that still reach each other could divide the lap among them, and that has not been tried.
+They would have to agree on who is on their side, with no leader, and a stolen box could take a share of the lap and probe nothing. Each would still need its own lap, so it adds probes to every cut and removes no limit.
 
 **Test.** `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` in `internal/transport/liveness`, which is expected to fail. No test shows the slow news of copies.
 
