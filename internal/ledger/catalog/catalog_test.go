@@ -276,3 +276,18 @@ func BenchmarkTwoBusyMinutes(b *testing.B) {
 	}
 	b.ReportMetric(float64(flushing.Milliseconds())/float64(b.N), "flush-ms/op")
 }
+
+// A name and a zero byte is the usual way to spell what comes next, and is also how that name's own rows begin.
+func TestAListingNeverGoesBackToTheNameThatItFollows(t *testing.T) {
+	c := open(t)
+	for _, name := range []object.Name{"b/a", "b/a", "b/c"} {
+		c.do(Command{Op: OpPublish, Record: object.Record{Name: name}})
+	}
+	for _, after := range []string{"b/a", "b/a\x00", "b/a\x00z"} {
+		for _, page := range [][]object.Record{c.List("b/", after, 10), c.Versions("b/", object.Name(after), 0, 10)} {
+			if len(page) != 1 || page[0].Name != "b/c" {
+				t.Errorf("after %q came %d records", after, len(page))
+			}
+		}
+	}
+}

@@ -184,7 +184,8 @@ func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *objec
 // that begin with prefix and come after the name after.
 func (c *Catalog) List(prefix, after string, limit int) []object.Record {
 	pastName := func(name object.Name, _ object.Version) string { return string(name) + "\x01" }
-	return c.list(prefix, after+"\x01", limit, pastName)
+	after, _, _ = strings.Cut(after, "\x00") // no name has a zero, and the rows of the name before it do
+	return c.list(prefix, pastName(object.Name(after), 0), limit, pastName)
 }
 
 // Names returns up to limit of the names that come after one, deleted ones included. It reads no record, and so costs far less than List.
@@ -211,6 +212,10 @@ func (c *Catalog) Names(after object.Name, limit int) (found []object.Name) {
 // and newest first. It resumes after a name's version, or after the whole name if afterVersion is zero.
 func (c *Catalog) Versions(prefix string, afterName object.Name, afterVersion object.Version, limit int) []object.Record {
 	pastVersion := func(name object.Name, v object.Version) string { return nameKey(name, v) + "\x00" }
+	if name, _, hasZero := strings.Cut(string(afterName), "\x00"); hasZero { // as in List
+		afterName = object.Name(name)
+		afterVersion = 0
+	}
 	return c.list(prefix, pastVersion(afterName, afterVersion), limit, pastVersion)
 }
 
