@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 )
@@ -47,7 +46,7 @@ func (l *Ledger) Tenure(position object.Version) (from object.Version, id uint64
 
 // Opening is the first position of another's epoch.
 func (*Ledger) Opening(position object.Version) object.Version {
-	return chain.Opening(chain.Epoch(position))
+	return object.Opening(object.Epoch(position))
 }
 
 // Shares reports whether a box that is at some place follows this box's history. It waits only

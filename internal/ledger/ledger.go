@@ -312,7 +312,7 @@ func (l *Ledger) Status() Status {
 	summary := l.catalog.Summary()
 	s := Status{
 		Position:   summary.Mark.Position,
-		Epoch:      chain.Epoch(summary.Mark.Position),
+		Epoch:      object.Epoch(summary.Mark.Position),
 		Fresh:      l.replica.Lease.Within(replica.LeaseTime),
 		Leader:     summary.VoterSet.Leader,
 		Voters:     summary.VoterSet.Voters(),

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
@@ -37,7 +36,7 @@ func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
 		Position: s.Mark.Position,
 		Records:  s.Records,
 		Voters:   s.VoterSet.Voters(),
-		Epoch:    cmp.Or(epoch, chain.Epoch(max(s.Mark.Position, r.Reached()))+1),
+		Epoch:    cmp.Or(epoch, object.Epoch(max(s.Mark.Position, r.Reached()))+1),
 	}
 	if !force {
 		return recovery, nil

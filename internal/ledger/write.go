@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -37,7 +36,7 @@ func (l *Ledger) Commit(ctx context.Context, draft object.Record, c object.Condi
 	if err != nil {
 		return object.Record{}, err
 	}
-	if t.Since != 0 && chain.Epoch(t.Since) != chain.Epoch(result.Position) {
+	if t.Since != 0 && object.Epoch(t.Since) != object.Epoch(result.Position) {
 		// A holder that still follows the old epoch would see the ticket end there with no commit, and delete its copy.
 		return object.Record{}, object.Refuse(object.NotNow, "the ledger was recovered during this publish; it may stand all the same, but publish it again")
 	}

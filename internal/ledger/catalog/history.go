@@ -240,7 +240,7 @@ func (c *Catalog) relate(v *tables.View, p Place) Relation {
 	own := c.tenureAt(v, p.Position).ID
 	same := own == p.Tenure
 	if own == 0 || p.Tenure == 0 { // the epoch is all that there is to go by
-		same = chain.Epoch(p.Position) == chain.Epoch(position)
+		same = object.Epoch(p.Position) == object.Epoch(position)
 	}
 	if same && !c.GivenUp(p.Position) {
 		return Ours

@@ -3,7 +3,6 @@ package catalog
 import (
 	"strconv"
 
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -19,11 +18,11 @@ func NoteSalvaged(epoch uint64, count int, until uint64) Command {
 
 // Salvaged reports whether a version was made by such a command.
 func (c *Catalog) Salvaged(v object.Version) bool {
-	epoch := chain.Epoch(v)
+	epoch := object.Epoch(v)
 	if epoch == 0 {
 		return false
 	}
 	value, _ := c.Setting(salvagedKey(epoch))
 	count, _ := strconv.ParseUint(string(value), 10, 64) // none is zero
-	return v <= chain.Opening(epoch)+object.Version(count)
+	return v <= object.Opening(epoch)+object.Version(count)
 }

@@ -11,19 +11,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A position is an epoch above an index. Only a forced recovery starts a new epoch.
-const (
-	indexBits = 40 // seven centuries at 50 entries a second
-	// MaxEpoch keeps versions under 2^53, which JavaScript's numbers hold exactly.
-	MaxEpoch = 1<<(53-indexBits) - 1
-)
-
-// Epoch is the number of the epoch that a position lies in.
-func Epoch(position object.Version) uint64 { return uint64(position) >> indexBits }
-
-// Opening is the first position of an epoch.
-func Opening(epoch uint64) object.Version { return object.Version(epoch<<indexBits | 1) }
-
 // A term is a lineage above a count. The lineage is drawn when a ledger is founded, and a signed head has its term, so a head
 // says whose ledger it is of. To a build from before lineages a term is only a number, and a ledger that one founded has zero.
 const (

@@ -224,7 +224,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	}
 	err = f.replica.Extend(a.Run)
 	// After a forced recovery, this box's last entries may belong to a history that was given up.
-	superseded := errors.Is(err, chain.ErrDiverged) && chain.Epoch(a.Run.Head.Position) > chain.Epoch(p.Position)
+	superseded := errors.Is(err, chain.ErrDiverged) && object.Epoch(a.Run.Head.Position) > object.Epoch(p.Position)
 	r.forgotten = superseded || a.Forgotten
 	if errors.Is(err, chain.ErrDiverged) && !superseded || r.forgotten && f.net.Self().Trusted {
 		f.onParting(box)

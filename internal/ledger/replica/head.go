@@ -1,6 +1,9 @@
 package replica
 
-import "harborline.example/tidewater/internal/ledger/chain"
+import (
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+)
 
 // SealedHead is a trusted box's word on how far this replica has got, as a run with no entries.
 // It is the zero run if the replica is empty, or has taken no entry since a snapshot.
@@ -18,7 +21,7 @@ func (r *Replica) SealedHead() chain.Run {
 func (r *Replica) Contradicts(head chain.Mark) bool {
 	own := r.Catalog.Summary().Mark
 	switch {
-	case chain.Epoch(head.Position) != chain.Epoch(own.Position) || head.Position > own.Position:
+	case object.Epoch(head.Position) != object.Epoch(own.Position) || head.Position > own.Position:
 		return false
 	case head.Position == own.Position:
 		return head != own

@@ -135,7 +135,7 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 			return fmt.Errorf("entry %d is of term %d here, not %d: %w", e.Position, at.Term, e.Term, chain.ErrDiverged)
 		case e.Position <= at.Position:
 			continue
-		case e.Position != at.Position+1 && e.Position != chain.Opening(chain.Epoch(e.Position)):
+		case e.Position != at.Position+1 && e.Position != object.Opening(object.Epoch(e.Position)):
 			return fmt.Errorf("entry %d does not follow %d", e.Position, at.Position)
 		}
 		run.Entries = append(run.Entries, e)

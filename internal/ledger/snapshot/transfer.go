@@ -195,7 +195,7 @@ func (s *Service) completeAndOffer(t *transfer, q question, m manifest) (_ manif
 // logContinuesFrom reports whether a box that takes a snapshot could then follow this one. One snapshot serves everyone while that holds.
 func (s *Service) logContinuesFrom(m manifest) bool {
 	_, err := s.Replica.Since(m.Mark.Position, 0)
-	return err == nil && chain.Epoch(m.Mark.Position) >= chain.Epoch(s.Replica.Position())
+	return err == nil && object.Epoch(m.Mark.Position) >= object.Epoch(s.Replica.Position())
 }
 
 // makeBeyond gives a snapshot of this box's own that is past a position, if it is time for a new one. They are made one at a time.

@@ -20,7 +20,7 @@ func endOf(m chain.Mark) logEnd { return logEnd{Term: m.Term, Index: uint64(m.Po
 
 // behind is Raft's order of logs, except that any log of a later epoch comes after all of an earlier one.
 func (a logEnd) behind(b logEnd) bool {
-	epoch := func(e logEnd) uint64 { return chain.Epoch(object.Version(e.Index)) }
+	epoch := func(e logEnd) uint64 { return object.Epoch(object.Version(e.Index)) }
 	return cmp.Or(cmp.Compare(epoch(a), epoch(b)), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) < 0
 }
 

@@ -17,8 +17,8 @@ import (
 // Found durably opens an epoch with self as its only voter: epoch zero for a new
 // network, or a later one in a forced recovery. No Voter may have dir open.
 func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) error {
-	if epoch > chain.MaxEpoch || chain.Opening(epoch) <= r.Position() {
-		return fmt.Errorf("the epoch must be from %d to %d", chain.Epoch(r.Position())+1, chain.MaxEpoch)
+	if epoch > object.MaxEpoch || object.Opening(epoch) <= r.Position() {
+		return fmt.Errorf("the epoch must be from %d to %d", object.Epoch(r.Position())+1, object.MaxEpoch)
 	}
 	summary := r.Catalog.Summary()
 	entries, doubtful, err := salvage(dir, summary)
@@ -34,7 +34,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	}
 	term := chain.FirstTerm(summary.Mark)
 	for i, command := range slices.Concat([][]byte{wire.Encode(found)}, doubtful, [][]byte{wire.Encode(enrol)}) {
-		entries = append(entries, chain.Entry{Position: chain.Opening(epoch) + object.Version(i), Term: term, Command: command})
+		entries = append(entries, chain.Entry{Position: object.Opening(epoch) + object.Version(i), Term: term, Command: command})
 	}
 	// The seat goes first: if the entries came first and a crash followed, the only voter would have no seat.
 	summary.Mark.Position = entries[len(entries)-1].Position

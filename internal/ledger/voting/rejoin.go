@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -78,7 +79,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, showed []roster.Box) string {
 	own := answers[v.Net.Self().Box]
 	members := v.Replica.Catalog.Roster()
-	afterRecovery := chain.Epoch(own.Position) > 0
+	afterRecovery := object.Epoch(own.Position) > 0
 	for _, box := range asked {
 		member, _ := members.Lookup(box)
 		switch a, answered := answers[box]; {

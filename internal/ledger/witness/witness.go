@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -151,7 +152,7 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 func (c *Court) weigh(e *exhibit) bool {
 	confirmed := c.replica.Lease.Proven()
 	position := c.replica.Position() // after the lease, which it must cover, and before the comparison
-	if chain.Epoch(e.head.Position) < chain.Epoch(position) {
+	if object.Epoch(e.head.Position) < object.Epoch(position) {
 		return false
 	}
 	e.contradicts = e.contradicts || c.replica.Contradicts(e.head)

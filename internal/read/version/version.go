@@ -294,7 +294,7 @@ func exact(q Query, c Catalog, e Evidence) Step {
 	if q.Version < q.MinVersion {
 		return notNow("version %d is older than the least asked for, %d", q.Version, q.MinVersion)
 	}
-	if position := c.Position(); q.Version > position && (!e.Fresh || q.Version < position+farAhead) {
+	if position := c.Position(); q.Version > position && (!e.Fresh || mayExist(q, position)) {
 		if !e.Fresh && e.Advertised >= q.Version && e.Waited.Wall < ledgerWait {
 			return Step{Action: Wait, Position: position} // it is on its way, or will be lent
 		}
@@ -308,6 +308,13 @@ func exact(q Query, c Catalog, e Evidence) Step {
 		return deleted(rec, false)
 	}
 	return inReach(q, c, e, rec)
+}
+
+// mayExist reports whether a version beyond a fresh box's position may have been published all the same.
+// Freshness says nothing of a later epoch, which a forced recovery may have begun elsewhere.
+func mayExist(q Query, position object.Version) bool {
+	inLaterEpoch := q.Version >= object.Opening(object.Epoch(position)+1) && object.Epoch(q.Version) <= object.MaxEpoch
+	return q.Version < position+farAhead || q.MinVersion > position || inLaterEpoch
 }
 
 // inReach chooses among best and the versions before it.

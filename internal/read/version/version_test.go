@@ -257,6 +257,21 @@ func TestScripts(t *testing.T) {
 			Evidence: fresh,
 			history:  "p",
 		}, []line{{begins, "not found 0"}}},
+		"unless a forced recovery may have begun its epoch": {read{
+			Query:    Query{Version: 3<<40 + 500_000},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "await"}, {after(s), "not now"}}},
+		"or its client has seen that far": {read{
+			Query:    Query{Version: 500_000, MinVersion: 500_000},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "await"}, {after(s), "not now"}}},
+		"no epoch has one beyond 2^53": {read{
+			Query:    Query{Version: 1 << 60},
+			Evidence: fresh,
+			history:  "p",
+		}, []line{{begins, "not found 0"}}},
 		"for all a cut-off box can tell": {read{
 			Query:    Query{Version: 1 << 40},
 			Evidence: Evidence{},
