@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,5 +61,49 @@ func TestBytesThatAnOriginSendsAgainNeedNoRoom(t *testing.T) {
 		if (err == nil) != wantSame {
 			t.Errorf("in place of %q: %v", had, err)
 		}
+	}
+}
+
+// everyCopy is the census of a network that has lost nothing.
+type everyCopy struct{ api.Census }
+
+func (everyCopy) Unreachable(context.Context, []object.Version) map[object.Version]bool { return nil }
+
+func TestHeadersThatChangeInA304ReachReaders(t *testing.T) {
+	var policy atomic.Value
+	var bodies atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Etag", `"1"`)
+		w.Header().Set("Content-Security-Policy", policy.Load().(string))
+		if r.Header.Get("If-None-Match") != "" {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+		bodies.Add(1)
+		io.WriteString(w, "fares")
+	}))
+	defer server.Close()
+	box := apitest.New()
+	if err := box.Configure(t.Context(), "old", object.BucketChange{Origin: &server.URL}); err != nil {
+		t.Fatal(err)
+	}
+	world := peertest.New(1)
+	defer world.Close()
+	r := New(Config{Net: world.Add(roster.Member{Box: "depot-0", Site: "depot"}), Ledger: boundless{frozen{Box: box}}, Publisher: box, Census: everyCopy{}})
+
+	var newest object.Record
+	for _, sent := range []string{"script-src *", "script-src *", "script-src 'self'", "script-src 'self'"} {
+		policy.Store(sent)
+		if _, err := r.pull(t.Context(), question{name: "old/fares"}, newest); err != nil {
+			t.Fatal(err)
+		}
+		newest, _ = box.Newest("old/fares")
+		newest.Origin = &object.Origin{ETag: `"1"`, Server: serverOf(server.URL)} // which this stand-in for a box does not keep
+		if kept := newest.Meta["content-security-policy"]; kept != sent {
+			t.Errorf("the origin sent %q, and readers get %q", sent, kept)
+		}
+	}
+	if got := bodies.Load(); got != 2 {
+		t.Errorf("the bytes were fetched %d times, for two sets of headers", got)
 	}
 }

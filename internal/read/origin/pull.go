@@ -119,6 +119,11 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 		p.conditions = conditions(r.lastFetchOf(old), serverOf(p.bucket.Origin), q.purged)
 	}
 	answer, err := r.request(ctx, p)
+	if err == nil && p.changesHeaders(answer) {
+		answer.conn.Close()
+		p.conditions = nil // headers belong to a version, and a new one needs the bytes
+		answer, err = r.request(ctx, p)
+	}
 	if err != nil {
 		return verdict{}, err
 	}
@@ -167,6 +172,20 @@ type attempt struct {
 }
 
 func (p attempt) present() bool { return p.old.Version != 0 && !p.old.Deleted }
+
+// changesHeaders reports whether an answer says that the bytes are as they were, and that one of the headers kept with them is not.
+func (p attempt) changesHeaders(answer *response) bool {
+	if answer.StatusCode != http.StatusNotModified || len(p.conditions) == 0 {
+		return false
+	}
+	_, sent, _ := reply.Meta(answer.Header) // it gives none if they can't be kept
+	for name, value := range sent {
+		if p.old.Meta[name] != value {
+			return true
+		}
+	}
+	return false
+}
 
 // untouched lets whatever is written to the name meanwhile, by a publisher or another puller, stand.
 func (p attempt) untouched() object.Condition { return object.Condition{Below: p.old.Version + 1} }

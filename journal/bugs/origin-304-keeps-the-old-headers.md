@@ -1,0 +1,14 @@
+# origin-304-keeps-the-old-headers: headers that an origin changed never reached readers
+
+**Found by** an independent tester of the clients and connectors.
+
+**Showed.** An origin changed a file's `Cache-Control` and `Content-Security-Policy`, and not its bytes. Readers got the old ones until a purge, unmarked.
+
+**Cause.** A 304's headers set only the time of the next refresh.
+
+**Fix.** If a 304 has a kept header that differs from the version's, the origin is asked again with no condition, and that makes a new version.
+A header that a 304 leaves out stays, as RFC 9111 says.
+
+**Test.** `TestHeadersThatChangeInA304ReachReaders` in `internal/read/origin` fails without the fix. The case passes.
+
+**Cost.** An origin whose kept headers differ in every answer, as a `max-age` that counts down does, sends its bytes and makes a version at each refresh.
