@@ -93,6 +93,25 @@ func TestNoCommandTakesARedirectedWriteForDone(t *testing.T) {
 				http.Redirect(w, r, "/elsewhere", http.StatusMovedPermanently)
 				return
 			}
+			if r.URL.Path == "/healthz" {
+				fmt.Fprintln(w, "ok")
+				return
+			}
+			fmt.Fprint(w, "{}")
+		}, args...)
+		if err == nil {
+			t.Errorf("%q said: %s", args, output)
+		}
+	}
+}
+
+func TestNoCommandBelievesAServerThatAgreesToAnything(t *testing.T) {
+	for _, args := range [][]string{{"purge", "app/"}, {"token", "create"}, {"bucket", "app", "--private"}} {
+		output, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/-/purge/") {
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
 			fmt.Fprint(w, "{}")
 		}, args...)
 		if err == nil {

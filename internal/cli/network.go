@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -191,7 +192,12 @@ func checkAdminPort(ctx context.Context, base string) error {
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK || isObject(resp) {
+	const healthy = "ok\n"
+	said, err := io.ReadAll(io.LimitReader(resp.Body, int64(len(healthy))+1))
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK || isObject(resp) || string(said) != healthy {
 		return errNoAdminPort(base)
 	}
 	return nil

@@ -13,7 +13,10 @@ func TestAPurgeThatABoxMayHaveBegunIsNotGivenToAnother(t *testing.T) {
 	down.Close()
 	silent := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer silent.Close()
-	sound := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	sound := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Version", "7")
+		w.WriteHeader(http.StatusNoContent)
+	}))
 	defer sound.Close()
 	purgeAt := func(urls ...string) error {
 		cmd := purge(&invocation{urls: urls, token: "token", out: io.Discard, errOut: io.Discard})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -76,6 +77,9 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 		return err
 	}
 	defer resp.Body.Close()
+	if answer == nil && !isObject(resp) {
+		return fmt.Errorf("%s does not answer like a Tidewater box of this build", req.URL.Host)
+	}
 	if answer == nil {
 		return nil
 	}

@@ -42,6 +42,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
+	w.Header().Set(reply.HeaderVersion, reply.Decimal(fe.cfg.Catalog.Position())) // by which a client tells a box from any other server
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
