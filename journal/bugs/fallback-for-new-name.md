@@ -12,7 +12,7 @@ headers of the path that was asked for.
 `no-cache`. Otherwise a fallback has the caching headers of its own file.
 
 **Test.** `TestANameThatWasJustPublishedIsNotAnsweredWithTheFallback`, `TestAFallbackThatCannotBeMadeSureOfIsMarkedAndNotKept` and
-`TestAFallbackIsKeptOnlyAsLongAsItsOwnFile` in `internal/frontend/web`, which fail without the fix. The case prints "every read got its
+`TestNoCacheKeepsAFallbackUnchecked` in `internal/frontend/web`, which fail without the fix. The case prints "every read got its
 script".
 
 **Cost.** A route costs what a 404 does: a few round trips, shared by all who wait. During an election, and in a cut's first seconds, it

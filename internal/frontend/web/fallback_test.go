@@ -342,9 +342,10 @@ func TestAStandInThatWasReplacedBeforeItsRuleCameDoesNotRankAsThat(t *testing.T)
 	}
 }
 
-func TestAFallbackIsKeptOnlyAsLongAsItsOwnFile(t *testing.T) {
+// A file's life is that of its own name. The next release may lead the path elsewhere, or give it a file.
+func TestNoCacheKeepsAFallbackUnchecked(t *testing.T) {
 	r := newRuledSite(t, hashedAssets, everyRoute)
-	r.get("/assets/main.js", atSite).want(200, "Cache-Control: max-age=5", "Tidewater-Stale: ").wantBody("home")
+	r.get("/assets/main.js", atSite).want(200, "Cache-Control: no-cache", "Tidewater-Stale: ").wantBody("home")
 }
 
 func TestAFallbacksTagNeverLeadsBackToTheDeletedPage(t *testing.T) {

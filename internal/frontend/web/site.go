@@ -178,16 +178,8 @@ func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *
 	return fe.cfg.Reader.Open(ctx, q)
 }
 
-// fallbackHeaders has caches treat a fallback as they would its own file. What was meant for the file at the path,
-// such as a year's life, would hide that file when it came. If it may have come already, they keep nothing unchecked.
-func fallbackHeaders(a *ask, stale bool) []rules.Header {
-	headers := without(a.headers, speaksOfLifetime)
-	if stale {
-		return append(headers, rules.Header{Name: "Cache-Control", Value: "no-cache"})
-	}
-	if a.site.rules == nil {
-		return headers
-	}
-	own := a.site.rules.Headers("/" + a.fallback.Key())
-	return append(headers, without(own, func(name string) bool { return !speaksOfLifetime(name) })...)
+// fallbackHeaders has caches check a fallback at each use. A life that was meant for the file at the path would hide that
+// file when it came, and the fallback's own would outlast the rule that leads to it.
+func fallbackHeaders(ofPath []rules.Header) []rules.Header {
+	return append(without(ofPath, speaksOfLifetime), rules.Header{Name: "Cache-Control", Value: "no-cache"})
 }
