@@ -12,6 +12,7 @@ const FIRST_PAUSE_MS = 100; // before the second round; it doubles
 const REDISCOVER_MS = 60_000; // also about how long a reader stays at another site once its own is back
 const DISCOVER_TIMEOUT_MS = 3000; // allows for a box that has to ask its neighbours first
 const WAIT_S = 4; // for which a box holds a watch; also how long one that hangs goes unnoticed
+const MAX_HELD = 3; // of the six connections that a browser opens to a host, without HTTPS
 const LEAST_LOOK_MS = 1000; // between a watch's looks that bring nothing new
 const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
@@ -46,6 +47,7 @@ export class Tidewater {
   #discoverAtMs;
   #patienceMs;
   #seen;
+  #held = 0; // watches whose request a box is holding
 
   constructor(boxes, { patienceMs = 1000, seen = new Map(), discover = true } = {}) {
     if (!Array.isArray(boxes) || boxes.length === 0) throw new TypeError("give a list of at least one box's URL");
@@ -121,6 +123,9 @@ export class Tidewater {
   /** Has a box hold a request until it has a newer version or deletion than any seen, and says whether it does. */
   async #awaitNewer(box, name, path, signal) {
     signal?.throwIfAborted();
+    const hasFewConnections = globalThis.location !== undefined && !box.startsWith("https:");
+    if (hasFewConnections && this.#held >= MAX_HELD) return false; // this watch looks again soon instead
+    this.#held++;
     const wanted = this.#newest(name) + 1;
     const headers = { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` };
     try {
@@ -130,6 +135,8 @@ export class Tidewater {
       return isNewer;
     } catch {
       return false; // the next read finds a box that works
+    } finally {
+      this.#held--;
     }
   }
 

@@ -219,3 +219,31 @@ test("a redirect that stands for a deletion is remembered as that", async (t) =>
   await assert.rejects(tidewater.get("b/k"), { status: 404 });
   assert.equal(only.asked[3].headers["tidewater-min-version"], "30", "a redirect from before that version would be refused");
 });
+
+test("a page's watches leave it connections for its reads", async (t) => {
+  const names = Array.from({ length: 12 }, (_, i) => `b/${i}`);
+  const held = new Set();
+  const looks = new Map();
+  let allAskedAgain;
+  const settled = new Promise((resolve) => (allAskedAgain = resolve));
+  const only = await box(t, (response) => {
+    const { url, method, headers } = response.req;
+    const path = url.split("?")[0];
+    if (headers.prefer) held.add(path);
+    else serve(5)(response);
+    if (method === "HEAD") looks.set(path, (looks.get(path) ?? 0) + 1);
+    if (names.every((name) => looks.get(`/${name}`) >= 2)) allAskedAgain();
+  });
+  globalThis.location = new URL(only.url);
+  t.after(() => delete globalThis.location);
+  const caller = new AbortController();
+  const tidewater = new Tidewater([only.url], patient);
+  const watches = names.map(async (name) => {
+    for await (const _ of tidewater.watch(name, { signal: caller.signal }));
+  });
+  await settled;
+  const heldAtOnce = held.size;
+  caller.abort();
+  await Promise.allSettled(watches);
+  assert.ok(heldAtOnce > 0 && heldAtOnce < 6, `${heldAtOnce} watches were held`);
+});
