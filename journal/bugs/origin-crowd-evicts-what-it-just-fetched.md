@@ -15,6 +15,12 @@ On real boxes, four runs with such objects had no 503. Of two runs without it, o
 **Open.** An independent tester still had 1 to 3 of 432 reads refused, in four runs of five on a busy machine, with objects of an eighth of a quota. That was not traced. Each box that fetches keeps its own pace,
 and goes by a limit that falls as other buckets fill. The ledger itself keeps nothing for a reader, which `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` in `internal/ledger` shows. It is expected to fail.
 
+A later try to trace it did not show it. Three real boxes took 21 such crowds, 9,072 reads in all, with from four cores to a quarter of one. No read was refused because its object had made way.
+Two got 503, when boxes with a quarter of a core lost their leader or each other. 18 objects were fetched a second time, and one a third, which is the last that a read is allowed. So the margin is thin.
+
+No small fix is left. Half a second is a guess at how soon a reader's box begins, and any longer one slows every full bucket and still loses to a slower box. To be sure, the ledger would have to keep an object until its reader
+has it. That is a lease, with entries of its own, which lets any reader hold a bucket over its quota and the floor over its room: [the bug](origins-add-up-at-once.md) whose fix caused this one.
+
 **Test.** `TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket` in `internal/ledger`, and
 `TestMoreFetchesAtOnceThanABucketMayKeepAreAllKeptForTheirReaders` in `internal/read/origin`. Each fails without its part of the fix.
 
