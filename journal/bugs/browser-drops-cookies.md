@@ -22,7 +22,7 @@ A box now does so for [all of a browser's connections together](busy-proxy-undoe
 For answers that know nothing of each other, no fix keeps both the third promise and the fourth. A browser keeps 150 cookies, so of 300 answers most must share a cookie or lose theirs, and of those that share one, any may come last.
 Each must then cover the others' names and versions, which it doesn't know. So it holds back names that its client has never read, and a cut-off box refuses those, though it owes them.
 That could be kept for a jar that is full, as [curl's](parallel-curl-goes-backwards.md) is. But curl keeps what it leaves out, and a browser doesn't. So every answer with news would have to set that cookie beforehand,
-named by its position so that none could lower it, and a burst of names that are being published would have as many of those as of the others.
+named by its position so that none could lower it, and a burst of names that are being published would have as many of those as of the others. For other bursts it would turn a wrong answer into refusals, and it has not been tried.
 
 A release's names count as one, so a deployed site doesn't have it. Nor does a browser that still has the object, and revalidates it.
 
