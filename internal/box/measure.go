@@ -53,7 +53,7 @@ func (b *box) measureCustody(p *metrics.Page) {
 	floor := b.repairer.Status()
 	p.Gauge("floor_copies", "Floor copies on the box.", float64(floor.Copies))
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites, and the versions that should be here and are not.", float64(floor.BelowFloor+floor.Missing+floor.Lost))
-	p.Gauge("floor_versions_lost", "Versions that the box is named for, or on a trusted box that nobody is, with no floor copy to be found.", float64(floor.Lost))
+	p.Gauge("floor_versions_lost", "Versions that the box is named for, or on a trusted box that no box that answers is, with no floor copy to be found.", float64(floor.Lost))
 	p.Gauge("floor_set_aside", "Files kept in set-aside/, which may be all that is left of versions that a recovery gave up.", float64(floor.SetAside))
 	p.Gauge("floor_in_doubt", "Files kept in in-doubt/: uploads that an election cut short, and versions that a rule released soon after a recovery.", float64(floor.InDoubt))
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))

@@ -19,7 +19,7 @@ import (
 )
 
 // A holder shows that its version is short, but only once it has noticed, and there may be no holder left. So the ledger's
-// names say who else must show that: each named box that has no sound file, or the trusted boxes if every name has left the roster.
+// names say who else must show that: each named box that has no sound file, or the trusted boxes if every name has left the roster or is silent.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -60,14 +60,17 @@ type losses struct {
 
 	mu      sync.Mutex
 	missing map[object.Version]absence
+	// absentees are the names of the records for which a roll call found none that answers.
+	absentees map[roster.Box]bool
 }
 
 func newLosses() *losses {
 	l := &losses{
-		looking:  make(chan struct{}, 1),
-		scanning: make(chan struct{}, 1),
-		replaced: make(chan struct{}, 1),
-		missing:  map[object.Version]absence{},
+		looking:   make(chan struct{}, 1),
+		scanning:  make(chan struct{}, 1),
+		replaced:  make(chan struct{}, 1),
+		missing:   map[object.Version]absence{},
+		absentees: map[roster.Box]bool{},
 	}
 	l.noteNewCatalogue()
 	return l
@@ -141,8 +144,8 @@ func (rp *Repairer) isMissing(rec object.Record) bool {
 	if !needsCopies(rec) {
 		return false
 	}
-	enrolled := func(box roster.Box) bool { return !rp.isGone(box) }
-	if !slices.Contains(rec.Holders, rp.self.Box) && (!rp.self.Trusted || slices.ContainsFunc(rec.Holders, enrolled)) {
+	mayAnswer := func(box roster.Box) bool { return !rp.isGone(box) && !rp.losses.isAbsentee(box) }
+	if !slices.Contains(rec.Holders, rp.self.Box) && (!rp.self.Trusted || slices.ContainsFunc(rec.Holders, mayAnswer)) {
 		return false
 	}
 	return !rp.cfg.Floor.Has(rec)

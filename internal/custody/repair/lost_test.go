@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -63,6 +64,52 @@ func TestAVersionWhoseHoldersAreAllRevokedIsShown(t *testing.T) {
 		revoke(n, rec.Holders...)
 		time.Sleep(deadline)
 		expectLost(t, n, n.Names(rec.Holders...)[0], rec)
+	})
+}
+
+func TestAVersionWhoseHoldersAreAllSilentIsShownUntilTheyReturn(t *testing.T) {
+	for name, c := range map[string]struct{ crash, strangers bool }{
+		"they crash":                        {crash: true},
+		"they fall silent":                  {},
+		"nobody has a connection with them": {strangers: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 8, 1, func(t *testing.T, n *custodytest.Network) {
+				rec := n.Publish(1, 2000)[0]
+				onlooker := n.Names(rec.Holders...)[0]
+				n.SetCold(c.strangers)
+				n.Isolate(rec.Holders...)
+				for _, box := range rec.Holders {
+					if c.crash {
+						n.Crash(box)
+					}
+				}
+				time.Sleep(custody.ShortestGrace)
+				expectLost(t, n, onlooker)
+				time.Sleep(4 * deadline)
+				expectLost(t, n, onlooker, rec)
+
+				n.Heal()
+				if c.crash {
+					n.Restart(rec.Holders[0])
+				}
+				time.Sleep(3 * deadline)
+				expectLost(t, n, onlooker)
+				if s := n.Box(onlooker).Repairer.Status(); s.Missing != 0 {
+					t.Errorf("it still shows %+v", s)
+				}
+			})
+		})
+	}
+}
+
+func TestTheSmallSideOfACutShowsNoVersionAsLost(t *testing.T) {
+	scenario(t, 8, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		onlooker := n.Names(rec.Holders...)[0]
+		n.Isolate(onlooker)
+		time.Sleep(10 * deadline)
+		expectLost(t, n, onlooker)
 	})
 }
 

@@ -180,6 +180,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.auditFloors,
 		rp.takeStock,
 		rp.watchForLosses,
+		rp.callRolls,
 		rp.drainWhenTold,
 		rp.balance,
 		rp.settleDisputes,
