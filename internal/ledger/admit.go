@@ -24,10 +24,7 @@ const (
 
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
 func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, error) {
-	ticksAhead := uint64(catalog.MaxTicksAhead)
-	if !from.Trusted {
-		ticksAhead = ordinaryTicksAhead
-	}
+	ticksAhead := ticksAheadFor(from)
 	if c.Until > l.catalog.Summary().Tick+ticksAhead {
 		return c, object.Refuse(object.NotNow, "a request of %s may last %d ticks at most", from.Box, ticksAhead)
 	}
@@ -40,6 +37,14 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
 	}
 	return catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: c.Member}, nil
+}
+
+// ticksAheadFor is how long a box's requests may last.
+func ticksAheadFor(from roster.Member) uint64 {
+	if from.Trusted {
+		return catalog.MaxTicksAhead
+	}
+	return ordinaryTicksAhead
 }
 
 // allowances has a token bucket for each box that has lately asked for an entry. The zero value is ready.

@@ -35,11 +35,11 @@ type callOffs struct {
 	queue []callOff // oldest first
 }
 
-func (q *callOffs) add(request catalog.Command) {
+func (q *callOffs) add(c catalog.Command) {
 	defer q.added.Raise()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.queue = append(q.queue, callOff{command: request.CalledOff(), done: make(chan struct{})})
+	q.queue = append(q.queue, callOff{command: c, done: make(chan struct{})})
 }
 
 func (q *callOffs) oldest() []callOff {
@@ -69,17 +69,30 @@ func (q *callOffs) lastDone() <-chan struct{} {
 
 // proposeInOrder is propose, after every write that this box has given up on.
 func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	if !l.config.Self.Trusted || !needsOrder(c) { // an ordinary box has no right to call anything off
+	if !needsOrder(c) {
 		return l.propose(ctx, c)
+	}
+	end, err := l.orders.awaitTurn(ctx, c)
+	defer end()
+	if err != nil {
+		return voting.Receipt{}, err
 	}
 	if err := l.awaitCallOffs(ctx); err != nil {
 		return voting.Receipt{}, err
 	}
 	receipt, err := l.propose(ctx, c)
 	if err != nil {
-		l.callOffs.add(c)
+		l.callOffs.add(l.callOffOf(c))
 	}
 	return receipt, err
+}
+
+// callOffOf gives an entry that has a request's identity, and no effect. An ordinary box may not publish, so it announces itself again.
+func (l *Ledger) callOffOf(request catalog.Command) catalog.Command {
+	if l.config.Self.Trusted {
+		return request.CalledOff()
+	}
+	return catalog.Command{Op: catalog.OpAnnounce, ID: request.ID, Until: request.Until, Member: l.config.Self}
 }
 
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,
@@ -131,7 +144,7 @@ func (l *Ledger) commitCallOffs(ctx context.Context) {
 func (l *Ledger) commitCallOff(ctx context.Context, c catalog.Command) error {
 	_, settled := l.catalog.Result(c.Until, c.Request())
 	tick := l.catalog.Summary().Tick
-	if settled || c.Until < tick || c.Until > tick+catalog.MaxTicksAhead {
+	if settled || c.Until < tick || c.Until > tick+ticksAheadFor(l.config.Self) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)

@@ -112,6 +112,7 @@ type Ledger struct {
 	vetting     [vettingLanes]lane
 	fetches     pendingFetches
 	callOffs    callOffs
+	orders      openOrders
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
