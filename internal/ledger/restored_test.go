@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
@@ -96,6 +98,41 @@ func TestVotersThatWereRestoredOutOfReachStopWhenTheyAreShownMore(t *testing.T) 
 			n.Fatal("they took a publish")
 		}
 	})
+}
+
+// They have taken their seats with their old logs, and the entries that they lack come by following.
+func TestRestoredVotersThatCatchUpInTheirSeatsElectALeader(t *testing.T) {
+	t.Parallel()
+	for when, held := range map[string]raftpb.MessageType{"before the election": raftpb.MsgPreVote, "before its first commit": raftpb.MsgApp} {
+		t.Run(when, func(t *testing.T) {
+			simulate(t, oneTrustedInEachSite, func(n *network) {
+				voters := n.status().Voters
+				for _, box := range voters {
+					n.backUp(box)
+				}
+				var last object.Record
+				for range 30 {
+					last = n.publish(voters[0], "maps/precious")
+				}
+				n.seen(5*time.Second, last, n.all)
+				n.kill(n.all...)
+				n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+					var message raftpb.Message
+					return m.Kind != peer.KindRaft || message.Unmarshal(m.Body) != nil || message.Type != held
+				})
+				for _, box := range voters {
+					n.restore(box)
+				}
+				n.start(voters...)
+				time.Sleep(5 * time.Second)
+				n.start(without(n.all, voters...)...)
+				n.seen(time.Minute, last, voters)
+				n.SetFilter(nil)
+				n.settle(3)
+				n.seen(5*time.Second, n.publish(voters[0], "maps/next"), n.all)
+			})
+		})
+	}
 }
 
 func TestVotersThatHaveForkedStopUntilTheOtherHistoryIsGivenUp(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 // A signed head was committed, so every log that could rightly win an election has it. Barring the logs that can't
 // have it therefore costs a sound ledger nothing, whoever shows the head, and stops one that has gone back in time.
+// The court forgets a head once the replica has it, and that may be by following, which tells Raft nothing. So the replica's own counts too.
 
 // mayHold reports whether a log that ends here could have a committed head.
 func (a logEnd) mayHold(head chain.Mark) bool {
@@ -37,7 +38,14 @@ func (n *node) heedEvidence() error {
 	if e.Rival != "" {
 		return fmt.Errorf("%s keeps another history", e.Rival)
 	}
-	if n.leaderState == nil || uint64(e.Beyond.Position) <= max(n.raft.BasicStatus().Commit, n.disk.end().Index) {
+	if n.leaderState == nil {
+		return nil
+	}
+	known := max(n.raft.BasicStatus().Commit, n.disk.end().Index)
+	if n.committed().Index > known {
+		return errOutdated
+	}
+	if uint64(e.Beyond.Position) <= known {
 		return nil
 	}
 	if len(n.voter.Replica.Catalog.Summary().VoterSet.Voters()) == 1 {

@@ -114,7 +114,7 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 
 // errOutdated means that following has brought a change of seats that Raft, with no leader, can't learn is
 // committed. Until it does it may take itself for a learner, and not stand though it has the best log.
-// Or it means that a leader has been shown a head beyond its log. Either way Raft starts again, as a follower.
+// Or it means that following has gone beyond the seat's log, or a leader has been shown a head that is. In each case Raft starts again, as a follower.
 var errOutdated = errors.New("more has been committed than Raft knows of")
 
 func (n *node) run(ctx context.Context) error {
@@ -198,15 +198,16 @@ func (n *node) tick() error {
 		if time.Since(n.ledAt) > 2*electionTicks*tickEvery {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
 		}
-	case time.Since(n.ledAt) > stuckAfter && n.voterSetIsOutdated():
+	case time.Since(n.ledAt) > stuckAfter && n.isOutdated():
 		return errOutdated
 	}
 	return nil
 }
 
-// voterSetIsOutdated reports whether the replica has a change of seats that Raft has yet to apply.
-func (n *node) voterSetIsOutdated() bool {
-	return uint64(n.voter.Replica.Catalog.Summary().VoterSet.Changed) > n.raft.BasicStatus().Applied
+// isOutdated reports whether the replica has a change of seats that Raft has yet to apply, or entries that its log lacks.
+func (n *node) isOutdated() bool {
+	summary := n.voter.Replica.Catalog.Summary()
+	return uint64(summary.VoterSet.Changed) > n.raft.BasicStatus().Applied || !n.disk.end().mayHold(summary.Mark)
 }
 
 // do runs a task on the node's goroutine, and reports false if it could not.
@@ -251,11 +252,12 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	}
 }
 
-// allows keeps requests for votes, coming or going, to logs that reach minLog, and any head that a box has shown.
+// allows keeps requests for votes, coming or going, to logs that reach minLog, any head that a box has shown, and the replica's.
 func (n *node) allows(m raftpb.Message) bool {
 	if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote {
 		end := logEnd{Term: m.LogTerm, Index: m.Index}
-		return !end.behind(*n.minLog.Load()) && end.mayHold(n.voter.Court.Evidence().Beyond)
+		shown := n.voter.Court.Evidence().Beyond // first, since it lapses as the replica moves on
+		return !end.behind(*n.minLog.Load()) && end.mayHold(shown) && end.mayHold(n.voter.Replica.Catalog.Summary().Mark)
 	}
 	return true
 }
