@@ -9,8 +9,8 @@ In the same way `private: false` undid a confirmed `private: true`.
 
 **Fix.** A box calls off each write that it gives up on, as soon as it has a leader, and proposes no other until then. A call-off has the write's ID and is always refused, so whichever is first in the log stands.
 It holds for every kind of write together, since a deploy, a deletion and an order can undo each other.
-A write that is repeated at another box can still be overtaken, until the first box is back in touch or the ticket ends. So can one that follows a restart of the box.
-An ordinary box's orders, and those that are still under way, were [mended next](left-order-undoes-a-later-one.md).
+A write that is repeated at another box can still be overtaken, until the first box is back in touch or the ticket ends.
+An ordinary box's orders, and those that are still under way, were [mended next](left-order-undoes-a-later-one.md), and so was [a write from before a restart](write-from-before-a-restart-undoes-a-later-one.md).
 
 **Test.** `TestAWriteThatWasGivenUpUndoesNoLaterOneAtItsBox` and `TestABoxProposesNoWriteUntilThoseThatItGaveUpAreCalledOff` in `internal/ledger`, which fail without the fix.
 
