@@ -264,3 +264,51 @@ One run at `d42c56bc`, seed 15958, on 6 sites of 3 boxes, beside the fault check
 - **New: [15 versions kept a fourth copy](../bugs/fourth-copy-outlasts-a-drain.md)** (P28).
 - **13 downloads in parts [were spliced](../bugs/s3-download-spliced.md)** (P38). 11 changed box. The other two kept to one, and which way they took was not traced. [The guard](../bugs/s3-guard-refuses-a-reader.md) refused 59 reads.
 - **Two reads with cookies were refused an old version in a cut** (P16). They look like [those of a full cookie](../bugs/cookie-hides-old-version.md), and were not traced.
+
+## With every violation traced, and the promises that the check leaves out
+
+By a sixth tester, who wrote none of the product or the check. Each seed was drawn at random, and run once.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `3bf9247d` | 13682 | 50x2 with 7 trusted boxes; the opening, and 20 other kinds | 672,309 | 15,975 | **Broken:** 18 splices across boxes, 35 parts refused by the guard (P38), and 12 refusals past a release (P16). |
+| `3bf9247d` | 54272 | 6x3 with relays; the opening, and 22 other kinds | 860,226 | 18,178 | **Broken:** 10 splices across boxes and 1 at one box, 78 parts refused by the guard (P38), 11 refusals of a full cookie (P16), and 16 fourth copies (P28). |
+
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. Relays came from `TIDEWATER_WARM_PEERS=4`.
+The judge noted 629 and 358 stalls of the cores. In seed 54272 no publish got a 507, so P54 was not tried there. Each cause below is inferred from the record, and none is new.
+
+- **The 28 [splices across boxes](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
+- **The splice at one box** came 16 s after another download had asked that box for the last part, so [that range ended the guard](../bugs/s3-neighbours-range-ends-the-guard.md). `a3948a5c` is meant to mend that. The seed was not replayed.
+- **Of the 113 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 112 came within five minutes of an S3 answer with another version at that box. The other came 13 s after its box's restart.
+- **Each of the 12 [past a release](../bugs/release-hides-old-version.md)** has one between the version in reach and the one that was refused.
+- **The 11 of [a full cookie](../bugs/cookie-hides-old-version.md)** came after a forced recovery, to clients that had seen 47 to 77 names at or above the version that was out of reach.
+- **The 16 [fourth copies](../bugs/fourth-copy-outlasts-a-drain.md)** were moves under way, after drains. Each was made at most 10 s before the check looked, and one of the four went within 24 s of that.
+
+### What the check has no client or fault for
+
+These were tried by scripts, on real boxes, at `3bf9247d` unless a build is named. Cuts dropped packets where they arrive, so a stalled connection could deliver late.
+
+| promise | what was tried | verdict |
+| --- | --- | --- |
+| P67, P32 | A write or an order that got 503 in a cut of 4 to 5 s, and then its client's next at that box. | **Broken, and new:** [it undid the later one](../bugs/refused-write-lands-after-a-later-one.md) in 10 rounds of 33. In none of 28 at `119dcfba`. |
+| P67 | The same across a restart of the box. | **Broken, and new:** [in 7 rounds of 26](../bugs/write-from-before-a-restart-undoes-a-later-one.md), with that fix and without. In none of 24 at `cd47f081`. |
+| P25, P11 | `?version=N` of a new epoch, at a box that is still fresh in the one before. | **Broken, and new:** [404](../bugs/new-epochs-version-is-denied.md), 4 times of 4. Twice 503 at `cd47f081`. |
+| P68, P50 | Ten commands, aimed at three servers that are no boxes. | **Broken, and new:** [`purge`, `token create` and `bucket` could succeed](../bugs/purge-and-token-create-believe-any-server.md). |
+| P68 | 12 puts of a file that changes. | Held: 6 whole, and 6 refused. |
+| P66 | Five joins at once by a token for two, a join after a revocation, and revoking a cut-off box with 8 last copies. | Held. |
+| P50 | `status` with two disks lost and a box cut off. | Held. |
+| P30 | All three holders die while a demand copy is read. | Held: whole after 137 s. |
+| P41 | 96 races between a publisher and a fetch. | Held. |
+| P42 | Demand copies on a full disk, and 148 fetches through a quota beside a publisher's objects. | Held. |
+| P45 | 12 rounds in which three admin tokens revoke themselves at once. | Held. |
+| P46 | An upgrade from `903b918`, one box at a time, under 175 publishes. | Held. |
+| P47 | 10,230 reads by the JavaScript client, through a cut and a kill. | Held. |
+| P57, P59 | 20 playlists behind their segments. DNS while a box is dead, and then empty. | Held. |
+| P62, P64 | 20 of `If-Unmodified-Since`, 8 copies in parts, and 30 onto themselves beside a write. | Held. |
+| P44, P51, P65 | The reviewers' cases of thieves, poisoned snapshots, a recovery and restored voters, at `119dcfba`. | Five pass. `two-ledgers guide` fails, [with its old cure](../bugs/two-ledgers-guide.md), and `two-ledgers publishes` was stopped for want of time. |
+
+Another load, with a checker of its own, made 15,687 publishes and 214,214 reads through 77 faults: short cuts, links that flap or lose up to 45% of packets, kills and wipes in a cut, drains that were called off,
+and failing system calls on up to all the boxes. A third made 36,373 publishes through elections among three to five voters. Some of each ran at `119dcfba`. Neither found a violation.
+
+**The verdict on each promise.** P11, P16, P25, P32, P38, P50, P67 and P68 were broken, and P28 by the check's rule. P10, P12 and P14 were broken only as no system can avoid. Still not checked are a cut of power (P4), a POST that is
+run twice (P43), a private bucket's origin (P52), a lasting overload (P39), a publisher's bounded work (P54), and links and ping-pong (P60). All the others held, as far as they were tried.
