@@ -30,6 +30,8 @@ type Catalog interface {
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.
 	Bucket(name string) object.Bucket
+	// RedirectsOf gives a bucket's present _redirects and then, newest first and with no gap, the earlier ones that are still known.
+	RedirectsOf(bucket string) []object.Redirects
 	// HeadersOf is the text of the _headers that one of a bucket's releases had, if that is still known.
 	HeadersOf(bucket string, release object.Version) (text string, known bool)
 	// Newest is a name's newest record, which may be a deletion.

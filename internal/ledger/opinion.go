@@ -89,6 +89,7 @@ func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	bucket := l.Bucket(name.Bucket())
 	bucket.Rules = nil       // they are long, and Release stands for them
 	bucket.FallbackSince = 0 // not every box has it
+	bucket.IndexSince = 0
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
 }
 
@@ -114,6 +115,7 @@ func (l *Ledger) termsOf(bucket object.Bucket) object.Hash {
 	bucket.Rules = nil
 	bucket.Release = 0
 	bucket.FallbackSince = 0 // not every box has it
+	bucket.IndexSince = 0
 	facts = append(facts, bucket)
 	return object.Sum(wire.Encode(append(facts, l.tokensOf(bucket)...)))
 }

@@ -53,6 +53,9 @@ func (l *Ledger) Repeat(ctx context.Context, bucket, request string) (object.Ver
 // Earlier describes the last of a bucket's releases that differs from its present one.
 func (l *Ledger) Earlier(bucket string) (object.Release, error) { return l.catalog.Earlier(bucket) }
 
+// RedirectsOf gives a bucket's present _redirects and then, newest first, the earlier ones that are still known.
+func (l *Ledger) RedirectsOf(bucket string) []object.Redirects { return l.catalog.RedirectsOf(bucket) }
+
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.
 func (l *Ledger) HeadersOf(bucket string, release object.Version) (text string, known bool) {
 	return l.catalog.HeadersOf(bucket, release)

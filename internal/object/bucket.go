@@ -27,6 +27,8 @@ type Bucket struct {
 	Rules *SiteRules `cbor:"21,keyasint,omitempty" json:"-"`
 	// FallbackSince is the position at which a site's Fallback last changed. An earlier build left it zero.
 	FallbackSince Version `cbor:"22,keyasint,omitempty" json:"-"`
+	// IndexSince is the same for Index.
+	IndexSince Version `cbor:"23,keyasint,omitempty" json:"-"`
 	// NoCookie keeps the bucket's answers from setting the session cookie.
 	NoCookie bool `cbor:"9,keyasint,omitempty" json:"no_cookie,omitempty"`
 	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
@@ -115,11 +117,16 @@ func (b Bucket) With(c BucketChange) Bucket {
 // WithAt is With, for a change that the ledger has given a position.
 func (b Bucket) WithAt(c BucketChange, position Version) Bucket {
 	changed := b.With(c)
-	switch {
-	case len(b.Hosts) == 0 || len(changed.Hosts) == 0:
+	if len(b.Hosts) == 0 || len(changed.Hosts) == 0 {
 		changed.FallbackSince = 0
-	case changed.Fallback != b.Fallback:
+		changed.IndexSince = 0
+		return changed
+	}
+	if changed.Fallback != b.Fallback {
 		changed.FallbackSince = position
+	}
+	if changed.IndexKey() != b.IndexKey() {
+		changed.IndexSince = position
 	}
 	return changed
 }

@@ -56,6 +56,24 @@ func (b *Box) SetRules(bucket string, rules object.SiteRules) {
 	settings.Rules = &rules
 	settings.Release = b.position
 	b.buckets[bucket] = settings
+	b.redirects = append(b.redirects, deployedRedirects{bucket: bucket, Redirects: object.Redirects{Since: b.position, Text: rules.Redirects}})
+}
+
+type deployedRedirects struct {
+	bucket string
+	object.Redirects
+}
+
+// RedirectsOf implements api.Catalog.
+func (b *Box) RedirectsOf(bucket string) (history []object.Redirects) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, deployed := range slices.Backward(b.redirects) {
+		if deployed.bucket == bucket {
+			history = append(history, deployed.Redirects)
+		}
+	}
+	return append(history, object.Redirects{})
 }
 
 // HeadersOf implements api.Catalog. It knows only the present rules.

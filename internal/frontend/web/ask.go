@@ -27,6 +27,10 @@ type ask struct {
 	namesBucket bool
 	// site is what the host name stands for, unless namesBucket.
 	site site
+	// page is the name that the path stands for.
+	page object.Name
+	// isFolder is set if that is an index document. The other two say whether a rule chose the fallback, and as a folder's.
+	isFolder, isRewritten, isRewrittenToFolder bool
 	// fallback, if set, answers when the name doesn't exist.
 	fallback object.Name
 	// fellBack is set once it has.

@@ -21,6 +21,10 @@ const fallbackSuffix = "-f"
 // that came with other rules is sent again.
 const headersPrefix = "-h"
 
+// routedPrefix begins the part of a tag that says since when its path has led to that answer, if that is later than its number.
+// An earlier build takes it for part of what comes before, so it matches nothing there, and the number still counts.
+const routedPrefix = "-r"
+
 // markOf stands for the text of a _headers file.
 func markOf(headers string) string {
 	if headers == "" {
@@ -42,6 +46,8 @@ type tag struct {
 	weak     bool // a proxy on the way marked it W/
 	// headersMark matters only to a 304, since the bytes are the same whatever it is.
 	headersMark string
+	// routed is zero unless it is above version.
+	routed object.Version
 	// ofFallback plays no part in whether two tags match.
 	ofFallback bool
 }
@@ -56,6 +62,13 @@ func (a *ask) tagOf(rec *object.Record) tag {
 	t := tagOf(a.network, rec)
 	t.version = max(t.version, a.deletion)
 	t.headersMark = a.headersMark
+	return t.routedSince(a.routingOf(rec))
+}
+
+func (t tag) routedSince(r routing) tag {
+	if r.since() > t.version {
+		t.routed = r.since()
+	}
 	return t
 }
 
@@ -67,6 +80,9 @@ func (t tag) String() string {
 	}
 	if t.headersMark != "" {
 		text = append(append(text, headersPrefix...), t.headersMark...)
+	}
+	if t.routed != 0 {
+		text = strconv.AppendUint(append(text, routedPrefix...), uint64(t.routed), 10)
 	}
 	if t.ofFallback {
 		text = append(text, fallbackSuffix...)
@@ -92,6 +108,14 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	text, opened := strings.CutPrefix(text, `"`)
 	text, closed := strings.CutSuffix(text, `"`)
 	text, t.ofFallback = strings.CutSuffix(text, fallbackSuffix)
+	text, routed, isRouted := strings.Cut(text, routedPrefix)
+	if isRouted {
+		position, err := strconv.ParseUint(routed, 10, 64)
+		if err != nil {
+			return t, false
+		}
+		t.routed = object.Version(position)
+	}
 	text, t.headersMark, _ = strings.Cut(text, headersPrefix)
 	number, root, _ := strings.Cut(text, "-")
 	root, encoding, _ := strings.Cut(root, "-")
@@ -104,7 +128,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 	t.version = object.Version(version)
 	t.network = root[:markDigits]
 	t.encoding = object.Encoding(encoding)
-	return t, numberErr == nil && rootErr == nil && version != 0 && t.network == n.Mark()
+	return t, numberErr == nil && rootErr == nil && max(t.version, t.routed) != 0 && t.network == n.Mark()
 }
 
 // lists reports whether a header names the record, by RFC 9110's weak or strong comparison. Only If-None-Match has the weak one.
@@ -122,6 +146,10 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (tag, b
 		if !weakWillDo || t.headersMark == a.presentMark {
 			t.headersMark = want.headersMark
 		}
+		// A 304 can't change a tag, so a copy from before the path was last rerouted is sent again.
+		if !weakWillDo || t.routed > want.routed {
+			t.routed = want.routed
+		}
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
 		t.ofFallback = false
@@ -136,6 +164,16 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (tag, b
 func (a *ask) highest(header string) (v object.Version) {
 	for t := range tags(a.network, header) {
 		v = max(v, t.version)
+	}
+	return v
+}
+
+// taggedRouting is the latest routing in the request's tags.
+func (a *ask) taggedRouting() (v object.Version) {
+	for _, header := range [...]string{a.ifNoneMatch, a.ifRange, a.ifMatch} {
+		for t := range tags(a.network, header) {
+			v = max(v, t.routed)
+		}
 	}
 	return v
 }

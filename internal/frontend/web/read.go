@@ -194,9 +194,12 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 		return err
 	}
 	// A deletion has been seen too, and each kind of client needs something to remember it by.
-	if refusal.Version != 0 {
-		l.jar.Shown.Note(l.query.Name, refusal.Version)
-		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.String())
+	// So has the end of a rule.
+	routing := a.routingOf(nil)
+	l.jar.Shown.Note(l.query.Name, refusal.Version)
+	a.noteRouting(&l.jar.Shown, routing)
+	if refusal.Version != 0 || routing.since() != 0 {
+		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.routedSince(routing).String())
 	}
 	if refusal.Redirect != nil {
 		l.setCookies(add)
@@ -219,6 +222,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	answer := &l.answer
 	rec := &answer.Record
 	fe.note(&l.jar.Shown, answer)
+	a.noteRouting(&l.jar.Shown, a.routingOf(rec))
 	fe.noteFolders(&l.jar.Shown, rec, l.settings.Private || answer.Private)
 	l.setCookies(add)
 	if varies := vary(rec.Name != l.query.Name, rec.Encoded != object.Encoded{}); varies != "" {
@@ -244,6 +248,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 			// A cache applies a 304 only to the copy whose tag it spells.
 			answer.Encoding = held.encoding
 			etag.ofFallback = held.ofFallback
+			etag.routed = held.routed
 		}
 		discard(answer) // it has bytes if the tag is of an earlier release's headers
 		answer.First = nil
@@ -373,6 +378,8 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup, position object.Version) (err error) {
 	var name string
 	name, a.fallback = a.site.route(a.path, from)
+	a.page = object.Name(name)
+	a.isFolder = a.site.bucket != "" && (a.path == "" || strings.HasSuffix(a.path, "/"))
 	a.deletion = 0
 	a.presentMark = fe.hostOf(a).headersMark
 	a.headersMark = a.presentMark
@@ -385,6 +392,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		fe.cfg.Catalog.Fresh(ctx)
 		return err
 	}
+	fe.boundByRouting(a, l, position)
 	l.query.Proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: l.cookies}
 	if a.takesInterims() {
 		l.query.Interim, _ = w.(api.Interim)

@@ -21,6 +21,9 @@ type site struct {
 	hasNotFoundPage bool
 	// rerouted is a position since which no rewrite or fallback has changed.
 	rerouted object.Version
+	// routes is nil if the site has had no release.
+	routes                    *routeHistory
+	fallbackSince, indexSince object.Version
 }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
@@ -39,6 +42,9 @@ func (fe *Frontend) siteAt(header string) site {
 		headersMark:     parsed.headersMark,
 		hasNotFoundPage: settings.Rules != nil && settings.Rules.HasNotFoundPage,
 		rerouted:        settings.Rerouted(),
+		routes:          fe.routes.of(fe.cfg.Catalog, bucket, &settings),
+		fallbackSince:   settings.FallbackSince,
+		indexSince:      settings.IndexSince,
 	}
 }
 

@@ -54,6 +54,8 @@ var noRules siteRules
 // applyRoute looks the path up in _redirects. A rewrite takes the fallback's place, since it too yields to a file that exists.
 func (a *ask) applyRoute() {
 	a.redirect = nil
+	a.isRewritten = false
+	a.isRewrittenToFolder = false
 	if a.site.rules == nil {
 		return
 	}
@@ -65,6 +67,8 @@ func (a *ask) applyRoute() {
 		name, err := object.ParseName(a.site.document(strings.TrimPrefix(path, "/")))
 		if err == nil {
 			a.fallback = name
+			a.isRewritten = true
+			a.isRewrittenToFolder = strings.HasSuffix(path, "/")
 		}
 	default:
 		a.redirect = new(route)

@@ -61,6 +61,7 @@ type Frontend struct {
 	rules parsedRules
 	// formerRules are apart, so that an old page does not make the next read parse the present ones again.
 	formerRules parsedRules
+	routes      routeHistories
 	formerFiles formerFiles
 	// shed is nearly every answer of a flooded box, whose reads have only the CPU that it leaves.
 	shed reply.Prepared

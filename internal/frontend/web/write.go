@@ -181,9 +181,10 @@ func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condi
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
 		t.encoding = object.Plain // any variant's tag names the version
 		t.headersMark = ""
+		t.routed = 0
 		rec, known := fe.cfg.Catalog.At(name, t.version)
 		isOfOtherBytes := known && t != tagOf(fe.cfg.Network, &rec)
-		if !t.weak && !isOfOtherBytes {
+		if t.version != 0 && !t.weak && !isOfOtherBytes {
 			c.OneOf = append(c.OneOf, t.version)
 		}
 	}

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -10,7 +12,8 @@ import (
 )
 
 // A box that is cut off may have to serve a file of an earlier release, and that needs the headers that it was deployed with.
-// So a release that changes the rules leaves the old ones' in a row of the releases table, keyed by the bucket and its own number.
+// And a client is kept from such a box only on the paths whose redirects have changed.
+// So a release that changes the rules leaves the old ones in a row of the releases table, keyed by the bucket and its own number.
 // An earlier build wrote no such rows, so no entry's effect may depend on them.
 
 // maxFormerRules are kept for a bucket, which is at most 1.5 MB. A file from before so many changes is seldom the only one in reach.
@@ -20,11 +23,13 @@ const maxFormerRules = 32
 type formerRules struct {
 	Since   object.Version `cbor:"1,keyasint,omitempty"`
 	Headers string         `cbor:"2,keyasint,omitempty"`
+	// Redirects is nil in an earlier build's row.
+	Redirects *string `cbor:"3,keyasint,omitzero"`
 }
 
 func formerRulesPrefix(bucket string) string { return bucket + "\x00" }
 
-// retireRules keeps the headers of the rules that the release at hand replaces.
+// retireRules keeps the rules that the release at hand replaces.
 func (s *step) retireRules(bucket string, old object.SiteRules) {
 	prefix := formerRulesPrefix(bucket)
 	var ends []object.Version
@@ -35,7 +40,7 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 		}
 		return isOurs
 	})
-	retired := formerRules{Since: old.Since, Headers: old.Headers}
+	retired := formerRules{Since: old.Since, Headers: old.Headers, Redirects: &old.Redirects}
 	if retired.Since == 0 && len(ends) > 0 {
 		retired.Since = ends[len(ends)-1] // a bucket with no rules has no note of when its last ones went
 	}
@@ -43,6 +48,39 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 		s.Delete(releases, prefix+numberKey(ends[0]))
 	}
 	s.Put(releases, prefix+numberKey(s.Mark.Position), wire.Encode(retired))
+}
+
+// RedirectsOf gives a bucket's present _redirects and then, newest first and with no gap, the earlier ones that are still known.
+func (c *Catalog) RedirectsOf(bucket string) []object.Redirects {
+	var settings object.Bucket
+	var ends []object.Version
+	var former []formerRules
+	prefix := formerRulesPrefix(bucket)
+	c.store.View(func(v *tables.View) {
+		settings = c.Bucket(bucket)
+		v.Ascend(releases, prefix, func(key string, value []byte) bool {
+			end, isOurs := strings.CutPrefix(key, prefix)
+			if isOurs {
+				ends = append(ends, object.Version(binary.BigEndian.Uint64([]byte(end))))
+				former = append(former, decode[formerRules](value))
+			}
+			return isOurs
+		})
+	})
+	var present object.Redirects
+	if settings.Rules != nil && settings.Rules.RuleFiles != (object.RuleFiles{}) {
+		present = object.Redirects{Since: cmp.Or(settings.Rules.Since, settings.Release), Text: settings.Rules.Redirects}
+	} else if len(ends) > 0 {
+		present.Since = ends[len(ends)-1]
+	}
+	history := []object.Redirects{present}
+	for i, rules := range slices.Backward(former) {
+		if ends[i] != history[len(history)-1].Since || rules.Redirects == nil {
+			break
+		}
+		history = append(history, object.Redirects{Since: rules.Since, Text: *rules.Redirects})
+	}
+	return history
 }
 
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.

@@ -1,0 +1,20 @@
+# browser-goes-back-to-an-old-rewrite: a cut-off box led a browser back to where a path used to lead
+
+**Found by** an independent check of sites, in a random run of deploys and cuts.
+
+**Showed.** A release pointed a `200` rule at another object that had been put by hand, or took the rule away. A client with cookies or an `ETag` had the new answer, and then the old one at a box that was cut off.
+In tests a new fallback, a new index document and a dropped redirect did the same.
+
+**Cause.** Cookies and tags kept the version of the name that answered, and nothing of what had chosen that name. [Only the clients that go by numbers](moved-rewrite-strands-the-clients.md) were told.
+
+**Fix.** Both now keep the position since which the path has led where it does, and a box that is behind it refuses that path. A 404 has a tag for it too.
+The position is the path's own, found from the earlier `_redirects` that the catalogue now keeps beside the earlier `_headers`. The site's last change would have been simpler, but a cut-off box would then refuse paths that no change bore on.
+It is kept apart from the version, so it rules out no old version at a box that has reached it.
+
+**Test.** `TestABrowserIsNotLedBackToWhereAPathUsedToLead` and its neighbours in `internal/frontend/web/routed_test.go`, which fail without the fix. `TestACutOffBoxStillServesThePathsThatNoChangeBoreOn` holds the other side. The case passes on real boxes.
+
+**Cost.** Such a tag has a new part, `-r` and the position. An earlier build still goes by its number, but sends the bytes again, fails an `If-Match`, and may lead the client back. A rerouted path's copy is sent once more.
+A cookie has a pair for each rerouted path that its release doesn't cover. A bucket's settings and its rows of earlier rules each have a new field, which earlier builds ignore.
+A stand-in, a 404 or a file that is older than the rules is looked up in as many as 33 sets of rules. Changes from before those, or that an earlier build applied, count for every path; a change of index that it applied counts for none.
+If a forced recovery gives up a change that a client has seen, that path is refused to it until the next release.
+A host name that moves to another bucket is not covered: see [its own file](moved-host-name-strands-the-clients.md).
