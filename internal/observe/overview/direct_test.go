@@ -46,6 +46,23 @@ func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
 	})
 }
 
+func TestTheForecastCountsANamesVersionsUntilItsRuleBeginsToReleaseThem(t *testing.T) {
+	now := time.Now().Truncate(time.Millisecond)
+	version := func(v, previous object.Version) object.Record {
+		return object.Record{Name: "clips/today", Version: v, Previous: previous, Size: 100, PublishedUnixMs: now.Add(-24 * time.Hour).UnixMilli()}
+	}
+	records := []object.Record{version(1, 0), version(2, 1), version(3, 2)}
+	growth := func(kept []object.Record) int64 {
+		return overview.NewForecast(now, nil, slices.Values(kept), func(string) bool { return true }).GrowthBytesPerDay
+	}
+	if got := growth(records); got != 900 {
+		t.Errorf("with every version kept, the floor grows by %d a day", got)
+	}
+	if got := growth(records[1:]); got != 0 {
+		t.Errorf("once the first has been released, the floor grows by %d a day", got)
+	}
+}
+
 func TestTheForecastFollowsTheLastWeek(t *testing.T) {
 	now := time.Now()
 	daysAgo := func(days int, name object.Name, size int64, previous object.Version) object.Record {

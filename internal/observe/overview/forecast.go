@@ -29,7 +29,8 @@ type Forecast struct {
 }
 
 // NewForecast works out a Forecast from the unreleased records, oldest first.
-// retained says whether a bucket has a retention rule, under which a name's new version displaces an old one.
+// retained says whether a bucket has a retention rule or an expiry. There a name's new version displaces an old one,
+// but only once the rule has begun to release that name's, which may be after the disks are full.
 func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object.Record], retained func(bucket string) bool) Forecast {
 	var f Forecast
 	for _, m := range members {
@@ -39,7 +40,13 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 	}
 	var grownBytes int64
 	window := shortestWindow
+	hasLostOne := map[object.Name]bool{}
 	for rec := range records {
+		displaces, seen := hasLostOne[rec.Name]
+		if !seen && !rec.Upload.IsEncoded() && retained(rec.Name.Bucket()) {
+			displaces = rec.Previous != 0 // the oldest that is kept follows one that is not
+			hasLostOne[rec.Name] = displaces
+		}
 		if rec.Deleted {
 			continue
 		}
@@ -47,7 +54,7 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 		f.FloorBytes += floorCopies * rec.Size
 		age := now.Sub(time.UnixMilli(rec.PublishedUnixMs))
 		window = max(window, min(age, growthWindow))
-		if age <= growthWindow && (rec.Previous == 0 || !retained(rec.Name.Bucket())) {
+		if age <= growthWindow && (rec.Previous == 0 || !displaces) {
 			grownBytes += floorCopies * rec.Size
 		}
 	}
