@@ -34,3 +34,5 @@ Real Chromium no longer went backwards after bursts of 250 to 400. `TestKnownIss
 **Attack.** An independent check saw both tests fail with the merge turned off. On real boxes, Chromium did not go backwards after a burst of 400 directly (2 runs), over HTTP/2 (3), or through a quiet nginx (2).
 It still did, in 2 runs of 2, when nginx's few connections also carried another browser's requests (`busy-proxy-undoes-the-cookie-merge`). With its default limit of 8 KB, nginx refused the request after the burst, which was over that before the fix too.
 None of 36 forged cookies and headers had another client on the same connection refused. But such a client was given the hash and version of a private name that the other had read (`shared-connection-tells-of-a-private-name`).
+With the merge by visit, Chromium did not go backwards after a burst of 400 directly, over HTTP/2, or through a quiet or a busy nginx, in one run each.
+It did through one box behind nginx, when it had been closed and the page came from its cache (`reopened-browser-has-no-visit`).

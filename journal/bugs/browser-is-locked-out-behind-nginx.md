@@ -16,3 +16,6 @@ what it had seen, and go backwards. So the proxy must keep each client at one bo
 `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` is expected to fail.
 
 **Cost.** That of the other fix.
+
+**Attack.** An independent check saw the test fail without the fix. With one real box behind nginx, Chromium was served after 150 public names from a page of that box.
+It was locked out, in 3 runs of 3 each, when the page was elsewhere and the browser was new or had been closed, and after 100 private names. Before cookies had the whole mark and a private name's folders, it was served after 135 of those (`longer-cookies-lock-out-behind-nginx`).

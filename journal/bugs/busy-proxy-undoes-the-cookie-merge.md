@@ -18,3 +18,6 @@ that memory, and fails without the second, as `visit_test.go` does. With twelve 
 **Cost.** Up to 8 KB for a connection, and 4 MB for a box's 2,048 visits. A browser has one more cookie, by which a box could follow it until it is closed. No box logs that, or passes it to a service.
 
 **Attack.** An independent check saw the test fail without the fix. On real boxes Chromium did not go backwards after a burst of 400, in one run directly and one through the busy nginx.
+A later check saw the changed test fail with the visit's memory turned off. Its load and limit are as they were, so it is as strict, though no test of these covers a box's being given that memory.
+On a real box, 32,000 made-up visits with long headers added 23 MB at most. A client with another's cookies but its own visit was told of none of the other's names, and with the same visit only of public ones.
+The visit was in no log, and a `--no-cookie` bucket set none. But a browser that has been closed has no visit, and a burst from its cached page went backwards in 3 runs of 3 (`reopened-browser-has-no-visit`).

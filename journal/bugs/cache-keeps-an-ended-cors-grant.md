@@ -11,3 +11,6 @@
 **Test.** `TestAnAnswerThatRenewsACachesCopyOverwritesAGrantThatHasEnded` in `internal/frontend/web` and in `internal/frontend/s3`, which fail without the fix. Chromium was then shut out, let in and shut out again as the rules changed.
 
 **Cost.** That header. A copy with a lifetime keeps its grant until that ends, since no box is asked.
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes Chromium read by `GET`, `HEAD` and ranges, with and without cookies, at both addresses, under nine settings of the rules in turn.
+It was let in and shut out just as they said, where the build before let it go on reading.

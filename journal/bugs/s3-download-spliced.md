@@ -50,3 +50,5 @@ That is [a bug too](s3-guard-refuses-a-reader.md).
 **Attack.** Independent testers found four more ways to splice: see [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md).
 An independent tester later published during a download in parts, on real boxes with no fault. `aws s3 cp` was refused, but
 `aws s3 sync`, which sends no `HEAD`, exited 0 with a file of two versions, in 2 runs of 2. See [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) and [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md).
+Since a download must be covered after its `HEAD`, an independent check on real boxes had a finished one hold back the next version's: if another `HEAD` came during it, or if it
+had 24 streams (`s3-finished-download-holds-back-the-next`). The build before served both. Plain downloads by boto3 and rclone, and two at once, held back nothing.

@@ -16,3 +16,6 @@ What is left is in [s3-download-spliced](s3-download-spliced.md).
 On real boxes, a restart and a change of box each gave a wrong file, and now the last part is refused.
 
 **Cost.** A new reader that asks for just such a range, with no condition, is refused too. Ranges of that shape look through up to 256 of the name's records.
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes, a file that had grown by blocks of 64 KiB had one block refused to boto3 and rclone, even straight after
+a `HEAD` of the newest version. The build before served it (`s3-finished-download-holds-back-the-next`).

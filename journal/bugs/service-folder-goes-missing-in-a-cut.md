@@ -18,3 +18,6 @@ because it was lent the version or the bucket has forgotten some names. So they 
 An entry in the cookie for each folder that is noted. So in a private bucket, or one that has forgotten names, folders count among the 60 or so new names that a cookie lists exactly.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass once on real boxes. A client that had read only elsewhere was still told that a deleted file was missing.
+A later check had eleven clients read or publish below such a folder on real boxes, with a `HEAD`, a range, conditions and a version among them. A cut-off box told none that it was missing, where the build before told all.
+But it refused a client all of 40 unchanged names after only 25 new ones, each five folders deep in a private bucket (`private-folders-fill-the-cookie`).
+The test that was expected to fail now writes the folder into the cookie by hand, and passes without the fix, so alone it is not as strict. `folders_test.go` covers that step, and fails without it.
