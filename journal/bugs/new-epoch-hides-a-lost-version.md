@@ -55,5 +55,6 @@ fallback was published again. And between two ledgers of one epoch, a name that 
 **Attack.** An independent tester later had 18 cookie files of real curl see twelve versions that a recovery gave up, and then read 600 names with 1 to 300 in flight.
 None was given a version before those, though each was served other names. Eight killed leaders made no jar take its ledger for another; two real ledgers were not tried.
 An independent check then made two real ledgers by forced recoveries, each with boxes of this build and of 3bf9247d. In 162 tries, with a whole jar or one cookie that had passed through either build, the other ledger refused the name.
+With a box of 903b918 in each, that box told no ledgers apart, and a cookie that only it had set, or in 4 of 16 tries one that had passed through it, went backwards at the other builds too.
 In one ledger with boxes of 903b918 too, and five killed leaders, none of 10,000 reads was refused or went backwards, and no cookie was taken for another ledger's. Loans and services between two ledgers were only read.
 The tests of the last fix fail without it. The test of colliding marks makes the same 64 trials for more kinds of jar, so it is stricter.
