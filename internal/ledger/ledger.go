@@ -145,6 +145,7 @@ func Open(c Config) (*Ledger, error) {
 			Replica:       r,
 			Seeds:         c.Seeds,
 			Court:         l.court,
+			HeadOf:        func(ctx context.Context, box roster.Box) (chain.Run, error) { return l.follower.HeadOf(ctx, box) },
 			Recovered:     c.Recovered,
 			Barrier:       l.announceOnce,
 			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },

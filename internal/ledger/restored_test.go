@@ -191,6 +191,58 @@ func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
+const soleVoter = "s0-0"
+
+// recoveredAmongOldBuilds is a scenario in which the only trusted box has been through a forced recovery, and no box answers its court.
+func recoveredAmongOldBuilds(t *testing.T, scenario func(*network)) {
+	simulate(t, shape{sites: 3, boxes: 2, trusted: func(site, box int) bool { return site+box == 0 }}, func(n *network) {
+		n.kill(soleVoter)
+		if _, err := ledger.Recover(n.config(soleVoter), 0, true); err != nil {
+			n.Fatal(err)
+		}
+		n.start(soleVoter)
+		n.settle(1)
+		n.seen(10*time.Second, n.publish(soleVoter, "maps/first"), n.all)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerHead })
+		scenario(n)
+	})
+}
+
+func TestARecoveredSoleVoterThatIsUpgradedFirstLeads(t *testing.T) {
+	recoveredAmongOldBuilds(t, func(n *network) {
+		n.kill(soleVoter)
+		n.IsolateSites("s0")
+		n.start(soleVoter)
+		time.Sleep(15 * time.Second)
+		if !n.waitsFor([]roster.Box{soleVoter}, "a box in another site") {
+			n.Fatal("a site-mate's head was enough")
+		}
+		n.Heal()
+		n.settle(1)
+		n.seen(10*time.Second, n.publish(soleVoter, "maps/next"), n.all)
+	})
+}
+
+func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T) {
+	recoveredAmongOldBuilds(t, func(n *network) {
+		n.backUp(soleVoter)
+		ordinary := without(n.all, soleVoter)
+		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ordinary)
+		n.trimLogs(ordinary)
+		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ordinary)
+		n.kill(soleVoter)
+		n.restore(soleVoter)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { // with a snapshot it would catch up, and rightly lead
+			return m.Kind != peer.KindLedgerHead && m.Kind != peer.KindLedgerSnapshot
+		})
+		n.start(soleVoter)
+		time.Sleep(30 * time.Second)
+		if !n.waitsFor([]roster.Box{soleVoter}, "a box in another site") {
+			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
+		}
+	})
+}
+
 // showForEver has a stolen box show the voters a signed head every second, and not say which ledger it is of.
 func (n *network) showForEver(thief roster.Box, head chain.Mark) (stop func()) {
 	voters := n.status().Voters

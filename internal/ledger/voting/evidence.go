@@ -1,10 +1,12 @@
 package voting
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/witness"
@@ -65,4 +67,25 @@ func (v *Voter) ordinaryWitnesses() []roster.Box {
 		}
 	}
 	return boxes
+}
+
+// pollWitnesses is Court.Ask for boxes that have yet to be upgraded. The court keeps nothing of what they show,
+// so it returns none of them unless this box's ledger accounts for every head.
+func (v *Voter) pollWitnesses(ctx context.Context, boxes []roster.Box) (showed []roster.Box) {
+	heads := make([]chain.Run, len(boxes))
+	var asking sync.WaitGroup
+	for i, box := range boxes {
+		asking.Go(func() { heads[i], _ = v.HeadOf(ctx, box) }) // a failure leaves no seal
+	}
+	asking.Wait()
+	for i, run := range heads {
+		genuine, stands := v.Court.Examine(run.Head, run.Seal)
+		if stands {
+			return nil
+		}
+		if genuine {
+			showed = append(showed, boxes[i])
+		}
+	}
+	return showed
 }

@@ -49,12 +49,17 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	}
 	var showed []roster.Box
 	var asking sync.WaitGroup
-	asking.Go(func() { showed = v.Court.Ask(ctx, v.ordinaryWitnesses()) })
+	ordinary := v.ordinaryWitnesses()
+	asking.Go(func() { showed = v.Court.Ask(ctx, ordinary) })
 	answers := v.askStatuses(ctx, boxes)
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
 	if len(voterSet.Voters()) == 1 {
-		if waitingFor := v.checkSoleVoter(boxes, answers, showed); waitingFor != "" {
+		waitingFor := v.checkSoleVoter(boxes, answers, showed)
+		if waitingFor == awaitingFarBox {
+			waitingFor = v.checkSoleVoter(boxes, answers, v.pollWitnesses(ctx, ordinary))
+		}
+		if waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
@@ -96,7 +101,7 @@ func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterS
 		return enrolled && member.Site != v.Net.Self().Site
 	}
 	if afterRecovery && !v.Recovered && len(members.Sites()) > 1 && !slices.ContainsFunc(showed, isFar) {
-		return "a box in another site to answer"
+		return awaitingFarBox
 	}
 	return ""
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/witness"
@@ -30,7 +31,10 @@ import (
 // compareEvery is how often a voter that is not yet cleared asks again.
 const compareEvery = 300 * time.Millisecond
 
-const awaitingAnswers = "the other voters to answer"
+const (
+	awaitingAnswers = "the other voters to answer"
+	awaitingFarBox  = "a box in another site to answer"
+)
 
 // Config is what a Voter needs.
 type Config struct {
@@ -39,6 +43,8 @@ type Config struct {
 	Replica *replica.Replica
 	Seeds   []roster.Member
 	Court   *witness.Court
+	// HeadOf gets a signed head from a box whose build can't show one to the Court.
+	HeadOf func(context.Context, roster.Box) (chain.Run, error)
 	// Recovered says that this is the very start that follows a forced recovery.
 	Recovered bool
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.

@@ -129,9 +129,7 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 	if !c.net.Self().Trusted {
 		return false
 	}
-	// The origin is only the box's word, but the term is signed.
-	ofThisLedger := c.replica.Meet(box, t.Origin) == nil && !c.replica.Catalog.Summary().Mark.Disowns(t.Head.Term)
-	genuine := ofThisLedger && c.replica.Signer.Verify(chain.Committed(t.Head), t.Seal)
+	genuine := c.replica.Meet(box, t.Origin) == nil && c.isGenuine(t.Head, t.Seal)
 	e := exhibit{head: t.Head, shown: time.Now()}
 	stands := genuine && c.weigh(&e)
 	c.mu.Lock()
@@ -146,6 +144,17 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 		c.exhibits[box] = e
 	}
 	return genuine
+}
+
+// isGenuine reports whether a head is a signed one of this ledger. An origin is only a box's word, but the term is signed.
+func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
+	return !c.replica.Catalog.Summary().Mark.Disowns(head.Term) && c.replica.Signer.Verify(chain.Committed(head), seal)
+}
+
+// Examine weighs a head that was had by other means, and keeps nothing. It stands if this box's ledger does not account for it.
+func (c *Court) Examine(head chain.Mark, seal chain.Seal) (genuine, stands bool) {
+	genuine = c.isGenuine(head, seal)
+	return genuine, genuine && c.weigh(&exhibit{head: head, shown: time.Now()})
 }
 
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.
