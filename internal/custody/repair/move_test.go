@@ -305,3 +305,23 @@ func TestADrainWithNowhereToGoKeepsItsCopies(t *testing.T) {
 		n.ExpectSettled()
 	})
 }
+
+// This is expected to fail: see journal/bugs/drain-fills-its-last-recipients.md.
+func TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem(t *testing.T) {
+	t.Parallel()
+	left := 0
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 5, 1, 100_000)
+		records := n.Publish(130, 1000) // 78% of five disks, and 98% of four
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		_ = n.Box("s0-0").Repairer.Drain(ctx) // what is left says how it went
+		left = n.Box("s0-0").Floor.Count()
+		for _, rec := range records {
+			n.ExpectFloor(rec)
+		}
+	})
+	if left > 0 {
+		t.Skipf("known bug: drain-fills-its-last-recipients: %d copies are left", left)
+	}
+}
