@@ -104,7 +104,10 @@ func (b *box) believedBytes() int64 {
 
 func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 	found, err := b.repairer.Check(ctx)
-	result := admin.CheckResult{Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor), Lost: found.Lost}
+	result := admin.CheckResult{
+		Copies: found.Copies, Corrupt: len(found.Rotten), BelowFloor: len(found.BelowFloor),
+		Unconfirmed: len(found.Unconfirmed), Lost: found.Lost,
+	}
 	for _, rec := range found.FirstLost {
 		for _, v := range b.versionsMadeOf(rec) {
 			result.FirstLost = append(result.FirstLost, admin.LostVersion{Name: rec.Name, Version: v, Compressed: rec.Upload.IsEncoded()})

@@ -160,11 +160,14 @@ func fsck(in *invocation) *cobra.Command {
 			if r.Corrupt+r.BelowFloor > 0 {
 				problems = append(problems, fmt.Errorf("%s needs repairs, which have begun; check again in a minute", r.Box))
 			}
+			if r.Unconfirmed > 0 {
+				problems = append(problems, fmt.Errorf("%s has yet to confirm another box's repair of %d versions; check again in a minute", r.Box, r.Unconfirmed))
+			}
 		}
 		return errors.Join(in.show(results, func(w io.Writer) {
-			fmt.Fprintln(w, "BOX\tCOPIES\tCORRUPT\tBELOW FLOOR")
+			fmt.Fprintln(w, "BOX\tCOPIES\tCORRUPT\tBELOW FLOOR\tUNCONFIRMED")
 			for _, r := range results {
-				fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", r.Box, r.Copies, r.Corrupt, r.BelowFloor)
+				fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", r.Box, r.Copies, r.Corrupt, r.BelowFloor, r.Unconfirmed)
 			}
 			showLost(w, results)
 		}), errors.Join(problems...))

@@ -101,6 +101,9 @@ type Findings struct {
 	Bytes  int64
 	// Rotten are this box's corrupt copies, and BelowFloor the versions for which three boxes in two sites did not answer.
 	Rotten, BelowFloor []object.Version
+	// Unconfirmed are those for which three did, but only with a box that this one doesn't count yet. That is so for a while after
+	// another ordinary holder has made a repair, and it is also what a thief and its accomplice would show.
+	Unconfirmed []object.Version
 	// Lost is as in Status, and FirstLost has the oldest of those versions.
 	Lost      int
 	FirstLost []object.Record
@@ -127,7 +130,9 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 			} else if err != nil && !errors.Is(err, store.ErrRotten) {
 				return err
 			}
-			whole := custody.Whole(custody.Decide(rp.pollHolders(ctx, h)).Vouching)
+			counted := custody.Decide(rp.pollHolders(ctx, h)).Vouching
+			whole := custody.Whole(counted)
+			unconfirmed := !whole && custody.Whole(slices.Concat(counted, rp.claimants(ctx, h, counted)))
 			rp.reconsider(h)
 			mu.Lock()
 			defer mu.Unlock()
@@ -136,7 +141,9 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 			if err != nil {
 				found.Rotten = append(found.Rotten, h.version)
 			}
-			if !whole {
+			if unconfirmed {
+				found.Unconfirmed = append(found.Unconfirmed, h.version)
+			} else if !whole {
 				found.BelowFloor = append(found.BelowFloor, h.version)
 			}
 			return nil
@@ -145,5 +152,23 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	err = checks.Wait()
 	slices.Sort(found.Rotten)
 	slices.Sort(found.BelowFloor)
+	slices.Sort(found.Unconfirmed)
 	return found, err
+}
+
+// claimants lists the boxes, besides those that are counted, that say now that they have a copy.
+func (rp *Repairer) claimants(ctx context.Context, h *holding, counted []roster.Member) (claiming []roster.Member) {
+	rp.mu.Lock()
+	uncounted := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool {
+		return slices.Contains(custody.Boxes(counted), box) || rp.coHolderLocked(box).silent()
+	})
+	rp.mu.Unlock()
+	answers := map[roster.Box]custody.Report{}
+	rp.askAll(ctx, h, uncounted, false, answers)
+	for _, report := range answers {
+		if report.CopyState.Vouches() {
+			claiming = append(claiming, report.Member)
+		}
+	}
+	return claiming
 }

@@ -64,6 +64,8 @@ type CheckResult struct {
 	// Corrupt copies are already being replaced.
 	Corrupt    int `json:"corrupt"`
 	BelowFloor int `json:"below_floor"`
+	// Unconfirmed counts the versions for which three boxes answered, one of which the box has only another ordinary box's word for.
+	Unconfirmed int `json:"unconfirmed"`
 	// Lost counts the versions that the box answers for, and of which no copy can be found. FirstLost names the oldest that the asker may see.
 	Lost      int           `json:"lost"`
 	FirstLost []LostVersion `json:"first_lost,omitempty"`
