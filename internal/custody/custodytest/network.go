@@ -207,11 +207,16 @@ func (n *Network) Crash(name roster.Box) {
 }
 
 // Restart starts a box again on the disk that it has. If it is running, its process is killed first.
-func (n *Network) Restart(name roster.Box) {
+func (n *Network) Restart(name roster.Box) { n.Resize(name, n.Box(name).Net.Self().DiskBytes) }
+
+// Resize is Restart with another budget. The ledger is not told.
+func (n *Network) Resize(name roster.Box, diskBytes int64) {
 	n.Box(name).Disk.Unmount()
 	n.Kill(name)
 	b := n.Box(name)
-	n.start(b.Net.Self(), Backup{disk: b.Disk, position: b.view.Position(), log: b.view.log})
+	self := b.Net.Self()
+	self.DiskBytes = diskBytes
+	n.start(self, Backup{disk: b.Disk, position: b.view.Position(), log: b.view.log})
 }
 
 // Back copies a box's disk aside.

@@ -26,6 +26,10 @@ const (
 	ceilingSteps = 4
 	// settlingTime keeps a copy that placement has brought near its readers from being sent straight on.
 	settlingTime = time.Hour
+	// shedAfter leaves an operator time to see that a box is full, and to put a mistyped limit right, before anything is moved.
+	shedAfter = 30 * time.Second
+	// refusalsPerShedding ends a pass, so that it costs little to be over the limit where no other box has room.
+	refusalsPerShedding = 16
 )
 
 // A pair is the two other holders of some versions, in order.
@@ -40,6 +44,7 @@ func (rp *Repairer) balance(ctx context.Context) {
 	rested := time.Duration(0)
 	step := 0
 	for sleep.For(ctx, shortestBalanceRest/2+rand.N(shortestBalanceRest)) {
+		rp.shed(ctx, &pace)
 		if now := rp.cfg.Ledger.Roster(); now != members {
 			members = now
 			rest = shortestBalanceRest
@@ -56,6 +61,31 @@ func (rp *Repairer) balance(ctx context.Context) {
 		if rp.balanceOnce(ctx, members, ceiling, &pace) || step < ceilingSteps {
 			rest = shortestBalanceRest
 		}
+	}
+}
+
+// shed hands on as many copies as the box has beyond its --disk-mb, which may have been lowered.
+func (rp *Repairer) shed(ctx context.Context, pace *custody.Pace) {
+	isOver := func() bool { return rp.cfg.Floor.Excess() > rp.leavingBytes.Load() && rp.draining.Load() == 0 }
+	if !isOver() || time.Since(rp.started) < shedAfter {
+		return
+	}
+	var leaving errgroup.Group
+	leaving.SetLimit(maxLeaving)
+	defer leaving.Wait()
+	all := rp.holdings()
+	refusals := 0
+	for _, h := range sample(all, len(all)) {
+		if !isOver() || refusals == refusalsPerShedding || ctx.Err() != nil {
+			return
+		}
+		m, err := rp.beginMove(ctx, h.record(), migrationFillPercent, rp.standIns)
+		if err != nil {
+			refusals++
+			continue
+		}
+		refusals = 0
+		rp.finishAtPace(ctx, m, pace, &leaving)
 	}
 }
 
@@ -122,15 +152,20 @@ func (rp *Repairer) give(ctx context.Context, h *holding, recipient roster.Membe
 	if err != nil {
 		return false
 	}
+	rp.finishAtPace(ctx, m, pace, leaving)
+	return true
+}
+
+// finishAtPace leaves the rest of a move to one of leaving's goroutines, and returns when the pace allows another.
+func (rp *Repairer) finishAtPace(ctx context.Context, m *move, pace *custody.Pace, leaving *errgroup.Group) {
 	leaving.Go(func() error {
 		if m.finish(ctx) == nil {
 			rp.counts.balanced.Add(1)
 		}
 		return nil
 	})
-	for !pace.Allow(time.Since(rp.started), h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
+	for !pace.Allow(time.Since(rp.started), m.h.size, len(pair{})) && sleep.For(ctx, reconcileTick) {
 	}
-	return true
 }
 
 // sample shuffles all, and returns up to n of them.

@@ -71,6 +71,28 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 	})
 }
 
+func TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndNoMore(t *testing.T) {
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(100, 1000)
+		limit := n.Box("s1-0").Disk.Used() / 2
+		n.Resize("s1-0", limit)
+		time.Sleep(2 * deadline)
+		if used := n.Box("s1-0").Disk.Used(); used > limit || used < limit/2 {
+			t.Errorf("it has %d bytes, and is allowed %d", used, limit)
+		}
+		n.ExpectSettled()
+	})
+}
+
+func TestABoxWhoseLimitIsLoweredKeepsWhatNoOtherCanTake(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(20, 1000)
+		n.Resize("s1-0", 1000)
+		time.Sleep(5 * deadline)
+		n.ExpectSettled()
+	})
+}
+
 // callOffADrain has one box leave, and another's drain called off once it is empty. For a quarter of an hour from then, it
 // returns the longest that a version had a fourth copy, and the last time that any had.
 func callOffADrain(t *testing.T) (longest, last time.Duration) {

@@ -54,12 +54,7 @@ func (rp *Repairer) AskToRove(v object.Version) {
 
 // MakeWay is HandOn to the box that a repair would choose, whose name is then the newest. It refuses if the floor is short.
 func (rp *Repairer) MakeWay(ctx context.Context, rec object.Record) error {
-	m, err := rp.beginMove(ctx, rec, migrationFillPercent, func(s custody.Situation, staying []roster.Member) []roster.Member {
-		if len(staying) < custody.FloorBoxes-1 {
-			return nil
-		}
-		return rp.recruits(s, staying)
-	})
+	m, err := rp.beginMove(ctx, rec, migrationFillPercent, rp.standIns)
 	if err != nil {
 		return err
 	}
@@ -68,6 +63,14 @@ func (rp *Repairer) MakeWay(ctx context.Context, rec object.Record) error {
 
 // A choice lists the boxes that a copy may move to, best first.
 type choice func(s custody.Situation, staying []roster.Member) []roster.Member
+
+// standIns chooses as a repair would, unless the floor is short.
+func (rp *Repairer) standIns(s custody.Situation, staying []roster.Member) []roster.Member {
+	if len(staying) < custody.FloorBoxes-1 {
+		return nil
+	}
+	return rp.recruits(s, staying)
+}
 
 // only chooses one box, if it would make a floor with those that stay.
 func (rp *Repairer) only(recipient roster.Member) choice {

@@ -150,6 +150,13 @@ func (b *Budget) Overdrawn() bool {
 	return b.freeLocked() < 0
 }
 
+// Excess is how many bytes the floor has beyond what the operator allowed, as it may after that was lowered.
+func (b *Budget) Excess() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(0, b.usage.Floor-b.allowed)
+}
+
 // Usage reports what is reserved.
 func (b *Budget) Usage() Usage {
 	b.mu.Lock()

@@ -189,6 +189,9 @@ func (f *Floor) OnRot(hook func(object.Record, error)) {
 // Usage is the budget's.
 func (f *Floor) Usage() Usage { return f.budget.Usage() }
 
+// Excess is the budget's.
+func (f *Floor) Excess() int64 { return f.budget.Excess() }
+
 // Footprint is the budget's too.
 func (f *Floor) Footprint(bytes int64) int64 { return f.budget.Footprint(bytes) }
 
