@@ -23,7 +23,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever | no | `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [fourth-copy-outlasts-a-drain](fourth-copy-outlasts-a-drain.md) | after a drain that was called off, some versions stayed on four boxes | no | none yet; `settled` in `lab/promises` showed it once |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
@@ -215,6 +214,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [fleet-cannot-join](fleet-cannot-join.md) | boxes that joined at once by one token queued until most timed out |
 | [floor-stays-in-one-site](floor-stays-in-one-site.md) | after a restart, three copies in one site were taken for a floor |
 | [forgotten-loan-revives-a-record](forgotten-loan-revives-a-record.md) | a box that had said a name was gone could go back to its old record |
+| [fourth-copy-outlasts-a-drain](fourth-copy-outlasts-a-drain.md) | the outside check took moves that were under way for fourth copies that stayed |
 | [fourth-copy-outlasts-an-upgrade](fourth-copy-outlasts-an-upgrade.md) | a stand-in that was named on an old build never learnt that its copy was disputed |
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |

@@ -10,11 +10,19 @@ In the 160 s from the end of the load, 692 fourth copies came and went. Each las
 
 Lineages and making way have no part in it. On nine real boxes, with no load, a drain that was called off was followed by 251 such moves, the last after 201 s. Before `7ada3325` there were 238, the last after 136 s. All came to rest on three boxes.
 
-**Open.** The check's rule `settled` can fail in this way again. It wants a moment within 150 s at which no version has four files, and the boxes can't promise one. A move must make its copy before it lets one go,
-and moves keep to a bounded rate, so evening out takes as long as there are bytes to move. The guarantee says "in the end", and that held. To hurry the moves would only fit them to this run's disks.
+**The rule was wrong.** `settled` wanted a moment within 150 s at which no version has four files, and nothing promises one. A move must make its copy before it lets one go,
+and moves keep to a bounded rate, so evening out takes as long as there are bytes to move. The guarantee says "in the end".
+An independent check read the record again. No version had moved more than twice, and none back to a box that had let it go. On eleven real boxes, with no load, 212 moves followed a drain that was called off,
+the last after 185 s. With disks of three sizes there were 134, the last after 356 s. No fourth copy lasted over 10 s, none went back, and nothing more had moved by 12 minutes.
 
-The rule has not been changed. One that would be as strict about a copy that stays: a fourth file at 150 s must be under 25 s old, on a box that has not let that version go since the load ended, and the version must be back on three boxes within 25 s more.
+**Fix.** The boxes are unchanged, and the rule is replaced (`lab/promises/judge_moves.go`). Short floors, corrupt files and files that should have gone are judged at 150 s, as before.
+A fourth copy is then excused only if it lasts 25 s at most from when it was made, and its move undoes no earlier one. The run goes on until no version has four files, for 15 minutes at most, and holds each move to the same.
+Also, no version may move over three times once the load has ended. The old rule passed that, if it looked between two moves.
 
-**Test.** `TestAfterADrainIsCalledOffNoFourthCopyOutlastsAMove` in `internal/custody/repair` passes. `TestNoVersionHasAFourthCopyLongAfterADrainIsCalledOff` has the check's rule in the same scenario. It is expected to fail, and did in 15 runs of 20.
+**Test.** `TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd` in `lab/promises` plants fourth copies that last, and copies that go back, go round, or move over and over. The earlier plants are unchanged.
+`TestAfterADrainIsCalledOffNoFourthCopyOutlastsAMove` in `internal/custody/repair` now also wants the moves over in ten minutes. It replaces a test with the old rule, which was expected to fail.
 
-**Cost.** None.
+The record of seed 15958 still fails, since its next fault came before those 15 moves were over. Judged as if the check had looked 80 s earlier, it fails on the same 15, and on no move between.
+One short run passed the new rule, but it came to rest in 20 s, so no real run has yet had to wait.
+
+**Cost.** A run of the check may take up to 15 minutes longer.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // countedWithin is how long a box may go by another's word that it has a copy, with some slack.
@@ -68,7 +69,30 @@ func (j *judge) judgeDisks() {
 		}
 	}
 
+	judgeEnd := sync.OnceFunc(func() {
+		for content, uploads := range all {
+			for _, f := range uploads {
+				if content > 0 {
+					j.judgeSettled(content, f, versionOf[content], label[content])
+				}
+			}
+		}
+		for file, is := range spoilt {
+			if is {
+				j.failAt("settled", broken, j.end.T1, "%s still has a corrupt floor file, %s", file[0], file[1])
+			}
+		}
+		for file, is := range leftOver {
+			if !j.holds("settled", !is) {
+				j.failAt("settled", broken, j.end.T1, "%s still has %s, of an upload that failed and was sent again", file[0], file[1])
+			}
+		}
+	})
+
 	for _, c := range j.Copies {
+		if j.end != nil && c.T > j.end.T1 {
+			judgeEnd() // only moves have any longer
+		}
 		upload, _ := uploadOf(c)
 		file := [2]string{c.Box, c.File}
 		if j.failedTries[upload] {
@@ -114,26 +138,12 @@ func (j *judge) judgeDisks() {
 		}
 	}
 	j.notes = append(j.notes, fmt.Sprintf("the slowest repair took %.0f s from the loss, outages included", slowest))
-	if j.end == nil {
-		return
-	}
-
-	for content, uploads := range all {
-		for _, f := range uploads {
-			if content > 0 {
-				j.judgeSettled(content, f, versionOf[content], label[content])
-			}
-		}
-	}
-	for file, is := range spoilt {
-		if is {
-			j.failAt("settled", broken, j.end.T1, "%s still has a corrupt floor file, %s", file[0], file[1])
-		}
-	}
-	for file, is := range leftOver {
-		if !j.holds("settled", !is) {
-			j.failAt("settled", broken, j.end.T1, "%s still has %s, of an upload that failed and was sent again", file[0], file[1])
-		}
+	if j.end != nil {
+		judgeEnd()
+		j.judgeMoves(func(content int) (string, bool) {
+			v := versionOf[content]
+			return label[content], v != nil && v.doomed == never && j.puts[content] != nil
+		})
 	}
 }
 
@@ -149,7 +159,7 @@ func (j *judge) judgeSettled(content int, f *floor, v *version, label string) {
 	case isKept && !j.holds("repaired", j.isFloor(holders)):
 		j.failAt("repaired", broken, at, "%s is only on %v, %.0f s after the load ended", label, holders, waited)
 	case j.puts[content] == nil: // staged files wait a day
-	case isKept && !j.holds("settled", len(f.files) == 3):
+	case isKept && !j.holds("settled", len(f.files) == len(holders)): // a fourth box is for judgeMoves
 		j.failAt("settled", broken, at, "%s has %d floor files, on %v, %.0f s after the load ended", label, len(f.files), holders, waited)
 	case !isKept && !j.holds("settled", len(holders) == 0):
 		j.failAt("settled", broken, at, "content %d of %s was released or never published, and is still on %v", content, j.puts[content].Name, holders)

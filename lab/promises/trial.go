@@ -226,6 +226,17 @@ func (t *trial) finish() {
 	})
 	t.disks.rescan()
 	t.net.fault(Fault{Kind: "end", T0: quiet})
+	until(restWithin*time.Second, t.isAtRest)
+}
+
+// isAtRest is whether no move is under way.
+func (t *trial) isAtRest() bool {
+	for id, holders := range t.disks.holders() {
+		if name := t.library.get(id).name; hasJudgedFloor(name) && !isApp(name) && len(holders) > 3 {
+			return false
+		}
+	}
+	return true
 }
 
 // keepLogs saves each box's, and records any crash that one shows.
