@@ -14,3 +14,6 @@ A box that is cut off itself shows nothing. On real boxes all 24 such versions w
 **Cost.** A trusted box now reads its catalogue while idle, about a thousand records a second at most, and calls holders that it has not heard for a minute. It opens at most one connection in 10 s for that.
 So a small network shows such a version in about two minutes, and one of thousands of boxes may take hours. With over 64 dead boxes only some of the versions are counted.
 The large side of a cut shows the versions that are wholly on the small side, until the heal.
+
+**Attack.** An independent check cut real networks for two or three minutes. With 3 of 7 sites cut off, the small side showed the large side's versions as lost, in both runs (`small-side-shows-versions-as-lost`); that cleared within 10 s of the heal.
+A box that was cut off alone showed none. While idle, with 8 warm peers, a trusted box sent under 1% more than before among 12 boxes and among 40. Among 40 it dialled 54 times in three minutes, against 34. The test fails without the fix.

@@ -22,3 +22,4 @@ none was copied more than three times, and all came to rest on three when the ro
 No thief was tried on real boxes. The thief's test asserts lineages, because a first form of it failed now and then. A form that counts honest copies after a further death was tried, and failed in 25 runs of 112:
 in 16 the second stolen box was first in the version's lot, and in 9 no honest stand-in was made, as when the stolen box is the repair's own choice. That is [holder-sponsors-accomplices](holder-sponsors-accomplices.md), and it shows on the earlier build, where nobody makes way.
 It also showed *false-consent-churns-a-stand-in*, on both builds and only in the simulated network: if that box's consent is false, the honest stand-in is copied and deleted every 13 s.
+The thief's test keeps its assertion of lineages, so it is no weaker. Its count of real copies failed in all 21 plays with no junior made, and in all 21 with every junior counted.

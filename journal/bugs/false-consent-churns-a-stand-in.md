@@ -13,3 +13,6 @@ It is one more condition on the first step of a move. Letting go is unchanged, a
 
 **Cost.** A move to another holder's junior waits for one entry, as any other move does. Under a leader whose build has no lineages it fails after 8 s, and a drain then chooses another box.
 A stand-in that has only the accomplice ahead of it in the lot asks it again about every 30 s, which copies nothing. The thieves can still give [a true consent](holder-sponsors-accomplices.md).
+
+**Attack.** An independent check killed one of ten real boxes, and drained an ordinary fellow holder 33 or 45 s later, as its stand-ins were being chosen. The drains took 28 and 31 s, against 29 s before the fix.
+All 200 versions came to rest on three boxes, after 127 and 130 copies against 122. The test failed in 3 runs of 5 without the fix. It tried no thief, and no older leader.

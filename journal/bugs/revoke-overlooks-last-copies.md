@@ -23,3 +23,6 @@ Of several long revocations at once, only the first stands, and the rest must be
 **Attack.** Of the first fix only. An independent check spoiled both other copies of a version on real boxes, and revoked the third holder at once, ten times: by flipping bits with the file's time kept, or with one file removed or its box paused.
 With that holder dead, the revocation was refused. Otherwise the reading set off a mending, the revocation went ahead, and the version stayed readable; in the five runs that looked, another floor copy was intact by then.
 A healthy box was revoked in 0.1 s, and in 2 s with a fellow holder paused. The unnamed copy was not tried on real boxes. Both tests fail without their halves of the fix.
+An independent check tried the second fix on real boxes whose reads were slowed. `--force` took 0.03 s during a long reading, and releases and one holder's restart did no harm. Its test fails without it.
+But when the holder that had vouched died during the reading, the other's rotten copy was counted unread, and the last one went, in 3 runs of 5 (`revoke-counts-an-unread-copy`).
+And when four holders restarted in turn, it was refused for about 90 last copies that were none, in both runs (`revoke-refuses-after-a-restart`). An interrupted command's revocation still landed, 39 s later. No thief or mixed builds were tried.

@@ -20,3 +20,4 @@ The asker at first measured its backlog against its own disk, so a large box fil
 
 **Attack.** An independent check killed two of seven nearly full real boxes, 110 s apart, after one other's disk had been enlarged. With that at 500 MB, third copies stopped at 92%, and all 27 last copies had a second within 45 s.
 With it at 8,000 MB, third copies took four disks of 50 MB to 96% or more, since an asker measures its backlog against its own disk. No version was left on one box in that run. The test fails without the fix, and passed 30 runs with the race detector.
+With the recipient's disk as the measure, a 10 MB box among real ones of 8,000 MB stopped at 89%, against 98% before. So did one that had joined as large and was restarted small. That test fails without the change.
