@@ -9,3 +9,5 @@
 **Fix.** It takes the lock. What it asserts is unchanged.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change. The limit, the load and the timing are as they were.

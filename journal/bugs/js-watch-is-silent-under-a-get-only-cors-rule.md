@@ -11,3 +11,6 @@
 **Test.** `TestARuleThatLetsAPageReadLetsItWatch` in `internal/httpd/reply` fails without the fix. The case passes.
 
 **Cost.** A box allows a page that much more than S3 does.
+
+**Attack.** An independent check watched in Chromium, at real boxes, under a rule for `GET` that allows no headers, in a public bucket and a private one. Both watches worked.
+A rule for another origin, and one for `PUT`, still kept a `HEAD` from the page. The test fails with either half undone.

@@ -11,3 +11,6 @@
 **Test.** "a page's watches leave it connections for its reads" in `client/js` fails without the fix. In the case, news now comes in under a second, and a `get` takes 10 ms.
 
 **Cost.** Those other watches hear up to a second later, and make a request each second. Several clients or tabs still share the six.
+
+**Attack.** An independent check watched 60 names in Chromium, at real boxes. News came within a second, for names that didn't exist yet, and with the first box paused. The test fails with the fix undone.
+It found a bug that the fix had caused, `js-fourth-watch-stays-at-a-cut-off-box`: a watch that was not held never left a box that was cut off.

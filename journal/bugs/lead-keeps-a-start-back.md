@@ -18,3 +18,6 @@ Every reader of the version joined that one request. When a read's time was up, 
 
 **Cost.** A start that a busy lead has not sent in 0.5 s may be asked of a holder too, out of the budget for hedges, unless the site has been told of a queue. A lead of a build that reports none costs more of those.
 Three real boxes behind 1.5 Mbit/s took a burst as before: every read got the new version, and the link carried 1.2 to 1.4 times its bytes, against 1.3.
+
+**Attack.** An independent check ran bursts at three real boxes behind 0.128 to 4 Mbit/s, with no thief, and got no old version. One burst, which needs 19 s of 0.5 Mbit/s, was run 14 times on each build.
+The link carried 1.72 times its bytes, against 1.69 before. Some reads were refused after 30 s in 5 runs, against 7: `thin-burst-outlasts-its-reads`, which was not traced. The three tests fail with the fix undone.

@@ -43,3 +43,5 @@ Steady readers of one name start a search each second, where they shared one unt
 **Attack.** An independent tester made 72 plain, gzip and range reads at two real boxes behind one-way cuts, lasting and brief. All got the right bytes within 6 s, and old versions were marked.
 Bursts on a slow link [got old versions](burst-on-real-tcp-gets-old.md), before this fix as after it.
 Another independent tester read the second fix, and found nothing, but ran no one-way cut of its own on real boxes. Each of the last two tests fails with its part of that fix taken out.
+A third ran [bursts on thin links](lead-keeps-a-start-back.md) with and without the last search, and saw no difference. It also began a one-way cut amid 120 reads at real boxes behind 0.5 Mbit/s. Ten were refused,
+against 13 before, and each of those names was refused again afterwards, so no older version seems to have been in reach. The test of the last search fails without it, and asks more than it did as a known issue.

@@ -11,3 +11,6 @@
 **Test.** Two scripts of `TestScripts` in `internal/read/version` fail without the fix. The case now gets 503.
 
 **Cost.** A made-up `?version=` between 2^40 and 2^53 gets 503 after a short wait, where it got 404.
+
+**Attack.** An independent check recovered real boxes into epoch 7 across a cut. A voter and an ordinary box of the old epoch were asked for new versions in nine ways, by HTTP and S3, and gave 503 to each.
+Made-up numbers got 404, or 503 in 0.7 s. The test fails with the fix undone.

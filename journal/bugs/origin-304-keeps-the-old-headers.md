@@ -12,3 +12,6 @@ A header that a 304 leaves out stays, as RFC 9111 says.
 **Test.** `TestHeadersThatChangeInA304ReachReaders` in `internal/read/origin` fails without the fix. The case passes.
 
 **Cost.** An origin whose kept headers differ in every answer, as a `max-age` that counts down does, sends its bytes and makes a version at each refresh.
+
+**Attack.** An independent check put eleven kinds of origin behind real boxes. An added header reached readers. A `Content-Type` that changed only in a 304 did not. A nonce in a policy made 12 versions in 24 s, as the cost says.
+It found a bug that the fix had caused, `private-304-is-forgotten`: if a 304 said `private` and the second request failed, the object was still served, marked stale. The test fails with the fix undone.

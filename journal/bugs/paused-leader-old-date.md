@@ -13,3 +13,6 @@ committed the old date and confirmed its lease, and a fresh box takes the log's 
 **Test.** `TestALeaderThatHasStoodStillVouchesForNoOldDate` in `internal/ledger`, which fails without the fix.
 
 **Cost.** After a long pause, a leader's first lease comes up to 2 s later. Voters whose commits take over 13 s give leases with gaps.
+
+**Attack.** An independent check paused real boxes for 60 s: the leader and a second voter of three, and then every box. Afterwards all 2,285 reads by a link that had expired meanwhile were refused, and as many by a good link were served.
+It could not aim the pause between the reading of the clocks and the commit.

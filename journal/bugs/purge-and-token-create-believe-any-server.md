@@ -11,3 +11,6 @@
 **Test.** `TestNoCommandBelievesAServerThatAgreesToAnything` in `internal/cli` fails without the fix. Two other tests' stand-ins for a box now answer so. The case passes.
 
 **Cost.** At a box of an earlier build, `purge` is carried out, and the command says that it may not have been.
+
+**Attack.** An independent check ran 19 commands against ten servers that agree to anything. It found a sibling, `release-believes-any-server`: `rm --version` took any 204, and `sign` any `{}`.
+A server that also says `ok` at `/healthz` was still believed by `token`, `bucket`, `revoke` and `drain`. The test fails with the fix undone. The two changed tests assert all that they did.

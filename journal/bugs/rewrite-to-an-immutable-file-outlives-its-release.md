@@ -11,3 +11,6 @@
 **Test.** `TestNoCacheKeepsAFallbackUnchecked` in `internal/frontend/web` fails without the fix. It replaces a test that asked for the file's own life. The case passes.
 
 **Cost.** A fallback is revalidated at each use, whatever its file's `Cache-Control`.
+
+**Attack.** An independent check moved a rewrite between two immutable files on real boxes, and rolled it back. Conditional reads got the right bytes, with no `Expires` or `CDN-Cache-Control`.
+It found a fault that the fix had caused, `fallback-loses-no-store`: a site's `no-store` became `no-cache`. The test fails with the fix undone. It is as exact as the old one, which asked for the bug.

@@ -11,3 +11,5 @@
 **Test.** `TestNoCacheMayKeepAnAnswerThatIsNotAnObject` in `internal/frontend/s3` and `TestNoCacheMayKeepABoxsHealth` in `internal/frontend/admin` fail without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check looked at a real box's answers to some 2,700 requests, at its three ports. Only net/http's own 400s, and 416s for the console's page, had no `Cache-Control`. Both tests fail with the fix undone.

@@ -11,3 +11,5 @@
 **Test.** `TestAPublicObjectInABrowsersCacheIsOpenToAnyPageUnlessTheBucketHasRules` in `internal/frontend/s3` fails without the fix. The case passes.
 
 **Cost.** Two more headers on such answers.
+
+**Attack.** An independent check had Chromium load pictures from a real box's S3 port, and then fetch them. That worked in a bucket with no rules, and by a link in a private one. It was blocked where the rule names another origin.

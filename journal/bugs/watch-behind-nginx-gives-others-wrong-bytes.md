@@ -13,3 +13,6 @@ while the box still held the request. Varnish fails such a read outright.
 The Go client, the lab's client and `TestAHeldReadsClientHearsThatTheBoxIsAtWork` now send that preference.
 
 **Cost.** The protocol changed. A Go client of an earlier build that sets `Wait`, and any `Head` that does, hears nothing while it is held, and so asks the other boxes too.
+
+**Attack.** An independent check sent a real box's three ports 3,450 requests of five methods, with ranges, conditions, bodies and `Expect`, each with another behind it. No connection that stayed open was out of step.
+Strangers then asked for `102`s by `GET` and `HEAD`, through Varnish and three set-ups of nginx. All 12,546 reads beside them were right. The test fails with the fix undone. The two changed tests assert all that they did.
