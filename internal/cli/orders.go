@@ -253,6 +253,9 @@ func (in *invocation) revokeBox(ctx context.Context, box string, force bool) err
 	for {
 		select {
 		case err := <-done:
+			if err != nil && ctx.Err() != nil {
+				return fmt.Errorf("%w\nThe box that was asked may go on, and revoke %s once the other copies have been read", err, box)
+			}
 			return err
 		case <-time.After(revokeReportEvery):
 			fmt.Fprintf(in.errOut, "%s is not revoked yet: other copies of its versions are read first. If it is stolen, run this again with --force.\n", box)

@@ -79,10 +79,12 @@ func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map
 	return c.short(ctx, versions, &count{enough: anyHolder, timeout: roundTimeout})
 }
 
-// NowhereBut returns those of the versions for which no box vouched, having read its copy again. One box is not asked.
-// It takes as long as that reading does.
-func (c *Census) NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, &count{enough: anyHolder, head: []object.Version{hashThem, hashThem}, except: box, timeout: thoroughTimeout})
+// ReadElsewhere gives, for each of the versions for which one did, a box that has read its copy again and vouched for it.
+// One box is not asked. It takes as long as that reading does.
+func (c *Census) ReadElsewhere(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]roster.Box {
+	n := &count{enough: anyHolder, head: []object.Version{hashThem, hashThem}, except: box, timeout: thoroughTimeout}
+	c.short(ctx, versions, n)
+	return n.completedBy
 }
 
 func anyHolder(holders []roster.Member) bool { return len(holders) > 0 }
@@ -100,6 +102,8 @@ type count struct {
 	mu sync.Mutex
 	// short has the versions that lack enough holders so far, with those that they have.
 	short map[object.Version][]roster.Member
+	// completedBy has each of the others, with the last holder that it needed.
+	completedBy map[object.Version]roster.Box
 }
 
 // unvouched lists those of the versions for which no box has vouched yet.
@@ -124,6 +128,7 @@ func (n *count) note(holder roster.Member, versions []object.Version) bool {
 		n.short[v] = append(holders, holder)
 		if n.enough(n.short[v]) {
 			delete(n.short, v)
+			n.completedBy[v] = holder.Box
 		}
 	}
 	return len(n.short) == 0
@@ -132,6 +137,7 @@ func (n *count) note(holder roster.Member, versions []object.Version) bool {
 // short asks the boxes that the ledger names. A copy that is only announced has nothing but its own box's word.
 func (c *Census) short(ctx context.Context, versions []object.Version, n *count) map[object.Version]bool {
 	n.short = map[object.Version][]roster.Member{}
+	n.completedBy = map[object.Version]roster.Box{}
 	for _, v := range versions {
 		n.short[v] = nil
 	}

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -352,32 +353,56 @@ func (rp *Repairer) findCopies(ctx context.Context, records []object.Record, exc
 
 // A Census has holders read their copies again.
 type Census interface {
-	// NowhereBut returns those of the versions for which no box vouched, however long that takes. One box is not asked.
-	NowhereBut(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]bool
+	// ReadElsewhere gives a box that vouched for each version, if any did, however long that takes. One box is not asked.
+	ReadElsewhere(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]roster.Box
 }
 
 // LastCopies counts the versions that would be lost with a box, whether the ledger names its copies or it has only announced them.
-// Another box's copy counts only once it has been read again, so this may take as long as reading all that the box holds.
-func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (last int, err error) {
-	held, err := rp.atStakeWith(ctx, box)
+// Another box's copy counts only if it has been read again, and that box still has it afterwards. So this may take as long as reading
+// all that the box holds. Holders die and restart meanwhile, so what is left in doubt is read again for as long as that gets less.
+func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error) {
+	in := inquiry{box: box, began: rp.cfg.Ledger.Position(), readBy: map[object.Version]roster.Box{}}
+	for before := math.MaxInt; ; {
+		maps.Copy(in.readBy, rp.cfg.Census.ReadElsewhere(ctx, box, in.unread))
+		lost, err := rp.takeStockOf(ctx, &in)
+		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
+			return lost + len(in.unread), err
+		}
+		before = len(in.unread)
+	}
+}
+
+// An inquiry is what LastCopies has found so far.
+type inquiry struct {
+	box roster.Box
+	// began is the ledger's position then. Holders hashed any later version as they received it.
+	began  object.Version
+	readBy map[object.Version]roster.Box
+	// unread are the versions that other boxes say that they have, though none of those has read its copy.
+	unread []object.Version
+}
+
+// takeStockOf asks who has the box's versions now. It counts those that no other box has, and lists the unread.
+func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (lost int, err error) {
+	held, err := rp.atStakeWith(ctx, in.box)
 	if err != nil {
 		return 0, err
 	}
-	var versions []object.Version
-	for _, rec := range held {
-		versions = append(versions, rec.Version)
-	}
-	unread := rp.cfg.Census.NowhereBut(ctx, box, versions)
-	for page := range slices.Chunk(held, maxListed) { // after the reading, in which a holder may have died
+	in.unread = nil
+	for page := range slices.Chunk(held, maxListed) {
 		found := rp.findCopies(ctx, page, "")
 		for _, rec := range page {
-			lost, left := found[rec.Version].endWith(box)
-			if lost || left > 0 && unread[rec.Version] {
-				last++
+			where := found[rec.Version]
+			isLost, left := where.endWith(in.box)
+			switch {
+			case isLost:
+				lost++
+			case left > 0 && rec.Version <= in.began && !slices.Contains(where.have, in.readBy[rec.Version]):
+				in.unread = append(in.unread, rec.Version)
 			}
 		}
 	}
-	return last, ctx.Err()
+	return lost, ctx.Err()
 }
 
 // atStakeWith lists the versions that a box is named for, and those that it has announced, unless they have a floor without it.

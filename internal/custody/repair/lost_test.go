@@ -244,6 +244,38 @@ func TestSlowDisksNeitherHideALastCopyNorMakeOneUp(t *testing.T) {
 	}
 }
 
+func TestACopyThatWasReadCountsOnlyWhileItsHolderAnswers(t *testing.T) {
+	for name, isOtherRotten := range map[string]bool{"the other copy has rotted": true, "the other copy is intact": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+				records := n.Publish(3, 2000)
+				time.Sleep(deadline)
+				// One holder vouches at once for the third version alone, and dies. The other has time only for the first two.
+				for _, rec := range records[:2] {
+					n.Box("s2-0").Disk.Rot(custodytest.Path(rec), 5)
+				}
+				other := n.Box("s1-0")
+				if isOtherRotten {
+					other.Disk.Rot(custodytest.Path(records[2]), 5)
+				}
+				var faults sync.WaitGroup
+				defer faults.Wait()
+				readSlowly(&faults, other.Disk, records)
+				faults.Go(func() {
+					time.Sleep(time.Second)
+					n.Crash("s2-0")
+				})
+
+				last, err := other.Repairer.LastCopies(t.Context(), "s0-0")
+				spoilt := other.Floor.Verify(records[2]) // the reading may have set off its mending
+				if err != nil || last == 0 && spoilt != nil || last != 0 && !isOtherRotten {
+					t.Errorf("it has %d last copies (%v), and the only other copy gives %v", last, err, spoilt)
+				}
+			})
+		})
+	}
+}
+
 func TestALiarCannotPutItsRevocationOffByAnnouncingEveryVersion(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		records := publishOn(t, n, 4, 2000, "s0-0", "s1-0", "s2-0")

@@ -79,6 +79,24 @@ func TestARevocationWaitsForARepairThatIsUnderWay(t *testing.T) {
 	})
 }
 
+// A holder that restarts during the reading vouches for nothing.
+func TestARevocationLooksAgainHoweverLongItsFirstReadingTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ledger, token := withLastCopies(t, 0)
+		found := []int{98, 0}
+		r.cfg.LastCopies = func(context.Context, roster.Box) (int, error) {
+			time.Sleep(time.Minute)
+			last := found[0]
+			found = found[1:]
+			return last, nil
+		}
+		r.want(204, "DELETE /v1/boxes/s1-0", token, "")
+		if !ledger.revoked {
+			t.Error("it was not revoked")
+		}
+	})
+}
+
 func TestARevocationEndsWithItsTokenThoughCopiesAreStillBeingRead(t *testing.T) {
 	r, ledger, token := withLastCopies(t, 0)
 	r.tokenOf(access.Grant{Role: access.Admin}) // the last admin's token can't be revoked

@@ -71,7 +71,7 @@ func (fe *Frontend) retain(r *http.Request) (any, error) {
 func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
 	force := r.URL.Query().Get("force") == "true"
-	if _, enrolled := fe.cfg.Ledger.Roster().Lookup(box); !enrolled && !slices.Contains(fe.cfg.Ledger.Unrevoked(), box) {
+	if !fe.isLetIn(box) {
 		return nil, fe.revokeUnknown(r.Context(), box, force)
 	}
 	if box == fe.cfg.Self.Box {
@@ -80,12 +80,22 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	if force {
 		return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
 	}
-	deadline := time.Now().Add(lastCopyWait)
-	return nil, fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error {
-		err := fe.checkLastCopies(r.Context(), box, deadline)
+	var deadline time.Time
+	err := fe.cfg.Ledger.RevokeIf(r.Context(), box, func() error {
+		err := fe.checkLastCopies(r.Context(), box, &deadline)
 		_, refusal := fe.admit(access.Grant.MayAdminister, r) // again, since that may have taken minutes
 		return cmp.Or(refusal, err)
 	})
+	if err != nil && !fe.isLetIn(box) {
+		return nil, nil // another order has revoked it meanwhile
+	}
+	return nil, err
+}
+
+// isLetIn reports whether a box is on the roster, or has left it without being revoked.
+func (fe *Frontend) isLetIn(box roster.Box) bool {
+	_, enrolled := fe.cfg.Ledger.Roster().Lookup(box)
+	return enrolled || slices.Contains(fe.cfg.Ledger.Unrevoked(), box)
 }
 
 // revokeUnknown shuts out a box whose join the ledger may have lost, and which would enrol itself again. It still refuses,
@@ -119,12 +129,16 @@ func (fe *Frontend) allowDisk(r *http.Request) (any, error) {
 
 // checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
 // It first gives repair a while, which is all that it takes when boxes are revoked in a row.
-func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadline time.Time) error {
-	if time.Now().After(deadline) {
+// That while ends at deadline, which the first check sets once it has looked, since a look may take minutes.
+func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadline *time.Time) error {
+	if !deadline.IsZero() && time.Now().After(*deadline) {
 		return object.Refuse(object.NotNow, "%s was not revoked, because other boxes kept being revoked first; try again", box)
 	}
 	last, err := fe.cfg.LastCopies(ctx, box)
-	for err == nil && last > 0 && time.Now().Before(deadline) && sleep.For(ctx, lastCopyPoll) {
+	if deadline.IsZero() {
+		*deadline = time.Now().Add(lastCopyWait)
+	}
+	for err == nil && last > 0 && time.Now().Before(*deadline) && sleep.For(ctx, lastCopyPoll) {
 		last, err = fe.cfg.LastCopies(ctx, box)
 	}
 	if err != nil || last == 0 {
