@@ -107,3 +107,14 @@ func TestHeadersThatChangeInA304ReachReaders(t *testing.T) {
 		t.Errorf("the bytes were fetched %d times, for two sets of headers", got)
 	}
 }
+
+// To ask for the bytes again would lose that word, if the origin then failed.
+func TestA304ThatEndsAnObjectsSharingIsActedOnAtOnce(t *testing.T) {
+	p := attempt{conditions: http.Header{"If-None-Match": {`"1"`}}}
+	for control, asksAgain := range map[string]bool{"private": false, "no-store": false, "no-cache": true} {
+		answer := &response{Response: &http.Response{StatusCode: http.StatusNotModified, Header: http.Header{"Cache-Control": {control}}}}
+		if p.changesHeaders(answer) != asksAgain {
+			t.Errorf("after a 304 with %s, asking again is %v", control, !asksAgain)
+		}
+	}
+}

@@ -178,6 +178,9 @@ func (p attempt) changesHeaders(answer *response) bool {
 	if answer.StatusCode != http.StatusNotModified || len(p.conditions) == 0 {
 		return false
 	}
+	if whyNotShared(answer.StatusCode, answer.Header) != "" {
+		return false // that takes effect with no bytes
+	}
 	_, sent, _ := reply.Meta(answer.Header) // it gives none if they can't be kept
 	for name, value := range sent {
 		if p.old.Meta[name] != value {
