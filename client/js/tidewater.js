@@ -115,19 +115,19 @@ export class Tidewater {
       }
       // A box that is out of touch will hear of nothing new, so the others are asked in turn.
       const boxes = this.#inOrder();
-      const isNewer = await this.#awaitNewer(boxes[stale ? turn % boxes.length : 0], name, path, signal);
+      const box = boxes[stale ? turn % boxes.length : 0];
+      const mayHold = this.#held < MAX_HELD || globalThis.location === undefined || box.startsWith("https:");
+      const isNewer = (mayHold || stale) && (await this.#awaitNewer(box, name, path, signal, mayHold));
       if (!isNewer || news === undefined) await sleep(beganMs + (isNewer ? FIRST_PAUSE_MS : LEAST_LOOK_MS) - performance.now());
     }
   }
 
-  /** Has a box hold a request until it has a newer version or deletion than any seen, and says whether it does. */
-  async #awaitNewer(box, name, path, signal) {
+  /** Has a box hold a request until it has a newer version or deletion than any seen, and says whether it does. Without mayHold, it only asks. */
+  async #awaitNewer(box, name, path, signal, mayHold) {
     signal?.throwIfAborted();
-    const hasFewConnections = globalThis.location !== undefined && !box.startsWith("https:");
-    if (hasFewConnections && this.#held >= MAX_HELD) return false; // this watch looks again soon instead
-    this.#held++;
+    if (mayHold) this.#held++;
     const wanted = this.#newest(name) + 1;
-    const headers = { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` };
+    const headers = mayHold ? { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` } : {};
     try {
       const { response } = await fetchWhole(box + path, { method: "HEAD", cache: "no-store", headers }, WAIT_S * 1000 + this.#patienceMs, signal);
       const isNewer = nameOf({ response, redirected: response.redirected }, box, name) === name && Number(response.headers.get("Tidewater-Version")) >= wanted;
@@ -136,7 +136,7 @@ export class Tidewater {
     } catch {
       return false; // the next read finds a box that works
     } finally {
-      this.#held--;
+      if (mayHold) this.#held--;
     }
   }
 

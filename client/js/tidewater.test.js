@@ -247,3 +247,29 @@ test("a page's watches leave it connections for its reads", async (t) => {
   await Promise.allSettled(watches);
   assert.ok(heldAtOnce > 0 && heldAtOnce < 6, `${heldAtOnce} watches were held`);
 });
+
+test("each of a page's watches leaves a box that is out of touch", async (t) => {
+  const cutOff = await box(t, (response) => {
+    if (!response.req.headers.prefer) response.writeHead(200, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }).end("v5");
+  });
+  const inTouch = await box(t, (response) => {
+    const isHeld = response.req.headers.prefer && !response.req.url.startsWith("/b/last");
+    if (!isHeld) serve(response.req.url.startsWith("/b/last") ? 6 : 5)(response);
+  });
+  globalThis.location = new URL(cutOff.url);
+  t.after(() => delete globalThis.location);
+  const caller = new AbortController();
+  t.after(() => caller.abort());
+  const { signal } = caller;
+  const patience = setTimeout(() => caller.abort(), 20_000);
+  t.after(() => clearTimeout(patience));
+  const tidewater = new Tidewater([cutOff.url, inTouch.url], patient);
+  for (const name of ["b/1", "b/2", "b/3"]) {
+    const watch = tidewater.watch(name, { signal });
+    await watch.next();
+    watch.next().catch(() => {}); // which is held from here on
+  }
+  const last = tidewater.watch("b/last", { signal });
+  assert.equal((await last.next()).value.version, 5);
+  assert.equal((await last.next()).value.version, 6);
+});
