@@ -97,8 +97,8 @@ func (c *Client) write(name string, success int, answer any, build func(box *url
 		}
 		if err == nil {
 			version = versionOf(resp)
-			// Only the release of an older version makes no new one.
-			if version == 0 && !req.URL.Query().Has("version") {
+			// Only the release of an older version makes no new one, and a box then gives its position.
+			if version == 0 && (!req.URL.Query().Has("version") || resp.Header.Get(headerPosition) == "") {
 				err = fmt.Errorf("%s does not answer like a Tidewater box", box)
 			}
 		}

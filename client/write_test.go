@@ -56,9 +56,12 @@ func TestAWriteFollowsOnlyARedirectThatRepeatsIt(t *testing.T) {
 
 func TestAnotherServersSuccessIsNotAWrites(t *testing.T) {
 	portal := serving(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") })
-	for i, err := range writeAll(t, clientOf(t, portal)) {
-		if !errors.Is(err, ErrUnsure) {
-			t.Errorf("write %d: %v", i, err)
+	stub := serving(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	for _, server := range []string{portal, stub} {
+		for i, err := range writeAll(t, clientOf(t, server)) {
+			if !errors.Is(err, ErrUnsure) {
+				t.Errorf("write %d: %v", i, err)
+			}
 		}
 	}
 }

@@ -85,6 +85,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}
 	if r.Method == http.MethodDelete {
+		w.Header().Set(headerPosition, reply.Decimal(fe.cfg.Catalog.Position())) // a release may have no other mark of a box
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
