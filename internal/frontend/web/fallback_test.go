@@ -348,6 +348,16 @@ func TestNoCacheKeepsAFallbackUnchecked(t *testing.T) {
 	r.get("/assets/main.js", atSite).want(200, "Cache-Control: no-cache", "Tidewater-Stale: ").wantBody("home")
 }
 
+func TestAFallbackIsNeverKeptMoreWidelyThanItsOwnerAllows(t *testing.T) {
+	for headers, want := range map[string]string{
+		"/*\nCache-Control: no-store":                      "no-store",
+		"/index.html\nCache-Control: private, max-age=600": "private, no-cache",
+		"/account\nCache-Control: Private, No-Store":       "private, no-store",
+	} {
+		newRuledSite(t, headers, everyRoute).get("/account", atSite).want(200, "Cache-Control: "+want).wantBody("home")
+	}
+}
+
 func TestAFallbacksTagNeverLeadsBackToTheDeletedPage(t *testing.T) {
 	r := newSite(t)
 	r.publish("/app/offer.html", "withdrawn")

@@ -149,7 +149,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	}
 	a.fellBack = err == nil && a.redirect == nil && l.answer.Record.Name != l.query.Name
 	if a.fellBack && !isPrivate {
-		a.headers = fallbackHeaders(a.headers)
+		a.headers = fallbackHeaders(a, &l.answer.Record)
 	}
 	addOwn := add // for the box's own headers, which the site's replace
 	if len(a.headers) > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -186,6 +187,25 @@ func (fe *Frontend) openFallback(ctx context.Context, a *ask, q api.Query, jar *
 
 // fallbackHeaders has caches check a fallback at each use. A life that was meant for the file at the path would hide that
 // file when it came, and the fallback's own would outlast the rule that leads to it.
-func fallbackHeaders(ofPath []rules.Header) []rules.Header {
-	return append(without(ofPath, speaksOfLifetime), rules.Header{Name: "Cache-Control", Value: "no-cache"})
+// What the path's owner or the file's forbids them stays forbidden.
+func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
+	said := standIn.Meta[object.MetaCacheControl]
+	all := slices.Clip(a.headers)
+	if a.site.rules != nil {
+		all = append(all, a.site.rules.Headers("/"+standIn.Name.Key())...)
+	}
+	for _, h := range all {
+		if h.Name == "Cache-Control" {
+			said += "," + h.Value
+		}
+	}
+	said = strings.ToLower(said)
+	control := "no-cache"
+	if strings.Contains(said, "no-store") {
+		control = "no-store"
+	}
+	if strings.Contains(said, "private") {
+		control = "private, " + control
+	}
+	return append(without(a.headers, speaksOfLifetime), rules.Header{Name: "Cache-Control", Value: control})
 }
