@@ -113,6 +113,18 @@ func TestTheSmallSideOfACutShowsNoVersionAsLost(t *testing.T) {
 	})
 }
 
+// Most of the sites that it can ask do answer, so only the want of a leader tells it that the rest may be well.
+func TestNorDoesASideOfSeveralSitesThatHasNoLeader(t *testing.T) {
+	scenario(t, 7, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		others := n.Names(rec.Holders...)
+		n.Isolate(append([]roster.Box{others[3]}, rec.Holders...)...)
+		n.Log.SetLeader(false)
+		time.Sleep(10 * deadline)
+		expectLost(t, n, others[0])
+	})
+}
+
 func TestAVersionIsNotShownAsLostWhileAnyHolderHasIt(t *testing.T) {
 	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
 		n.Publish(5, 2000)

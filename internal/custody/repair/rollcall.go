@@ -109,7 +109,7 @@ func (roll *rollCall) staySilent(ctx context.Context, names []roster.Box) bool {
 	if !sleep.For(ctx, custody.ShortestGrace) || roll.anyAnswers(ctx, names) {
 		return false
 	}
-	roll.isCutOff = roll.rp.cutOff(ctx, reports)
+	roll.isCutOff = !roll.rp.cfg.Ledger.HasLeader() || roll.rp.cutOff(ctx, reports) // the side with the leader may have them
 	return !roll.isCutOff
 }
 
