@@ -19,3 +19,4 @@ A write of one of a release's names waits for its commit if the client of either
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. No client that waited was refused, in 22 deploys and rollbacks: by the command,
 over HTTP/1.0, 1.1 and 2, through nginx, and with another box paused for 3 s.
+[A later check](left-write-undoes-a-bulk-delete-or-the-other-port.md), with delays between sites and paused boxes, did see a whole deploy or rollback whose client had left undo a later write on real boxes of the build before the second part, and never after it.

@@ -14,3 +14,8 @@ An ordinary box calls an order off by announcing itself again, under that order'
 **Test.** `TestAnOrderThatIsStillUnderWayUndoesNoLaterOneAtItsBox` and `TestAnOrdinaryBoxsDrainStaysOffOnceItIsCalledOff` in `internal/ledger` fail without the fix. On real boxes none of 20 rounds shows it.
 
 **Cost.** A box commits different orders about one thing one at a time. One that is stuck holds the next up for as much as 20 s, and that may then get 503.
+
+**Attack.** An independent check saw both tests fail without the fix. With the leader on the build before, real boxes showed the bug in none of 14 rounds. An ordinary box's drain stayed off in 8 cuts under such voters,
+and no drain that was left at a paused box came back on, in 20 tries. Behind 30 open changes of a bucket, a token's revocation took 0.1 s, and `private: true` 3.7 s.
+It found that those changes go on after their key is revoked, and that the fix let them undo a later order at another box (revoked-keys-queued-orders-undo-a-later-one).
+And a `DeleteBucket` whose client had left undid a later `CreateBucket`, 11 times of 20, as before the fix (left-delete-bucket-undoes-create-bucket).

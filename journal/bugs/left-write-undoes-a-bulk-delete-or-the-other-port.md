@@ -28,3 +28,7 @@ A write whose client has left, and which lay unread for more commits than that, 
 **Attack.** An independent check saw the case pass, and an unanswered write undo a deploy 4 times of 4 before the fix and never after. For 35 s one real box took 25 deploys, 9 rollbacks, 142 `DeleteObjects`,
 1,520 awaited writes at both ports and 649 unanswered ones, all of the same names, beside `aws s3 sync --delete` and ffmpeg. Nothing that was awaited was refused, and no write took over 2 s.
 It found that a deploy whose client has left, and whose last byte is late, still undoes a later write or deploy that has been confirmed (left-deploy-undoes-a-later-write).
+
+**Attack.** An independent check of the second part saw its tests fail without it. At one real box, while boxes were paused, 24 clients left 1,515 writes, `DeleteObjects`, deploys and rollbacks, some behind a download,
+and then waited for one of their own. None of the 758 that were confirmed was undone, with the other two boxes on the build before. That build alone undid 32 of 810.
+The two tests that were known issues are stricter than they were, and the earlier random scenarios keep their seeds and their judge.

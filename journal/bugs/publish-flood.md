@@ -48,3 +48,6 @@ Leaving the rest unaccepted would put the riders behind the import, since the ke
 **Attack.** An independent tester of the parking had all 11,294 uploads saved at 3,400 wide, at 140 MB, and eleven forms of upload came back from
 parking whole, plain and under TLS. Seven tokens with 6,600 uploads cost no rider a read, and a revocation ended them all, at 223 MB. But [deletions
 passed no gate](deletions-pass-no-gate.md), and one key's unread listings locked everyone out of the S3 port, both as before the fix.
+
+**Attack.** An independent check of the Go client's part saw both its tests fail without it, and found two new faults on real boxes (go-client-fails-over-512-at-a-time). With the first box unreachable, only 512 writes
+moved on to the next in each 30 s, so 964 of 2,500 ran out of their 100 s, where all had been saved in 34 s. And 2,000 `Client`s of one write each left 2,008 files open, where they had left 10.

@@ -13,3 +13,7 @@ This orders proposals as the leader receives them. One that it had already begun
 **Test.** `TestAProposalIsRefusedOnlyIfOneOnANewerConnectionHasOvertakenIt` in `internal/transport/mesh` fails without the fix. On real boxes none of 28 rounds shows it.
 
 **Cost.** A write that is overtaken as its connection is replaced takes up to 200 ms and a round trip longer. No message changes, and only the leader needs this build.
+
+**Attack.** An independent check saw the test fail without the fix, and none of 20 rounds show the bug on real boxes of which only the leader had it. A box took writes within 0.4 s of being ready after eight quick restarts,
+with an old disk, with a blank one, and while strangers dialled the leader. Wrong clocks were judged only by reading: the dates are the leader's own, and monotonic.
+It found that a cut in the middle of a handshake makes the dead process's connection the newest, which undid a publish in 22 of 48 rounds (dead-process-finishes-its-handshake-late).
