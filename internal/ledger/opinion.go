@@ -90,6 +90,7 @@ func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	bucket.Rules = nil       // they are long, and Release stands for them
 	bucket.FallbackSince = 0 // not every box has it
 	bucket.IndexSince = 0
+	bucket.HostsSince = nil
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
 }
 
@@ -116,6 +117,7 @@ func (l *Ledger) termsOf(bucket object.Bucket) object.Hash {
 	bucket.Release = 0
 	bucket.FallbackSince = 0 // not every box has it
 	bucket.IndexSince = 0
+	bucket.HostsSince = nil
 	facts = append(facts, bucket)
 	return object.Sum(wire.Encode(append(facts, l.tokensOf(bucket)...)))
 }

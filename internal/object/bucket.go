@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -29,6 +30,8 @@ type Bucket struct {
 	FallbackSince Version `cbor:"22,keyasint,omitempty" json:"-"`
 	// IndexSince is the same for Index.
 	IndexSince Version `cbor:"23,keyasint,omitempty" json:"-"`
+	// HostsSince has the position at which each of Hosts was given to the bucket, or zero if an earlier build applied that. It must not be modified.
+	HostsSince []Version `cbor:"24,keyasint,omitempty" json:"-"`
 	// NoCookie keeps the bucket's answers from setting the session cookie.
 	NoCookie bool `cbor:"9,keyasint,omitempty" json:"no_cookie,omitempty"`
 	// ExpiryName is the name of the S3 lifecycle rule that set ExpireAfterMs, if one did.
@@ -65,6 +68,15 @@ func (b Bucket) Rerouted() Version {
 		return max(b.FallbackSince, b.Rules.Since)
 	}
 	return max(b.FallbackSince, b.Release)
+}
+
+// HostSince is the position at which the bucket was given a host name, or zero if that is not known.
+func (b Bucket) HostSince(host string) Version {
+	i := slices.Index(b.Hosts, host)
+	if i < 0 || len(b.HostsSince) != len(b.Hosts) {
+		return 0
+	}
+	return b.HostsSince[i]
 }
 
 // IndexKey is the document that stands for a folder.
@@ -117,6 +129,14 @@ func (b Bucket) With(c BucketChange) Bucket {
 // WithAt is With, for a change that the ledger has given a position.
 func (b Bucket) WithAt(c BucketChange, position Version) Bucket {
 	changed := b.With(c)
+	changed.HostsSince = nil
+	for _, host := range changed.Hosts {
+		since := position
+		if slices.Contains(b.Hosts, host) {
+			since = b.HostSince(host)
+		}
+		changed.HostsSince = append(changed.HostsSince, since)
+	}
 	if len(b.Hosts) == 0 || len(changed.Hosts) == 0 {
 		changed.FallbackSince = 0
 		changed.IndexSince = 0

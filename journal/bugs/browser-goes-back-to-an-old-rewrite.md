@@ -3,7 +3,7 @@
 **Found by** an independent check of sites, in a random run of deploys and cuts.
 
 **Showed.** A release pointed a `200` rule at another object that had been put by hand, or took the rule away. A client with cookies or an `ETag` had the new answer, and then the old one at a box that was cut off.
-In tests a new fallback, a new index document and a dropped redirect did the same.
+In tests a new fallback, a new index document, a dropped redirect and a host name that moved to another bucket did the same.
 
 **Cause.** Cookies and tags kept the version of the name that answered, and nothing of what had chosen that name. [Only the clients that go by numbers](moved-rewrite-strands-the-clients.md) were told.
 
@@ -14,7 +14,8 @@ It is kept apart from the version, so it rules out no old version at a box that 
 **Test.** `TestABrowserIsNotLedBackToWhereAPathUsedToLead` and its neighbours in `internal/frontend/web/routed_test.go`, which fail without the fix. `TestACutOffBoxStillServesThePathsThatNoChangeBoreOn` holds the other side. The case passes on real boxes.
 
 **Cost.** Such a tag has a new part, `-r` and the position. An earlier build still goes by its number, but sends the bytes again, fails an `If-Match`, and may lead the client back. A rerouted path's copy is sent once more.
-A cookie has a pair for each rerouted path that its release doesn't cover. A bucket's settings and its rows of earlier rules each have a new field, which earlier builds ignore.
-A stand-in, a 404 or a file that is older than the rules is looked up in as many as 33 sets of rules. Changes from before those, or that an earlier build applied, count for every path; a change of index that it applied counts for none.
+A cookie has a pair for each rerouted path that its release doesn't cover. A bucket's settings have two new fields, and its rows of earlier rules one, which earlier builds ignore.
+A stand-in, a 404 or a file that is older than the rules is looked up in as many as 33 sets of rules. Changes from before those, or that an earlier build applied, count for every path; a change of index or host name that it applied counts for none.
 If a forced recovery gives up a change that a client has seen, that path is refused to it until the next release.
-A host name that moves to another bucket is not covered: see [its own file](moved-host-name-strands-the-clients.md).
+A file that is older than its host name has another tag there than at its bucket's path, and so a site's 404s have a tag and set the cookie.
+`TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket` now expects the host name's position too.

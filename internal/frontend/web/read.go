@@ -168,6 +168,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 
 	if err == nil && a.redirect != nil {
 		l.jar.Shown.NoteRelease(l.query.Name, l.settings.Release)
+		a.noteRouting(&l.jar.Shown, routing{host: a.site.hostSince})
 		l.setCookies(add)
 		fe.sendRedirect(w, add, a, l.answer.Stale)
 		return nil

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// An answer at a site shows the client more than a version: it shows where the path leads, which its rule, the fallback and the index document decide.
+// An answer at a site shows the client more than a version: it shows where the path leads, which its host name, its rule, the fallback and the index document decide.
 // So cookies and tags also keep the position since which the path has led there, and a box that has yet to reach that must refuse.
 // It is the position of the last change that bore on that path, so that a box that is cut off goes on serving all the others.
 
@@ -20,13 +20,20 @@ const (
 	indexEnding    = "\xfc"
 )
 
-// A routing has the positions at which what bears on one answer last changed. Whatever doesn't bear on it is zero.
-type routing struct{ rule, fallback, index object.Version }
+// hostKey is in no bucket, since a cookie stays with its host name when that moves to another.
+const hostKey object.Name = "\xfb/\xfb"
 
-func (r routing) since() object.Version { return max(r.rule, r.fallback, r.index) }
+// key is the name under which a cookie keeps something of the site's bucket.
+func (s site) key(ending string) object.Name { return object.Name(s.name(ending)) }
+
+// A routing has the positions at which what bears on one answer last changed. Whatever doesn't bear on it is zero.
+type routing struct{ host, rule, fallback, index object.Version }
+
+func (r routing) since() object.Version { return max(r.host, r.rule, r.fallback, r.index) }
 
 // routingOf is for an answer with a record, or with nil for a 404.
 func (a *ask) routingOf(rec *object.Record) (r routing) {
+	r.host = a.site.hostSince
 	isPage := rec != nil && rec.Name == a.page
 	if !isPage || rec.Version < a.site.rerouted { // a later page's own version says more
 		r.rule = a.site.routes.since(a.path, isPage)
@@ -45,10 +52,11 @@ func (a *ask) noteRouting(shown *session.Versions, r routing) {
 	if r.since() == 0 {
 		return
 	}
-	release := shown.Position(object.Name(a.site.name("")))
+	shown.Note(hostKey, r.host)
+	release := shown.Position(a.site.key(""))
 	note := func(key string, since object.Version) {
 		if since > release {
-			shown.Note(object.Name(a.site.name(key)), since)
+			shown.Note(a.site.key(key), since)
 		}
 	}
 	note(a.path+ruleEnding, r.rule)
@@ -63,7 +71,7 @@ func (fe *Frontend) boundByRouting(a *ask, l *lookup, position object.Version) {
 		return
 	}
 	bound := func(seen object.Version) {
-		if seen > position || fe.isRoutingLost(a.site.bucket, seen) {
+		if seen > position || fe.isRoutingLost(&a.site, seen) {
 			l.query.MinPosition = max(l.query.MinPosition, seen)
 		}
 	}
@@ -71,33 +79,33 @@ func (fe *Frontend) boundByRouting(a *ask, l *lookup, position object.Version) {
 	if l.cookies == "" {
 		return
 	}
-	noted := func(key string) object.Version {
-		q := api.Query{Name: object.Name(a.site.name(key))}
+	noted := func(key object.Name) object.Version {
+		q := api.Query{Name: key}
 		l.jar.Bound(&q)
 		return max(q.MinPosition, q.MinVersion)
 	}
-	bound(noted(a.path + ruleEnding))
+	bound(noted(hostKey))
+	bound(noted(a.site.key(a.path + ruleEnding)))
 	if a.redirect != nil {
 		return
 	}
 	page, known := fe.cfg.Catalog.Newest(a.page)
 	isPage := known && !page.Deleted
 	if !isPage && !a.isRewritten {
-		bound(noted(fallbackEnding))
+		bound(noted(a.site.key(fallbackEnding)))
 	}
 	if a.isFolder || !isPage && a.isRewrittenToFolder {
-		bound(noted(indexEnding))
+		bound(noted(a.site.key(indexEnding)))
 	}
 }
 
-// isRoutingLost reports whether a forced recovery gave a position up, and the site has had no release, fallback or index since.
-func (fe *Frontend) isRoutingLost(bucket string, seen object.Version) bool {
+// isRoutingLost reports whether a forced recovery gave a position up, and the site has had no release, host name, fallback or index since.
+func (fe *Frontend) isRoutingLost(s *site, seen object.Version) bool {
 	history := fe.cfg.Network.History
 	if seen == 0 || history == nil || !history.GivenUp(seen) {
 		return false
 	}
-	settings := fe.cfg.Catalog.Bucket(bucket)
-	return max(settings.Release, settings.FallbackSince, settings.IndexSince) < seen
+	return max(fe.cfg.Catalog.Bucket(s.bucket).Release, s.hostSince, s.fallbackSince, s.indexSince) < seen
 }
 
 // routeHistories keeps the routeHistory of each site that has had a release.

@@ -154,20 +154,24 @@ func (b recoveredBox) Open(ctx context.Context, q api.Query) (api.Answer, error)
 	return b.Box.Open(ctx, q)
 }
 
-// This is expected to fail: see journal/bugs/moved-host-name-strands-the-clients.md.
-func TestKnownIssueABrowserIsNotLedBackToTheBucketThatAHostNameHasLeft(t *testing.T) {
+func TestABrowserIsNotLedBackToTheBucketThatAHostNameHasLeft(t *testing.T) {
 	r := newSite(t)
 	r.publish("/green/x", "green")
 	r.publish("/app/x", "blue")
 	behind := newRig(t, r.box.CutOff())
+	r.configure(object.BucketChange{Hosts: &[]string{"also.example", "app.example"}})
+	memories := r.get("/x", atSite).want(200).memories()
+	behind.get("/x", atSite, memories[0]).want(200)
+	behind.get("/x", atSite, memories[1]).want(304)
+
 	r.configure(object.BucketChange{Hosts: &[]string{}})
 	err := r.box.Configure(t.Context(), "green", object.BucketChange{Hosts: &[]string{"app.example"}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, memory := range r.get("/x", atSite).want(200).memories() {
-		if got := behind.get("/x", atSite, memory); got.body == "blue" {
-			t.Skipf("known bug: moved-host-name-strands-the-clients: %s led back", memory)
+	for path, status := range map[string]int{"/x": 200, "/index.html": 404} {
+		for _, memory := range r.get(path, atSite).want(status).memories() {
+			behind.get(path, atSite, memory).want(503)
 		}
 	}
 }

@@ -23,13 +23,14 @@ type site struct {
 	// rerouted is a position since which no rewrite or fallback has changed.
 	rerouted object.Version
 	// routes is nil if the site has had no release.
-	routes                    *routeHistory
-	fallbackSince, indexSince object.Version
+	routes                               *routeHistory
+	hostSince, fallbackSince, indexSince object.Version
 }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
 func (fe *Frontend) siteAt(header string) site {
-	bucket := api.BucketAtHost(fe.cfg.Catalog, header)
+	host := api.HostIn(header)
+	bucket, _ := fe.cfg.Catalog.BucketAt(host)
 	if bucket == "" {
 		return site{}
 	}
@@ -44,6 +45,7 @@ func (fe *Frontend) siteAt(header string) site {
 		hasNotFoundPage: settings.Rules != nil && settings.Rules.HasNotFoundPage,
 		rerouted:        settings.Rerouted(),
 		routes:          fe.routes.of(fe.cfg.Catalog, bucket, &settings),
+		hostSince:       settings.HostSince(host),
 		fallbackSince:   settings.FallbackSince,
 		indexSince:      settings.IndexSince,
 	}

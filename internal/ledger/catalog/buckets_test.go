@@ -16,7 +16,7 @@ func TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket(t *testing.T) {
 	configure("app", object.BucketChange{Fallback: new("index.html")})
 	configure("rival", object.BucketChange{Hosts: &[]string{"app.example"}, Private: new(true)})
 	for _, c := range []*Catalog{c, copyOf(t, c)} {
-		if got, want := c.Bucket("app"), (object.Bucket{Hosts: []string{"app.example"}, Fallback: "index.html", FallbackSince: 2, Private: true}); !reflect.DeepEqual(got, want) {
+		if got, want := c.Bucket("app"), (object.Bucket{Hosts: []string{"app.example"}, Fallback: "index.html", FallbackSince: 2, HostsSince: []object.Version{1}, Private: true}); !reflect.DeepEqual(got, want) {
 			t.Errorf("app is %+v, want %+v", got, want)
 		}
 		if owner, _ := c.BucketAt("app.example"); owner != "app" || len(c.Buckets()) != 1 {
