@@ -2,11 +2,13 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -72,5 +74,25 @@ func TestAnOrderWaitsForNoneThatSaysTheSameOrIsAboutSomethingElse(t *testing.T) 
 		defer cancel()
 		n.must(l.Set(ctx, "barrier", nil))
 		n.must(l.Set(ctx, "colour", []byte("red")))
+	})
+}
+
+func TestAnOrderWhoseProvisoFailsWhileItWaitsIsNotProposed(t *testing.T) {
+	simulate(t, threeVoters, func(n *network) {
+		box := without(n.all, n.status().Leader)[0]
+		l := n.at(box)
+		defer n.leaveInAStall(box, func(ctx context.Context) error { return l.Set(ctx, "colour", []byte("red")) })()
+		errRevoked := errors.New("revoked")
+		revokedAt := time.Now().Add(time.Second)
+		ctx := proviso.With(n.Context(), func() error {
+			if time.Now().After(revokedAt) {
+				return errRevoked
+			}
+			return nil
+		})
+		err := l.Set(ctx, "colour", []byte("blue"))
+		if colour, _ := l.Setting("colour"); !errors.Is(err, errRevoked) || string(colour) == "blue" {
+			n.Errorf("it got %v, and the colour is %q", err, colour)
+		}
 	})
 }

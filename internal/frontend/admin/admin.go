@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
@@ -177,14 +178,18 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/reference/api.md lists what it has", r.Method, r.URL.Path))
 }
 
-// order runs an order that could undo another. It is begun only if its client is still there.
+// order runs an order that could undo another. It is begun, and later proposed, only if its client is still there and its token still good.
 func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		check := func() error {
+			_, refusal := fe.admit(access.Grant.MayAdminister, r)
+			return cmp.Or(refusal, api.CheckAwaited(r.Context()))
+		}
 		ifAwaited := func(detached *http.Request) (any, error) {
-			if err := api.CheckAwaited(r.Context()); err != nil {
+			if err := check(); err != nil {
 				return nil, err
 			}
-			return work(detached)
+			return work(detached.WithContext(proviso.With(detached.Context(), check)))
 		}
 		fe.finalOrder(ifAwaited).ServeHTTP(w, r)
 	})

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
@@ -159,4 +160,37 @@ func TestNoCacheMayKeepABoxsHealth(t *testing.T) {
 	if got := answer.Header().Get("Cache-Control"); got != "no-store" {
 		t.Errorf("got %d with Cache-Control %q", answer.Code, got)
 	}
+}
+
+// A queued ledger has something happen while an order waits for its turn.
+type queued struct {
+	*stub
+	meanwhile func()
+}
+
+func (q queued) Set(ctx context.Context, _ string, _ []byte) error {
+	q.meanwhile()
+	return proviso.Check(ctx)
+}
+
+func TestAnOrderThatWaitsEndsWithItsClientOrItsToken(t *testing.T) {
+	r := newRig(t)
+	admin := r.tokenOf(access.Grant{Role: access.Admin})
+	client, leave := context.WithCancel(t.Context())
+	defer leave()
+	r.cfg.Ledger = queued{stub: r.ledger, meanwhile: leave}
+	req := httptest.NewRequestWithContext(client, http.MethodPut, "/v1/retention/maps", strings.NewReader("{}"))
+	req.Header.Set("Authorization", "Bearer "+admin)
+	answer := httptest.NewRecorder()
+	r.ServeHTTP(answer, req)
+	if answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("an order whose client left got %d", answer.Code)
+	}
+
+	r.cfg.Ledger = queued{stub: r.ledger, meanwhile: func() {
+		if err := r.cfg.Keyring.Revoke(t.Context(), access.IDOf(admin)); err != nil {
+			t.Error(err)
+		}
+	}}
+	r.want(401, "PUT /v1/retention/maps", admin, "{}")
 }

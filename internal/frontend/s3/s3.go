@@ -83,8 +83,6 @@ type call struct {
 	unlistable error
 	// dates are those that the request's conditions have been tested against.
 	dates map[object.Version]dates
-	// hasSet says that the call has begun to change settings.
-	hasSet bool
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {

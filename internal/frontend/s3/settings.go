@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -26,22 +27,20 @@ const (
 	maxExpiryDays = 100_000
 )
 
-// permitSetting comes before each change of a setting. The first needs the client to be there still, and the rest only finish the work.
+// permitSetting comes before each change of a setting, and again when that has had its turn in the ledger.
+// So a request of several changes stops where its client leaves, since the rest could undo that client's next.
 func (c *call) permitSetting() error {
-	if !c.hasSet {
-		if err := api.CheckAwaited(c.r.Context()); err != nil {
-			return err
-		}
+	if err := c.permit(); err != nil {
+		return err
 	}
-	c.hasSet = true
-	return c.permit()
+	return api.CheckAwaited(c.r.Context())
 }
 
 func (c *call) configure(change object.BucketChange) error {
 	if err := c.permitSetting(); err != nil {
 		return err
 	}
-	return c.Buckets.Configure(c.ctx, c.bucket, change)
+	return c.Buckets.Configure(proviso.With(c.ctx, c.permitSetting), c.bucket, change)
 }
 
 // noContent ends a request that has succeeded with 204.

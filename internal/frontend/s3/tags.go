@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -151,7 +152,7 @@ func (c *call) retag(tags string) error {
 	}
 	// The ledger drops the setting with its version, unless that went first.
 	if _, still := c.Catalog.At(rec.Name, rec.Version); !still {
-		return c.set(rec.TagsKey(), "")
+		return c.Settings.Set(c.ctx, rec.TagsKey(), nil) // which can undo nothing, so needs no permit
 	}
 	return nil
 }
@@ -160,7 +161,7 @@ func (c *call) set(key, value string) error {
 	if err := c.permitSetting(); err != nil {
 		return err
 	}
-	return c.Settings.Set(c.ctx, key, []byte(value))
+	return c.Settings.Set(proviso.With(c.ctx, c.permitSetting), key, []byte(value))
 }
 
 func (c *call) getBucketTags() error {
