@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -30,9 +31,10 @@ type boxes struct {
 	given []*url.URL
 
 	mu            sync.Mutex
-	mates, others []*url.URL // discovered: in the nearest site, and beyond it
-	preferred     *url.URL   // the last to answer, or nil
-	discovered    time.Time  // when that was last tried
+	mates, others []*url.URL             // discovered: in the nearest site, and beyond it
+	preferred     *url.URL               // the last to answer, or nil
+	discovered    time.Time              // when that was last tried
+	unreachable   map[*url.URL]time.Time // when a write last failed to connect
 }
 
 // forReads is the order in which a read tries the boxes.
@@ -53,6 +55,25 @@ func (b *boxes) forToken() []*url.URL {
 	defer b.mu.Unlock()
 	start := max(0, slices.Index(b.given, b.preferred))
 	return slices.Concat(b.given[start:], b.given[:start])
+}
+
+// forWrites puts last the boxes that have lately taken no connection, since it may take half a minute to find that out again.
+func (b *boxes) forWrites() []*url.URL {
+	order := b.forToken()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.unreachable, func(_ *url.URL, at time.Time) bool { return time.Since(at) >= rediscoverAfter })
+	slices.SortStableFunc(order, func(x, y *url.URL) int { return b.unreachable[x].Compare(b.unreachable[y]) })
+	return order
+}
+
+func (b *boxes) noteUnreachable(box *url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.unreachable == nil {
+		b.unreachable = map[*url.URL]time.Time{}
+	}
+	b.unreachable[box] = time.Now()
 }
 
 func (b *boxes) prefer(box *url.URL) {

@@ -42,7 +42,7 @@ type Config struct {
 	// Token is needed to publish, delete and list. It is sent only to Boxes, and never with a read.
 	Token string
 	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512
-	// to a box at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
+	// at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
 	HTTP *http.Client
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.
@@ -58,7 +58,9 @@ type Client struct {
 	cfg Config
 	// writer is what writes are sent by.
 	writer *http.Client
-	boxes  boxes
+	// writing has a place for each write that may be under way. It is nil if Config.HTTP was given.
+	writing chan struct{}
+	boxes   boxes
 
 	mu   sync.Mutex
 	seen map[string]uint64
@@ -72,14 +74,16 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs the URL of at least one box")
 	}
 	writer := cfg.HTTP
+	var writing chan struct{}
 	if cfg.HTTP == nil {
 		cfg.HTTP = http.DefaultClient
 		writer = forWrites(*cfg.HTTP)
+		writing = make(chan struct{}, mostWritesAtOnce)
 	}
 	if cfg.Patience <= 0 {
 		cfg.Patience = time.Second
 	}
-	c := &Client{cfg: cfg, writer: writer, seen: map[string]uint64{}}
+	c := &Client{cfg: cfg, writer: writer, writing: writing, seen: map[string]uint64{}}
 	for _, box := range cfg.Boxes {
 		u, err := parseBox(box)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 )
 
 const (
@@ -17,7 +18,12 @@ const (
 	askFirstBytes = 1 << 20
 	// mostWritesAtOnce is more than a box reads at once for a token, and a fraction of what it lets wait.
 	mostWritesAtOnce = 512
+	// mostIdleConnections to a box carry the writes that end together over to those that wait. It is few, since a write on one can't move on if the box has died.
+	mostIdleConnections = 32
 )
+
+// writeTransports has, for each default transport, the copy that writes go by. Clients share it, since they have no Close.
+var writeTransports sync.Map
 
 // PutOptions may be left empty.
 type PutOptions struct {
@@ -34,7 +40,7 @@ type PutOptions struct {
 // the version is on three boxes in two sites. An error that does not wrap ErrUnsure published nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size int64, opts PutOptions) (Info, error) {
 	var info Info
-	_, err := c.write(name, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(ctx, name, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
 		req, err := newRequest(ctx, http.MethodPut, box, name, nil, nil)
 		if err != nil {
 			return nil, err
@@ -65,7 +71,7 @@ func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size in
 
 // Delete makes a name read as not found, and returns the deletion's version. Earlier versions stay.
 func (c *Client) Delete(ctx context.Context, name string) (uint64, error) {
-	return c.write(name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
+	return c.write(ctx, name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, nil, nil)
 	})
 }
@@ -75,7 +81,7 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 	if version == 0 {
 		return errors.New("a release needs a version")
 	}
-	_, err := c.write(name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(ctx, name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, versionQuery(version), nil)
 	})
 	return err
@@ -83,8 +89,18 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 
 // write tries the next box only if it could not connect. A write that a box may have
 // begun is never repeated, because both might happen, and in either order.
-func (c *Client) write(name string, success int, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
-	for _, box := range c.boxes.forToken() {
+func (c *Client) write(ctx context.Context, name string, success int, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
+	// Writes wait here however many there are, since one that a box refuses is never repeated.
+	// They choose a box only afterwards, and so learn from those before them.
+	if c.writing != nil {
+		select {
+		case c.writing <- struct{}{}:
+			defer func() { <-c.writing }()
+		case <-ctx.Done():
+			return 0, fmt.Errorf("the write was not sent: %w", ctx.Err())
+		}
+	}
+	for _, box := range c.boxes.forWrites() {
 		var req *http.Request
 		req, err = build(box)
 		if err != nil {
@@ -93,6 +109,7 @@ func (c *Client) write(name string, success int, answer any, build func(box *url
 		var resp *http.Response
 		resp, err = c.authorised(c.writer, req, success, answer)
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+			c.boxes.noteUnreachable(box)
 			continue
 		}
 		if err == nil {
@@ -111,21 +128,21 @@ func (c *Client) write(name string, success int, answer any, build func(box *url
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
-// forWrites makes writes wait their turn however many there are, since one that a box refuses is never repeated.
-// Each has a connection of its own: a box can keep those waiting, but must refuse the streams of HTTP/2 that it has no room for.
+// forWrites gives each write a connection of its own: a box can keep those waiting, but must refuse the streams of HTTP/2 that it has no room for.
 func forWrites(via http.Client) *http.Client {
 	usual, isPlain := cmp.Or(via.Transport, http.DefaultTransport).(*http.Transport)
 	if !isPlain {
 		return &via
 	}
 	transport := usual.Clone()
-	transport.MaxConnsPerHost = mostWritesAtOnce
+	transport.MaxIdleConnsPerHost = mostIdleConnections
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
 	if transport.TLSClientConfig != nil {
 		transport.TLSClientConfig.NextProtos = nil // which offered HTTP/2
 	}
-	via.Transport = transport
+	shared, _ := writeTransports.LoadOrStore(usual, transport)
+	via.Transport = shared.(*http.Transport)
 	return &via
 }
 

@@ -86,25 +86,89 @@ func (l *aLine) dial(context.Context, string, string) (net.Conn, error) {
 	return near, nil
 }
 
+// dialling gives a Client whose writes connect by a function.
+func dialling(t *testing.T, dial func(context.Context, string, string) (net.Conn, error), boxes ...string) *Client {
+	c := clientOf(t, boxes...)
+	c.writer = forWrites(http.Client{Transport: &http.Transport{DialContext: dial}})
+	return c
+}
+
+// writeAtOnce counts the writes that fail, and those of them that may have happened.
+func writeAtOnce(ctx context.Context, c *Client, width int) (failed, unsure int32) {
+	var failures, doubts atomic.Int32
+	var writing sync.WaitGroup
+	for range width {
+		writing.Go(func() {
+			_, err := c.Delete(ctx, "menus/north")
+			if err != nil {
+				failures.Add(1)
+			}
+			if errors.Is(err, ErrUnsure) {
+				doubts.Add(1)
+			}
+		})
+	}
+	writing.Wait()
+	return failures.Load(), doubts.Load()
+}
+
 func TestAnImportWiderThanABoxsLineFinishes(t *testing.T) {
 	const width = 3 * mostWritesAtOnce
 	synctest.Test(t, func(t *testing.T) {
-		c := clientOf(t, "http://box")
-		c.writer.Transport.(*http.Transport).DialContext = new(aLine).dial
-		var refused atomic.Int32
-		var writing sync.WaitGroup
-		for range width {
-			writing.Go(func() {
-				if _, err := c.Delete(t.Context(), "menus/north"); err != nil {
-					refused.Add(1)
-				}
-			})
-		}
-		writing.Wait()
-		if refused.Load() > 0 {
-			t.Errorf("%d of %d writes failed", refused.Load(), width)
+		c := dialling(t, new(aLine).dial, "http://box")
+		if failed, _ := writeAtOnce(t.Context(), c, width); failed > 0 {
+			t.Errorf("%d of %d writes failed", failed, width)
 		}
 	})
+}
+
+func TestWritesThatWaitPassOverABoxThatTookNoConnection(t *testing.T) {
+	const (
+		width       = 3 * mostWritesAtOnce
+		dialTimeout = 30 * time.Second
+	)
+	synctest.Test(t, func(t *testing.T) {
+		var line aLine
+		var tries atomic.Int32
+		c := dialling(t, func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != "dead:80" {
+				return line.dial(ctx, network, address)
+			}
+			tries.Add(1)
+			time.Sleep(dialTimeout)
+			return nil, &net.OpError{Op: "dial", Err: errors.New("no answer")}
+		}, "http://dead", "http://box")
+		if failed, _ := writeAtOnce(t.Context(), c, width); failed > 0 || tries.Load() > mostWritesAtOnce {
+			t.Errorf("%d of %d writes failed, and %d tried the dead box", failed, width, tries.Load())
+		}
+		time.Sleep(rediscoverAfter)
+		tries.Store(0)
+		writeAtOnce(t.Context(), c, 1)
+		if tries.Load() == 0 {
+			t.Error("the first box is never tried again")
+		}
+	})
+}
+
+func TestAWriteThatNeverHadItsTurnIsNotInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := dialling(t, new(aLine).dial, "http://box")
+		var earlier sync.WaitGroup
+		defer earlier.Wait()
+		earlier.Go(func() { writeAtOnce(t.Context(), c, mostWritesAtOnce) })
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if failed, unsure := writeAtOnce(ctx, c, 1); failed != 1 || unsure != 0 {
+			t.Errorf("%d failed, and %d may have happened", failed, unsure)
+		}
+	})
+}
+
+func TestClientsShareTheirConnectionsForWrites(t *testing.T) {
+	if clientOf(t, "http://box").writer.Transport != clientOf(t, "http://box").writer.Transport {
+		t.Error("each Client has connections of its own, which nothing closes")
+	}
 }
 
 func TestAWriteHasAConnectionOfItsOwnWhereHTTP2IsOffered(t *testing.T) {

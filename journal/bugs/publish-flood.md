@@ -20,7 +20,7 @@ So an HTTP/1.1 upload that must wait is now *parked* (`httpd/server/park.go`). I
 socket and its place in line, at 11 KiB, and is put back as if it had just been sent. It also waits on past 2 minutes while its line moves.
 
 Our own Go client never repeats a write, so beyond the line its imports did not finish: over 2,200 of 8,000 small writes failed. Under TLS it chose HTTP/2, and 68 of 100 large ones
-failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, at most 512 to a box at a time, and the rest wait in the client.
+failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, at most 512 at a time, and the rest wait in the client.
 
 **Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
 `TestAnImportOfThousandsWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
@@ -34,7 +34,7 @@ the Go client with 8,000 small writes at once, plain and under TLS, and 100 larg
 
 **Cost.** An upload may wait for as long as those before it take, and so may take effect long after its client has given up. One
 that waits is parsed and authenticated twice. The S3 port may have 3,500 connections, where it had 2,000.
-A Go `Client` has connections of its own for writes, and under TLS each costs a handshake.
+A Go program has separate connections for writes, and under TLS each costs a handshake.
 
 **Open.** No line holds any width, since each connection is a file and some memory. Beyond about 3,600 at once for a token (1,200
 through S3, fewer under TLS, 32 large ones over HTTP/2) an upload gets 503 with `Retry-After`. Nothing is lost, and an import that
