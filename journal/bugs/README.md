@@ -12,8 +12,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
-| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany`, `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst | in part | `TestKnownIssueNorDoesOneThatSharesItsConnectionWithMany` |
+| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
+| [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good | in part | `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
@@ -21,7 +21,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
-| [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever | no | `TestKnownIssueAnAccomplicesFalseConsentHasNoCopyMadeOverAndOver` |
+| [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
@@ -30,29 +30,25 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` |
-| [left-deploy-undoes-a-later-write](left-deploy-undoes-a-later-write.md) | a deploy whose client had left landed on top of a later write that was confirmed | in part | `TestKnownIssueAReleaseWhoseClientLeavesDuringItsCommitUndoesALaterWrite` |
-| [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` | in part | `TestKnownIssueAWriteBehindADownloadUndoesALaterRelease` |
+| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy`, `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` |
+| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex`, `TestKnownIssueABrowserIsNotLedBackToTheBucketThatAHostNameHasLeft` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
-| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueTwoLedgersWhoseMarksCollideAreToldApart` |
+| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
 | [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one | in part | `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterOnesConnectionWasOpenedFirst` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
-| [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once | in part | `TestKnownIssueARuleThatARestoreMayHaveBroughtBackDeletesNoFileForAWhile` |
+| [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once | in part | `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
-| [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted | in part | `TestACopyIsALastOneIfBothOthersHaveRottedAndThereIsNoTimeToReadThem` |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
-| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueNorOneBelowWhichTheClientHasReadWithNoService` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
@@ -168,6 +164,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | --- | --- |
 | [304-respells-the-tag](304-respells-the-tag.md) | a 304 for a site's fallback named a tag that the client did not hold |
 | [a-skip-hid-a-cut-off-site](a-skip-hid-a-cut-off-site.md) | a fault test was skipped on lossy links, where it could be set up and sometimes failed |
+| [all-holders-dead-shows-nowhere](all-holders-dead-shows-nowhere.md) | a version whose three holders were all dead was in no gauge |
 | [announced-trailers-take-memory](announced-trailers-take-memory.md) | one line of a header took a box to 1.5 GB |
 | [away-then-blind](away-then-blind.md) | a box that had been away while its disk was changed, and then could not get the ledger, was replaced late |
 | [behind-box-gives-an-old-redirect](behind-box-gives-an-old-redirect.md) | a box that knew that a site had changed gave the old release's redirect |
@@ -175,8 +172,11 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [board-cost-flake](board-cost-flake.md) | a test of announcements' cost failed now and then |
 | [broken-link-beside-a-death](broken-link-beside-a-death.md) | with no leader, a broken link and a dead holder still had a version copied and deleted for ever |
 | [broken-module-goes-backwards](broken-module-goes-backwards.md) | a client whose call had failed on a new module was then given the old one |
+| [browser-goes-back-to-an-old-rewrite](browser-goes-back-to-an-old-rewrite.md) | a cut-off box led a browser back to where a path used to lead |
 | [browser-keeps-the-stale-mark](browser-keeps-the-stale-mark.md) | in a browser, a version that was once stale stayed so after the cut had healed |
 | [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault |
+| [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst |
+| [cache-keeps-an-ended-cors-grant](cache-keeps-an-ended-cors-grant.md) | a page went on reading an object after the bucket's CORS rules had shut it out |
 | [choked-uplink-flake](choked-uplink-flake.md) | a test of a choked uplink had a data race of its own |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
@@ -208,14 +208,19 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [expiry-waits-for-a-big-bucket](expiry-waits-for-a-big-bucket.md) | while one bucket had a backlog to release, no other's names expired |
 | [fallback-at-a-box-that-is-behind](fallback-at-a-box-that-is-behind.md) | a box that had been told of a new page gave the fallback for it |
 | [fallback-hides-a-lost-page](fallback-hides-a-lost-page.md) | after a forced recovery, a client that had seen a given-up page got the site's fallback |
+| [fallback-loses-no-store](fallback-loses-no-store.md) | caches could store a fallback that its owner had forbidden them |
 | [fallback-refuses-min-version](fallback-refuses-min-version.md) | a deleted page at a site with a fallback got 503 for good |
+| [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever |
 | [far-box-sends-a-part](far-box-sends-a-part.md) | long after a version's holders had stopped, a box said 200 and sent only the start |
 | [first-pipelined-write-replaces-a-confirmed-one](first-pipelined-write-replaces-a-confirmed-one.md) | the first write on a closed connection replaced a later, confirmed one |
 | [fleet-cannot-join](fleet-cannot-join.md) | boxes that joined at once by one token queued until most timed out |
 | [floor-stays-in-one-site](floor-stays-in-one-site.md) | after a restart, three copies in one site were taken for a floor |
+| [forecast-ignores-kept-versions](forecast-ignores-kept-versions.md) | under `retain --days 30`, status gave 208 days to disks that took nine more publishes |
 | [forgotten-loan-revives-a-record](forgotten-loan-revives-a-record.md) | a box that had said a name was gone could go back to its old record |
 | [fourth-copy-outlasts-a-drain](fourth-copy-outlasts-a-drain.md) | the outside check took moves that were under way for fourth copies that stayed |
 | [fourth-copy-outlasts-an-upgrade](fourth-copy-outlasts-an-upgrade.md) | a stand-in that was named on an old build never learnt that its copy was disputed |
+| [fsck-calls-a-repaired-floor-short](fsck-calls-a-repaired-floor-short.md) | `fsck` said "below floor" of versions that had three copies |
+| [fsck-test-races-the-scrub](fsck-test-races-the-scrub.md) | a test of `fsck` failed when the box mended the rot first |
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
 | [get-replaces-a-link](get-replaces-a-link.md) | `get` replaced a symbolic link, and left its file old |
@@ -234,9 +239,12 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
 | [js-client-cors](js-client-cors.md) | in a browser, the JavaScript client failed against a healthy box in three ways |
 | [js-forgets-an-origins-redirect](js-forgets-an-origins-redirect.md) | the JavaScript client got an old object back after its origin had redirected the name |
+| [js-fourth-watch-stays-at-a-cut-off-box](js-fourth-watch-stays-at-a-cut-off-box.md) | a page's fourth watch never left a box that was cut off |
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [js-second-redirected-read-needs-cors](js-second-redirected-read-needs-cors.md) | from another origin, the JavaScript client's second read of a redirected path failed |
+| [js-watch-is-silent-under-a-get-only-cors-rule](js-watch-is-silent-under-a-get-only-cors-rule.md) | in a browser, a watch never yielded if its bucket's CORS rule allowed only `GET` |
+| [js-watches-fill-the-browsers-connections](js-watches-fill-the-browsers-connections.md) | a page with many watches heard of versions late, and its reads waited |
 | [kill-at-a-snapshot-forgets-the-break](kill-at-a-snapshot-forgets-the-break.md) | a box with no tenure that died as it took a snapshot deleted what restored voters had lost |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [large-batch-evicts-tls-riders](large-batch-evicts-tls-riders.md) | under TLS a starved box began more newcomers than it had room for, and evicted honest riders |
@@ -246,7 +254,11 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
 | [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
 | [late-s3-setting-undoes-a-later-one](late-s3-setting-undoes-a-later-one.md) | a bucket's setting that its S3 client had given up on undid a later one |
+| [lead-keeps-a-start-back](lead-keeps-a-start-back.md) | beside a stolen lead, a version with three holders in reach was refused for 20 s |
 | [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
+| [left-deploy-undoes-a-later-write](left-deploy-undoes-a-later-write.md) | a deploy whose client had left landed on top of a later write that was confirmed |
+| [left-order-undoes-a-later-one](left-order-undoes-a-later-one.md) | an order that was under way when its client left made a private bucket public again |
+| [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` |
 | [lent-head-hides-the-old-copy](lent-head-hides-the-old-copy.md) | after a HEAD or a small range by a loan, a cut-off box refused the version that it had whole |
 | [lineages-split-the-holders](lineages-split-the-holders.md) | an upgraded box and an old one could name different holders after the same entries |
 | [link-cookie-misses-an-accented-folder](link-cookie-misses-an-accented-folder.md) | the segments of a signed stream got 401 in a folder whose name is not ASCII |
@@ -259,15 +271,18 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version was refused some listings for good |
 | [lost-staged-version-cannot-be-released](lost-staged-version-cannot-be-released.md) | `fsck` named a lost deployed file by a number that `rm --version` denied |
 | [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
+| [lowered-limit-is-not-reached](lowered-limit-is-not-reached.md) | a box stayed over a `--disk-mb` that had been lowered |
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
 | [minority-leaves-last-copies-single](minority-leaves-last-copies-single.md) | when most sites were gone for good, disks that were half full never took a second copy |
 | [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object |
 | [new-disk-forgets-a-lent-deletion](new-disk-forgets-a-lent-deletion.md) | on an empty or old disk, a box served what it had been lent the deletion of |
+| [new-epochs-version-is-denied](new-epochs-version-is-denied.md) | after a forced recovery, a box said that an acknowledged version did not exist |
 | [new-leader-expires-early](new-leader-expires-early.md) | a name that was published just after an election expired up to a second early |
 | [observer-locks-the-admin-port](observer-locks-the-admin-port.md) | an observer's unread answers shut admins out of the admin port |
 | [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
+| [origin-304-keeps-the-old-headers](origin-304-keeps-the-old-headers.md) | headers that an origin changed never reached readers |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-ignores-prefer-wait](origin-ignores-prefer-wait.md) | in a bucket with an origin, a read that asked to wait was refused at once in a cut |
 | [origin-redirect-drops-the-link](origin-redirect-drops-the-link.md) | an origin's redirect within a private bucket lost the reader's signature |
@@ -280,7 +295,9 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [parked-writes-deadlock-and-are-dropped](parked-writes-deadlock-and-are-dropped.md) | later writes held the memory that the earlier ones needed |
 | [paused-box-misses-a-purge](paused-box-misses-a-purge.md) | a box that had been paused or restarted served purged bytes as current |
 | [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
+| [private-304-is-forgotten](private-304-is-forgotten.md) | an object that its origin had made private was still served, if the origin then failed |
 | [publisher-collapse](publisher-collapse.md) | among 4,000 boxes, a publisher that fell behind never caught up |
+| [purge-and-token-create-believe-any-server](purge-and-token-create-believe-any-server.md) | three commands succeeded against a server that was no box |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
 | [put-misses-a-quiet-change](put-misses-a-quiet-change.md) | `put` missed a change that altered neither its file's size nor its time |
 | [put-trusts-a-files-size](put-trusts-a-files-size.md) | `put` saved bytes that its file never had |
@@ -288,13 +305,17 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
 | [read-only-disks-stop-publishing](read-only-disks-stop-publishing.md) | publishes were refused though three sound boxes had room |
 | [recover-look-changes-the-format](recover-look-changes-the-format.md) | `tidewater recover` without `--force` relabelled an older release's disk |
+| [recovered-sole-voter-waits-for-an-upgrade](recovered-sole-voter-waits-for-an-upgrade.md) | the only trusted box had no leader after its upgrade |
 | [recovery-fills-the-disks-of-a-stream](recovery-fills-the-disks-of-a-stream.md) | after a recovery a stream's expired segments were set aside, and publishes were refused |
+| [recovery-forgets-a-join-tokens-uses](recovery-forgets-a-join-tokens-uses.md) | a join token that was used up admitted another box after a forced recovery |
 | [recovery-gives-a-number-twice](recovery-gives-a-number-twice.md) | a recovery on a deposed leader gave acknowledged numbers to other bytes |
 | [recovery-keeps-running-a-given-up-service](recovery-keeps-running-a-given-up-service.md) | a box went on running a version of a service that its ledger no longer had |
 | [recovery-leaves-a-floor-shut](recovery-leaves-a-floor-shut.md) | a box whose drain a recovery gave up took no copies, and looked healthy |
 | [recovery-strands-a-newcomer](recovery-strands-a-newcomer.md) | a box whose join a recovery gave up stayed out of the roster |
 | [refill-starves-its-own-mending](refill-starves-its-own-mending.md) | a box that was refilling did not mend its own corrupt copies |
 | [refill-times-out-and-starts-again](refill-times-out-and-starts-again.md) | copies on a thin link ran out of time, and their bytes were thrown away |
+| [refused-write-lands-after-a-later-one](refused-write-lands-after-a-later-one.md) | a write that had got 503 undid later, confirmed ones at the same box |
+| [release-believes-any-server](release-believes-any-server.md) | `rm --version` succeeded on any server's 204 |
 | [released-files-outlive-a-remount](released-files-outlive-a-remount.md) | a file that was released while its volume was away stayed on it |
 | [remount-condemns-intact-copies](remount-condemns-intact-copies.md) | a box whose volume was away for a moment took every copy on it for corrupt, for good |
 | [remount-drops-files-in-doubt](remount-drops-files-in-doubt.md) | while its volume was away, a box deleted or forgot the files that it kept in doubt |
@@ -305,20 +326,26 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
 | [restore-from-before-the-upgrade-deletes-files](restore-from-before-the-upgrade-deletes-files.md) | upgraded holders deleted what voters that were put back to `903b918` had lost |
 | [restore-in-mid-upgrade-deletes-files](restore-in-mid-upgrade-deletes-files.md) | holders with no tenure deleted what restored voters with none had lost |
+| [restored-voters-never-get-a-leader](restored-voters-never-get-a-leader.md) | restored voters caught up from ordinary boxes, and then never had a leader |
 | [resume-poisons-the-client](resume-poisons-the-client.md) | a resume at a cut-off box left the Go client asking for a version that doesn't exist |
 | [retention-outruns-its-lifting](retention-outruns-its-lifting.md) | versions were released after `retain --off` had been acknowledged |
 | [revoke-after-a-recovery-leaves-join-token](revoke-after-a-recovery-leaves-join-token.md) | revoking a box whose join was given up did not end its join token |
 | [revoke-counts-a-rotten-copy](revoke-counts-a-rotten-copy.md) | `revoke` took a last intact copy, and the loss was never shown |
+| [revoke-counts-an-unread-copy](revoke-counts-an-unread-copy.md) | `revoke` took a last intact copy, when the holder that had vouched died during the reading |
+| [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted |
+| [revoke-refuses-after-a-restart](revoke-refuses-after-a-restart.md) | a long revocation was refused for last copies that were none |
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
 | [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
 | [rewrite-hides-a-deletion](rewrite-hides-a-deletion.md) | a deleted file and its stand-in had one number, and the clients joined halves of the two |
+| [rewrite-to-an-immutable-file-outlives-its-release](rewrite-to-an-immutable-file-outlives-its-release.md) | a browser kept an old release's script at a path that a rule led elsewhere |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |
 | [rollback-after-upgrade-does-nothing](rollback-after-upgrade-does-nothing.md) | `rollback` succeeded and changed nothing, if an earlier build's last deploy was a repeat |
 | [rollback-leaves-a-header](rollback-leaves-a-header.md) | a header that a rollback took away stayed in browsers, on pages that were of no release |
 | [runaway-test-flake](runaway-test-flake.md) | a test of a service's memory limit failed on a starved machine |
+| [s3-404s-and-listings-are-cached](s3-404s-and-listings-are-cached.md) | a cache kept the S3 port's 404s and listings |
 | [s3-cached-picture-is-kept-from-scripts](s3-cached-picture-is-kept-from-scripts.md) | a page could not fetch a picture from the S3 port once it had shown it |
 | [s3-copy-cut-for-what-made-way](s3-copy-cut-for-what-made-way.md) | `aws s3 sync` copied only the start of a source that had made way and grown |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
@@ -327,6 +354,8 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [s3-date-hides-behind-a-kept-version](s3-date-hides-behind-a-kept-version.md) | a released version's date passed for the newest's, if another was kept between them |
 | [s3-download-refused-after-a-finished-read](s3-download-refused-after-a-finished-read.md) | with no fault, a read that had ended well held back the next version's download |
 | [s3-finished-download-hides-a-head](s3-finished-download-hides-a-head.md) | `aws s3 cp` exited 0 with a file of two versions, after another worker's download |
+| [s3-last-part-of-another-size](s3-last-part-of-another-size.md) | a download over S3 ended where the version before had, and nothing failed |
+| [s3-listing-spins-for-ever](s3-listing-spins-for-ever.md) | a listing after a key and a zero byte never answered, and took a core |
 | [s3-lists-another-key](s3-lists-another-key.md) | an S3 listing showed one key as another |
 | [s3-player-refused-after-a-sync](s3-player-refused-after-a-sync.md) | with no fault, a player was refused a new version for a minute |
 | [s3-recursive-move-truncated](s3-recursive-move-truncated.md) | `aws s3 mv --recursive` published the start of an object, and deleted the source |
@@ -343,6 +372,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
 | [service-cache-control-empty](service-cache-control-empty.md) | a service's empty Cache-Control lines left its answer with no directive |
 | [service-cache-control-lines](service-cache-control-lines.md) | a service's second Cache-Control line was dropped |
+| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read |
 | [service-folder-is-asked-of-the-origin](service-folder-is-asked-of-the-origin.md) | an origin's page hid a service's folder |
 | [service-head-passes-a-bad-length](service-head-passes-a-bad-length.md) | a service's malformed length was passed on in answer to a HEAD |
 | [service-head-says-empty](service-head-says-empty.md) | a HEAD of a service said that the answer was empty |
@@ -369,6 +399,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [slow-upload-on-an-early-connection-is-refused](slow-upload-on-an-early-connection-is-refused.md) | a slow upload got 503 for a write that was sent before it |
 | [slow-uploads-hold-up-short-ones](slow-uploads-hold-up-short-ones.md) | a publish of 100 bytes waited 74 s behind its token's slow uploads |
 | [small-read-buried-in-the-queue](small-read-buried-in-the-queue.md) | a flood of large reads had a smaller one refused, if that was already waiting |
+| [small-side-shows-versions-as-lost](small-side-shows-versions-as-lost.md) | a side of a cut reported the other side's versions as lost |
 | [snapshot-saved-under-the-mount](snapshot-saved-under-the-mount.md) | with its volume away, a box took a snapshot, its pages and S3 parts into the folder underneath |
 | [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
 | [stale-deletion-taken-as-final](stale-deletion-taken-as-final.md) | the word of a box that was cut off was taken as final, or lost its mark |
@@ -402,8 +433,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [upgraded-files-have-no-tenure](upgraded-files-have-no-tenure.md) | after an upgrade and a restore, an acknowledged upload could be taken for a failed one |
 | [vanished-file-condemned-for-good](vanished-file-condemned-for-good.md) | a floor file that was out of sight for a moment never counted again |
 | [variants-outgrow-the-quota](variants-outgrow-the-quota.md) | a bucket could take nearly three times its quota |
+| [watch-behind-nginx-gives-others-wrong-bytes](watch-behind-nginx-gives-others-wrong-bytes.md) | behind nginx, one client's watch was answered to another's read |
 | [watch-of-a-missing-name-spins](watch-of-a-missing-name-spins.md) | at a deployed site, a watch of a missing name made 20 requests a second |
 | [wiped-snapshot-maker](wiped-snapshot-maker.md) | a box that had made the snapshot on offer could not refill its own disk |
 | [worker-outlives-its-box](worker-outlives-its-box.md) | a worker that was starting went on writing after the services had stopped |
 | [write-behind-a-download-replaces-a-later-one](write-behind-a-download-replaces-a-later-one.md) | a write that lay behind a read replaced a later, confirmed one |
+| [write-from-before-a-restart-undoes-a-later-one](write-from-before-a-restart-undoes-a-later-one.md) | a dead process's deletion undid a later, confirmed publish at the same box |
 | [writers-of-one-name-queue-one-by-one](writers-of-one-name-queue-one-by-one.md) | each rival waited for the gate's whole line in turn |

@@ -7,7 +7,7 @@
 **Cause.** A 304's headers set only the time of the next refresh.
 
 **Fix.** If a 304 has a kept header that differs from the version's, the origin is asked again with no condition, and that makes a new version.
-A header that a 304 leaves out stays, as RFC 9111 says.
+A header that a 304 leaves out stays, as RFC 9111 says. So does the `Content-Type`, which RFC 9110 keeps out of a 304, and for which many servers send a default.
 
 **Test.** `TestHeadersThatChangeInA304ReachReaders` in `internal/read/origin` fails without the fix. The case passes.
 
