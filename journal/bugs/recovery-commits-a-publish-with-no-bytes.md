@@ -24,3 +24,4 @@ were lost with the voters'. To take the version back on their word would serve a
 An outage of the leader leaves up to 64 more files in doubt for each box that took publishes. The message that calls an upload off has one more field. An earlier build passes over it, and deletes its copy.
 
 **Attack.** An independent tester ran the case twice, and every name was readable. With the files in doubt deleted first, 42 names in one run of two gave the version before, marked stale, and none lost its acknowledged bytes. But older versions that the lost voters had released now stay in the catalogue, so `status` reported 97 to 244 versions as lost in all four runs.
+A later check saw the test of called-off publishes fail with that part undone. It ran that case once on real boxes with 128 writers, which is twice what a box aborts at once, and all 128 names gave their own bytes. It did not try mixed builds.

@@ -15,3 +15,6 @@ A restore from a backup needs no rule of its own while the box that joined is in
 
 **Cost.** Such tokens must be made again after a recovery. A join and the catalogue's summary each have one more field. A leader of an earlier build, or one that was upgraded after the recovery, refuses nothing.
 It goes by two clocks, so a token escapes if the one that made it was further ahead of the recovered box's than the time between the two.
+
+**Attack.** An independent check saw the test fail with the fix undone. On real boxes both used tokens were refused. A new token and one with no limit admitted boxes, and the given-up box came back, also with a new disk.
+It found old-sponsor-admits-a-used-named-token: asked through a trusted box on the build before, a new leader still let the `--name` token admit a second machine, in two runs of two.

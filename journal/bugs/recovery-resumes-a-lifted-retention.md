@@ -27,3 +27,8 @@ A release and the catalogue's summary each have one more field. A box on an earl
 
 **Attack.** An independent check reran the case, and saw the test fail with the fix undone. Six real boxes, half of them on the build before or on `903b918`, went through a recovery, releases, lost ledgers, an election and the rest of the upgrade, and did not split. The versions that only earlier builds held were deleted.
 **The fix caused recovery-fills-the-disks-of-a-stream:** a live stream under an expiry had three disks 58% full. After a recovery that gave nothing up, its expired segments were set aside and filled them. 105 of 240 publishes got 507 in two minutes, and they all worked again only once `set-aside/` was deleted. The build before refused none.
+A later check, of cold starts, saw the restore's test fail with that part undone. Mixed builds went through power cuts, lost ledgers, a recovery, a downgrade and the upgrade, and did not split. On real boxes it found:
+- late-catch-up-hides-a-restore. The backup was older than a power cut, and the voters caught up in their seats. The next term was one more than the last, and 19 of 19 versions were deleted, in two runs of two.
+  So the known-issue test that was replaced was not wrong: voters can make an election with no skip. The new one was stricter in needing no sign, and lacked that case.
+- power-cut-ends-demand-copies, which the fix caused. On disks 60% full, files in doubt took the rest. Twenty reads of 16 MB at each of six boxes moved 963 MB between them, and 63 MB on the build before.
+- names-in-doubt-overrun-the-disk-limit. With 10,000 small files in doubt after a power cut, a box of 100 MB took 134 MB, since their names are not charged.

@@ -16,3 +16,6 @@ An ordinary box's orders, and those that are still under way, were [mended next]
 
 **Cost.** One more entry for each such write, which every build understands. After an outage, or a client that hung up in mid-commit, the box's writes wait a commit longer for each 256 of them.
 If those can't be committed, they get 503.
+
+**Attack.** An independent check saw both tests fail with the fix undone. Five real boxes, three of them on the build before, went through 150 s of cuts, pauses and kills, beside 35,400 clients that hung up.
+All 4,876 names that were written at the two new boxes ended as last confirmed, and both wrote again within 1.4 s of each fault's end. A box with 3,000 writers did so 0.8 s after a cut, as the build before did. Slow links were not tried.

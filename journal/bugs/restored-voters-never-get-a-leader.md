@@ -14,3 +14,7 @@ and so does a seat with such a log after 3 s with no leader.
 **Test.** `TestRestoredVotersThatCatchUpInTheirSeatsElectALeader` in `internal/ledger`, which fails both ways without the fix.
 
 **Cost.** Such voters go about 3 s longer without a leader than those that had caught up first.
+
+**Attack.** An independent check saw the test fail with the fix undone. Real boxes, with three voters and with five, went through 68 rounds of restores, power cuts and kills of the leader. Each had a leader again, and no number was given twice.
+With two or three of three voters on the build before, 4 restores of 4 still had no leader until a restart. With one, 3 of 3 had.
+It found late-catch-up-hides-a-restore: voters that catch up in this way may skip no terms, and then [a lifted rule](recovery-resumes-a-lifted-retention.md) deletes files.
