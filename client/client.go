@@ -41,8 +41,8 @@ type Config struct {
 	Boxes []string
 	// Token is needed to publish, delete and list. It is sent only to Boxes, and never with a read.
 	Token string
-	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512
-	// at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
+	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512 short
+	// and 128 long ones at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
 	HTTP *http.Client
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.
@@ -58,8 +58,8 @@ type Client struct {
 	cfg Config
 	// writer is what writes are sent by.
 	writer *http.Client
-	// writing has a place for each write that may be under way. It is nil if Config.HTTP was given.
-	writing chan struct{}
+	// writing sets no limit if Config.HTTP was given.
+	writing writePlaces
 	boxes   boxes
 
 	mu   sync.Mutex
@@ -74,11 +74,11 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("a client needs the URL of at least one box")
 	}
 	writer := cfg.HTTP
-	var writing chan struct{}
+	var writing writePlaces
 	if cfg.HTTP == nil {
 		cfg.HTTP = http.DefaultClient
 		writer = forWrites(*cfg.HTTP)
-		writing = make(chan struct{}, mostWritesAtOnce)
+		writing = newWritePlaces()
 	}
 	if cfg.Patience <= 0 {
 		cfg.Patience = time.Second

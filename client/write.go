@@ -18,6 +18,9 @@ const (
 	askFirstBytes = 1 << 20
 	// mostWritesAtOnce is more than a box reads at once for a token, and a fraction of what it lets wait.
 	mostWritesAtOnce = 512
+	// From longBytes on, a box reads 32 uploads of a token at once, and lets shorter writes pass them. So they have a line of their own here too.
+	longBytes            = 512 << 10
+	mostLongWritesAtOnce = 128
 	// mostIdleConnections to a box carry the writes that end together over to those that wait. It is few, since a write on one can't move on if the box has died.
 	mostIdleConnections = 32
 )
@@ -40,7 +43,7 @@ type PutOptions struct {
 // the version is on three boxes in two sites. An error that does not wrap ErrUnsure published nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size int64, opts PutOptions) (Info, error) {
 	var info Info
-	_, err := c.write(ctx, name, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(ctx, name, size, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
 		req, err := newRequest(ctx, http.MethodPut, box, name, nil, nil)
 		if err != nil {
 			return nil, err
@@ -71,7 +74,7 @@ func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size in
 
 // Delete makes a name read as not found, and returns the deletion's version. Earlier versions stay.
 func (c *Client) Delete(ctx context.Context, name string) (uint64, error) {
-	return c.write(ctx, name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
+	return c.write(ctx, name, 0, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, nil, nil)
 	})
 }
@@ -81,7 +84,7 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 	if version == 0 {
 		return errors.New("a release needs a version")
 	}
-	_, err := c.write(ctx, name, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
+	_, err := c.write(ctx, name, 0, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
 		return newRequest(ctx, http.MethodDelete, box, name, versionQuery(version), nil)
 	})
 	return err
@@ -89,13 +92,13 @@ func (c *Client) Release(ctx context.Context, name string, version uint64) error
 
 // write tries the next box only if it could not connect. A write that a box may have
 // begun is never repeated, because both might happen, and in either order.
-func (c *Client) write(ctx context.Context, name string, success int, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
+func (c *Client) write(ctx context.Context, name string, size int64, success int, answer any, build func(box *url.URL) (*http.Request, error)) (version uint64, err error) {
 	// Writes wait here however many there are, since one that a box refuses is never repeated.
 	// They choose a box only afterwards, and so learn from those before them.
-	if c.writing != nil {
+	if places := c.writing.placesFor(size); places != nil {
 		select {
-		case c.writing <- struct{}{}:
-			defer func() { <-c.writing }()
+		case places <- struct{}{}:
+			defer func() { <-places }()
 		case <-ctx.Done():
 			return 0, fmt.Errorf("the write was not sent: %w", ctx.Err())
 		}
@@ -126,6 +129,20 @@ func (c *Client) write(ctx context.Context, name string, success int, answer any
 		return version, err
 	}
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
+}
+
+// writePlaces has one for each write that may be under way. The zero value sets no limit.
+type writePlaces struct{ short, long chan struct{} }
+
+func newWritePlaces() writePlaces {
+	return writePlaces{short: make(chan struct{}, mostWritesAtOnce), long: make(chan struct{}, mostLongWritesAtOnce)}
+}
+
+func (p writePlaces) placesFor(size int64) chan struct{} {
+	if size >= longBytes {
+		return p.long
+	}
+	return p.short
 }
 
 // forWrites gives each write a connection of its own: a box can keep those waiting, but must refuse the streams of HTTP/2 that it has no room for.

@@ -165,6 +165,33 @@ func TestAWriteThatNeverHadItsTurnIsNotInDoubt(t *testing.T) {
 	})
 }
 
+func TestAShortWritePassesLongOnesThatAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var line aLine
+		var isFlowing atomic.Bool
+		c := dialling(t, func(ctx context.Context, network, address string) (net.Conn, error) {
+			if isFlowing.Load() {
+				return line.dial(ctx, network, address)
+			}
+			unread, _ := net.Pipe()
+			return unread, nil
+		}, "http://box")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var long sync.WaitGroup
+		defer long.Wait()
+		defer cancel()
+		clip := strings.Repeat("x", longBytes)
+		for range mostWritesAtOnce {
+			long.Go(func() { c.Put(ctx, "clips/goal", strings.NewReader(clip), longBytes, PutOptions{}) })
+		}
+		synctest.Wait()
+		isFlowing.Store(true)
+		if _, err := c.Delete(ctx, "menus/north"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestClientsShareTheirConnectionsForWrites(t *testing.T) {
 	if clientOf(t, "http://box").writer.Transport != clientOf(t, "http://box").writer.Transport {
 		t.Error("each Client has connections of its own, which nothing closes")

@@ -20,7 +20,7 @@ So an HTTP/1.1 upload that must wait is now *parked* (`httpd/server/park.go`). I
 socket and its place in line, at 11 KiB, and is put back as if it had just been sent. It also waits on past 2 minutes while its line moves.
 
 Our own Go client never repeats a write, so beyond the line its imports did not finish: over 2,200 of 8,000 small writes failed. Under TLS it chose HTTP/2, and 68 of 100 large ones
-failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, at most 512 at a time, and the rest wait in the client.
+failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, some hundreds at a time, and the rest wait in the client.
 
 **Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
 `TestAnImportOfThousandsWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
