@@ -126,6 +126,19 @@ func TestALastPartThatWasCutForAnotherVersionIsRefusedByAnyBox(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/s3-finished-download-holds-back-the-next.md.
+func TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed(t *testing.T) {
+	r := tool{newRig(t)}
+	r.overwrite("a")
+	r.put("tiles", strings.Repeat("b", 5<<20)+"longer")
+	must(r.HeadObject(r.ctx, &sdk.HeadObjectInput{Bucket: r.bucket, Key: new("tiles")}))
+	block, err := r.GetObject(r.ctx, r.part("5242880-5242882"))
+	if err != nil {
+		t.Skip("known bug: s3-finished-download-holds-back-the-next: a new read is taken for an old download's last part")
+	}
+	block.Body.Close()
+}
+
 // A piecemeal reader gives its answers two bytes at a time, and breaks them off while it is told to.
 type piecemeal struct {
 	api.Reader

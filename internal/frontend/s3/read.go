@@ -108,7 +108,7 @@ func (c *call) refuseSplice(answer *api.Answer) error {
 		c.splices.Sized(c.reader(), answer)
 	case h.Get("If-Match") == "" && h.Get("If-Range") == "":
 		if size, ok := splice.SizeCutFor(h.Get("Range"), answer.Record.Size); ok && c.latelyHadSize(size) {
-			return object.Refuse(object.ConditionFailed, "this range was cut for another version, of %d bytes; begin the download again, or send If-Match", size)
+			return object.Refuse(object.ConditionFailed, "this range was cut for another version, of %d bytes; begin the download again, or if this is a new read send If-Match", size)
 		}
 		return c.splices.Admit(c.reader(), h.Get("Range"), answer)
 	}

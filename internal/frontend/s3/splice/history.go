@@ -54,14 +54,18 @@ type download struct {
 	isTools bool
 	// looseEnds is the sum of the ends of the parts that were sent.
 	looseEnds uint64
-	// sinceHead is what they cover, but for those that began before the latest HEAD. That may have been another tool's, which has none of them.
+	// isMixed is set once more than one program has asked for them.
+	isMixed bool
+	// isJoined is set if a HEAD has come since the first, which may have been that of another copy of the tool. That has none
+	// of the earlier parts, so the later ones must cover the file too. sinceHead is what they do cover.
+	isJoined  bool
 	sinceHead []object.Span
 	// onlyPart is empty once two different ones have been asked for.
 	onlyPart object.Span
 }
 
 func (d download) isFinished() bool {
-	return d.looseEnds == 0 && slices.Contains(d.sinceHead, object.Span{Length: d.size})
+	return d.looseEnds == 0 && (!d.isJoined || slices.Contains(d.sinceHead, object.Span{Length: d.size}))
 }
 
 // covering adds a span to some that don't touch. If they become too many it forgets one, so that a download may seem unfinished.
@@ -87,7 +91,7 @@ type transfer struct {
 	isBroken bool
 	// isSized is set if the reader knew the size beforehand, and has not begun again since.
 	isSized bool
-	// precedesHead is set if there has been a HEAD of its version since it began.
+	// precedesHead is set if its program has sent a HEAD of its version since it began.
 	precedesHead bool
 }
 
@@ -246,11 +250,13 @@ func (h *history) noteSize(s sighting) {
 		h.heads = slices.DeleteFunc(h.heads, func(told sighting) bool { return told.version == s.version })
 		h.heads = appendLatest(h.heads, s, maxDownloads)
 	}
-	if i := h.downloadOf(s.version); i >= 0 {
+	// One program's parts never finish another's download, so a stranger's HEAD changes nothing.
+	if i := h.downloadOf(s.version); i >= 0 && (h.downloads[i].program == s.program || h.downloads[i].isMixed) {
+		h.downloads[i].isJoined = true
 		h.downloads[i].sinceHead = nil
 	}
 	for _, t := range h.transfers {
-		t.precedesHead = t.precedesHead || t.version == s.version
+		t.precedesHead = t.precedesHead || t.version == s.version && t.program == s.program
 	}
 	h.allowRepeats()
 }
@@ -270,6 +276,8 @@ func (h *history) notePart(s sighting, part object.Span) {
 			d.stale = d.stale || before.stale
 			d.isTools = d.isTools || before.isTools
 			d.looseEnds = before.looseEnds
+			d.isMixed = before.isMixed || before.program != s.program
+			d.isJoined = before.isJoined
 			d.sinceHead = before.sinceHead
 			if part != before.onlyPart {
 				d.onlyPart = object.Span{}
@@ -307,7 +315,9 @@ func (h *history) noteSent(t *transfer) {
 	if i := h.downloadOf(t.version); i >= 0 && t.mayBePart(t.span) {
 		d := &h.downloads[i]
 		d.looseEnds += t.endsOf(t.span)
-		if !t.precedesHead {
+		if t.precedesHead {
+			d.isJoined = true
+		} else {
 			d.sinceHead = covering(d.sinceHead, t.span)
 		}
 		if d.isFinished() && !h.owesPartOf(t.version) {

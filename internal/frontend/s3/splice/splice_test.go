@@ -206,6 +206,48 @@ func TestNorDoesOneThatWasStillOnItsWay(t *testing.T) {
 	})
 }
 
+func TestNorDoTheyIfAnotherProgramHasHadTheWholeFileBetween(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.get(part(2), served)
+		b.agent = "rclone/v1"
+		for n := range 3 {
+			b.get(part(n), served)
+		}
+		b.agent = ""
+		b.download(0, 1)
+		b.serve(2, 12*mb)
+		b.get(part(2), object.NotNow)
+	})
+}
+
+func TestADownloadInManyStreamsHoldsNothingBack(t *testing.T) {
+	const streams = 100
+	scenario(t, func(b *box) {
+		b.serve(1, 2*streams*4*mb)
+		b.head()
+		for second := range 2 {
+			for stream := range streams {
+				b.get(part(2*stream+second), served)
+			}
+		}
+		b.serve(2, 12*mb)
+		b.download(0, 1, 2)
+	})
+}
+
+func TestNorDoesOneDuringWhichAnotherProgramAskedForTheSize(t *testing.T) {
+	scenario(t, func(b *box) {
+		b.download(0)
+		monitor := who
+		monitor.Agent = "curl/8"
+		b.guard.Sized(monitor, &b.now)
+		b.get(part(1), served)
+		b.get(part(2), served)
+		b.serve(2, 12*mb)
+		b.download(0, 1, 2)
+	})
+}
+
 func TestTwoDownloadsThatOverlappedHoldNothingBack(t *testing.T) {
 	scenario(t, func(b *box) {
 		b.download(0)
@@ -544,6 +586,11 @@ func TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion(t *testing.T)
 			b.list()
 			b.get(part(0), served)
 			return part(1)
+		},
+		"it finished a download, during which its like asked for the size": func(b *box) string {
+			b.download(0)
+			b.download(1, 2)
+			return part(0)
 		},
 		"it seeks into what it dropped": func(b *box) string {
 			b.breaks = true
