@@ -114,12 +114,10 @@ func (f *files) isAFolder(name object.Name) bool {
 }
 
 // noteFolders has the client remember the folders on a path, which a version below them shows to exist.
-// It passes over those whose name was surely never a file's, since a box that is cut off can't say that they are missing.
+// It passes over those whose name is not known as a file's, since a box that is cut off can seldom say that they are missing.
 func (f *files) noteFolders(path string, version object.Version) {
-	catalog := f.services.Catalog
-	isLent := version > catalog.Position()
 	for name := range session.Folders(path) {
-		if isLent || f.hasRecord(name) || catalog.Forgotten(name) != 0 {
+		if f.hasRecord(name) {
 			f.noteRecord(&object.Record{Name: session.Subfolder(string(name) + "/"), Version: version})
 		}
 	}

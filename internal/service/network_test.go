@@ -140,8 +140,6 @@ func (view) BucketAt(string) (string, bool) { return "", false }
 
 func (view) Bucket(string) object.Bucket { return object.Bucket{} }
 
-func (view) Forgotten(object.Name) object.Version { return 0 }
-
 func (view) Recovered() bool { return true }
 
 func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }

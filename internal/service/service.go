@@ -53,7 +53,6 @@ type Catalog interface {
 	api.Hosts
 	Roster() *roster.Roster
 	Position() object.Version
-	Forgotten(object.Name) object.Version
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
 	// At finds one of a name's unreleased versions.

@@ -9,11 +9,12 @@
 **Fix.** [A box merges a browser's cookies whichever connections it uses](busy-proxy-undoes-the-cookie-merge.md). With one box behind nginx, four bursts of 150, 300 or 600 each left the browser served.
 
 **Open.** Each box merges only its own answers, and leaves up to 2.5 KB. With nginx dealing requests to three boxes in turn, the second burst of 300 still shut Chromium out, and with six the first did.
-A private bucket's names are [not merged at all](shared-connection-tells-of-a-private-name.md). A short life for the small cookies would end the refusals, but a browser that went quiet after a burst would then forget
-what it had seen, and go backwards. So the proxy must keep each client at one box, or take headers of 32 KB.
+A private bucket's names are [not merged at all](shared-connection-tells-of-a-private-name.md), nor is the burst of a browser that has no cookie yet, so about 140 of those are enough at one box.
+To merge private names by the visit would tell of them to anyone who could plant or copy that cookie. A short life for the small cookies would end the refusals, but a browser that went quiet after a burst would then forget
+what it had seen, and go backwards. So the proxy must take headers of 32 KB.
 
 **Test.** `TestABurstThroughAProxyThatKeepsNoConnectionsLeavesCookiesThatItWillPass` in `internal/auth/session`, which fails without the fix.
-`TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` is expected to fail.
+`TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` and `TestKnownIssueSoDoesOneOfAsManyAsABrowserKeeps` are expected to fail.
 
 **Cost.** That of the other fix.
 

@@ -11,7 +11,7 @@ It would be refused until it forgot them. A browser [drops some](browser-drops-c
 later would erase the other's news: the wrong answer of browser-mixes-releases, in place of a refusal. So the cookies can't be bounded. A box could read the first 32 KiB of such a request, and fold
 those in its refusal, so that a few tries would free the client. That needs both HTTP servers to pass on headers that they now reject unread, and was not built.
 
-Since each cookie [names its ledger](new-epoch-hides-a-lost-version.md), it is about 30 bytes longer, so some 440 answers would do it, where 730 did. The refusal that makes room now exists,
+Since each cookie [names its ledger](new-epoch-hides-a-lost-version.md), it is about 16 bytes longer, so some 540 answers would do it, where 730 did. The refusal that makes room now exists,
 [for curl](parallel-curl-goes-backwards.md), which cuts its own header short. For any other client the servers would have to.
 
 **Test.** `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` in `internal/auth/session`, which is expected to fail.

@@ -43,7 +43,7 @@ of the later six, only the one-cookie client between two recovered ledgers was t
 `TestALentVersionIsMarkedAsOfItsLendersLedger` beside it, `TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp` in `internal/ledger` and `TestWhatAServiceReadAtAHostThatIsAheadIsMarkedAsOfTheHostsLedger` in `internal/service`
 fail without the last fix. On real boxes a borrower's cookie named the lender's tenure, but two real ledgers were not tried. `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` is expected to fail.
 
-**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 24 to 36 bytes longer, or lists three or four names fewer, and every read scans them.
+**Cost.** One more cookie for a client that has lost something, and a field in a forwarded call. Every cookie is 24 to 36 bytes longer ([a small one by about half that](longer-cookies-lock-out-behind-nginx.md)), or lists three or four names fewer, and every read scans them.
 So curl is held to one position for every name once its parts come to 2.5 KB, where it was 3. A loan has one more field. A cookie that a box of an earlier build has set has the short mark, and its loans have no tenure.
 A cookie with a dot may have 1,800 bytes, and a box of the first release takes it for damaged, and so for empty. No box of an earlier build tells two ledgers apart by these cookies. Each subfolder that a service lists takes a name's room.
 Services that list, in any bucket, give 503 to a client that has lost a name which is never published again, until it forgets its cookies. So they do to one that has seen another ledger.

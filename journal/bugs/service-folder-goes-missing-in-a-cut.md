@@ -8,14 +8,17 @@
 
 **Fix.** Whatever a service finds, the cookie notes each folder on its path whose name has been a file's.
 
-A plain `GET` below the folder still noted only the object, and so did a `PUT`. They now note those folders too. All the folders on the path are noted if the box can't tell which were files,
-because it was lent the version or the bucket has forgotten some names. So they are for a private name's reader, who may not be told.
+A plain `GET` below the folder still noted only the object, and so did a `PUT`. They now note those folders too.
+
+**Open.** A cookie lacks the folder if the box that served the name can't tell that it was a file, because it has yet to hear of that or has forgotten it. So it does after a plain read of a private name, whose reader may not be told.
+A cut-off box then says to a service that the folder is missing. No object goes backwards, and a `stat` or a listing is refused. Noting every folder in those cases was tried, and [undone](private-folders-fill-the-cookie.md).
 
 **Test.** `TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead` in `internal/service` and `folders_test.go` in `internal/frontend/web`, which fail without their fixes.
 `TestNorOneBelowWhichTheClientHasReadWithNoService` was expected to fail. It makes a `GET`'s cookie by hand, and now puts the folder in that. On real boxes the service said "No such file" after a `GET`, and now gets 503.
+`TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` in `internal/frontend/web` is expected to fail.
 
 **Cost.** A look in the catalogue, of 1.4 µs, for each folder on the path of what a service opens. A read pays that only if its folder is not among the last thousand or so, or its version is newer than that look.
-An entry in the cookie for each folder that is noted. So in a private bucket, or one that has forgotten names, folders count among the 60 or so new names that a cookie lists exactly.
+An entry in the cookie for each folder that is noted.
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass once on real boxes. A client that had read only elsewhere was still told that a deleted file was missing.
 A later check had eleven clients read or publish below such a folder on real boxes, with a `HEAD`, a range, conditions and a version among them. A cut-off box told none that it was missing, where the build before told all.

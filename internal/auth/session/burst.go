@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // A browser gives a request its cookies before it queues it, so hundreds may come with much the same, and none shows the parts that the
@@ -49,14 +50,14 @@ func (j *Jar) CameBy(w any) {
 // setNews gives the header that sets a part for some news, and the names of any parts that it replaces.
 func (j *Jar) setNews(news Versions) (header string, ends []string) {
 	marked := news.withMarks(j.marksFor(news.Highest()))
-	name := j.nameOf(marked)
+	name, value := j.smallPart(marked)
 	// Only a browser drops cookies, and one that has sent no part may keep none.
 	if j.burst != nil && j.isBrowser && len(j.parts) > 0 && !j.isCurl() {
 		if covers, names := j.addToBurst(part{name: name, value: marked}); names != nil {
 			return j.set(j.nameOf(covers), covers), names
 		}
 	}
-	return j.set(name, marked) + expendable, nil
+	return j.set(name, value) + expendable, nil
 }
 
 // addToBurst notes a part. If that completes a group, it gives the union that is to be set in its place, and the names to end.
@@ -64,6 +65,9 @@ func (j *Jar) addToBurst(p part) (covers Versions, ends []string) {
 	if v := j.knownVisit(); v != nil {
 		v.mu.Lock()
 		defer v.mu.Unlock()
+		if j.visit == "" {
+			j.isAmidBurst = v.isAmidBurst(p, time.Now())
+		}
 		return j.addTo(&v.earned, p, overtakenParts)
 	}
 	j.burst.mu.Lock()

@@ -61,6 +61,7 @@ func (c *curlJar) takeEmptied(name, number string) {
 // SentBy takes the request's User-Agent. Any jar is safe to take for curl's. One that is curl's and does not say so is found out when it is cut short.
 func (j *Jar) SentBy(userAgent string) {
 	j.curl.isNamed = strings.HasPrefix(userAgent, curlAgent)
+	j.agent = userAgent
 	j.isBrowser = strings.HasPrefix(userAgent, browserAgent)
 }
 

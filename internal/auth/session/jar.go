@@ -62,8 +62,11 @@ type Jar struct {
 	// burst is the connection's, or nil.
 	burst     *Burst
 	isBrowser bool
+	agent     string
 	// visit is the browser's name for now, if it has one.
 	visit string
+	// isAmidBurst is set if it has none, and an answer that gives it one is likely to be on its way.
+	isAmidBurst bool
 }
 
 type part struct {
@@ -111,7 +114,7 @@ func (j *Jar) take(cookie string) {
 	case strings.HasPrefix(value, emptied):
 		j.curl.takeEmptied(name, value[len(emptied):])
 	default:
-		j.parts = append(j.parts, part{name: name, value: Versions(value).spread()})
+		j.parts = append(j.parts, part{name: name, value: Versions(value).withTailFrom(suffix).spread()})
 		j.lostInWhole = joined(j.lostInWhole, Versions(lost))
 	}
 }
@@ -274,8 +277,10 @@ const suffixBase = 36
 
 func (j *Jar) name(suffix string) string { return CookiePrefix + j.network.mark + suffix }
 
-func (j *Jar) nameOf(value Versions) string {
-	return j.name("-" + strconv.FormatUint(hash(string(value)), suffixBase))
+func (j *Jar) nameOf(value Versions) string { return j.partName(hash(string(value))) }
+
+func (j *Jar) partName(number uint64) string {
+	return j.name("-" + strconv.FormatUint(number, suffixBase))
 }
 
 // isPartSuffix matters because a part's name is sent back in a header.

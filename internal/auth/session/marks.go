@@ -18,6 +18,9 @@ import (
 // for, whatever answers are in flight and however few cookies the client keeps, and earlier builds pass it on.
 // The first two have its positions, and the head of the tenure's id in their keys. That is all that earlier builds set or read.
 // The others have its tail, in their keys and their numbers. Every build takes a number for a position, so those stay below the mark's own.
+//
+// A burst may leave a browser with a small part for each answer, and a proxy takes only so many bytes of them. So such a part's
+// tail takes no room: it is in the cookie's name, as the bits in which that differs from the hash of the value.
 
 const (
 	// These begin the keys of a mark's pairs. The other digits are of the tenure's id.
@@ -132,6 +135,44 @@ func (v Versions) withMarks(marks []mark) Versions {
 	}
 	t.pairs += pairs
 	return t.join()
+}
+
+// onlyMark is false unless v has just one.
+func (v Versions) onlyMark() (only mark, ok bool) {
+	count := 0
+	for m := range v.eachMark {
+		only = m
+		count++
+	}
+	return only, count == 1
+}
+
+// smallPart gives the name and the value under which some news is set.
+func (j *Jar) smallPart(marked Versions) (name string, value Versions) {
+	m, ok := marked.onlyMark()
+	tail := m.ID % (1 << tailBits)
+	if !ok || tail == 0 {
+		return j.nameOf(marked), marked
+	}
+	m.isShort = true
+	value = marked.withMarks([]mark{m})
+	return j.partName(hash(string(value)) ^ tail), value
+}
+
+// withTailFrom undoes smallPart, given the end of the cookie's name. Any other part is named by its hash alone.
+func (v Versions) withTailFrom(suffix string) Versions {
+	m, ok := v.onlyMark()
+	if !ok || !m.isShort {
+		return v
+	}
+	number, err := strconv.ParseUint(suffix[1:], suffixBase, 64)
+	tail := number ^ hash(string(v))
+	if err != nil || tail == 0 || tail>>tailBits != 0 {
+		return v
+	}
+	m.ID |= tail
+	m.isShort = false
+	return v.withMarks([]mark{m})
 }
 
 func (t table) withoutMarks() table {

@@ -164,6 +164,25 @@ func TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart(t *testing.T) {
 	}
 }
 
+func TestSoTheyAreByASmallPartWhoseWholeHasBeenOverwritten(t *testing.T) {
+	const saw = newEpoch + 7
+	_, id := recovered(0).Tenure(saw)
+	for bit := range 64 {
+		c := &client{history: recovered(0)}
+		first := c.ask("app/map", saw)
+		second := c.ask("app/other", saw)
+		first()
+		second()
+		if got := c.minVersion("app/map"); got != 0 {
+			t.Fatalf("it has lost version %d in its own ledger", got)
+		}
+		c.history = twin{id: id ^ 1<<bit}
+		if c.minVersion("app/map") != saw {
+			t.Errorf("a ledger whose id differs only in bit %d passes for the same", bit)
+		}
+	}
+}
+
 func TestTheShortMarkOfAnEarlierBuildIsHonouredAndPassedOn(t *testing.T) {
 	const saw = newEpoch + 7
 	_, id := recovered(0).Tenure(saw)

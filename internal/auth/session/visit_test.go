@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -75,6 +77,90 @@ func TestABrowserThatWasClosedIsGivenANewVisitAndThenSettles(t *testing.T) {
 	c.ask("b/index.html", 1)()
 	if c.lastHeader != "" {
 		t.Errorf("it was still sent %s", c.lastHeader)
+	}
+}
+
+// reopened is a browser that has loaded a page through a proxy, and has since been closed.
+func reopened(boxes []*Visits) *client {
+	c := behindAProxy(0)
+	c.boxes = boxes
+	c.burst(0)
+	c.forget(CookiePrefix + network.mark + visitSuffix)
+	return c
+}
+
+// The page is in its cache. Its first answers come after all the requests have been made, or meanwhile.
+func TestABurstOfABrowserThatWasClosedLeavesCookiesThatAProxyWillPass(t *testing.T) {
+	for _, requestsPerAnswer := range []int{1000, 60, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			c := reopened([]*Visits{NewVisits()})
+			var flying []func()
+			for i := 1; i <= 400; i++ {
+				flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+				if i%requestsPerAnswer == 0 {
+					flying[0]()
+					flying = flying[1:]
+				}
+			}
+			for _, arrive := range flying {
+				arrive()
+			}
+			if sent := len(c.header()); sent > proxyLineBytes {
+				t.Errorf("with an answer to %d requests, it has %d cookies, of %d bytes", requestsPerAnswer, len(c.cookies), sent)
+			}
+			c.mustRemember(t)
+		})
+	}
+}
+
+func TestLikeBrowsersThatAreOpenedForOnePageEachGetAVisit(t *testing.T) {
+	box := []*Visits{NewVisits()}
+	for i := range 5 {
+		c := reopened(box)
+		c.ask("b/index.html", 2)()
+		if c.jar().visit == "" {
+			t.Errorf("browser %d has none", i)
+		}
+	}
+}
+
+func TestLikeBrowsersThatAreOpenedInTurnAreNotHeldToEachOthersNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		box := []*Visits{NewVisits()}
+		for i := range 3 * groupParts {
+			c := reopened(box)
+			c.ask(object.Name(fmt.Sprint("b/", i)), 1000)()
+			if c.bound(object.Name(fmt.Sprint("b/", i-1))) != 0 {
+				t.Fatalf("browser %d is held to what the one before it saw", i)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// unmergedBytes is what a browser sends after a first visit's burst, of which no answer knows of another.
+func unmergedBytes(names int) int {
+	c := behindAProxy(1)
+	var flying []func()
+	for i := range names {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e4+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	return len(c.header())
+}
+
+func TestABurstOf135ThatIsNotMergedLeavesCookiesThatAProxyWillPass(t *testing.T) {
+	if sent := unmergedBytes(135); sent > proxyLineBytes {
+		t.Errorf("it has %d bytes of cookies", sent)
+	}
+}
+
+// This is expected to fail: see journal/bugs/browser-is-locked-out-behind-nginx.md.
+func TestKnownIssueSoDoesOneOfAsManyAsABrowserKeeps(t *testing.T) {
+	if sent := unmergedBytes(150); sent > proxyLineBytes {
+		t.Skipf("known bug: browser-is-locked-out-behind-nginx: it has %d bytes of cookies", sent)
 	}
 }
 

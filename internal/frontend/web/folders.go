@@ -10,7 +10,8 @@ import (
 )
 
 // A box that is cut off tells a service that a deleted file is missing, unless its client knows that the name has become a folder.
-// So a version is noted with the folders on its path whose names may have been files'.
+// So a version is noted with the folders on its path whose names are known to have been files'.
+// To note the others too would fill a cookie several times as fast, and then that box would refuse names that it owes.
 
 // keptPaths is how many folders' lookups are remembered. Each would cost a read half as much again as all else that the frontend does.
 const keptPaths = 1024
@@ -28,23 +29,15 @@ type checkedPath struct {
 }
 
 // noteFolders enters in a cookie the folders that a version shows to exist. A release's link needs none, since it is noted for its whole bucket.
-func (fe *Frontend) noteFolders(seen *session.Versions, rec *object.Record, isPrivate bool) {
+func (fe *Frontend) noteFolders(seen *session.Versions, rec *object.Record) {
 	path := string(rec.Name[:strings.LastIndexByte(string(rec.Name), '/')+1])
 	if rec.Stored != 0 || rec.Deleted || strings.Count(path, "/") < 2 {
-		return
-	}
-	position := fe.cfg.Catalog.Position()
-	// A link's holder may not learn which names have been files, and a box that was lent the version may not know.
-	if isPrivate || rec.Version > position {
-		for name := range session.Folders(path) {
-			seen.Note(session.Subfolder(string(name)+"/"), rec.Version)
-		}
 		return
 	}
 	slot := &fe.formerFiles[maphash.String(pathSeed, path)%keptPaths]
 	checked := slot.Load()
 	if checked == nil || checked.path != path || checked.asOf < rec.Version {
-		checked = fe.checkPath(strings.Clone(path), position)
+		checked = fe.checkPath(strings.Clone(path))
 		slot.Store(checked)
 	}
 	for _, folder := range checked.folders {
@@ -52,11 +45,10 @@ func (fe *Frontend) noteFolders(seen *session.Versions, rec *object.Record, isPr
 	}
 }
 
-func (fe *Frontend) checkPath(path string, position object.Version) *checkedPath {
-	checked := &checkedPath{path: path, asOf: position}
+func (fe *Frontend) checkPath(path string) *checkedPath {
+	checked := &checkedPath{path: path, asOf: fe.cfg.Catalog.Position()}
 	for name := range session.Folders(path) {
-		_, known := fe.cfg.Catalog.Newest(name)
-		if known || fe.cfg.Catalog.Forgotten(name) != 0 {
+		if _, known := fe.cfg.Catalog.Newest(name); known {
 			checked.folders = append(checked.folders, session.Subfolder(string(name)+"/"))
 		}
 	}

@@ -224,7 +224,9 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	rec := &answer.Record
 	fe.note(&l.jar.Shown, answer)
 	a.noteRouting(&l.jar.Shown, a.routingOf(rec))
-	fe.noteFolders(&l.jar.Shown, rec, l.settings.Private || answer.Private)
+	if !l.settings.Private && !answer.Private { // a link's holder may not learn which names have been files
+		fe.noteFolders(&l.jar.Shown, rec)
+	}
 	l.setCookies(add)
 	if varies := vary(rec.Name != l.query.Name, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)

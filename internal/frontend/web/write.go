@@ -79,7 +79,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 			jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
 			jar.SentBy(r.UserAgent())
 			jar.Shown.Note(name, rec.Version)
-			fe.noteFolders(&jar.Shown, &rec, false) // a publisher may know every name in the bucket
+			fe.noteFolders(&jar.Shown, &rec) // a publisher may know every name in the bucket
 			w.Header()["Set-Cookie"] = jar.SetCookies()
 		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
