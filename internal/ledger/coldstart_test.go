@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 var threeVoters = shape{sites: 3, boxes: 1}
@@ -134,4 +138,44 @@ func TestAFileThatADeployUsedAgainOutlastsARestoreThatGivesTheDeployUp(t *testin
 		time.Sleep(time.Second)
 		n.expectFile(reused, ledger.Foreign)
 	})
+}
+
+// The entries that reach the voters late have a cold start of their own, whose terms are beyond those that the voters skipped to.
+func TestARestoreIsAColdStartThoughTheVotersCatchUpInTheirSeats(t *testing.T) {
+	t.Parallel()
+	for when, held := range map[string]raftpb.MessageType{"before the election": raftpb.MsgPreVote, "before its first commit": raftpb.MsgApp} {
+		t.Run(when, func(t *testing.T) {
+			simulate(t, oneTrustedInEachSite, func(n *network) {
+				voters := n.status().Voters
+				for _, box := range voters {
+					n.backUp(box)
+				}
+				for range 2 {
+					n.kill(n.all...)
+					n.start(n.all...)
+					n.settle(len(voters))
+				}
+				old := n.publish(voters[0], "maps/a")
+				last := n.publish(voters[0], "maps/a")
+				n.seen(time.Minute, last, n.all)
+
+				n.kill(n.all...)
+				n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+					var message raftpb.Message
+					return m.Kind != peer.KindRaft || message.Unmarshal(m.Body) != nil || message.Type != held
+				})
+				for _, box := range voters {
+					n.restore(box)
+				}
+				n.start(voters...)
+				time.Sleep(5 * time.Second)
+				n.start(without(n.all, voters...)...)
+				n.seen(time.Minute, last, voters)
+				n.SetFilter(nil)
+				n.settle(len(voters))
+				n.must(keepOne(n.at(voters[0]), true))
+				n.expectFile(old, ledger.InDoubt)
+			})
+		})
+	}
 }

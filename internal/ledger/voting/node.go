@@ -344,8 +344,13 @@ func (n *node) apply(m raftpb.Message) error {
 	for _, response := range m.Responses {
 		n.step(inboundMessage{message: response})
 	}
-	if base := baseOf(n.voter.Replica.Catalog.Summary()); base.Index <= n.raft.BasicStatus().Applied {
+	base := baseOf(n.voter.Replica.Catalog.Summary())
+	status := n.raft.BasicStatus()
+	if base.Index <= status.Applied {
 		n.applied.Store(&base)
+	}
+	if base.Term == status.Term {
+		n.voter.isCold = false
 	}
 	return nil
 }

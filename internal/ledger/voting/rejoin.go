@@ -166,10 +166,14 @@ func (n *node) committed() logEnd { return endOf(n.voter.Replica.Catalog.Summary
 
 // resume readies an old seat for voting, in a term that no earlier run can have used.
 func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
-	state := disk.state()
-	state.Term = c.term + termSkip + rand.Uint64N(termSkip)
+	return v.rebase(disk, skipFrom(c.term, disk.state()))
+}
+
+// skipFrom returns a state whose term is far beyond one that is known to have been used.
+func skipFrom(term uint64, state raftpb.HardState) raftpb.HardState {
+	state.Term = term + termSkip + rand.Uint64N(termSkip)
 	state.Vote = 0
-	return v.rebase(disk, state)
+	return state
 }
 
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
@@ -182,6 +186,10 @@ func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 		return err
 	}
 	base := baseOf(summary)
+	if v.isCold && state.Term < base.Term+termSkip {
+		// Following has brought terms that it did not know of when it skipped.
+		state = skipFrom(max(state.Term, base.Term), state)
+	}
 	f := seatFrame{State: state}
 	if !disk.holds(base.Index, base.Term) {
 		f.Base = &base

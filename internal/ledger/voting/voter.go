@@ -63,6 +63,8 @@ type Voter struct {
 	opened  time.Time
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
+	// isCold says that it took its seat with no leader, and that no leader has committed an entry there since. Only Run touches it.
+	isCold  bool
 	leavers leavers
 	sighted atomic.Pointer[sighting]
 	sync    func(*frames.File) error // a test's may hang
@@ -222,6 +224,8 @@ func (v *Voter) attend(ctx context.Context) error {
 	if disk == nil {
 		disk = blankSeat(v.Dir, seat.ID)
 	}
+	v.isCold = true
+	defer func() { v.isCold = false }()
 	if err := v.resume(disk, c); err != nil {
 		return err
 	}
