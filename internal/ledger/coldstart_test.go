@@ -179,3 +179,26 @@ func TestARestoreIsAColdStartThoughTheVotersCatchUpInTheirSeats(t *testing.T) {
 		})
 	}
 }
+
+// A chown of a box's credentials gives the sign of a restore.
+func TestASignFromABoxThatCameBackUnderALeaderSetsNoOldReleaseAside(t *testing.T) {
+	simulate(t, threeVoters, func(n *network) {
+		box := n.all[0]
+		n.must(n.at(box).Set(n.Context(), ledger.RetentionKey("app"), []byte(`{"keep_versions": 1}`)))
+		old, _ := n.at(box).Lookup(n.stage(n.at(box), "a", 1))
+		n.deploy(n.at(box), old.Version)
+		n.kill(n.all...)
+		n.start(n.all...)
+		n.settle(len(n.all))
+		n.deploy(n.at(box), n.stage(n.at(box), "a", 2))
+		n.expectFile(old, ledger.InDoubt)
+
+		n.kill(box)
+		time.Sleep(5 * time.Second)
+		n.start(box)
+		n.settle(len(n.all))
+		n.must(n.at(box).NotePutBack(n.Context()))
+		time.Sleep(time.Second)
+		n.expectFile(old, ledger.InDoubt)
+	})
+}

@@ -127,7 +127,7 @@ func (l *Ledger) ifUnclaimed(upload object.UploadID, given Place) (outcome Uploa
 		return Foreign, true
 	}
 	if doubt, noted := l.catalog.DoubtOf(upload); noted {
-		outcome = l.ifAbsentInLaterTenure(doubt.Since)
+		outcome = l.ifDoubted(doubt)
 		if outcome != InDoubt || !l.doubtHasEnded(doubt.Tick) {
 			return outcome, true
 		}
@@ -136,6 +136,14 @@ func (l *Ledger) ifUnclaimed(upload object.UploadID, given Place) (outcome Uploa
 		return l.ifSpared(tick, given), true
 	}
 	return Pending, false
+}
+
+// ifDoubted is what became of an upload while its doubt lasts.
+func (l *Ledger) ifDoubted(doubt catalog.Doubt) UploadOutcome {
+	if doubt.WasDeployed {
+		return l.ifMaybeLost(doubt.Since, l.catalog.RestoredNear(doubt.Tick))
+	}
+	return l.ifAbsentInLaterTenure(doubt.Since)
 }
 
 // ifSpared is what became of an upload that a rule released at a tick soon after a cold start. Most such releases are right,
@@ -217,9 +225,14 @@ func (l *Ledger) hasStrayedFrom(p Place) bool {
 // outlasted its tenure. The ticket is this history's, but the commit may have been another's that parted from it there.
 // There need be no sign of that: voters that are put back from images of their disks are just as a power cut leaves them.
 func (l *Ledger) ifAbsentInLaterTenure(since object.Version) UploadOutcome {
+	return l.ifMaybeLost(since, l.catalog.CutShortSince(since))
+}
+
+// ifMaybeLost is what became of an upload that entries lost since a position may have needed. hasSign says that the ledger was told of a loss.
+func (l *Ledger) ifMaybeLost(since object.Version, hasSign bool) UploadOutcome {
 	relation := l.replica.RelateSince(since)
 	switch {
-	case relation == catalog.Foreign || l.catalog.CutShortSince(since):
+	case relation == catalog.Foreign || hasSign:
 		return Foreign
 	case relation == catalog.Ahead:
 		return Pending

@@ -13,9 +13,8 @@ import (
 // looks like any election, and no holder need have heard of what was lost. It tries until it has succeeded or ctx ends.
 // Until then a holder keeps such an upload InDoubt.
 func (l *Ledger) NotePutBack(ctx context.Context) error {
-	key := catalog.PutBackPrefix + string(l.config.Self.Box)
 	for l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil {
-		if l.Set(ctx, key, strconv.AppendUint(nil, uint64(l.Position()), 10)) == nil {
+		if l.setPutBack(ctx) == nil {
 			return nil
 		}
 		if !sleep.For(ctx, announceEvery) {
@@ -23,4 +22,13 @@ func (l *Ledger) NotePutBack(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (l *Ledger) setPutBack(ctx context.Context) error {
+	if l.voter.StartedCold() {
+		if err := l.Set(ctx, catalog.RestoredKey, strconv.AppendUint(nil, l.catalog.Summary().Tick, 10)); err != nil {
+			return err
+		}
+	}
+	return l.Set(ctx, catalog.PutBackPrefix+string(l.config.Self.Box), strconv.AppendUint(nil, uint64(l.Position()), 10))
 }

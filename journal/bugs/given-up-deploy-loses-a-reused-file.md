@@ -8,7 +8,7 @@
 
 **Fix.** A deployed file from before a forced recovery is set aside if its last reference goes within a day of that.
 After the day it goes like any version that is released: nothing shows which files a given-up deploy had, and otherwise every old file would be set aside for ever.
-A restore from a backup lost the file in the same way. So for a day after any [cold start](recovery-resumes-a-lifted-retention.md) such a file is kept in doubt, and a sign of the restore sets it aside.
+A restore from a backup lost the file in the same way. So for a day after any [cold start](recovery-resumes-a-lifted-retention.md) such a file is kept in doubt, and a sign of the restore sets it aside, [if that start gave it](chown-after-a-power-cut-fills-the-disks.md).
 
 **Test.** `TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain` in `internal/ledger/catalog` and `TestAFileThatADeployUsedAgainOutlastsARestoreThatGivesTheDeployUp` in `internal/ledger`, which fail without the fix.
 

@@ -127,6 +127,22 @@ func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks
 // PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
 const PutBackPrefix = "put-back/"
 
+// RestoredKey is the setting that holds the tick at which a box that had been put back last took part in a cold start.
+// A box whose credentials were only copied gives the other sign too, but as a rule it comes back under a leader.
+const RestoredKey = "restored"
+
+// RestoredNear reports whether a restore may have given up what needed a file that was released at a tick.
+func (c *Catalog) RestoredNear(released uint64) bool {
+	value, _ := c.Setting(RestoredKey)
+	tick, err := strconv.ParseUint(string(value), 10, 64)
+	return err == nil && released < tick+reuseTicks
+}
+
+// RecoveredNear is RestoredNear for a forced recovery.
+func (c *Catalog) RecoveredNear(released uint64) bool {
+	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return released < g.Tick+reuseTicks })
+}
+
 // CutShortSince reports whether the history may have lost entries since a position, by a forced recovery or a restore from a backup.
 func (c *Catalog) CutShortSince(position object.Version) (cut bool) {
 	c.store.View(func(v *tables.View) { cut = c.summary.Load().cutShortSince(v, position) })

@@ -68,7 +68,7 @@ func (s *step) unlink(link object.Record) {
 	case s.recoveredWithin(&s.View, link.Stored, reuseTicks):
 		s.keepReleased(first, claimedKey, []byte(present))
 	case link.Stored <= s.BeforeColdStart(reuseTicks):
-		s.keepReleased(first, doubtedKey, wire.Encode(Doubt{Since: s.ColdStart.After, Tick: s.Tick}))
+		s.keepReleased(first, doubtedKey, wire.Encode(Doubt{Since: s.ColdStart.After, Tick: s.Tick, WasDeployed: true}))
 	}
 }
 
@@ -143,6 +143,8 @@ func (s *step) discardUnclaimed(name object.Name, v object.Version) {
 type Doubt struct {
 	Since object.Version `cbor:"1,keyasint"`
 	Tick  uint64         `cbor:"2,keyasint"`
+	// WasDeployed says that this history deployed it, and released it soon after a ColdStart. That may be a whole site.
+	WasDeployed bool `cbor:"3,keyasint,omitempty"`
 }
 
 func doubtedKey(upload object.UploadID) string { return "doubted/" + hex.EncodeToString(upload[:]) }

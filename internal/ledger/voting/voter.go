@@ -67,6 +67,7 @@ type Voter struct {
 	isCold  bool
 	leavers leavers
 	sighted atomic.Pointer[sighting]
+	wasCold atomic.Bool              // isCold has been set in this run
 	sync    func(*frames.File) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them, except to diskIsOld
@@ -113,6 +114,9 @@ func (v *Voter) Role() (led, leading bool) {
 	leader := n.leader.Load()
 	return leader != 0, leader == n.disk.id
 }
+
+// StartedCold reports whether the box has taken its seat with no leader in this run. If not, the history has lost nothing by its disk.
+func (v *Voter) StartedCold() bool { return v.wasCold.Load() }
 
 // WaitingFor says, for an operator, why a box that has a seat is not voting. It is empty otherwise.
 func (v *Voter) WaitingFor() string {
@@ -225,6 +229,7 @@ func (v *Voter) attend(ctx context.Context) error {
 		disk = blankSeat(v.Dir, seat.ID)
 	}
 	v.isCold = true
+	v.wasCold.Store(true)
 	defer func() { v.isCold = false }()
 	if err := v.resume(disk, c); err != nil {
 		return err
