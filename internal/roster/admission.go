@@ -10,9 +10,10 @@ type Admission struct {
 	DiskBytes int64 `cbor:"3,keyasint,omitempty"`
 	// MadeUnix is when the token was made, in seconds.
 	MadeUnix int64 `cbor:"4,keyasint,omitempty"`
-	// Named says that the token is for one name, and so admits nobody else once that is taken.
-	Named bool `cbor:"5,keyasint,omitempty"`
+	// AnyName says that the token is not for one name, which would admit nobody else once that was taken.
+	// A box of an earlier build doesn't say, so its joins pass for named ones. Field 5 said the opposite.
+	AnyName bool `cbor:"6,keyasint,omitempty"`
 }
 
 // CanBeUsedUp reports whether joins bring the token to an end.
-func (a Admission) CanBeUsedUp() bool { return a.Boxes > 0 || a.Named }
+func (a Admission) CanBeUsedUp() bool { return a.Boxes > 0 || !a.AnyName }

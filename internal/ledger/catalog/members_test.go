@@ -60,7 +60,7 @@ func TestRevokingABoxWhoseJoinWasGivenUpEndsEveryTokenThatItCouldHaveComeBy(t *t
 	const revokedAt = 1000
 	c := open(t)
 	join := func(box roster.Box, madeUnix int64) Command {
-		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: roster.Admission{Token: string(box), MadeUnix: madeUnix}}
+		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: roster.Admission{Token: string(box), AnyName: true, MadeUnix: madeUnix}}
 	}
 	revoke := func(box roster.Box) Command {
 		return Command{Op: OpRevoke, Member: roster.Member{Box: box}, Record: object.Record{PublishedUnixMs: revokedAt * 1000}}
@@ -145,7 +145,7 @@ func TestARecoveryEndsTheJoinTokensWhoseUsesItMayHaveGivenUp(t *testing.T) {
 		return Command{Op: OpEnrol, Member: roster.Member{Box: box}, Admission: a}
 	}
 	date := func(unix int64) Command { return Command{Op: OpDate, Time: Time{UnixMs: unix * 1000}} }
-	single := roster.Admission{Boxes: 1, MadeUnix: recoveredAt - 1}
+	single := roster.Admission{Boxes: 1, AnyName: true, MadeUnix: recoveredAt - 1}
 	for _, step := range []struct {
 		what    string
 		command Command
@@ -159,9 +159,9 @@ func TestARecoveryEndsTheJoinTokensWhoseUsesItMayHaveGivenUp(t *testing.T) {
 		{what: "which is mended", command: date(recoveredAt)},
 		{what: "time passes", command: date(recoveredAt + 10)},
 		{what: "a counted token from before", command: join("counted", single), want: object.Unauthenticated},
-		{what: "one for a name", command: join("named", roster.Admission{Named: true, MadeUnix: single.MadeUnix}), want: object.Unauthenticated},
+		{what: "one for a name, or any that an earlier build passes on", command: join("named", roster.Admission{MadeUnix: single.MadeUnix}), want: object.Unauthenticated},
 		{what: "the box that was kept asks again", command: join("kept", single)},
-		{what: "one for any number", command: join("fleet", roster.Admission{MadeUnix: single.MadeUnix})},
+		{what: "one for any number", command: join("fleet", roster.Admission{AnyName: true, MadeUnix: single.MadeUnix})},
 		{what: "one that was made since", command: join("later", roster.Admission{Boxes: 1, MadeUnix: recoveredAt})},
 	} {
 		if got := applyOne(c, step.command); got != step.want {

@@ -124,7 +124,7 @@ func (t Token) ID() string {
 
 // Admission is the terms on which the token lets a box join.
 func (t Token) Admission() roster.Admission {
-	return roster.Admission{Token: t.ID(), Boxes: t.Boxes, DiskBytes: t.DiskBytes, MadeUnix: t.Made.Unix(), Named: t.Box != ""}
+	return roster.Admission{Token: t.ID(), Boxes: t.Boxes, DiskBytes: t.DiskBytes, MadeUnix: t.Made.Unix(), AnyName: t.Box == ""}
 }
 
 // Identify checks that a chain, a box's certificate and then its authority's, is of the network
