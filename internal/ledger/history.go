@@ -170,6 +170,18 @@ func (l *Ledger) Doubts(upload object.UploadID, t Ticket) bool {
 	return l.ifAbsent(t.Place()) == Never && l.ifAbsentAfter(t) == InDoubt
 }
 
+// DoubtsWithNoSign reports whether an upload, given at a place, is InDoubt only because it was released soon
+// after a cold start, and nothing shows that to have been more than a power cut.
+func (l *Ledger) DoubtsWithNoSign(upload object.UploadID, given Place) bool {
+	tick, isReleased := l.catalog.SparedAt(upload)
+	if doubt, noted := l.catalog.DoubtOf(upload); noted {
+		tick = doubt.Tick
+		isReleased = doubt.WasDeployed
+	}
+	outcome, _ := l.ifUnclaimed(upload, given)
+	return isReleased && outcome == InDoubt && !l.catalog.RestoredNear(tick) && !l.catalog.RecoveredNear(tick)
+}
+
 // ifAbsentAfter is what it means that the catalogue has no record of an upload whose ticket has ended.
 func (l *Ledger) ifAbsentAfter(t Ticket) UploadOutcome {
 	if l.hasStrayedFrom(t.Place()) {

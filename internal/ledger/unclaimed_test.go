@@ -116,6 +116,31 @@ func TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood(t *testing.T) {
 	}
 }
 
+func TestOnlyAReleaseAfterWhatMayBeAPowerCutIsDoubtedWithNoSign(t *testing.T) {
+	for name, c := range map[string]struct {
+		sign catalog.Command
+		want bool
+	}{
+		"a power cut": {catalog.Command{Op: catalog.OpLead}, true},
+		"a recovery":  {catalog.Command{Op: catalog.OpFound}, false},
+		"a restore":   {catalog.Command{Op: catalog.OpSet, Key: catalog.RestoredKey, Value: []byte("0")}, false},
+	} {
+		s, l := newShelfAndLedger(t)
+		s.do(catalog.Command{Op: catalog.OpLead})
+		old := s.publishUpload("b/a", 1)
+		s.publishUpload(old.Name, 2)
+		given := s.PlaceOf(old.Version)
+		s.do(c.sign)
+		s.do(catalog.Command{Op: catalog.OpRelease, Record: old, KeepBytes: true})
+		if got := l.DoubtsWithNoSign(old.Upload, given); got != c.want {
+			t.Errorf("after %s: %t", name, got)
+		}
+		if l.DoubtsWithNoSign(object.UploadID{3}, given) {
+			t.Errorf("after %s, so is an upload that never committed", name)
+		}
+	}
+}
+
 const doubtTicks = 3
 
 func newShelfAndLedger(t *testing.T) (shelf, *Ledger) {

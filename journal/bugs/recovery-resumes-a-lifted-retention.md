@@ -21,7 +21,7 @@ To keep them for good was tried, and [refused publishes](recovery-fills-the-disk
 fail without the fix. The second replaces the known-issue test, whose restore was an election with no term, which voters can't make: it puts three voters' files back, for a rule and for an expiry.
 `TestAnElectionAndARollingRestartPutNoReleaseInDoubt` shows what does not count, and `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` what is open.
 
-**Cost.** The versions must be published again. Those that the rules rightly release in that hour are kept too, before demand copies, with a warning for each. That now also follows a power cut,
+**Cost.** The versions must be published again. Those that the rules rightly release in that hour are kept too, before demand copies ([in half of the room](power-cut-ends-demand-copies.md), if there is no sign), with a warning for each. That now also follows a power cut,
 a restart of the only voter, and some restarts of a leader. Each has a small row, which goes after 60 days.
 A release and the catalogue's summary each have one more field. A box on an earlier build passes over the first, and deletes its copy. A leader that was upgraded after the cold start knows nothing of it.
 

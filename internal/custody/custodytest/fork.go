@@ -90,6 +90,8 @@ func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 // Doubts is always false, so a doubt ends with the ticket.
 func (v *view) Doubts(object.UploadID, ledger.Ticket) bool { return false }
 
+func (v *view) DoubtsWithNoSign(object.UploadID, ledger.Place) bool { return false }
+
 func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {
 	reached := v.Position() >= version
 	rec, found := v.Lookup(version)

@@ -85,6 +85,7 @@ func (rp *Repairer) collectGarbage(ctx context.Context) {
 			asideReviewed = time.Now()
 			rp.reviewAside(ctx)
 		}
+		rp.cfg.Floor.ShareWithDemand(func(label store.Label) bool { return rp.cfg.Ledger.DoubtsWithNoSign(label.Upload, placeOf(label)) })
 		for _, label := range rp.bindFiles(rp.unboundFiles()) {
 			if ctx.Err() == nil {
 				was := object.Record{Upload: label.Upload, Version: label.Version}

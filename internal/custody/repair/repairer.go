@@ -36,6 +36,7 @@ type Ledger interface {
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 	Doubts(object.UploadID, ledger.Ticket) bool
+	DoubtsWithNoSign(object.UploadID, ledger.Place) bool
 	VersionOutcome(object.UploadID, object.Version, ledger.Place) ledger.UploadOutcome
 	Here() ledger.Place
 	PlaceOf(object.Version) ledger.Place

@@ -28,6 +28,8 @@ type Budget struct {
 	// inDoubt is the bytes of the files in doubt, and dropInDoubt deletes those that are in the floor's way.
 	inDoubt     int64
 	dropInDoubt func()
+	// isCrowded says that a demand copy has been refused while files in doubt had more than their share.
+	isCrowded bool
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -120,6 +122,7 @@ func (b *Budget) ReserveDemand(n int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if n > b.freeLocked() {
+		b.isCrowded = b.inDoubt > b.doubtShareLocked()
 		return false
 	}
 	b.usage.Demand += n
@@ -204,6 +207,18 @@ func (b *Budget) clearDoubtLocked() {
 		drop()
 		b.mu.Lock()
 	}
+}
+
+// doubtShareLocked is the room that no demand copy can take from files in doubt: half of what the floor leaves.
+func (b *Budget) doubtShareLocked() int64 { return max(0, b.usage.Limit-b.usage.Floor) / 2 }
+
+// takeCrowding reports whether files in doubt have crowded a demand copy out since the last call, and what their share is.
+func (b *Budget) takeCrowding() (shareBytes int64, isCrowded bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	isCrowded = b.isCrowded
+	b.isCrowded = false
+	return b.doubtShareLocked(), isCrowded
 }
 
 func (b *Budget) freeLocked() int64 {

@@ -12,7 +12,7 @@ import (
 )
 
 // A file is in doubt when it is most likely a failed upload, or was rightly released, but may be all that is left of a version that is wanted.
-// It has only the room that the floor doesn't need, and has that before any demand copy.
+// It has only the room that the floor doesn't need, and has that before any demand copy, but see ShareWithDemand.
 
 const doubtDir = "in-doubt"
 
@@ -110,6 +110,27 @@ func (f *Floor) makeWayInDoubt() {
 	}
 }
 
+// ShareWithDemand deletes those files in doubt that may yield, until they have half of the room that the floor leaves.
+// It deletes nothing unless a demand copy has been refused for their sake.
+func (f *Floor) ShareWithDemand(mayYield func(Label) bool) {
+	shareBytes, isCrowded := f.budget.takeCrowding()
+	if !isCrowded || f.sumPresumed() > 0 {
+		return
+	}
+	var keptBytes int64
+	for _, label := range slices.Backward(f.inOrderOfMakingWay()) {
+		if !mayYield(label) {
+			continue
+		}
+		bytes := f.bytesInDoubt(label)
+		if keptBytes+bytes <= shareBytes {
+			keptBytes += bytes
+		} else if !f.Stalled() {
+			_ = f.RemoveInDoubt(label) // the next refusal brings it here again
+		}
+	}
+}
+
 // sumPresumed is what is charged for files whose size could not be read. That keeps new bytes out, but is no reason to delete any.
 func (f *Floor) sumPresumed() (sum int64) {
 	presumed := f.presumedBytes()
@@ -167,15 +188,15 @@ func (f *Floor) recountInDoubt() {
 		}
 	}
 	for _, name := range names {
-		if label, ok := parseLabel(name); ok && !f.isWeighedInDoubt(label) {
+		if label, ok := parseLabel(name); ok && f.bytesInDoubt(label) == 0 {
 			stamp, _ := f.disk.Stat(doubtPath(label))
 			f.chargeInDoubt(label, doubtedFile{bytes: f.budget.Footprint(stamp.Bytes), bucket: f.bucketInNote(doubtPath(label))})
 		}
 	}
 }
 
-func (f *Floor) isWeighedInDoubt(label Label) bool {
+func (f *Floor) bytesInDoubt(label Label) int64 {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.inDoubt[label].bytes > 0
+	return f.inDoubt[label].bytes
 }

@@ -136,6 +136,31 @@ func TestTheBucketThatHasMostInDoubtMakesWayFirst(t *testing.T) {
 	}
 }
 
+func TestFilesThatMayYieldLeaveHalfOfTheRoomToDemandCopiesThatAskForIt(t *testing.T) {
+	budget := store.NewBudget(6000)
+	floor, err := store.OpenFloor(storetest.New(1<<20).Mount(), budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var labels []store.Label
+	for i, name := range []object.Name{"maps/north", "live/cut-short", "live/1.ts", "live/2.ts", "live/3.ts", "live/4.ts"} {
+		labels = append(labels, doubtNamed(t, floor, name, byte(i+1)))
+	}
+	mayYield := func(label store.Label) bool { return label != labels[1] }
+	floor.ShareWithDemand(mayYield)
+	if got := floor.InDoubt(); len(got) != len(labels) {
+		t.Fatalf("nothing wanted the room, and it kept only %v", got)
+	}
+	for range 3 {
+		budget.ReserveDemand(1000)
+		floor.ShareWithDemand(mayYield)
+	}
+	want := []store.Label{labels[0], labels[1], labels[4], labels[5]}
+	if got := floor.InDoubt(); !slices.Equal(got, want) || floor.Usage().Demand != 2000 {
+		t.Errorf("with %+v it kept %v, want %v", floor.Usage(), got, want)
+	}
+}
+
 // doubtNamed puts 1,000 bytes in doubt. A higher id is a later upload.
 func doubtNamed(t *testing.T, floor *store.Floor, name object.Name, id byte) store.Label {
 	t.Helper()
