@@ -349,3 +349,16 @@ func (s shelf) tickFor(d time.Duration) {
 		s.do(catalog.Command{Op: catalog.OpTick})
 	}
 }
+
+func TestTheSignOfARestoreKeepsFilesThoughNoTermWasSkipped(t *testing.T) {
+	s := newShelf(t, Retention{KeepVersions: 1})
+	old := s.publishUpload("b/before", 1)
+	s.publish(old.Name, 1)
+	elected := s.do(catalog.Command{Op: catalog.OpLead})
+	s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: fmt.Append(nil, elected)})
+	s.wait(0)
+	_, spared := s.SparedAt(old.Upload)
+	if _, kept := s.Lookup(old.Version); !kept && !spared && !s.MayBeClaimed(old.Upload) {
+		t.Error("after a restore from a backup, the rule has files deleted at once")
+	}
+}

@@ -7,7 +7,10 @@
 **Cause.** They skipped from the backup's term. The entries that came later had a skip of their own, so the next leader's term was only one more than the last entry's. It might also have been one that the lost run had used.
 
 **Fix.** A seat that was taken with no leader stays cold until a leader commits an entry in it. Whenever a cold seat starts from its replica, its term is a whole skip beyond the replica's.
+The sign of a restore also counts as a cold start, if none came just before it. That is only a second guard, since the leader may apply a rule first.
 
-**Test.** `TestARestoreIsAColdStartThoughTheVotersCatchUpInTheirSeats` in `internal/ledger`, which fails both ways without the fix.
+**Test.** `TestARestoreIsAColdStartThoughTheVotersCatchUpInTheirSeats` in `internal/ledger`, which fails both ways without the fix. The known-issue test that the first fix removed was not wrong.
+It is back as the plain `TestTheSignOfARestoreKeepsFilesThoughNoTermWasSkipped`, which fails without the second guard.
 
 **Cost.** A cold voter that can follow the others' leader, but hears nothing from Raft, skips once more. That makes an election and a cold start when it is back in touch.
+After a `chown`, releases are kept in doubt as after a power cut.

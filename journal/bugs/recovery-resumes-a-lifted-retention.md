@@ -18,7 +18,7 @@ What holders know would not do: one that has seen a later head stops the voters 
 To keep them for good was tried, and [refused publishes](recovery-fills-the-disks-of-a-stream.md).
 
 **Test.** In `internal/ledger`, `TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile`, `TestARuleThatARestoreBringsBackDeletesNoFile` and `TestARecoveryKeepsFilesThoughNoTenureWasKnown`
-fail without the fix. The second replaces the known-issue test, whose restore was an election with no term, which voters can't make: it puts three voters' files back, for a rule and for an expiry.
+fail without the fix. The second puts three voters' files back, for a rule and for an expiry. The known-issue test that it replaced [was right, and is back](late-catch-up-hides-a-restore.md).
 `TestAnElectionAndARollingRestartPutNoReleaseInDoubt` shows what does not count, and `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` what is open.
 
 **Cost.** The versions must be published again. Those that the rules rightly release in that hour are kept too, before demand copies ([in half of the room](power-cut-ends-demand-copies.md), if there is no sign), with a warning for each. That now also follows a power cut,

@@ -169,6 +169,7 @@ func (s *step) request(c Command) Result {
 			c.Value = nil
 		}
 		s.Put(settings, c.Key, c.Value)
+		s.heedSign(c.Key)
 		return Result{}
 	default:
 		return Result{Refused: s.enrol(c)}

@@ -127,6 +127,16 @@ func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks
 // PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
 const PutBackPrefix = "put-back/"
 
+// signTicks is at least ten minutes, in which every voter of a cold start has given its sign.
+const signTicks = 10 * 6
+
+// heedSign takes the sign of a restore for a ColdStart, unless it follows one, in case the voters' terms did not show it.
+func (s *step) heedSign(key string) {
+	if strings.HasPrefix(key, PutBackPrefix) && s.BeforeColdStart(signTicks) == 0 {
+		s.ColdStart = ColdStart{After: s.Mark.Position, Tick: s.Tick}
+	}
+}
+
 // RestoredKey is the setting that holds the tick at which a box that had been put back last took part in a cold start.
 // A box whose credentials were only copied gives the other sign too, but as a rule it comes back under a leader.
 const RestoredKey = "restored"
