@@ -19,3 +19,9 @@ A stand-in, a 404 or a file that is older than the rules is looked up in as many
 If a forced recovery gives up a change that a client has seen, that path is refused to it until the next release.
 A file that is older than its host name has another tag there than at its bucket's path, and so a site's 404s have a tag and set the cookie.
 `TestABucketKeepsWhatAChangeDoesNotNameAndAHostHasOneBucket` now expects the host name's position too.
+
+**Attack.** An independent check ran random deploys, rollbacks and changes of fallback in 15 cuts of real boxes. None of 233 reads by cookie or tag went back, and none but a redirect was refused on a path that no change bore on.
+After a forced recovery, publishing the name ended the refusal. Networks of mixed builds went on in step. The tests fail with the fix undone, and the changed one is as strict, since it still compares all the settings.
+It found three things. A busy folder whose hash is the host name's key's gets a cookie refused the whole site in a cut, which is new (`busy-folder-refuses-a-whole-site`).
+A box that has never heard of the host name answers 400, or from another bucket, as it did before (`unknown-host-name-ignores-what-was-seen`).
+And a host name given during an upgrade leaves boxes with different tags for good, so a download begins again (`upgraded-boxes-tag-a-file-differently`).

@@ -12,3 +12,6 @@
 
 **Cost.** `status` holds a set of the names in such buckets while it runs. It errs towards a warning until the rule first releases.
 It is still too hopeful of a name that has lost a version, even by hand, and is then published faster than the rule releases.
+
+**Attack.** An independent check saw the test fail with the fix undone, and the case pass on real boxes. Under `--versions 2` the forecast fell to no growth once the rule had released, and under `--days 30` a deletion did not hide the growth.
+It found nothing new, but saw the limit above: releasing one small version by hand took the forecast from half a day to no growth.
