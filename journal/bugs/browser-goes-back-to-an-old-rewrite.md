@@ -22,6 +22,7 @@ A file that is older than its host name has another tag there than at its bucket
 
 **Attack.** An independent check ran random deploys, rollbacks and changes of fallback in 15 cuts of real boxes. None of 233 reads by cookie or tag went back, and none but a redirect was refused on a path that no change bore on.
 After a forced recovery, publishing the name ended the refusal. Networks of mixed builds went on in step. The tests fail with the fix undone, and the changed one is as strict, since it still compares all the settings.
-It found three things. A busy folder whose hash is the host name's key's gets a cookie refused the whole site in a cut, which is new (`busy-folder-refuses-a-whole-site`).
+It found four things. A busy folder whose hash is the host name's key's gets a cookie refused the whole site in a cut, which is new (`busy-folder-refuses-a-whole-site`).
+Unchanged files are also refused, newly, to a cookie that has had 300 404s under a dropped wildcard rule (`dead-links-fill-the-cookie`).
 A box that has never heard of the host name answers 400, or from another bucket, as it did before (`unknown-host-name-ignores-what-was-seen`).
 And a host name given during an upgrade leaves boxes with different tags for good, so a download begins again (`upgraded-boxes-tag-a-file-differently`).
