@@ -40,9 +40,10 @@ var (
 
 type proposal struct {
 	Command catalog.Command `cbor:"1,keyasint"`
-	// Position and Origin are the proposer's.
+	// Position, Origin and Run are the proposer's.
 	Position object.Version `cbor:"2,keyasint"`
 	Origin   uint64         `cbor:"3,keyasint,omitempty"`
+	Run      runID          `cbor:"4,keyasint,omitempty"`
 }
 
 type acceptance struct {
@@ -132,7 +133,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 			replies = out
 			due = false
 			go func() {
-				p := proposal{Command: c, Position: l.Position(), Origin: l.replica.Origin()}
+				p := proposal{Command: c, Position: l.Position(), Origin: l.replica.Origin(), Run: l.run}
 				a, err := wire.Ask[acceptance](ctx, l.config.Net, leader, peer.KindLedgerPropose, peer.Urgent, p)
 				out <- reply{a, err}
 			}()
@@ -197,6 +198,12 @@ func (l *Ledger) awaitOwn(ctx context.Context, position object.Version) error {
 func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p proposal) (a acceptance, err error) {
 	if err := cmp.Or(l.replica.Meet(from.Box, p.Origin), check(p.Command, from)); err != nil {
 		return a, err
+	}
+	if needsOrder(p.Command) {
+		if err := l.beginWrite(from.Box, p); err != nil {
+			return a, err
+		}
+		defer func() { l.writers.end(from.Box, a.Receipt.Position) }()
 	}
 	command, err := l.admit(p.Command, from)
 	if err != nil {

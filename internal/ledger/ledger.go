@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -103,6 +104,7 @@ type Ledger struct {
 	loans     *borrowed.Store
 	bootDate  *bootdate.File
 	opened    time.Time
+	run       runID
 	restarted bool
 	ready     atomic.Bool
 	sound     atomic.Bool // CaughtUp has passed
@@ -113,6 +115,7 @@ type Ledger struct {
 	fetches     pendingFetches
 	callOffs    callOffs
 	orders      openOrders
+	writers     writers
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -129,6 +132,7 @@ func Open(c Config) (*Ledger, error) {
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
+	l.run = runID(rand.Uint64() | 1) // never zero
 	l.restarted = r.Position() > 0 || r.Reached() > 0
 	for i := range l.vetting {
 		l.vetting[i].turn = make(chan struct{}, 1)

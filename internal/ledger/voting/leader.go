@@ -166,10 +166,12 @@ func (n *node) trackLeadership() {
 		abandon(lead.accepted)
 		abandon(lead.unplaced)
 		n.leaderState = nil
+		n.leadTerm.Store(0)
 	}
 	if leading && n.leaderState == nil {
 		n.voter.Log.Info("leading the ledger", "term", status.Term)
 		n.leaderState = &leaderState{term: status.Term, began: time.Now()}
+		n.leadTerm.Store(status.Term)
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()
 		select {
@@ -181,6 +183,12 @@ func (n *node) trackLeadership() {
 
 // leadsIn reports whether this node leads, and has since its election in a term.
 func (n *node) leadsIn(term uint64) bool { return n.leaderState != nil && n.leaderState.term == term }
+
+// LeadsIn is leadsIn for any goroutine.
+func (v *Voter) LeadsIn(term uint64) bool {
+	n := v.node.Load()
+	return n != nil && term != 0 && n.leadTerm.Load() == term
+}
 
 // proposeOwn appends one of the leader's own commands. Raft refuses only when the log is stalled or this node is stepping down.
 func (n *node) proposeOwn(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }

@@ -45,6 +45,7 @@ type node struct {
 	minLog atomic.Pointer[logEnd]
 
 	leader    atomic.Uint64
+	leadTerm  atomic.Uint64                           // zero unless it leads
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
 	lastDate  atomic.Pointer[dateReading]             // the last that it proposed, as a leader
 	saving    diskWork                                // the seat's file, on the disk's goroutine

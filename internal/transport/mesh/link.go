@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -37,8 +36,6 @@ type link struct {
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
-	// proposedOn is when the newest connection that has brought a proposal was opened.
-	proposedOn time.Time
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
 	wayBack roster.Box
 	askedAt time.Time
@@ -84,22 +81,7 @@ func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([
 		e, _ := parseEnvelope(route) // Take has checked it
 		from, _, _ = c.mesh.routed(c.peer, e)
 	}
-	if m.Kind == peer.KindLedgerPropose && c.isOvertaken() {
-		return nil, object.Refuse(object.NotNow, "%s has since made proposals on a newer connection", from.Box)
-	}
 	return c.mesh.serve(ctx, from, m)
-}
-
-// isOvertaken reports whether a proposal that c has brought may be older than one that has been taken. A kernel goes on sending
-// for a process that has died, whose successor knows nothing of that and can't call it off. A proposer that lives tries again.
-func (c *connection) isOvertaken() bool {
-	c.mesh.mu.Lock()
-	defer c.mesh.mu.Unlock()
-	if c.opened.Before(c.link.proposedOn) {
-		return c.link.current != c // of two that crossed, the older may be kept
-	}
-	c.link.proposedOn = c.opened
-	return false
 }
 
 func (c *connection) Go(job func()) { c.mesh.jobs.Go(job) }

@@ -1,0 +1,20 @@
+# dead-process-finishes-its-handshake-late: a dead process's connection passed for the newest, and its deletion undid a confirmed publish
+
+**Found by** an independent check of the fix for [write-from-before-a-restart-undoes-a-later-one](write-from-before-a-restart-undoes-a-later-one.md).
+
+**Showed.** A box was cut off for 3 to 4 s by a rule that passed the first 700 bytes of each connection, and was killed and started again as that healed.
+Clients repeated their deletions there, and had a publish confirmed. The name was then deleted, in 22 of 48 rounds.
+
+**Cause.** The leader took the order of connections for the order of processes. A TLS client sends before the server has finished, so the kernel completed the dead process's handshake after its successor's.
+Dating a connection earlier would have mended only that: connections also cross, and each leader knows only its own.
+
+**Fix.** The mesh no longer looks at proposals. Each names its run, a random number, and the leader takes a box's writes from one run at a time (`internal/ledger/runs.go`).
+Another run takes over only when none is under way, and if its position has reached the last one's entry. A dead process has seen nothing that its successor wrote, whatever the disk or the clock says.
+A proposer must also have seen the last change of leader or seats, which covers what other leaders took.
+
+**Test.** `TestADeadProcesssWriteUndoesNoLaterOneAtItsBox` (its own disk, an old one, an empty one, and an upgrade) and `TestALeaderThatNeverHeardOfARestartRefusesTheDeadProcesssWrite` in `internal/ledger` fail without the fix.
+They replace the mesh's test of the rule that has gone. `TestADeadProcesssWriteThatComesFirstShutsNoLiveOneOut` guards the other side. On real boxes none of 20 rounds shows it.
+
+**Cost.** A proposal has a new field of 10 bytes, which earlier builds ignore. The log and the disk are as they were. Both the leader and the restarted box need this build, where the rule by connections needed only the leader.
+A write that meets a change of seats, or comes from a restarted box that is behind, waits for its box to catch up, and up to 200 ms more.
+If the dead process's only write reached the leader and made no entry, its successor's first waits for any entry, which is a tick at worst: 10 s.
