@@ -50,17 +50,28 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	return link
 }
 
-// Arriving implements peer.Network.
-func (m *Mesh) Arriving(box roster.Box) time.Time {
-	c := m.current(box)
-	if c == nil {
-		return time.Time{}
-	}
-	last := c.Arriving()
-	if alive := &c.link.alive; last.After(alive.Heard()) && last.After(alive.SilentSince()) {
-		c.Heard(last)
+// Arriving implements peer.Network. A connection that has been replaced still brings all that was queued on it.
+func (m *Mesh) Arriving(box roster.Box) (last time.Time) {
+	for _, c := range m.connectionsTo(box) {
+		at := c.Arriving()
+		if alive := &c.link.alive; at.After(alive.Heard()) && at.After(alive.SilentSince()) {
+			c.Heard(at)
+		}
+		if at.After(last) {
+			last = at
+		}
 	}
 	return last
+}
+
+// connectionsTo includes those that are being retired.
+func (m *Mesh) connectionsTo(box roster.Box) []*connection {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if l := m.links[box]; l != nil {
+		return slices.Clone(l.connections)
+	}
+	return nil
 }
 
 // suspectLocked judges a box by its connection if it has one, and otherwise by its site too.
