@@ -11,3 +11,6 @@
 **Test.** `TestAFallbackIsNeverKeptMoreWidelyThanItsOwnerAllows` in `internal/frontend/web` fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check tried nine `_headers` files on real boxes, with `GET`, `HEAD`, a range and a 304. A `no-store` or `private` in `Cache-Control` was always kept.
+One in `CDN-Cache-Control` or `Surrogate-Control` is still dropped, and so is `no-transform` (`fallback-loses-a-cdn-no-store`).

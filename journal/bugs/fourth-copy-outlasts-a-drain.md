@@ -26,3 +26,8 @@ The record of seed 15958 still fails, since its next fault came before those 15 
 One short run passed the new rule, but it came to rest in 20 s, so no real run has yet had to wait.
 
 **Cost.** A run of the check may take up to 15 minutes longer.
+
+**Attack.** An independent check of the new rule read it against the promises, and gave 11 planted records to the judges before and after. It ran no trial.
+The old rule was wrong: the guarantee says "in the end", and the contract gives settling no deadline. The new one is not yet as strict.
+If a kept version's publish was never acknowledged, a move that is under way at the end may leave it two copies, or none, and pass (`settled-misses-a-late-moves-loss`). So may a fourth copy that the check itself destroys.
+Neither rule sees what begins after the first moment of rest.

@@ -13,3 +13,6 @@
 **Test.** `TestACheckTellsARepairThatIsYetToBeSecondedFromAShortFloor` in `internal/custody/repair`.
 
 **Cost.** One more round of questions for each version that seems short, and a new field, `unconfirmed`. An older command doesn't know the field, and passes.
+
+**Attack.** An independent check compared `fsck` at each real box with the disks, during a repair and after a second box was killed, seven times in all.
+No box counted fewer below the floor than the disks had short, and the command failed while some were short and some unconfirmed. It tried no thief.

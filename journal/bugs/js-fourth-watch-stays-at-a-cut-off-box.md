@@ -11,3 +11,5 @@
 **Test.** "each of a page's watches leaves a box that is out of touch" in `client/js` fails without the fix. The case passes.
 
 **Cost.** In a cut, one more request a second for each such watch.
+
+**Attack.** An independent check ran 30 watches in Chromium at a real box that was cut off, with a dead address next in the list. All had heard of new versions a second after the last was published.

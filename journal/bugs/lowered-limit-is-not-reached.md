@@ -11,3 +11,7 @@
 **Test.** `TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndNoMore` and `TestABoxWhoseLimitIsLoweredKeepsWhatNoOtherCanTake` in `internal/custody/repair`.
 
 **Cost.** It is over for up to 75 s, the time for the excess at 1 MB/s, and 10 s more. One that can hand nothing on tries 16 copies about every 30 s.
+
+**Attack.** An independent check lowered three of six real boxes at once, with and without kills and cuts, and two where the others had too little room. No floor was short in some 2,700 looks at stopped boxes, and the copying came to rest in each run.
+Under the faults 412 copies were made for 261 that had to go. A file system that was too small for 100 s moved nothing, nor did a limit that was mistyped for 20 s.
+With files of 100 bytes a box gave 221 where 176 would do, since the excess is counted in blocks and what is leaving in bytes.

@@ -11,3 +11,5 @@
 **Test.** `TestA304ThatEndsAnObjectsSharingIsActedOnAtOnce` in `internal/read/origin` fails without the fix. The case passes.
 
 **Cost.** None.
+
+**Attack.** An independent check had an origin end the sharing by five kinds of 304, some with another `ETag` or type, and then fail. Three real boxes refused each object throughout, and served it again once it was public. It found nothing.

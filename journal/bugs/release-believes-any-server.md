@@ -12,3 +12,6 @@ A server that gives a box's own answers, such as `ok` at `/healthz` and then a 2
 **Test.** `TestAnotherServersSuccessIsNotAWrites` in `client` fails without the fix. The case passes.
 
 **Cost.** At a box of an earlier build, an older version is released, and the client says that it may not have been.
+
+**Attack.** An independent check ran `rm`, with and without `--version`, against servers that gave 200, 202 and 204. None was believed.
+At real boxes it released older and newest versions, and an older command still did. At a box of the build before, the command said that it was unsure, as above.

@@ -11,3 +11,5 @@
 **Test.** `TestACopyThatWasReadCountsOnlyWhileItsHolderAnswers` in `internal/custody/repair` fails without the fix. The case passed four runs of four.
 
 **Cost.** An unforced revocation asks who has what at least twice.
+
+**Attack.** An independent check revoked a real box under publishes, with one other copy rotten, and the third's holder wiped, paused, restarted or revoked during the reading. Each revocation went through, and every version kept an intact copy.

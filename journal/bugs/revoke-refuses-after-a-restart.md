@@ -11,3 +11,5 @@
 **Test.** `TestARevocationLooksAgainHoweverLongItsFirstReadingTook` in `internal/frontend/admin` fails without the fix. The case passes. The overtaken order was seen only in that case, and the interrupted command's words have no test.
 
 **Cost.** A refusal may take a second reading.
+
+**Attack.** An independent check reran the case, and revoked real boxes under publishes while another holder was restarted, wiped, paused or revoked. None of the five orders was refused. The longest took 58 s.

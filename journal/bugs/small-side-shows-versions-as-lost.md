@@ -11,3 +11,6 @@
 **Test.** `TestNorDoesASideOfSeveralSitesThatHasNoLeader` in `internal/custody/repair` fails without the fix. The case passes.
 
 **Cost.** If a disaster takes the ledger's majority too, its lost versions show only once there is a leader again. The want of a leader has an alert of its own.
+
+**Attack.** An independent check cut off three of seven real sites with two voters, and restarted one of those. No box showed a loss in 160 s.
+With a leader, and all three holders of 23 versions killed, every trusted box that was left showed those 23 within about a minute.
