@@ -42,6 +42,7 @@ func (f *Floor) SetAside(was object.Record) error {
 	}
 	if was.Name != "" {
 		f.faults.note(f.writeNote(asidePath(c.label), was))
+		f.weighAsideLocked(c.label)
 	}
 	f.faults.note(f.disk.SyncDir(asideDir))
 	return nil
@@ -78,6 +79,15 @@ func (f *Floor) writeNote(beside string, was object.Record) error {
 	}
 	_, err = out.WriteAt(fmt.Appendf(nil, "%d %s\n", was.Version, was.Name), 0)
 	return errors.Join(err, out.Sync(), out.Close())
+}
+
+// noteFootprint is the room that a file's note takes, which is as much again for a small file. It is zero if there is none.
+func (f *Floor) noteFootprint(beside string) int64 {
+	stamp, err := f.disk.Stat(beside + noteSuffix)
+	if err != nil {
+		return 0
+	}
+	return f.budget.Footprint(stamp.Bytes)
 }
 
 // bucketInNote is the bucket that writeNote named, or is empty if there is no note that can be read.
@@ -193,11 +203,19 @@ func (f *Floor) isWeighedAside(label Label) bool {
 
 func (f *Floor) weighAside(label Label) {
 	defer f.lockStripe(label.Upload)() // or one that is on its way into the folder would be charged twice
+	f.weighAsideLocked(label)
+}
+
+// weighAsideLocked needs the upload's stripe.
+func (f *Floor) weighAsideLocked(label Label) {
 	stamp, err := f.disk.Stat(asidePath(label))
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
 	bytes := f.footprintOf(stamp, err)
+	if bytes != f.presumedBytes() {
+		bytes += f.noteFootprint(asidePath(label))
+	}
 	f.mu.Lock()
 	charged := f.aside[label]
 	f.aside[label] = bytes

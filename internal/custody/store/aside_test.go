@@ -73,7 +73,7 @@ func TestAFileThatIsSetAsideKeepsItsNameAndItsRoomUntilItIsRemoved(t *testing.T)
 		t.Fatal(err)
 	}
 	floor.Tidy()
-	if floor.CountAside() != 0 || charged-floor.Usage().Floor != rec.Size {
+	if floor.CountAside() != 0 || charged-floor.Usage().Floor != rec.Size+int64(len(want[path+".name"])) {
 		t.Errorf("%d bytes were charged, and after the operator removed it, %d", charged, floor.Usage().Floor)
 	}
 }

@@ -42,12 +42,12 @@ func (f *Floor) Doubt(was object.Record) error {
 		f.set(upload, c)
 		return f.faults.note(err)
 	}
-	bytes := c.bytes.Swap(goneBytes)
-	f.chargeInDoubt(c.label, doubtedFile{bytes: bytes, bucket: was.Name.Bucket()})
-	f.budget.ReleaseFloor(bytes)
 	if was.Name != "" {
 		f.faults.note(f.writeNote(doubtPath(c.label), was))
 	}
+	bytes := c.bytes.Swap(goneBytes)
+	f.chargeInDoubt(c.label, doubtedFile{bytes: bytes, bucket: was.Name.Bucket()})
+	f.budget.ReleaseFloor(bytes)
 	return f.faults.note(errors.Join(f.disk.SyncDir(doubtDir), f.disk.SyncDir(c.dir())))
 }
 
@@ -152,6 +152,9 @@ func (f *Floor) sumPresumed() (sum int64) {
 func (f *Floor) chargeInDoubt(label Label, file doubtedFile) {
 	if file.bytes == f.presumedBytes() {
 		file.bytes = 0 // see recountInDoubt
+	}
+	if file.bytes > 0 {
+		file.bytes += f.noteFootprint(doubtPath(label))
 	}
 	f.mu.Lock()
 	more := file.bytes - f.inDoubt[label].bytes

@@ -97,7 +97,7 @@ func TestAFileInDoubtMakesNoWayForASizeThatIsOnlyPresumed(t *testing.T) {
 
 func TestTheNameOfAFileInDoubtGoesWhereTheFileGoes(t *testing.T) {
 	disk := storetest.New(1 << 20)
-	floor := open(t, disk.Mount(), 3000)
+	floor := open(t, disk.Mount(), 3000+int64(len("1 b/named\n")))
 	doubt := func(id byte) store.Label {
 		rec, _ := mustSave(t, floor, id, 1000)
 		rec.Name = "b/named"
@@ -161,10 +161,35 @@ func TestFilesThatMayYieldLeaveHalfOfTheRoomToDemandCopiesThatAskForIt(t *testin
 	}
 }
 
-// doubtNamed puts 1,000 bytes in doubt. A higher id is a later upload.
+func TestTheNameBesideAFileIsChargedItsBlock(t *testing.T) {
+	const blockBytes = 4096
+	const limitBytes = 1 << 20
+	disk := storetest.New(limitBytes)
+	for i, when := range []string{"at first", "after a restart"} {
+		budget := store.NewBlockBudget(limitBytes, blockBytes)
+		floor, err := store.OpenFloor(disk.Mount(), budget)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if i == 0 {
+			doubtNamed(t, floor, "b/in-doubt", 1)
+			kept := doubtNamed(t, floor, "b/kept", 2)
+			rec, _ := mustSave(t, floor, 3, 1000)
+			rec.Name = "b/set-aside"
+			if err := errors.Join(floor.KeepInDoubt(kept), floor.SetAside(rec)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if charged := limitBytes - budget.Free(); charged != int64(len(disk.Paths()))*blockBytes {
+			t.Errorf("%s, %d bytes are charged for %v", when, charged, disk.Paths())
+		}
+	}
+}
+
+// doubtNamed puts 1,000 bytes in doubt, counting the note. A higher id is a later upload.
 func doubtNamed(t *testing.T, floor *store.Floor, name object.Name, id byte) store.Label {
 	t.Helper()
-	rec, content := version(id, 1000)
+	rec, content := version(id, 1000-len("1 \n")-len(name))
 	rec.Name = name
 	label := store.Label{Upload: rec.Upload, Since: 1, Until: 1 + uint64(id)}
 	stage, err := floor.Stage(rec.Size)

@@ -1,0 +1,13 @@
+# names-in-doubt-overrun-the-disk-limit: the names beside files in doubt took a box a third beyond `--disk-mb`
+
+**Found by** an independent check of [the fix](recovery-resumes-a-lifted-retention.md) that made it follow a power cut.
+
+**Showed.** 10,000 files of 3 KB were published again under `retain --versions 1` after a power cut. `floor/` and `in-doubt/` took 134 MB of a limit of 100.
+
+**Cause.** Each such file has a `.name` beside it, which takes a block that nothing was charged for. So had those in `set-aside/`.
+
+**Fix.** A file in either folder is charged for its note too.
+
+**Test.** `TestTheNameBesideAFileIsChargedItsBlock` in `internal/custody/store`, which fails without the fix. Four tests there that count to the byte now count the notes too.
+
+**Cost.** Half as many small files fit in doubt, and each costs one more `stat` when it arrives and at a start.
