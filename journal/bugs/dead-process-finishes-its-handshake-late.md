@@ -18,3 +18,7 @@ They replace the mesh's test of the rule that has gone. `TestADeadProcesssWriteT
 **Cost.** A proposal has a new field of 10 bytes, which earlier builds ignore. The log and the disk are as they were. Both the leader and the restarted box need this build, where the rule by connections needed only the leader.
 A write that meets a change of seats, or comes from a restarted box that is behind, waits for its box to catch up, and up to 200 ms more.
 If the dead process's only write reached the leader and made no entry, its successor's first waits for any entry, which is a tick at worst: 10 s.
+
+**Attack.** An independent check found nothing. On real boxes none of 11 rounds showed the bug, nor did 9 with two restarts, or with the leader paused or killed just after the cut. Boxes that were killed under load, and started
+by turns on this build and an earlier one, took a write at once, under leaders of either. None of 2,475 writes failed through drains, a join and a voter's revocation, and writes went on after a forced recovery.
+The two tests fail without the fix. They check the outcome where the mesh's test checked the rule, so are no less strict. They still pass if a run may take over while the last one's write is under way.

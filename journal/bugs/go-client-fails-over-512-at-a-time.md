@@ -14,3 +14,9 @@ And a program that made a `Client` for each of 2,000 writes ended with 2,008 fil
 
 **Cost.** Writes may stay at another box for a minute after the first is back, and while it is dead an import stops for 30 s after each minute to try it.
 If every box drops packets, writes that have no deadline still fail 512 at a time.
+
+**Attack.** An independent check saw each test fail with its part of the fix undone. On real boxes it repeated both cases, and imports of 8,000 small writes, plain and under TLS, and of 100 large ones under TLS. All were saved.
+It found that writes with deadlines of 5 s never leave a box that drops packets, as before; that a box's death fails 32 writes on idle connections, where it failed 2; that one refusal keeps writes at a second box that has gone silent;
+and, against a stub, that later changes to the default transport are ignored (go-client-stays-at-a-dead-box).
+The changed test had to change, since it would have altered the shared transport. It has the same width, line and verdict, and fails without the limit.
+It is weaker in one way: it calls `forWrites` itself, and the client's tests all passed when `New` was made not to.

@@ -11,3 +11,5 @@
 **Test.** `TestAShortWritePassesLongOnesThatAreStuck` in `client` fails without the fix. On real boxes that write now takes 8 ms.
 
 **Cost.** A `Client` may have 640 connections for writes, where it had 512.
+
+**Attack.** An independent check saw the test fail without the fix, and repeated the case on real boxes. One `Client` then saved all of 3,750 writes that were begun at once: small ones, ones on either side of 512 KiB, and ones of over 1 MiB. It found nothing.

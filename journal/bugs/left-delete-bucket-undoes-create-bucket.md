@@ -11,3 +11,6 @@
 **Test.** `TestABucketsDeletionStopsWhereItsClientLeaves` in `internal/frontend/s3` fails without the fix. On real boxes none of 20 rounds shows it.
 
 **Cost.** A `DeleteBucket` whose client leaves may stop half way, as one whose box dies always could. The empty bucket then stays, without its lifecycle, website and CORS rules, and perhaps its tags.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes it left 80 deletions at random moments, and then sent `CreateBucket`, tags and a lifecycle in three orders. Nothing that was confirmed was undone.
+A deletion whose client stayed was carried out after 6 s in line.

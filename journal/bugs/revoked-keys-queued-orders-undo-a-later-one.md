@@ -14,3 +14,7 @@ An order that has been proposed by then is not called back.
 and `TestAnOrderThatWaitsEndsWithItsClientOrItsToken` in `internal/frontend/admin` fail without the fix. On real boxes no round shows it.
 
 **Cost.** An order whose client leaves while it waits is no longer carried out.
+
+**Attack.** An independent check saw the three tests fail without the fix. On real boxes it found nothing wrongly refused: 24 revocations took effect, half of them by the token itself and 16 with their client gone,
+and so did ten pipelined orders, and orders that waited 6 s for their turn. A revoked S3 key's 30 different orders, and a revoked admin's 100, undid nothing. But orders that say the same take no turns, and commit for up to 7 s after the revocation.
+If the leader is killed then, they are proposed again unchecked, which undid the administrator's order in 6 of 8 rounds, and in 4 of 4 before the fix (revoked-keys-orders-are-proposed-again).
