@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -189,9 +190,14 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	return nil
 }
 
+// routedPart of a tag says since when its path has led to its bytes. Boxes may differ on that, and the bytes be the same.
+var routedPart = regexp.MustCompile(`-r[0-9]+`)
+
+func unrouted(tag string) string { return routedPart.ReplaceAllString(tag, "") }
+
 // isRemainder reports whether an answer is exactly what the read still lacks, of the version that it began.
 func (r *read) isRemainder(resp *http.Response) bool {
-	isSame := versionOf(resp) == r.info.Version && resp.Header.Get("Etag") == r.info.ETag // all the names of a release have one number
+	isSame := versionOf(resp) == r.info.Version && unrouted(resp.Header.Get("Etag")) == unrouted(r.info.ETag) // all the names of a release have one number
 	return resp.StatusCode == http.StatusPartialContent && isSame && resp.ContentLength == r.info.Bytes-r.doneBytes
 }
 

@@ -216,6 +216,26 @@ func TestAReadIsNotResumedFromAnotherFileOfItsRelease(t *testing.T) {
 	}
 }
 
+func TestAReadIsResumedAtABoxThatDatesItsPathDifferently(t *testing.T) {
+	var requests atomic.Int32
+	rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(headerVersion, "27")
+		if requests.Add(1) == 1 {
+			w.Header().Set("Etag", `"27-c119"`)
+			w.Header().Set("Content-Length", "4")
+			fmt.Fprint(w, "cl")
+			return
+		}
+		w.Header().Set("Etag", `"27-c119-r31"`)
+		r.Header.Del("If-Range") // which a box matches whatever that part is
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("clip"))
+	}))
+	got, _, err := rider.Get(t.Context(), "clip", ReadOptions{})
+	if string(got) != "clip" || requests.Load() != 2 {
+		t.Errorf("got %q and %v in %d requests", got, err, requests.Load())
+	}
+}
+
 func TestAResumeAtASiteThatIsBehindCostsOnlyATry(t *testing.T) {
 	shorter := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestedRangeNotSatisfiable) }
 	for scenario, behind := range map[string]http.HandlerFunc{"an old deletion": deleted("20", true), "a shorter version": shorter} {
