@@ -89,6 +89,7 @@ func (j *Jar) makeRoom() (headers, ends []string) {
 		position = roundest(position, history.Position())
 	}
 	everything := table{width: 1}.with(everythingKey, position).join()
+	everything.NoteHost(j.Host())
 	group := j.parts[:min(len(j.parts), curlEndsParts)]
 	header, ends := j.replace(group, everything.withMarks(j.marksFor(position, j.values()...)))
 	if !j.curl.isNamed && !j.curl.isFoundOut {

@@ -87,8 +87,11 @@ func (v Versions) Highest() (highest object.Version) {
 // Note records that the client is about to see a version or a deletion, and reports whether that changed v.
 func (v *Versions) Note(name object.Name, version object.Version) bool {
 	hashed := keyOf(name)
+	return v.noteKey(string(hashed[:]), version)
+}
+
+func (v *Versions) noteKey(key string, version object.Version) bool {
 	t := v.split()
-	key := string(hashed[:])
 	if version <= t.position(key) {
 		return false
 	}
@@ -112,10 +115,10 @@ func union(all ...Versions) Versions {
 	return t.join()
 }
 
-// folded is v with no pairs, which is shorter and more cautious.
+// folded is v with no pairs but the host name's, which is shorter and more cautious.
 func (v Versions) folded() Versions {
 	t := v.split()
-	for t.pairs != "" {
+	for t.without(hostKey).pairs != "" {
 		t = t.foldLowest()
 	}
 	return t.join()
@@ -234,7 +237,7 @@ func (t table) find(key string) int {
 }
 
 func (t table) position(key string) (position object.Version) {
-	if t.cells != "" {
+	if t.cells != "" && key != hostKey {
 		at := t.cellsOf(key)
 		position = number(min(t.cells[at[0]:][:t.width], t.cells[at[1]:][:t.width]))
 	}
@@ -249,11 +252,12 @@ func (t table) pairAt(key string) object.Version {
 	return 0
 }
 
-// foldLowest moves the pair with the lowest version into the cells.
+// foldLowest moves the pair with the lowest version into the cells. It takes the host name's only if there is no other.
 func (t table) foldLowest() table {
+	host := t.find(hostKey)
 	lowest := 0
 	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		if t.versionAt(i) < t.versionAt(lowest) {
+		if i != host && (lowest == host || t.versionAt(i) < t.versionAt(lowest)) {
 			lowest = i
 		}
 	}

@@ -388,6 +388,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	a.headersMark = a.presentMark
 	a.applyRoute()
 	l.query, err = a.query(name, &l.jar)
+	if fe.mayBeAtUnknownSite(a, &l.jar, position) {
+		err = errUnknownHost
+	}
 	if err != nil {
 		// The path may make sense at a host name that the box has yet to hear of, so catch up before refusing it.
 		l.query = api.Query{}

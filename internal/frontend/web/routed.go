@@ -1,11 +1,13 @@
 package web
 
 import (
+	"strings"
 	"sync"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -20,11 +22,14 @@ const (
 	indexEnding    = "\xfc"
 )
 
-// hostKey is in no bucket, since a cookie stays with its host name when that moves to another.
-const hostKey object.Name = "\xfb/\xfb"
-
 // key is the name under which a cookie keeps something of the site's bucket.
 func (s site) key(ending string) object.Name { return object.Name(s.name(ending)) }
+
+// ruleKey is the ending for a path's rule. It is in the path's top folder, so that all the dead links below one raise a single cell.
+func ruleKey(path string) string {
+	top := strings.IndexByte(path, '/') + 1
+	return path[:top] + strings.ReplaceAll(path[top:], "/", ruleEnding) + ruleEnding
+}
 
 // A routing has the positions at which what bears on one answer last changed. Whatever doesn't bear on it is zero.
 type routing struct{ host, rule, fallback, index object.Version }
@@ -52,14 +57,14 @@ func (a *ask) noteRouting(shown *session.Versions, r routing) {
 	if r.since() == 0 {
 		return
 	}
-	shown.Note(hostKey, r.host)
+	shown.NoteHost(r.host)
 	release := shown.Position(a.site.key(""))
 	note := func(key string, since object.Version) {
 		if since > release {
 			shown.Note(a.site.key(key), since)
 		}
 	}
-	note(a.path+ruleEnding, r.rule)
+	note(ruleKey(a.path), r.rule)
 	note(fallbackEnding, r.fallback)
 	note(indexEnding, r.index)
 }
@@ -84,19 +89,43 @@ func (fe *Frontend) boundByRouting(a *ask, l *lookup, position object.Version) {
 		l.jar.Bound(&q)
 		return max(q.MinPosition, q.MinVersion)
 	}
-	bound(noted(hostKey))
-	bound(noted(a.site.key(a.path + ruleEnding)))
+	bound(l.jar.Host())
+	page, known := fe.cfg.Catalog.Newest(a.page)
+	isPage := known && !page.Deleted
+	// Only a redirect or a deletion can take a file's place, and those are noted by their release and their name.
+	if !isPage || a.redirect != nil {
+		bound(noted(a.site.key(ruleKey(a.path))))
+	}
 	if a.redirect != nil {
 		return
 	}
-	page, known := fe.cfg.Catalog.Newest(a.page)
-	isPage := known && !page.Deleted
 	if !isPage && !a.isRewritten {
 		bound(noted(a.site.key(fallbackEnding)))
 	}
 	if a.isFolder || !isPage && a.isRewrittenToFolder {
 		bound(noted(a.site.key(indexEnding)))
 	}
+}
+
+// errUnknownHost refuses a client that has read a site at a host name which stands for none at this box.
+var errUnknownHost = object.Refuse(object.NotNow, "this client has read a site at this host name, which this box has not heard of, or which was given up when the ledger was recovered; try again, or try another box")
+
+// mayBeAtUnknownSite reports whether a client knows better than the box, which takes its path to begin with a bucket.
+// If the path is no name, then whatever version the client has had there can only have been a site's.
+func (fe *Frontend) mayBeAtUnknownSite(a *ask, jar *session.Jar, position object.Version) bool {
+	if a.site.bucket != "" || a.namesBucket {
+		return false
+	}
+	seen := max(jar.Host(), a.taggedRouting())
+	if seen > position || fe.isRoutingLost(&a.site, seen) {
+		return true
+	}
+	least, _ := reply.MinVersion(a.minVersion)
+	if max(a.tagged(), least) <= position {
+		return false
+	}
+	_, err := object.ParseName(a.path)
+	return err != nil
 }
 
 // isRoutingLost reports whether a forced recovery gave a position up, and the site has had no release, host name, fallback or index since.

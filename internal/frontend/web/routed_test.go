@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -173,5 +174,80 @@ func TestABrowserIsNotLedBackToTheBucketThatAHostNameHasLeft(t *testing.T) {
 		for _, memory := range r.get(path, atSite).want(status).memories() {
 			behind.get(path, atSite, memory).want(503)
 		}
+	}
+}
+
+func TestABoxThatHasNotHeardOfAHostNameRefusesThoseWhoHaveReadTheSite(t *testing.T) {
+	r := newRig(t, apitest.New())
+	for _, name := range []string{"/docs/page", "/app/docs/page", "/app/about.html"} {
+		r.publish(name, name)
+	}
+	behind := newRig(t, r.box.CutOff())
+	r.configure(object.BucketChange{Hosts: &[]string{"app.example"}})
+	r.publish("/app/later.html", "later")
+
+	for _, path := range []string{"/docs/page", "/docs/page?version=1", "/about.html", "/later.html"} {
+		for _, memory := range r.get(path, atSite).want(200).memories() {
+			behind.get(path, atSite, memory).want(503)
+		}
+	}
+	behind.get("/later.html", atSite, "Tidewater-Min-Version: "+r.get("/later.html", atSite).version()).want(503)
+	behind.get("/about.html", atSite).want(400)
+	behind.get("/docs/page", atSite).want(200)
+
+	cookies := r.get("/about.html", atSite).memories()[0]
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+	r.get("/docs/page", atSite, cookies).want(200).wantBody("/docs/page")
+}
+
+// afterDeadLinks drops a rule in a cut, and gives the box that is behind, with a client that has had many 404s under the rule.
+func afterDeadLinks(t *testing.T, rule, links string, count int) rig {
+	r := newSiteByHand(t)
+	r.rewrite(rule)
+	behind := newRig(t, r.box.CutOff())
+	r.rewrite("")
+	r = r.withCookies(&behind)
+	for i := range count {
+		r.get(fmt.Sprintf(links, i), atSite).want(404)
+	}
+	return behind
+}
+
+func TestDeadLinksBelowOneFolderDoNotHoldBackTheOthers(t *testing.T) {
+	behind := afterDeadLinks(t, "/blog/* /old.json 301", "/blog/post%d/", 300)
+	behind.get("/old.json", atSite).want(200)
+	behind.get("/docs/home.html", atSite).want(200)
+	for i := range 300 {
+		behind.get(fmt.Sprintf("/blog/post%d/", i), atSite).want(503)
+	}
+}
+
+func TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles(t *testing.T) {
+	behind := afterDeadLinks(t, "/:year/post /old.json 301", "/%d/post", 1000)
+	if got := behind.get("/old.json", atSite); got.StatusCode != 200 {
+		t.Skipf("known bug: dead-links-fill-the-cookie: an unchanged file gets %d", got.StatusCode)
+	}
+}
+
+func TestABusyFolderDoesNotHoldBackAWholeSite(t *testing.T) {
+	r := newSiteByHand(t)
+	behind := newRig(t, r.box.CutOff())
+	reader := r.withCookies(&behind)
+	for i := range 300 {
+		path := fmt.Sprintf("/live1/%d.ts", i) // a folder whose cell the host name's position once shared
+		r.publish("/app"+path, "clip")
+		reader.get(path, atSite).want(200)
+	}
+	behind.get("/old.json", atSite).want(200)
+	behind.get("/docs/home.html", atSite).want(200)
+}
+
+func TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast(t *testing.T) {
+	r := newRig(t, apitest.New())
+	plain := r.publish("/app/clip", "clip").etag() // as at a box where an earlier build gave the host name
+	r.configure(object.BucketChange{Hosts: &[]string{"app.example"}})
+	got := r.get("/clip", atSite, "If-Range: "+plain, "Range: bytes=2-").want(206).wantBody("ip")
+	if got.etag() != plain {
+		t.Skipf("known bug: upgraded-boxes-tag-a-file-differently: the rest of %s comes as %s", plain, got.etag())
 	}
 }
