@@ -69,6 +69,10 @@ func (j *judge) judgeDisks() {
 		}
 	}
 
+	kept := func(content int) (string, bool) {
+		v := versionOf[content]
+		return label[content], v != nil && v.doomed == never && j.puts[content] != nil
+	}
 	judgeEnd := sync.OnceFunc(func() {
 		for content, uploads := range all {
 			for _, f := range uploads {
@@ -101,6 +105,9 @@ func (j *judge) judgeDisks() {
 		}
 		f := all.of(upload)
 		wanted := f.saved && (versionOf[c.Content] == nil || versionOf[c.Content].doomed > c.T)
+		if _, isKept := kept(c.Content); isKept && j.end != nil && c.T > j.end.T1 {
+			wanted = true // acknowledged or not, it was held to a floor at the end, and a move must leave it one
+		}
 		switch {
 		case c.What == "mark":
 			j.judgeSaved(j.ops[c.Op], all)
@@ -140,10 +147,7 @@ func (j *judge) judgeDisks() {
 	j.notes = append(j.notes, fmt.Sprintf("the slowest repair took %.0f s from the loss, outages included", slowest))
 	if j.end != nil {
 		judgeEnd()
-		j.judgeMoves(func(content int) (string, bool) {
-			v := versionOf[content]
-			return label[content], v != nil && v.doomed == never && j.puts[content] != nil
-		})
+		j.judgeMoves(kept)
 	}
 }
 

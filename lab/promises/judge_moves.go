@@ -56,7 +56,7 @@ func (j *judge) judgeMoves(kept func(content int) (label string, is bool)) {
 		case was && !is:
 			delete(moving, trip)
 			if c.T > end {
-				j.judgeLateMove(trip, since, c.T)
+				j.judgeLateMove(trip, since, c)
 			}
 		}
 	}
@@ -85,8 +85,11 @@ func (trip *journey) follow(c *Copy, isQuiet bool) {
 }
 
 // judgeLateMove holds one that was not over by the end.
-func (j *judge) judgeLateMove(trip *journey, from, to float64) {
+func (j *judge) judgeLateMove(trip *journey, from float64, last *Copy) {
+	to := last.T
 	switch {
+	case last.What != "deleted":
+		j.failAt("settled", broken, to, "%s had a fourth floor file from %.0f s until one was %s, and no box let it go", trip.label, from, last.What)
 	case !j.holds("settled", to-from <= moveWithin):
 		j.failAt("settled", broken, to, "%s had a fourth floor file from %.0f s to %.0f s, and the load ended at %.0f s", trip.label, from, to, j.end.T0)
 	case trip.wentBack():

@@ -74,6 +74,22 @@ func TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd(t *testing.T) {
 			p.move(595, 2, "b0", "b1")
 			p.disk(605, "deleted", 30, "c0")
 		}},
+		"a late move leaves two copies of a publish that was kept, though never acknowledged": {"floor", func(p *planter) {
+			p.lateMoveOfAnUnansweredPublish()
+			p.disk(605, "deleted", 40, "b0", "c0")
+		}},
+		"or leaves none": {"floor", func(p *planter) {
+			p.lateMoveOfAnUnansweredPublish()
+			p.disk(605, "deleted", 40, "a0", "c0", "b1", "b0")
+		}},
+		"or leaves its three": {"", func(p *planter) {
+			p.lateMoveOfAnUnansweredPublish()
+			p.disk(605, "deleted", 40, "b0")
+		}},
+		"a fourth copy goes only because the check destroys it": {"settled", func(p *planter) {
+			p.disk(595, "made", 2, "b1")
+			p.disk(605, "lost", 2, "b1")
+		}},
 		"a move takes a copy too many": {"floor", func(p *planter) {
 			p.move(595, 2, "b0", "b1")
 			p.disk(605, "deleted", 2, "c0")
@@ -94,4 +110,12 @@ func TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateMoveOfAnUnansweredPublish plants content 40, and begins a move of it just before the end.
+func (p *planter) lateMoveOfAnUnansweredPublish() {
+	p.disk(200, "made", 40, "a0", "b0", "c0")
+	p.op(200, "a0", Op{Kind: "put", Name: "main/u", Sent: 40})
+	p.get(230, "a0", "main/u", served(40))
+	p.disk(595, "made", 40, "b1")
 }

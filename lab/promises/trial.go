@@ -232,7 +232,8 @@ func (t *trial) finish() {
 // isAtRest is whether no move is under way.
 func (t *trial) isAtRest() bool {
 	for id, holders := range t.disks.holders() {
-		if name := t.library.get(id).name; hasJudgedFloor(name) && !isApp(name) && len(holders) > 3 {
+		c := t.library.get(id)
+		if hasJudgedFloor(c.name) && (!isApp(c.name) || c.listed.Load()) && len(holders) > 3 {
 			return false
 		}
 	}
