@@ -352,6 +352,8 @@ func TestAFallbackIsNeverKeptMoreWidelyThanItsOwnerAllows(t *testing.T) {
 	for headers, want := range map[string]string{
 		"/*\nCache-Control: no-store":                      "no-store",
 		"/index.html\nCache-Control: private, max-age=600": "private, no-cache",
+		"/*\nCDN-Cache-Control: no-store":                  "no-store",
+		"/*\nCache-Control: max-age=9, no-transform":       "no-cache, no-transform",
 		"/account\nCache-Control: Private, No-Store":       "private, no-store",
 	} {
 		newRuledSite(t, headers, everyRoute).get("/account", atSite).want(200, "Cache-Control: "+want).wantBody("home")

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
@@ -197,7 +198,7 @@ func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
 		all = append(all, a.site.rules.Headers("/"+standIn.Name.Key())...)
 	}
 	for _, h := range all {
-		if h.Name == "Cache-Control" {
+		if private.SpeaksToCaches(h.Name) {
 			said += "," + h.Value
 		}
 	}
@@ -208,6 +209,9 @@ func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
 	}
 	if strings.Contains(said, "private") {
 		control = "private, " + control
+	}
+	if strings.Contains(said, "no-transform") {
+		control += ", no-transform"
 	}
 	return append(without(a.headers, speaksOfLifetime), rules.Header{Name: "Cache-Control", Value: control})
 }
