@@ -237,7 +237,34 @@ func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T)
 		})
 		n.start(soleVoter)
 		time.Sleep(30 * time.Second)
-		if !n.waitsFor([]roster.Box{soleVoter}, "a box in another site") {
+		if !n.waitsFor([]roster.Box{soleVoter}, "the entries up to") {
+			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
+		}
+	})
+}
+
+func TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers(t *testing.T) {
+	recoveredAmongOldBuilds(t, func(n *network) {
+		const behind = "s2-0"
+		n.backUp(soleVoter)
+		n.kill(behind)
+		ahead := without(without(n.all, soleVoter), behind)
+		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
+		n.trimLogs(ahead)
+		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
+		n.kill(soleVoter)
+		n.restore(soleVoter)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			return m.Kind != peer.KindLedgerHead && m.Kind != peer.KindLedgerSnapshot
+		})
+		n.start(soleVoter)
+		time.Sleep(15 * time.Second)
+		for _, box := range ahead {
+			n.kill(box)
+		}
+		n.start(behind)
+		time.Sleep(30 * time.Second)
+		if n.at(soleVoter).Status().WaitingFor == "" { // for what depends on whom it last asked
 			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
 		}
 	})

@@ -10,7 +10,7 @@
 
 **Test.** `TestARecoveredSoleVoterThatIsUpgradedFirstLeads` in `internal/ledger`, which fails without the fix, and `TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn`.
 
-**Cost.** While it waits, each round of questions may take 2 s longer. If an old box is further on, and the entries can't be had, the voter goes on waiting without naming that box.
+**Cost.** While it waits, each round of questions may take 2 s longer.
 
 **Attack.** An independent check started such a voter from old copies, among real boxes of `903b918`. It caught up where it could, and waited where only its data folder was old.
 From a whole image it led, said 404 for acknowledged names, and gave out a lower version number (`old-disk-forgets-an-old-builds-head`). A polled head that is further on blocks one round only, so a later round that asks only boxes that are behind clears the voter.

@@ -69,8 +69,7 @@ func (v *Voter) ordinaryWitnesses() []roster.Box {
 	return boxes
 }
 
-// pollWitnesses is Court.Ask for boxes that have yet to be upgraded. The court keeps nothing of what they show,
-// so it returns none of them unless this box's ledger accounts for every head.
+// pollWitnesses is Court.Ask for boxes that have yet to be upgraded.
 func (v *Voter) pollWitnesses(ctx context.Context, boxes []roster.Box) (showed []roster.Box) {
 	heads := make([]chain.Run, len(boxes))
 	var asking sync.WaitGroup
@@ -79,11 +78,7 @@ func (v *Voter) pollWitnesses(ctx context.Context, boxes []roster.Box) (showed [
 	}
 	asking.Wait()
 	for i, run := range heads {
-		genuine, stands := v.Court.Examine(run.Head, run.Seal)
-		if stands {
-			return nil
-		}
-		if genuine {
+		if v.Court.Admit(boxes[i], run.Head, run.Seal) {
 			showed = append(showed, boxes[i])
 		}
 	}

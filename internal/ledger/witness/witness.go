@@ -151,10 +151,9 @@ func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
 	return !c.replica.Catalog.Summary().Mark.Disowns(head.Term) && c.replica.Signer.Verify(chain.Committed(head), seal)
 }
 
-// Examine weighs a head that was had by other means, and keeps nothing. It stands if this box's ledger does not account for it.
-func (c *Court) Examine(head chain.Mark, seal chain.Seal) (genuine, stands bool) {
-	genuine = c.isGenuine(head, seal)
-	return genuine, genuine && c.weigh(&exhibit{head: head, shown: time.Now()})
+// Admit takes a box's head that was had by other means, as if the box had shown it, and reports whether it is a signed head of this ledger.
+func (c *Court) Admit(box roster.Box, head chain.Mark, seal chain.Seal) bool {
+	return c.isGenuine(head, seal) && c.hear(box, testimony{Origin: c.replica.Origin(), Head: head, Seal: seal})
 }
 
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.

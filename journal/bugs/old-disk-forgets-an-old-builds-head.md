@@ -1,0 +1,13 @@
+# old-disk-forgets-an-old-builds-head: a sole voter's old disk led, though boxes of an older build had shown it a later head
+
+**Found by** an independent check of the fix for [recovered-sole-voter-waits-for-an-upgrade](recovered-sole-voter-waits-for-an-upgrade.md), which caused it.
+
+**Showed.** A recovered sole voter was put back from an image, among boxes on `903b918`. Once a box that was behind answered, it led, denied acknowledged names, and gave out a lower number.
+
+**Cause.** A head that had been polled held the voter back for that one round of questions.
+
+**Fix.** The court keeps it, as it does any head that it is shown. So `waiting_for` also names the box.
+
+**Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. The test before it now expects that box to be named. Both scripts of the case pass.
+
+**Cost.** None.
