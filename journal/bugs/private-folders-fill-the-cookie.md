@@ -16,3 +16,6 @@ One entry for all of a bucket's folders would have services [refuse deleted file
 The test that every folder is noted is now the older bug's, which is expected to fail. The test of a private name's cookie now compares a folder that was a file with one that was not.
 
 **Cost.** The older bug.
+
+**Attack.** An independent check read the change and ran its tests, but no real boxes. The new test fails without the fix. The test of a private name's cookie still fails if only the folders that were files are noted, so it guards the secret as strictly.
+The test that every folder is noted was not wrong. Its cases are kept in the one that is expected to fail, which passes with the fix undone. So that change is sound as the record of an undoing, and no more.

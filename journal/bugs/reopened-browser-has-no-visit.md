@@ -15,3 +15,7 @@ Answers with no news, or for private names, still name one each. What that leave
 `TestABoxGivesABrowserANameForItsVisit` in `internal/box` fails if a box is given no memory of visits, or the cookie is given a lifetime.
 
 **Cost.** Browsers that have just been opened, and are alike in those ways, may be held to each other's versions of public names, as those that share a connection may. A cut-off box would refuse them those, and [others too](../../docs/GUARANTEES.md#3-forward) if they come to over 60.
+
+**Attack.** An independent check saw the first test fail without the fix. It then had browsers that are alike fetch 400 names at once from a real box, each on connections of its own. Only one is sent each merge, so
+three clients that acted so kept 132 to 388 cookies, where the build before left 19 (`look-alike-browsers-share-one-merge`). One alone, or three with different agents, kept 19.
+A cut-off box gave three such Chromiums some old versions in 2 runs of 4. It did in 1 of 3 with the build just before, and in none of 3 with 3bf9247d.

@@ -19,3 +19,7 @@ So the fixes were not undone. The older bugs were worse, since they gave wrong b
 `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` there and `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed` in `internal/frontend/s3` are expected to fail.
 
 **Cost.** None.
+
+**Attack.** An independent check saw both tests fail without the fix. But on real boxes a splice at one box came back (`s3-head-by-another-library-splices`). A script asked for the size with boto3 and for the parts with urllib, and an earlier try had
+fetched only the last part. After a publish it got that part of the new version, in 3 runs of 3, where the build just before refused it. So did boto3 alone, if a worker had read that part with `If-Match` during another program's download.
+With one library, no earlier try, or another program's whole download between, the part was refused.

@@ -24,3 +24,4 @@ An entry in the cookie for each folder that is noted.
 A later check had eleven clients read or publish below such a folder on real boxes, with a `HEAD`, a range, conditions and a version among them. A cut-off box told none that it was missing, where the build before told all.
 But it refused a client all of 40 unchanged names after only 25 new ones, each five folders deep in a private bucket (`private-folders-fill-the-cookie`).
 The test that was expected to fail now writes the folder into the cookie by hand, and passes without the fix, so alone it is not as strict. `folders_test.go` covers that step, and fails without it.
+After part of the fix was undone, an independent check read that services note just what they did in 3bf9247d, and saw the test that is expected to fail pass in all three cases with that part put back.
