@@ -13,6 +13,7 @@ Another run takes over only when none is under way, and if its position has reac
 A proposer must also have seen the last change of leader or seats, which covers what other leaders took.
 
 **Test.** `TestADeadProcesssWriteUndoesNoLaterOneAtItsBox` (its own disk, an old one, an empty one, and an upgrade) and `TestALeaderThatNeverHeardOfARestartRefusesTheDeadProcesssWrite` in `internal/ledger` fail without the fix.
+`TestASuccessorWaitsForTheDeadProcesssWriteThatIsUnderWay` fails if a run may take the place of one that has a write under way.
 They replace the mesh's test of the rule that has gone. `TestADeadProcesssWriteThatComesFirstShutsNoLiveOneOut` guards the other side. On real boxes none of 20 rounds shows it.
 
 **Cost.** A proposal has a new field of 10 bytes, which earlier builds ignore. The log and the disk are as they were. Both the leader and the restarted box need this build, where the rule by connections needed only the leader.
