@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -81,10 +80,8 @@ func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.
 	if err := l.awaitCallOffs(ctx); err != nil {
 		return voting.Receipt{}, err
 	}
-	if canBeUndone(c.Op) { // and not what only follows from an order, such as a bucket's shrinking to its quota
-		if err := proviso.Check(ctx); err != nil {
-			return voting.Receipt{}, err
-		}
+	if err := checkProviso(ctx, c); err != nil {
+		return voting.Receipt{}, err
 	}
 	receipt, err := l.propose(ctx, c)
 	if err != nil {

@@ -36,6 +36,8 @@ const (
 var (
 	errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
 	errNoLeader = object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
+	// errNotRepeated hides the proviso's own refusal, which would say that the order never happens.
+	errNotRepeated = object.Refuse(object.NotNow, "the order's token or its client went before the ledger had answered; it may have happened")
 )
 
 type proposal struct {
@@ -128,6 +130,10 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		leader := l.catalog.Summary().VoterSet.Leader
 		mayRetry := due && replies == nil
 		if leader != "" && (leader != asked || mayRetry) {
+			// An order that is sent again has lost its place, and could land after those that were given since.
+			if asked != "" && checkProviso(ctx, c) != nil {
+				return voting.Receipt{}, errNotRepeated
+			}
 			out := make(chan reply, 1)
 			asked = leader
 			replies = out

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -32,6 +33,14 @@ func canBeUndone(op catalog.Op) bool {
 		return true
 	}
 	return false
+}
+
+// checkProviso applies to an order, and not to what only follows from one, such as a bucket's shrinking to its quota.
+func checkProviso(ctx context.Context, c catalog.Command) error {
+	if !canBeUndone(c.Op) {
+		return nil
+	}
+	return proviso.Check(ctx)
 }
 
 // awaitTurn returns once the earlier orders that could undo c have ended. Call end when c has, whatever the error.

@@ -96,3 +96,33 @@ func TestAnOrderWhoseProvisoFailsWhileItWaitsIsNotProposed(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderWhoseProvisoHasFailedIsNotProposedToTheNextLeader(t *testing.T) {
+	simulate(t, threeVoters, func(n *network) {
+		deposed := n.status().Leader
+		box := without(n.all, deposed)[0]
+		l := n.at(box)
+		n.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != deposed || m.Kind != peer.KindLedgerPropose })
+		var isRevoked atomic.Bool
+		ctx := proviso.With(n.Context(), func() error {
+			if isRevoked.Load() {
+				return object.Refuse(object.Unauthenticated, "revoked")
+			}
+			return nil
+		})
+		answer := make(chan error, 1)
+		go func() { answer <- l.Set(ctx, "colour", []byte("blue")) }()
+		time.Sleep(time.Second)
+		isRevoked.Store(true)
+		n.kill(deposed)
+
+		// The first leader may have committed it, for all that the box knows.
+		if err := <-answer; err == nil || object.AsRefusal(err).Reason != object.NotNow {
+			n.Errorf("it got %v, want NotNow", err)
+		}
+		n.must(l.Set(n.Context(), "shape", []byte("round")))
+		if colour, _ := l.Setting("colour"); string(colour) == "blue" {
+			n.Error("the revoked order was carried out")
+		}
+	})
+}

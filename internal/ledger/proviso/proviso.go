@@ -1,4 +1,4 @@
-// Package proviso carries a frontend's check of an order to the moment at which the ledger proposes it.
+// Package proviso carries a frontend's check of an order to each moment at which the ledger proposes it.
 //
 // An order may wait long at its box for earlier ones. Meanwhile its token may be revoked, or its client may leave,
 // and a later order be confirmed at another box.
