@@ -43,6 +43,7 @@ type Config struct {
 	Token string
 	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512 short
 	// and 128 long ones at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
+	// Those writes go by a copy of http.DefaultTransport, which is made once, so change that before the first New.
 	HTTP *http.Client
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.

@@ -9,8 +9,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -27,6 +30,8 @@ const (
 
 // writeTransports has, for each default transport, the copy that writes go by. Clients share it, since they have no Close.
 var writeTransports sync.Map
+
+var errNotSent = errors.New("the write was not sent")
 
 // PutOptions may be left empty.
 type PutOptions struct {
@@ -100,7 +105,7 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		case places <- struct{}{}:
 			defer func() { <-places }()
 		case <-ctx.Done():
-			return 0, fmt.Errorf("the write was not sent: %w", ctx.Err())
+			return 0, fmt.Errorf("%w: %w", errNotSent, ctx.Err())
 		}
 	}
 	for _, box := range c.boxes.forWrites() {
@@ -110,7 +115,10 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			return 0, err
 		}
 		var resp *http.Response
-		resp, err = c.authorised(c.writer, req, success, answer)
+		resp, err = c.sendWrite(box, req, success, answer)
+		if errors.Is(err, errNotSent) {
+			return 0, err
+		}
 		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 			c.boxes.noteUnreachable(box)
 			continue
@@ -129,6 +137,34 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		return version, err
 	}
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
+}
+
+// sendWrite is authorised, and learns from a write that gets no answer. Later ones leave the box only
+// once it takes no connection, since no other box can keep a write that is in doubt from undoing them.
+func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer any) (*http.Response, error) {
+	if c.writer == c.cfg.HTTP { // the caller's, whose connections may be scarce, or out of a trace's sight
+		return c.authorised(c.writer, req, success, answer)
+	}
+	var sought, connected atomic.Bool
+	ctx := httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
+		GetConn: func(string) { sought.Store(true) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+	})
+	began := time.Now()
+	resp, err := c.authorised(c.writer, req.WithContext(ctx), success, answer)
+	if _, isUnanswered := errors.AsType[*url.Error](err); !isUnanswered {
+		return resp, err
+	}
+	switch {
+	case connected.Load():
+		c.writer.CloseIdleConnections() // if the box has died, each would cost another write
+	case sought.Load() && ctx.Err() != nil:
+		if time.Since(began) >= c.cfg.Patience {
+			c.boxes.noteUnreachable(box)
+		}
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	return nil, err
 }
 
 // writePlaces has one for each write that may be under way. The zero value sets no limit.

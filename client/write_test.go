@@ -150,6 +150,117 @@ func TestWritesThatWaitPassOverABoxThatTookNoConnection(t *testing.T) {
 	})
 }
 
+// aMortalBox answers on any connection, and keeps it open. While it is silent it takes no more, and answers on none.
+type aMortalBox struct {
+	isSilent atomic.Bool
+	answered atomic.Int32
+}
+
+func (b *aMortalBox) dial(ctx context.Context) (net.Conn, error) {
+	if b.isSilent.Load() {
+		<-ctx.Done()
+		return nil, &net.OpError{Op: "dial", Err: ctx.Err()}
+	}
+	near, far := net.Pipe()
+	go func() {
+		requests := bufio.NewReader(far)
+		for {
+			_, err := http.ReadRequest(requests)
+			if err != nil {
+				return
+			}
+			time.Sleep(time.Millisecond)
+			if !b.isSilent.Load() {
+				b.answered.Add(1)
+				fmt.Fprintf(far, "HTTP/1.1 204 No Content\r\n%s: 7\r\n\r\n", headerVersion)
+			}
+		}
+	}()
+	return near, nil
+}
+
+func withTwoBoxes(t *testing.T) (c *Client, first *aMortalBox) {
+	boxes := map[string]*aMortalBox{"first:80": {}, "second:80": {}}
+	c = dialling(t, func(ctx context.Context, _, address string) (net.Conn, error) {
+		return boxes[address].dial(ctx)
+	}, "http://first", "http://second")
+	t.Cleanup(c.writer.CloseIdleConnections)
+	return c, boxes["first:80"]
+}
+
+// writeInTurn is writeAtOnce, for one write after another. Each has a deadline.
+func writeInTurn(t *testing.T, c *Client, count int, each time.Duration) (failed, unsure int32) {
+	for range count {
+		ctx, cancel := context.WithTimeout(t.Context(), each)
+		failures, doubts := writeAtOnce(ctx, c, 1)
+		cancel()
+		failed += failures
+		unsure += doubts
+	}
+	return failed, unsure
+}
+
+func TestWritesWithShortDeadlinesLeaveABoxThatTakesNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, first := withTwoBoxes(t)
+		first.isSilent.Store(true)
+		if failed, unsure := writeInTurn(t, c, 9, 5*time.Second); failed != 1 || unsure != 0 {
+			t.Errorf("%d failed, and %d may have happened", failed, unsure)
+		}
+	})
+}
+
+func TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, first := withTwoBoxes(t)
+		writeAtOnce(t.Context(), c, mostIdleConnections)
+		first.isSilent.Store(true)
+		if failed, unsure := writeInTurn(t, c, 9, 5*time.Second); failed != 2 || unsure != 1 {
+			t.Errorf("%d failed, and %d may have happened", failed, unsure)
+		}
+	})
+}
+
+func TestABurstIsNotSpentOnASilentBoxsIdleConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, first := withTwoBoxes(t)
+		writeAtOnce(t.Context(), c, mostIdleConnections)
+		first.isSilent.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, unsure := writeAtOnce(ctx, c, mostIdleConnections); unsure > 2 {
+			t.Skipf("known bug: go-client-stays-at-a-dead-box: %d writes are in doubt", unsure)
+		}
+	})
+}
+
+func TestANewClientsWritesFollowAChangeToTheDefaultTransport(t *testing.T) {
+	usual := new(http.Transport)
+	forWrites(http.Client{Transport: usual})
+	usual.TLSClientConfig = &tls.Config{ServerName: "box"}
+	got := forWrites(http.Client{Transport: usual}).Transport.(*http.Transport).TLSClientConfig
+	if got == nil || got.ServerName != "box" {
+		t.Skip("known bug: go-client-stays-at-a-dead-box: writes keep the settings that the first Client found")
+	}
+}
+
+// Only that box can keep the write that is in doubt from undoing the next.
+func TestWritesStayAtABoxThatHasOneInDoubtAndStillTakesConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, first := withTwoBoxes(t)
+		writeAtOnce(t.Context(), c, 1)
+		first.isSilent.Store(true)
+		writeInTurn(t, c, 1, 5*time.Second)
+		writeInTurn(t, c, 1, time.Millisecond) // too short to say anything of the box
+		first.isSilent.Store(false)
+		first.answered.Store(0)
+		writeAtOnce(t.Context(), c, 1)
+		if first.answered.Load() != 1 {
+			t.Error("the next write went to another box")
+		}
+	})
+}
+
 func TestAWriteThatNeverHadItsTurnIsNotInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := dialling(t, new(aLine).dial, "http://box")
@@ -195,6 +306,10 @@ func TestAShortWritePassesLongOnesThatAreStuck(t *testing.T) {
 func TestClientsShareTheirConnectionsForWrites(t *testing.T) {
 	if clientOf(t, "http://box").writer.Transport != clientOf(t, "http://box").writer.Transport {
 		t.Error("each Client has connections of its own, which nothing closes")
+	}
+	transport, _ := clientOf(t, "http://box").writer.Transport.(*http.Transport)
+	if transport == nil || transport.Protocols == nil || !transport.Protocols.HTTP1() || transport.Protocols.HTTP2() {
+		t.Error("writes have no transport that keeps to HTTP/1.1")
 	}
 }
 

@@ -1,0 +1,26 @@
+# go-client-stays-at-a-dead-box: the Go client went on writing to a dead box while another was well
+
+**Found by** an independent check of the fix for [go-client-fails-over-512-at-a-time](go-client-fails-over-512-at-a-time.md), which caused most of it.
+
+**Showed.** With two boxes given, writes failed with `ErrUnsure`. Nothing was lost.
+
+| on real boxes | failed | now |
+| --- | --- | --- |
+| the first drops packets, and writes have 5 s each | 9 of 9 | 1, without `ErrUnsure` |
+| the first dies after an import, and answers with resets | 32 of 50 | 1 |
+| the first refuses one connection and is back, and the second goes silent | 8 of 8 | 2 |
+| the first goes silent after an import, and 200 writes begin at once | 32 | 32 |
+| `http.DefaultTransport` is given its roots after a first `Client` was made | all | all |
+
+**Cause.** Only a dial's own error put a box last, and a deadline of under 30 s comes before that. Each of 32 idle connections had to fail by itself. The default transport is copied once.
+
+**Fix.** A write whose context ends before it has had a connection fails without `ErrUnsure`, and puts the box last if it had waited for `Config.Patience`.
+One that had a connection and gets no answer closes the idle ones, so the next has to connect. It doesn't put the box last: only that box can keep a write that is in doubt from undoing the next.
+
+**Open.** The last two rows. Writes that have been sent can't move on, so a burst still spends the idle connections of a box that has just gone silent. Fewer of those would cost an import a handshake for most writes.
+A transport can't be asked whether it has changed, and a copy for each `Client` is what ran out of files. `Config.HTTP` says when it is copied. No fix was tried for either.
+
+**Test.** `TestWritesWithShortDeadlinesLeaveABoxThatTakesNoConnection` and `TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections` in `client` fail without the fix. `TestWritesStayAtABoxThatHasOneInDoubtAndStillTakesConnections` guards its limit.
+`TestClientsShareTheirConnectionsForWrites` now also requires HTTP/1.1. `TestABurstIsNotSpentOnASilentBoxsIdleConnections` and `TestANewClientsWritesFollowAChangeToTheDefaultTransport` show what is open.
+
+**Cost.** A write with no answer closes the program's idle connections for writes, to every box. A live box that is too slow to connect within a write's deadline is put last for a minute. A `Client` with `Config.HTTP` gains nothing.
