@@ -251,3 +251,17 @@ func TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast(t *testing.T) {
 		t.Skipf("known bug: upgraded-boxes-tag-a-file-differently: the rest of %s comes as %s", plain, got.etag())
 	}
 }
+
+func TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/docs/page", "the site's")
+	r.publish("/docs/page", "the bucket's")
+	behind := newRig(t, r.box.CutOff())
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+
+	for _, memory := range r.get("/docs/page", atSite).want(200).wantBody("the bucket's").memories() {
+		if got := behind.get("/docs/page", atSite, memory); got.StatusCode != 503 {
+			t.Skipf("known bug: freed-host-name-goes-back-to-its-site: with %s it gets %d, %q", memory, got.StatusCode, got.body)
+		}
+	}
+}
