@@ -222,16 +222,18 @@ func TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections(t *testing.T) {
 }
 
 func TestABurstIsNotSpentOnASilentBoxsIdleConnections(t *testing.T) {
+	var unsure int32
 	synctest.Test(t, func(t *testing.T) {
 		c, first := withTwoBoxes(t)
 		writeAtOnce(t.Context(), c, mostIdleConnections)
 		first.isSilent.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, unsure := writeAtOnce(ctx, c, mostIdleConnections); unsure > 2 {
-			t.Skipf("known bug: go-client-stays-at-a-dead-box: %d writes are in doubt", unsure)
-		}
+		_, unsure = writeAtOnce(ctx, c, mostIdleConnections)
 	})
+	if unsure > 2 {
+		t.Skipf("known bug: go-client-stays-at-a-dead-box: %d writes are in doubt", unsure)
+	}
 }
 
 func TestANewClientsWritesFollowAChangeToTheDefaultTransport(t *testing.T) {
