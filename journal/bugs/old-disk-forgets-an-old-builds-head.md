@@ -11,3 +11,6 @@
 **Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. The test before it now expects that box to be named. Both scripts of the case pass.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix, and the first script of the case pass on real boxes. The changed test is as strict as it was.
+It found an old sibling: older builds are polled only if no far box has answered. When one that was behind had been upgraded, and started with the voter, the old disk led, though two boxes on `903b918` were ahead and in reach (`old-disk-never-polls-old-builds`).
