@@ -12,3 +12,6 @@
 
 **Cost.** One more setting, and one more field in a doubt's row. A sign that is given late, after a restore from images, leaves such files in doubt.
 A `chown` or a move of the only voter, or of one while most are down, is just what a restore looks like, so it still has them set aside. To lose a deployed file would be worse: `status` names those that are set aside, and they can be deleted.
+
+**Attack.** An independent check saw the test fail with the fix undone. Three real boxes were stopped or killed in turn, given a `chown` and started at once, 27 times in three runs, and often as the leader.
+Nothing was set aside, and every later deploy worked. Those networks were young, and put no release in doubt, so this did not try the fix itself.

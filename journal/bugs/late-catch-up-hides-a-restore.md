@@ -14,3 +14,6 @@ It is back as the plain `TestTheSignOfARestoreKeepsFilesThoughNoTermWasSkipped`,
 
 **Cost.** A cold voter that can follow the others' leader, but hears nothing from Raft, skips once more. That makes an election and a cold start when it is back in touch.
 After a `chown`, releases are kept in doubt as after a power cut.
+
+**Attack.** An independent check saw each test fail with its part undone. Three real voters, one of them on `3bf9247d`, had ten power cuts under load, with one voter behind, paused, cut off or giving the sign, or the others killed again.
+Each had one election, or two where the voter was cut off, and none came later. No term was led twice, and all 4,435 acknowledged writes read back. It did not try a restore.

@@ -12,3 +12,6 @@
 Its other tokens, and those of `TestRevokingABoxWhoseJoinWasGivenUpEndsEveryTokenThatItCouldHaveComeBy`, now say that they are for any name, as real ones do.
 
 **Cost.** A join has another field in place of the last. After a recovery, a box of an earlier build admits no newcomer by any token from before it.
+
+**Attack.** An independent check reran the case on mixed builds: both used tokens were refused, and boxes that lost their disks came back. By reading, only the leader judges a token, and its verdict is in the log, so builds can't split over it.
+The test fails when silence is taken for any name. The changed fixtures are as strict: every verdict is the same, and each token says what a real one would.

@@ -13,3 +13,8 @@ if there was a forced recovery, or [a voter of the cold start had been put back]
 
 **Cost.** After a power cut, demand copies may have only half of their room for 30 days, and wait up to 5 s for that. A restore from images, with no sign given before the start, looks the same:
 there what a lifted rule releases beyond that half is deleted, if demand copies want the room. To undo the doubt would have been worse, since all of it was then deleted at once.
+
+**Attack.** An independent check saw the store's test fail with the fix undone, and looked on six real boxes for files that `3bf9247d` would have kept. It found two kinds:
+- upgrade-gives-a-recoverys-files-to-demand, which the fix caused. A recovery that `3bf9247d` recorded has no tick, so on a network over a day old it is not seen. After the upgrade, 4 and 6 of 130 versions in doubt were on no disk,
+  and none on a young network or without the upgrade. The day of ticks was made beforehand, by a build that ticks with no pause.
+- released-files-push-out-a-lost-publish, which [cold starts](recovery-resumes-a-lifted-retention.md) caused. After a restore from images, rightly released files pushed 13 and 10 of 32 acknowledged publishes off every disk. `3bf9247d` kept all.

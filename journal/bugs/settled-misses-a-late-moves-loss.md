@@ -11,3 +11,6 @@
 **Test.** Three plants of `TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd` in `lab/promises` were missed without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check gave twelve planted records to this judge and to that of `3bf9247d`. A late move that leaves two copies or none, never ends or is slow now fails, as does a failed upload that outlasts the end.
+It still excuses five or six copies at the end, if they are three within 25 s. Once no move is under way it does not look for a new fourth copy, nor after the end for a new file of a failed upload; the old judge fails those plants, but its runs did not wait beyond the end.
