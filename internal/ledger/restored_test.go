@@ -237,7 +237,31 @@ func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T)
 		})
 		n.start(soleVoter)
 		time.Sleep(30 * time.Second)
-		if !n.waitsFor([]roster.Box{soleVoter}, "the entries up to") {
+		if n.at(soleVoter).Status().WaitingFor == "" { // for the entries, or for a far box if none answered its last poll
+			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
+		}
+	})
+}
+
+func TestNorWhileOneThatIsBehindHasBeenUpgraded(t *testing.T) {
+	recoveredAmongOldBuilds(t, func(n *network) {
+		const behind = "s2-0"
+		n.backUp(soleVoter)
+		n.kill(behind)
+		ahead := without(without(n.all, soleVoter), behind)
+		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
+		n.trimLogs(ahead)
+		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
+		n.kill(soleVoter)
+		n.restore(soleVoter)
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			isUpgraded := from == behind && to == soleVoter || from == soleVoter && to == behind
+			return (isUpgraded || m.Kind != peer.KindLedgerHead) && m.Kind != peer.KindLedgerSnapshot
+		})
+		n.start(behind)
+		n.start(soleVoter)
+		time.Sleep(30 * time.Second)
+		if n.at(soleVoter).Status().WaitingFor == "" {
 			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
 		}
 	})

@@ -8,7 +8,7 @@
 
 **Fix.** The court keeps it, as it does any head that it is shown. So `waiting_for` also names the box.
 
-**Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. The test before it now expects that box to be named. Both scripts of the case pass.
+**Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. `TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn` still wants the voter to wait, and now takes either reason for that. Both scripts of the case pass.
 
 **Cost.** None.
 

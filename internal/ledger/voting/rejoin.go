@@ -55,11 +55,11 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
 	if len(voterSet.Voters()) == 1 {
-		waitingFor := v.checkSoleVoter(boxes, answers, showed)
-		if waitingFor == awaitingFarBox {
-			waitingFor = v.checkSoleVoter(boxes, answers, v.pollWitnesses(ctx, ordinary))
+		if object.Epoch(own.Position) > 0 && !v.Recovered { // its seeds need not answer, so these boxes are all that could tell it
+			silent := slices.DeleteFunc(ordinary, func(box roster.Box) bool { return slices.Contains(showed, box) })
+			showed = append(showed, v.pollWitnesses(ctx, silent)...)
 		}
-		if waitingFor != "" {
+		if waitingFor := v.checkSoleVoter(boxes, answers, showed); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
@@ -101,7 +101,7 @@ func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterS
 		return enrolled && member.Site != v.Net.Self().Site
 	}
 	if afterRecovery && !v.Recovered && len(members.Sites()) > 1 && !slices.ContainsFunc(showed, isFar) {
-		return awaitingFarBox
+		return "a box in another site to answer"
 	}
 	return ""
 }

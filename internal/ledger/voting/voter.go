@@ -31,10 +31,7 @@ import (
 // compareEvery is how often a voter that is not yet cleared asks again.
 const compareEvery = 300 * time.Millisecond
 
-const (
-	awaitingAnswers = "the other voters to answer"
-	awaitingFarBox  = "a box in another site to answer"
-)
+const awaitingAnswers = "the other voters to answer"
 
 // Config is what a Voter needs.
 type Config struct {
