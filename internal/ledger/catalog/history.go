@@ -119,9 +119,13 @@ func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks
 	if !s.recoveredSince(position) {
 		return false
 	}
-	gap := s.Gaps[len(s.Gaps)-1]
-	ended, _ := get[Tenure](v, tenures, numberKey(gap.After))
-	return s.Tick < max(gap.Tick, ended.LastTick)+ticks
+	return s.Tick < s.Gaps[len(s.Gaps)-1].tick(v)+ticks
+}
+
+// tick is when the recovery was. An earlier build noted that only in the tenure that the recovery ended.
+func (g Gap) tick(v *tables.View) uint64 {
+	ended, _ := get[Tenure](v, tenures, numberKey(g.After))
+	return max(g.Tick, ended.LastTick)
 }
 
 // PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
@@ -149,8 +153,11 @@ func (c *Catalog) RestoredNear(released uint64) bool {
 }
 
 // RecoveredNear is RestoredNear for a forced recovery.
-func (c *Catalog) RecoveredNear(released uint64) bool {
-	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return released < g.Tick+reuseTicks })
+func (c *Catalog) RecoveredNear(released uint64) (near bool) {
+	c.store.View(func(v *tables.View) {
+		near = slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return released < g.tick(v)+reuseTicks })
+	})
+	return near
 }
 
 // CutShortSince reports whether the history may have lost entries since a position, by a forced recovery or a restore from a backup.
