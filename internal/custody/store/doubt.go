@@ -84,6 +84,7 @@ func (f *Floor) RemoveInDoubt(label Label) error {
 
 // inOrderOfMakingWay lists the files in doubt so that each is the oldest of the bucket that has most left.
 // Otherwise a live stream's segments would soon push out the few files of another bucket.
+// Those with no name go last: a publish that a restore gave up is among them, and no rule ever released that.
 func (f *Floor) inOrderOfMakingWay() []Label {
 	labels := f.InDoubt()
 	bucketBytes := map[string]int64{}
@@ -91,7 +92,9 @@ func (f *Floor) inOrderOfMakingWay() []Label {
 	f.mu.RLock()
 	for _, label := range slices.Backward(labels) {
 		file := f.inDoubt[label]
-		bucketBytes[file.bucket] += file.bytes
+		if file.bucket != "" {
+			bucketBytes[file.bucket] += file.bytes
+		}
 		leftAt[label] = bucketBytes[file.bucket]
 	}
 	f.mu.RUnlock()

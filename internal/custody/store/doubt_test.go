@@ -136,6 +136,17 @@ func TestTheBucketThatHasMostInDoubtMakesWayFirst(t *testing.T) {
 	}
 }
 
+func TestUploadsThatHaveNoRecordMakeWayAfterFilesThatWereReleased(t *testing.T) {
+	floor := open(t, storetest.New(1<<20).Mount(), 6000)
+	want := []store.Label{doubtNamed(t, floor, "", 1), doubtNamed(t, floor, "", 2), doubtNamed(t, floor, "", 3)}
+	doubtNamed(t, floor, "north/tile", 4)
+	doubtNamed(t, floor, "south/tile", 5)
+	mustSave(t, floor, 9, 3000)
+	if got := floor.InDoubt(); !slices.Equal(got, want) {
+		t.Errorf("it kept %v, want those with no record, %v", got, want)
+	}
+}
+
 func TestFilesThatMayYieldLeaveHalfOfTheRoomToDemandCopiesThatAskForIt(t *testing.T) {
 	budget := store.NewBudget(6000)
 	floor, err := store.OpenFloor(storetest.New(1<<20).Mount(), budget)

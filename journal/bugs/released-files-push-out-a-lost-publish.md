@@ -1,0 +1,13 @@
+# released-files-push-out-a-lost-publish: after a restore, files that a rule had rightly released pushed acknowledged publishes out of `in-doubt/`
+
+**Found by** an independent check of [the fix](recovery-resumes-a-lifted-retention.md) that caused it.
+
+**Showed.** Six boxes, half full under `retain --versions 1`, were restored from images that lacked 32 acknowledged commits. Their data was refreshed once before the operator gave the sign. In two runs, 13 and 10 of the 32 were then on no disk.
+
+**Cause.** What is released soon after a cold start is now in doubt too, and the bucket that has most makes way first. Uploads with no record have no name, so together they counted as one bucket, and were cut down to one bucket's share.
+
+**Fix.** Files with no name make way last, oldest first.
+
+**Test.** `TestUploadsThatHaveNoRecordMakeWayAfterFilesThatWereReleased` in `internal/custody/store`.
+
+**Cost.** Uploads that really failed, and released files whose record the box no longer had, also outlast the files that have a name. If they fill the free room, a version that a lifted rule released goes first.
