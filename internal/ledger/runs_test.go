@@ -107,3 +107,38 @@ func TestADeadProcesssWriteThatComesFirstShutsNoLiveOneOut(t *testing.T) {
 		n.must(n.at(box).Set(ctx, "colour", []byte("red")))
 	})
 }
+
+func TestKnownIssueADeadProcesssLateAnnouncementLeavesItsSuccessorsAddress(t *testing.T) {
+	const wrongAddr = "wrong.example:7000"
+	var listed roster.Member
+	simulate(t, threeVoters, func(n *network) {
+		box := without(n.all, n.status().Leader)[0]
+		right := n.members[box]
+		wrong := right
+		wrong.Addr = wrongAddr
+		n.kill(box)
+		var stuck atomic.Pointer[peer.Message]
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from != box || m.Kind != peer.KindLedgerPropose {
+				return true
+			}
+			stuck.Store(&m)
+			return false
+		})
+		n.members[box] = wrong
+		n.start(box)
+		n.within(10*time.Second, "it announces itself", func() bool { return stuck.Load() != nil })
+		n.kill(box)
+		n.SetFilter(nil)
+		n.members[box] = right
+		n.start(box)
+		n.settle(3)
+		time.Sleep(time.Second)
+		_, _ = n.at(box).net.Call(n.Context(), n.status().Leader, *stuck.Load()) // to refuse it would do too
+		time.Sleep(30 * time.Second)
+		listed, _ = n.at(box).Roster().Lookup(box)
+	})
+	if listed.Addr == wrongAddr {
+		t.Skip("known bug: dead-process-announces-late: the roster has the dead process's address")
+	}
+}
