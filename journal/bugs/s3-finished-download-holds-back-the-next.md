@@ -9,14 +9,14 @@
 
 **Cause.** A download was finished only when the parts since the latest `HEAD` covered the file, and only 16 separate spans of those were kept. The third is just what a tool's last part for the earlier size looks like.
 
-**Fix.** The parts need cover the file again only if a `HEAD` came after the first of them, from a program that has asked for some. That mends the first, and the second where the `HEAD` is another program's, such as a monitor's.
+**Fix.** The parts need cover the file again only if a `HEAD` came after the first of them. That mends the first.
 
-**Open.** The second still shows if the `HEAD` is the same program's, and the first if two copies of one overlap. That lasts a minute from the last part, once the new download has sent its `HEAD`. The third lasts up to a day, and its refusal now says to send `If-Match`.
+**Open.** The second still shows, even for a monitor's `HEAD`: to ignore another program's was tried, and [undone](s3-head-by-another-library-splices.md). So does the first if two copies of one overlap. That lasts a minute from the last part, once the new download has sent its `HEAD`. The third lasts up to a day, and its refusal now says to send `If-Match`.
 In each, the box is sent just what it is by a tool that would make a wrong file of the answers: a second copy that still lacks a part, or one that planned by the earlier size.
 So the fixes were not undone. The older bugs were worse, since they gave wrong bytes and no error, and these readers are told and have a way out.
 
-**Test.** `TestADownloadInManyStreamsHoldsNothingBack` and the one after it in `internal/frontend/s3/splice`, which fail without the fix. On real boxes the download after 24 streams was served.
-`TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` there and `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed` in `internal/frontend/s3` are expected to fail.
+**Test.** `TestADownloadInManyStreamsHoldsNothingBack` in `internal/frontend/s3/splice`, which fails without the fix. On real boxes the download after 24 streams was served.
+`TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` and `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` there, and `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed` in `internal/frontend/s3` are expected to fail.
 
 **Cost.** None.
 

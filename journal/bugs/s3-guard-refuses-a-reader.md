@@ -12,7 +12,7 @@
    It is so even if the publish was its own, since workers that share an address and a key can't be told apart.
 3. One that has listed or sent a `HEAD`, and reads ranges of whole mebibytes before and after. That lasts five minutes, or one if it lists again or sends a `HEAD`. It is how a tool goes on.
 4. One that drops a `GET`, and then asks for the rest from within what it was sent. That lasts five minutes. It is how rclone resumes.
-5. One that begins a download after [another has finished](s3-finished-download-holds-back-the-next.md), during which the same program sent a `HEAD`. That lasts a minute.
+5. One that begins a download after [another has finished](s3-finished-download-holds-back-the-next.md), during which anyone at its address sent a `HEAD`. That lasts a minute.
 
 In each, a tool that checks nothing sends the same requests, and would make a file of two versions of the answers. So the box can't serve one and guard the other, and a refusal is the lesser harm.
 A wider rule was [narrowed](s3-player-refused-after-a-sync.md) where they do differ. A range that [looks like another version's last part](s3-last-part-of-another-size.md) is refused for up to a day. A cut, or a box's restart, widens what is taken for a part.

@@ -18,7 +18,7 @@ That is the ninth way of [s3-download-spliced](s3-download-spliced.md).
 `TestPartsThatWereSentBeforeAToolsHeadDoNotFinishItsDownload` and `TestNorDoesOneThatWasStillOnItsWay` fail without the second fix. On real boxes those requests gave a wrong file, and now the last is refused.
 `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` there is expected to fail.
 
-**Cost.** A download that one program begins and another finishes holds back later parts of a new version, as one that is left unfinished does. So does [one during which another copy of the program sent a `HEAD`](s3-finished-download-holds-back-the-next.md) and fetched nothing.
+**Cost.** A download that one program begins and another finishes holds back later parts of a new version, as one that is left unfinished does. So does [one during which a neighbour sent a `HEAD`](s3-finished-download-holds-back-the-next.md) and fetched nothing.
 
 **Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case with another program as the neighbour, three times on real boxes. No file was
 spliced.

@@ -54,8 +54,6 @@ type download struct {
 	isTools bool
 	// looseEnds is the sum of the ends of the parts that were sent.
 	looseEnds uint64
-	// isMixed is set once more than one program has asked for them.
-	isMixed bool
 	// isJoined is set if a HEAD has come since the first, which may have been that of another copy of the tool. That has none
 	// of the earlier parts, so the later ones must cover the file too. sinceHead is what they do cover.
 	isJoined  bool
@@ -91,7 +89,7 @@ type transfer struct {
 	isBroken bool
 	// isSized is set if the reader knew the size beforehand, and has not begun again since.
 	isSized bool
-	// precedesHead is set if its program has sent a HEAD of its version since it began.
+	// precedesHead is set if there has been a HEAD of its version since it began.
 	precedesHead bool
 }
 
@@ -250,13 +248,13 @@ func (h *history) noteSize(s sighting) {
 		h.heads = slices.DeleteFunc(h.heads, func(told sighting) bool { return told.version == s.version })
 		h.heads = appendLatest(h.heads, s, maxDownloads)
 	}
-	// One program's parts never finish another's download, so a stranger's HEAD changes nothing.
-	if i := h.downloadOf(s.version); i >= 0 && (h.downloads[i].program == s.program || h.downloads[i].isMixed) {
+	// Any program's HEAD counts, since a tool may ask for the size by one library and for the bytes by another.
+	if i := h.downloadOf(s.version); i >= 0 {
 		h.downloads[i].isJoined = true
 		h.downloads[i].sinceHead = nil
 	}
 	for _, t := range h.transfers {
-		t.precedesHead = t.precedesHead || t.version == s.version && t.program == s.program
+		t.precedesHead = t.precedesHead || t.version == s.version
 	}
 	h.allowRepeats()
 }
@@ -276,7 +274,6 @@ func (h *history) notePart(s sighting, part object.Span) {
 			d.stale = d.stale || before.stale
 			d.isTools = d.isTools || before.isTools
 			d.looseEnds = before.looseEnds
-			d.isMixed = before.isMixed || before.program != s.program
 			d.isJoined = before.isJoined
 			d.sinceHead = before.sinceHead
 			if part != before.onlyPart {
