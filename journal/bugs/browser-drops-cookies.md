@@ -17,6 +17,7 @@ A box now does so for [all of a browser's connections together](busy-proxy-undoe
 - its answers come from seven boxes or more;
 - the browser had no cookie when it began, so that nothing tells its requests from so many clients';
 - it [had been closed](reopened-browser-has-no-visit.md), and so many answers with no news come while it makes the requests that those have many visits' names;
+- it had been closed, and a proxy [spreads its burst](look-alike-browsers-share-one-merge.md) over more than about nine connections that it keeps, or keeps none while a browser just like it bursts too;
 - a proxy mixes it with others, and 2,048 of them have news from the box between two of its requests;
 - the names are [a private bucket's](shared-connection-tells-of-a-private-name.md), which are never merged.
 

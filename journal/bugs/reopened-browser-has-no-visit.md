@@ -6,7 +6,7 @@
 
 **Cause.** The name of a visit ends with the browser, and the burst was on its way before any answer could give another. So nothing merged its cookies, and it [dropped some](browser-drops-cookies.md).
 
-**Fix.** A box merges the public names of requests that have no visit by what they do have: the same small cookies and `User-Agent`. It forgets those after ten quiet seconds.
+**Fix.** A box merges the public names of requests that have no visit by what they do have: the same small cookies and `User-Agent`. It forgets those after ten quiet seconds, and [prefers a connection](look-alike-browsers-share-one-merge.md) that has carried them before.
 Only the first answers of such a burst name a visit, or the requests that follow would be spread over many. The visit's cookie lasts no longer than it did.
 
 Answers with no news, or for private names, still name one each. What that leaves is in [browser-drops-cookies](browser-drops-cookies.md).

@@ -35,6 +35,8 @@ type earned struct {
 	names []string
 	// covers is the union of those parts, with its marks.
 	covers Versions
+	// isContinued is set once a connection has carried a second request of that client.
+	isContinued bool
 }
 
 // A Connection is whatever a request was answered through, if it remembers the earlier ones.
@@ -62,17 +64,23 @@ func (j *Jar) setNews(news Versions) (header string, ends []string) {
 
 // addToBurst notes a part. If that completes a group, it gives the union that is to be set in its place, and the names to end.
 func (j *Jar) addToBurst(p part) (covers Versions, ends []string) {
-	if v := j.knownVisit(); v != nil {
+	v := j.knownVisit()
+	if v != nil {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		if j.visit == "" {
-			j.isAmidBurst = v.isAmidBurst(p, time.Now())
+		if j.visit != "" {
+			return j.addTo(&v.earned, p, overtakenParts)
 		}
-		return j.addTo(&v.earned, p, overtakenParts)
+		j.isAmidBurst = v.isAmidBurst(p, time.Now())
 	}
 	j.burst.mu.Lock()
 	defer j.burst.mu.Unlock()
-	return j.addTo(j.burst.follow(j.parts), p, 0)
+	carried := j.burst.follow(j.parts)
+	// A likeness may be many browsers', of which only one is sent each union. So it serves only where the connection is new to this one.
+	if v != nil && !carried.isContinued {
+		return j.addTo(&v.earned, p, overtakenParts)
+	}
+	return j.addTo(carried, p, 0)
 }
 
 // addTo is addToBurst for one memory. So many of the latest parts are spared until the next group.
@@ -115,6 +123,7 @@ func (b *Burst) take(sent []uint32) *earned {
 	for i, e := range slices.Backward(b.clients) {
 		if e.isContinuedBy(sent) {
 			b.clients = slices.Delete(b.clients, i, i+1)
+			e.isContinued = true
 			return e
 		}
 	}

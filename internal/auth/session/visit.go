@@ -16,7 +16,7 @@ import (
 // browser is closed, and is in no log. A box that doesn't know it, or has forgotten it, goes by the connection.
 //
 // A browser that has been opened again has its parts, but no name until an answer comes. So the requests that it makes
-// before then go by their parts and their User-Agent, and for those moments it may be taken for another that has the same.
+// before then go by their connection or, if that is new, by their parts and their User-Agent, which another browser may have too.
 
 const (
 	// visitSuffix ends that cookie's name. It is no part's, so older boxes leave it alone.

@@ -113,6 +113,54 @@ func TestABurstOfABrowserThatWasClosedLeavesCookiesThatAProxyWillPass(t *testing
 	}
 }
 
+// burstTogether has some reopened browsers fetch the same names at once, each over so many connections of its own.
+func burstTogether(browsers, connections int) []*client {
+	box := []*Visits{NewVisits()}
+	var all []*client
+	for range browsers {
+		c := reopened(box)
+		c.connections = make([]connection, connections)
+		all = append(all, c)
+	}
+	var flying []func()
+	for i := range 400 {
+		for _, c := range all {
+			flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i)))
+		}
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	return all
+}
+
+func TestLikeBrowsersThatBurstTogetherEachHaveTheirCookiesMerged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for i, c := range burstTogether(3, 6) {
+			if len(c.cookies) > 150 {
+				t.Errorf("browser %d has %d cookies", i, len(c.cookies))
+			}
+			c.mustRemember(t)
+		}
+	})
+}
+
+// This is expected to fail: see journal/bugs/browser-drops-cookies.md.
+func TestKnownIssueSoTheyDoThroughAProxy(t *testing.T) {
+	for way, all := range map[string][]*client{
+		"it keeps no connections": burstTogether(3, 400),
+		"it keeps many":           burstTogether(1, 40),
+	} {
+		t.Run(way, func(t *testing.T) {
+			for _, c := range all {
+				if len(c.cookies) > 150 {
+					t.Skipf("known bug: browser-drops-cookies: a reopened browser has %d cookies", len(c.cookies))
+				}
+			}
+		})
+	}
+}
+
 func TestLikeBrowsersThatAreOpenedForOnePageEachGetAVisit(t *testing.T) {
 	box := []*Visits{NewVisits()}
 	for i := range 5 {

@@ -1,0 +1,19 @@
+# look-alike-browsers-share-one-merge: reopened browsers that were alike, and burst together, kept hundreds of cookies
+
+**Found by** an independent check of the fix for [reopened-browser-has-no-visit](reopened-browser-has-no-visit.md), which caused it.
+
+**Showed.** Three clients with one `User-Agent`, the same cookies and no visit each fetched 400 new names over connections of their own. They kept 132 to 388 cookies, where they had kept 19.
+Chromium [dropped some](browser-drops-cookies.md), and a cut-off box gave it old versions.
+
+**Cause.** Their likeness came before their connections, so they shared one memory. Each union went only to the browser whose request completed it, and the others kept their parts.
+
+**Fix.** A request with no visit goes by its connection if that has carried its client before, and by its likeness only if not.
+
+**Open.** Through a proxy that keeps no connections, such browsers still share a memory, since nothing tells their requests apart.
+Through one that spreads a burst over more than about nine kept connections, each of those leaves up to sixteen cookies, even for one reopened browser. Both were so before there were likenesses.
+To note each part in both memories might mend the second, but leaves the unions of each for the other to end, and has not been tried.
+
+**Test.** `TestLikeBrowsersThatBurstTogetherEachHaveTheirCookiesMerged` in `internal/auth/session`, which fails without the fix. On real boxes two or three such clients kept 19 cookies each,
+and a reopened Chromium behind nginx still did not go backwards. `TestKnownIssueSoTheyDoThroughAProxy` is expected to fail, in both ways.
+
+**Cost.** The second open way, which going by likeness alone had mended. This bug was worse, since it needed no proxy.
