@@ -6,8 +6,8 @@
 
 **Cause.** What is released soon after a cold start is now in doubt too, and the bucket that has most makes way first. Uploads with no record have no name, so together they counted as one bucket, and were cut down to one bucket's share.
 
-**Fix.** Files with no name make way last, oldest first.
+**Fix.** Files with no name make way last, oldest first. A released file has no name if the box no longer had its record, but it is from before the cold start, so as a rule it is older than an upload that was cut short.
 
-**Test.** `TestUploadsThatHaveNoRecordMakeWayAfterFilesThatWereReleased` in `internal/custody/store`.
+**Test.** `TestUploadsThatHaveNoRecordMakeWayAfterFilesThatWereReleased` in `internal/custody/store`. In one rerun of the case, all 32 were set aside, with every copy.
 
 **Cost.** Uploads that really failed, and released files whose record the box no longer had, also outlast the files that have a name. If they fill the free room, a version that a lifted rule released goes first.
