@@ -19,6 +19,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	spare "harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
@@ -233,9 +234,13 @@ func TestAStolenOrdinaryBoxCannotRewriteTheLedgerForABoxThatHearsOnlyFromIt(t *t
 	n.join("pier-1", "depot-1", false)
 	n.join("pier-2", "depot-1", false)
 
-	// The victim loses its disk, and remembers no box but the stolen one.
+	// The victim loses its disk, and remembers no box but the stolen one. It comes back at a new address, where no other box will call it.
 	n.stops["pier-2"]()
 	victim := n.configs["pier-2"]
+	moved := must(spare.Reserve(t.TempDir(), []string{"peer"}))
+	t.Cleanup(func() { moved.Close() })
+	victim.PeerListen = moved.Addr("peer")
+	n.configs["pier-2"] = victim
 	onlySeed := identity.Notes{Seeds: []roster.Member{{Box: "pier-1", Site: "pier", Addr: n.configs["pier-1"].PeerListen}}}
 	if err := errors.Join(os.RemoveAll(victim.DataDir), must(identity.Load(victim.CredentialsDir)).SaveNotes(onlySeed)); err != nil {
 		t.Fatal(err)
