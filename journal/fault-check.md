@@ -198,3 +198,7 @@ So it fails without rationing too, and these are too few to tell the three apart
 The whole suite was run once, at `da00ea83` with `-seed 43796 -parallel 16`, on twelve cores of a busy machine. Its judge found no violation in 3,761,885 reads and 60,535 writes,
 through 1,051 kills, 392 pauses, 193 cuts, 111 wiped disks and 44 old ones. **Three tests failed all the same:** two floods, for [their goodput](bugs/goodput-falls-in-a-flood.md), and
 [one of the strangers' 22 attacks](bugs/h2-unread-on-a-starved-box.md), by one read. The large storm and packet links were not run. A thousand fresh seeds of the simulation, from 9621000, passed at `305abfa8`.
+
+At `d28b26bb`, with `-seed 35461 -parallel 14` on thirteen cores of a busy machine, the whole suite passed in its one run: 51 tests, and no violation in 3,723,050 reads and 57,415 writes,
+through 1,263 kills, 408 pauses, 188 cuts and 127 wiped disks. Nothing had been done for [the floods' goodput](bugs/goodput-falls-in-a-flood.md), so that pass does not close it. Some twenty fixes came after this run.
+A run on packet links was begun on two cores, which starved it, and was given up.

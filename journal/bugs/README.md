@@ -12,20 +12,24 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
 | [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
-| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing` |
-| [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good | in part | `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` |
+| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, `TestKnownIssueSoTheyDoThroughAProxy` |
+| [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good | in part | `TestKnownIssueSoDoesOneOfAsManyAsABrowserKeeps`, `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
 | [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
+| [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed | in part | `TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
+| [dead-process-announces-late](dead-process-announces-late.md) | a dead process's announcement can leave its address in the roster | no | `TestKnownIssueADeadProcesssLateAnnouncementLeavesItsSuccessorsAddress` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [freed-host-name-goes-back-to-its-site](freed-host-name-goes-back-to-its-site.md) | a cut-off box serves a site at a host name that a client has seen taken away | no | `TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
+| [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well | in part | `TestABurstIsNotSpentOnASilentBoxsIdleConnections`, `TestANewClientsWritesFollowAChangeToTheDefaultTransport` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
@@ -33,7 +37,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy`, `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex`, `TestKnownIssueABrowserIsNotLedBackToTheBucketThatAHostNameHasLeft` |
+| [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part |  |
+| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
@@ -47,8 +52,10 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
+| [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version | in part | `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed`, `TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
+| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
@@ -56,6 +63,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
+| [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 
 ## The reviews of `903b918`, and their cases
@@ -175,9 +183,11 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [browser-goes-back-to-an-old-rewrite](browser-goes-back-to-an-old-rewrite.md) | a cut-off box led a browser back to where a path used to lead |
 | [browser-keeps-the-stale-mark](browser-keeps-the-stale-mark.md) | in a browser, a version that was once stale stayed so after the cut had healed |
 | [burst-on-real-tcp-gets-old](burst-on-real-tcp-gets-old.md) | a burst of reads on a thin uplink gets old versions, 503s and broken transfers, with no fault |
+| [busy-folder-refuses-a-whole-site](busy-folder-refuses-a-whole-site.md) | following one busy folder got a client refused a whole site in a cut |
 | [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst |
 | [cache-keeps-an-ended-cors-grant](cache-keeps-an-ended-cors-grant.md) | a page went on reading an object after the bucket's CORS rules had shut it out |
 | [choked-uplink-flake](choked-uplink-flake.md) | a test of a choked uplink had a data race of its own |
+| [chown-after-a-power-cut-fills-the-disks](chown-after-a-power-cut-fills-the-disks.md) | a `chown` after a power cut had a whole release set aside, and deploys were refused |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
@@ -188,6 +198,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
 | [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
 | [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach |
+| [dead-process-finishes-its-handshake-late](dead-process-finishes-its-handshake-late.md) | a dead process's connection passed for the newest, and its deletion undid a confirmed publish |
 | [dead-rover-with-no-stand-in](dead-rover-with-no-stand-in.md) | no floor copy followed demand while the rover was dead and three older names were alive |
 | [dead-site-mate-pins-the-floor](dead-site-mate-pins-the-floor.md) | demand drew no floor copy to a site whose own holder had died |
 | [deleted-child-hides-what-made-way](deleted-child-hides-what-made-way.md) | a deleted name below a file kept a service from having that file fetched again |
@@ -208,6 +219,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [expiry-waits-for-a-big-bucket](expiry-waits-for-a-big-bucket.md) | while one bucket had a backlog to release, no other's names expired |
 | [fallback-at-a-box-that-is-behind](fallback-at-a-box-that-is-behind.md) | a box that had been told of a new page gave the fallback for it |
 | [fallback-hides-a-lost-page](fallback-hides-a-lost-page.md) | after a forced recovery, a client that had seen a given-up page got the site's fallback |
+| [fallback-loses-a-cdn-no-store](fallback-loses-a-cdn-no-store.md) | a fallback dropped a `no-store` that was meant for a CDN |
 | [fallback-loses-no-store](fallback-loses-no-store.md) | caches could store a fallback that its owner had forbidden them |
 | [fallback-refuses-min-version](fallback-refuses-min-version.md) | a deleted page at a site with a fallback got 503 for good |
 | [false-consent-churns-a-stand-in](false-consent-churns-a-stand-in.md) | two stolen boxes can have an honest stand-in's copy made and deleted for ever |
@@ -228,7 +240,9 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted |
 | [given-up-token-links-cannot-be-revoked](given-up-token-links-cannot-be-revoked.md) | no command could end the links of a token that a recovery had given up |
 | [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones |
+| [go-client-fails-over-512-at-a-time](go-client-fails-over-512-at-a-time.md) | the Go client left a dead box slowly, and ran out of files |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
+| [go-client-short-write-waits-for-long-ones](go-client-short-write-waits-for-long-ones.md) | slow uploads held up every other write of a Go Client |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
@@ -251,11 +265,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
 | [last-copies-queue-behind-a-thin-site](last-copies-queue-behind-a-thin-site.md) | last copies stayed single for many minutes, if the first stand-ins shared a thin link |
 | [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
+| [late-catch-up-hides-a-restore](late-catch-up-hides-a-restore.md) | restored voters that caught up in their seats made no cold start, and a lifted rule deleted files |
 | [late-order-undoes-a-later-one](late-order-undoes-a-later-one.md) | an order that its client had given up on made a private bucket public again |
 | [late-purge-undoes-a-deletion](late-purge-undoes-a-deletion.md) | one purge took effect twice, and brought back what had been deleted between |
 | [late-s3-setting-undoes-a-later-one](late-s3-setting-undoes-a-later-one.md) | a bucket's setting that its S3 client had given up on undid a later one |
 | [lead-keeps-a-start-back](lead-keeps-a-start-back.md) | beside a stolen lead, a version with three holders in reach was refused for 20 s |
 | [ledger-written-under-the-mount](ledger-written-under-the-mount.md) | with its volume away, the ledger began its next files in an old folder under the mount |
+| [left-delete-bucket-undoes-create-bucket](left-delete-bucket-undoes-create-bucket.md) | a DeleteBucket whose client had left undid that client's CreateBucket |
 | [left-deploy-undoes-a-later-write](left-deploy-undoes-a-later-write.md) | a deploy whose client had left landed on top of a later write that was confirmed |
 | [left-order-undoes-a-later-one](left-order-undoes-a-later-one.md) | an order that was under way when its client left made a private bucket public again |
 | [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md) | a write whose client had left undid one at the other port, or a `DeleteObjects` |
@@ -268,6 +284,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [listing-lacks-a-seen-name](listing-lacks-a-seen-name.md) | the Go client's listing lacked a name that the client had seen, and was not marked |
 | [loan-falls-back-across-a-release](loan-falls-back-across-a-release.md) | a box that had been lent a name served a released version of it in a cut |
 | [loan-forgotten-in-a-cut](loan-forgotten-in-a-cut.md) | a box that was cut off again went back from the version that it had been lent |
+| [longer-cookies-lock-out-behind-nginx](longer-cookies-lock-out-behind-nginx.md) | 100 private names at once shut a browser out, where 135 had not |
 | [lost-cookie-never-ends](lost-cookie-never-ends.md) | a client that saw a given-up version was refused some listings for good |
 | [lost-staged-version-cannot-be-released](lost-staged-version-cannot-be-released.md) | `fsck` named a lost deployed file by a number that `rm --version` denied |
 | [lot-cut-short](lot-cut-short.md) | among nearly full boxes, a disputed version stayed on four |
@@ -275,11 +292,15 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md) | writes that sent no body dropped another token's whole ones |
 | [minority-leaves-last-copies-single](minority-leaves-last-copies-single.md) | when most sites were gone for good, disks that were half full never took a second copy |
 | [moved-rewrite-strands-the-clients](moved-rewrite-strands-the-clients.md) | a client that read a path through a rewrite is refused it when the rule points at an older object |
+| [names-in-doubt-overrun-the-disk-limit](names-in-doubt-overrun-the-disk-limit.md) | the names beside files in doubt took a box a third beyond `--disk-mb` |
 | [new-disk-forgets-a-lent-deletion](new-disk-forgets-a-lent-deletion.md) | on an empty or old disk, a box served what it had been lent the deletion of |
 | [new-epochs-version-is-denied](new-epochs-version-is-denied.md) | after a forced recovery, a box said that an acknowledged version did not exist |
 | [new-leader-expires-early](new-leader-expires-early.md) | a name that was published just after an election expired up to a second early |
 | [observer-locks-the-admin-port](observer-locks-the-admin-port.md) | an observer's unread answers shut admins out of the admin port |
+| [old-disk-forgets-an-old-builds-head](old-disk-forgets-an-old-builds-head.md) | a sole voter's old disk led, though boxes of an older build had shown it a later head |
+| [old-disk-never-polls-old-builds](old-disk-never-polls-old-builds.md) | a sole voter's old disk led on one upgraded box's word, with later heads in reach |
 | [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers |
+| [old-sponsor-admits-a-used-named-token](old-sponsor-admits-a-used-named-token.md) | after a recovery, a used token for one name admitted another machine through a box of an earlier build |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
 | [origin-304-keeps-the-old-headers](origin-304-keeps-the-old-headers.md) | headers that an origin changed never reached readers |
@@ -295,7 +316,9 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [parked-writes-deadlock-and-are-dropped](parked-writes-deadlock-and-are-dropped.md) | later writes held the memory that the earlier ones needed |
 | [paused-box-misses-a-purge](paused-box-misses-a-purge.md) | a box that had been paused or restarted served purged bytes as current |
 | [paused-leader-old-date](paused-leader-old-date.md) | a leader that had stood still set every box's date back |
+| [power-cut-ends-demand-copies](power-cut-ends-demand-copies.md) | after a power cut, released files took all the free room, and no demand copy was made for 30 days |
 | [private-304-is-forgotten](private-304-is-forgotten.md) | an object that its origin had made private was still served, if the origin then failed |
+| [private-folders-fill-the-cookie](private-folders-fill-the-cookie.md) | after 25 new private names, a cut-off box refused a client the names that had not changed |
 | [publisher-collapse](publisher-collapse.md) | among 4,000 boxes, a publisher that fell behind never caught up |
 | [purge-and-token-create-believe-any-server](purge-and-token-create-believe-any-server.md) | three commands succeeded against a server that was no box |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
@@ -317,10 +340,12 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [refused-write-lands-after-a-later-one](refused-write-lands-after-a-later-one.md) | a write that had got 503 undid later, confirmed ones at the same box |
 | [release-believes-any-server](release-believes-any-server.md) | `rm --version` succeeded on any server's 204 |
 | [released-files-outlive-a-remount](released-files-outlive-a-remount.md) | a file that was released while its volume was away stayed on it |
+| [released-files-push-out-a-lost-publish](released-files-push-out-a-lost-publish.md) | after a restore, files that a rule had rightly released pushed acknowledged publishes out of `in-doubt/` |
 | [remount-condemns-intact-copies](remount-condemns-intact-copies.md) | a box whose volume was away for a moment took every copy on it for corrupt, for good |
 | [remount-drops-files-in-doubt](remount-drops-files-in-doubt.md) | while its volume was away, a box deleted or forgot the files that it kept in doubt |
 | [removed-floor-folder-is-never-made-again](removed-floor-folder-is-never-made-again.md) | a box whose `floor/` was removed under it took no copy until a restart |
 | [renumbered-copies-stay-set-aside](renumbered-copies-stay-set-aside.md) | copies of a version that a recovery had renumbered were set aside again and again |
+| [reopened-browser-has-no-visit](reopened-browser-has-no-visit.md) | a browser that had been closed went backwards after a burst through a proxy |
 | [repair-deadline-flakes](repair-deadline-flakes.md) | a repair after two deaths sometimes took just over its 60 s |
 | [rerouted-stand-in-refused-in-a-cut](rerouted-stand-in-refused-in-a-cut.md) | in a cut, the Go client was refused the stand-in that it had last read |
 | [restart-hides-an-old-disk](restart-hides-an-old-disk.md) | a voter forgot that its disk was old, and an acknowledged record was lost |
@@ -337,6 +362,8 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
 | [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
+| [revoked-keys-orders-are-proposed-again](revoked-keys-orders-are-proposed-again.md) | a revoked key's orders went to a new leader, and undid the administrator's |
+| [revoked-keys-queued-orders-undo-a-later-one](revoked-keys-queued-orders-undo-a-later-one.md) | a revoked key's waiting orders landed on top of the administrator's |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
 | [rewrite-hides-a-deletion](rewrite-hides-a-deletion.md) | a deleted file and its stand-in had one number, and the clients joined halves of the two |
@@ -354,6 +381,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [s3-date-hides-behind-a-kept-version](s3-date-hides-behind-a-kept-version.md) | a released version's date passed for the newest's, if another was kept between them |
 | [s3-download-refused-after-a-finished-read](s3-download-refused-after-a-finished-read.md) | with no fault, a read that had ended well held back the next version's download |
 | [s3-finished-download-hides-a-head](s3-finished-download-hides-a-head.md) | `aws s3 cp` exited 0 with a file of two versions, after another worker's download |
+| [s3-head-by-another-library-splices](s3-head-by-another-library-splices.md) | a download was spliced if its `HEAD` and its parts came from different libraries |
 | [s3-last-part-of-another-size](s3-last-part-of-another-size.md) | a download over S3 ended where the version before had, and nothing failed |
 | [s3-listing-spins-for-ever](s3-listing-spins-for-ever.md) | a listing after a key and a zero byte never answered, and took a core |
 | [s3-lists-another-key](s3-lists-another-key.md) | an S3 listing showed one key as another |
@@ -372,7 +400,6 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
 | [service-cache-control-empty](service-cache-control-empty.md) | a service's empty Cache-Control lines left its answer with no directive |
 | [service-cache-control-lines](service-cache-control-lines.md) | a service's second Cache-Control line was dropped |
-| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read |
 | [service-folder-is-asked-of-the-origin](service-folder-is-asked-of-the-origin.md) | an origin's page hid a service's folder |
 | [service-head-passes-a-bad-length](service-head-passes-a-bad-length.md) | a service's malformed length was passed on in answer to a HEAD |
 | [service-head-says-empty](service-head-says-empty.md) | a HEAD of a service said that the answer was empty |
@@ -384,6 +411,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
+| [settled-misses-a-late-moves-loss](settled-misses-a-late-moves-loss.md) | the outside check's new rule was less strict than the one that it replaced |
 | [shared-connection-tells-of-a-private-name](shared-connection-tells-of-a-private-name.md) | a browser's cookie could be given the hash and version of a private name that another had read |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
@@ -406,11 +434,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [stalled-upload-refused](stalled-upload-refused.md) | an upload that paused for 45 to 60 s was read to its end, and then refused |
 | [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md) | third copies used up the room that was kept for last ones |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
+| [stolen-box-test-hears-the-leader](stolen-box-test-hears-the-leader.md) | a test of a forged ledger failed when its victim was never shown the forgery |
 | [stream-evicts-what-a-lifted-rule-released](stream-evicts-what-a-lifted-rule-released.md) | a stream's expired segments pushed another bucket's files out of doubt |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
 | [thief-says-released](thief-says-released.md) | a stolen box made its site-mate refuse its own old copies in a cut, by saying that a newer one was released |
 | [thief-stalls-repair](thief-stalls-repair.md) | a stolen box could slow a repair eightfold, keep a drain from ever finishing, and block a rescue |
 | [thieves-steer-a-stand-in](thieves-steer-a-stand-in.md) | a stolen holder could work out which accomplice honest holders would choose |
+| [thin-burst-outlasts-its-reads](thin-burst-outlasts-its-reads.md) | a burst that needed 19 s of a thin uplink had reads refused after 30 s |
 | [thin-source-refill-never-ends](thin-source-refill-never-ends.md) | stand-ins crowd a source's thin link, and a refill's last versions stay at two copies |
 | [tls-handshake-takes-memory](tls-handshake-takes-memory.md) | a stranger's TLS handshakes took a box to 830 MB |
 | [tls13-ticket-drops-an-unawaited-write](tls13-ticket-drops-an-unawaited-write.md) | under TLS 1.3, a client that sent a whole write and closed lost it |
@@ -418,12 +448,14 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [unbegun-stream-stalls-a-connections-uploads](unbegun-stream-stalls-a-connections-uploads.md) | one HTTP/2 stream that reached no handler held up every later upload |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
+| [unknown-host-name-ignores-what-was-seen](unknown-host-name-ignores-what-was-seen.md) | a box that had not heard of a host name ignored what a client had seen there |
 | [unmounted-full-box-deletes-its-copies](unmounted-full-box-deletes-its-copies.md) | a nearly full box deleted intact floor copies while its volume was out of place |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |
 | [unread-listings-lock-the-s3-port](unread-listings-lock-the-s3-port.md) | one key's unread listings locked everyone out of the S3 port |
 | [unreadable-file-uncharged](unreadable-file-uncharged.md) | a box that started with unreadable floor files went past its disk's budget |
 | [unreadable-floor-evicts-files-in-doubt](unreadable-floor-evicts-files-in-doubt.md) | a box that could not read a few sizes deleted all its files in doubt |
 | [upgrade-expiry-tears-a-release](upgrade-expiry-tears-a-release.md) | after an upgrade, an expiry that the earlier build had set deleted a release's unchanged files early |
+| [upgrade-gives-a-recoverys-files-to-demand](upgrade-gives-a-recoverys-files-to-demand.md) | after an upgrade, files that an earlier forced recovery had put in doubt were deleted for demand copies |
 | [upgrade-renews-a-lease](upgrade-renews-a-lease.md) | in the middle of an upgrade, a cut-off site served an old version unmarked for ever |
 | [upgrade-revoke-leaves-join-token](upgrade-revoke-leaves-join-token.md) | revoking a box that had joined before the upgrade did not end its join token |
 | [upgrade-splits-lineages](upgrade-splits-lineages.md) | a death during an upgrade left versions on four boxes, or copied and deleted for ever |
