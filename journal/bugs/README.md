@@ -37,7 +37,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy`, `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part |  |
+| [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part | `TestKnownIssueSoTheyDoThroughAProxy` |
 | [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
