@@ -243,17 +243,23 @@ func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T)
 	})
 }
 
+// restoreSoleVoterAlongWith stops a box, lets the rest go far ahead, and leaves the voter stopped with its disk of that time.
+func (n *network) restoreSoleVoterAlongWith(behind roster.Box) (ahead []roster.Box) {
+	n.backUp(soleVoter)
+	n.kill(behind)
+	ahead = without(without(n.all, soleVoter), behind)
+	n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
+	n.trimLogs(ahead)
+	n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
+	n.kill(soleVoter)
+	n.restore(soleVoter)
+	return ahead
+}
+
 func TestNorWhileOneThatIsBehindHasBeenUpgraded(t *testing.T) {
 	recoveredAmongOldBuilds(t, func(n *network) {
 		const behind = "s2-0"
-		n.backUp(soleVoter)
-		n.kill(behind)
-		ahead := without(without(n.all, soleVoter), behind)
-		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
-		n.trimLogs(ahead)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
-		n.kill(soleVoter)
-		n.restore(soleVoter)
+		n.restoreSoleVoterAlongWith(behind)
 		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
 			isUpgraded := from == behind && to == soleVoter || from == soleVoter && to == behind
 			return (isUpgraded || m.Kind != peer.KindLedgerHead) && m.Kind != peer.KindLedgerSnapshot
@@ -270,14 +276,7 @@ func TestNorWhileOneThatIsBehindHasBeenUpgraded(t *testing.T) {
 func TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers(t *testing.T) {
 	recoveredAmongOldBuilds(t, func(n *network) {
 		const behind = "s2-0"
-		n.backUp(soleVoter)
-		n.kill(behind)
-		ahead := without(without(n.all, soleVoter), behind)
-		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
-		n.trimLogs(ahead)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
-		n.kill(soleVoter)
-		n.restore(soleVoter)
+		ahead := n.restoreSoleVoterAlongWith(behind)
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
 			return m.Kind != peer.KindLedgerHead && m.Kind != peer.KindLedgerSnapshot
 		})
