@@ -12,3 +12,5 @@
 
 **Cost.** The cookie has a new key, `####`. An earlier build passes it on, but may fold it away in a full cookie. The host name's position is then forgotten until the client's next answer from a newer box.
 A release's position still shares its cell with folders, as it always has.
+
+**Attack.** An independent check saw the first test fail without the fix, and the case pass on real boxes. It read the change, and found nothing.

@@ -15,3 +15,5 @@ The earlier fix stays, since the old bug was worse: it gave a wrong answer after
 
 **Cost.** The cookies are as long as before. Once that top folder's cell is raised, a cut-off box refuses the client redirects, stand-ins and 404s at any depth below it, and below the top folders that share its hash.
 As with any busy folder, it also refuses the files of the folders that share the hash, and in one case of 32 the release's position is among them, and so the whole site.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It also deleted pages in a cut, or deployed redirects and rewrites over them, in 15 combinations. The cut-off box never gave a page to a client that had seen it replaced, and its statuses were those of `3bf9247d`.

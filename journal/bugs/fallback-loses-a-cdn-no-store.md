@@ -11,3 +11,5 @@
 **Test.** `TestAFallbackIsNeverKeptMoreWidelyThanItsOwnerAllows` in `internal/frontend/web` fails without the fix. The case passes.
 
 **Cost.** What was forbidden only to a CDN is there forbidden to browsers too.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. It read which headers are now heeded, and found nothing.

@@ -24,3 +24,6 @@ A transport can't be asked whether it has changed, and a copy for each `Client` 
 `TestClientsShareTheirConnectionsForWrites` now also requires HTTP/1.1. `TestABurstIsNotSpentOnASilentBoxsIdleConnections` and `TestANewClientsWritesFollowAChangeToTheDefaultTransport` show what is open.
 
 **Cost.** A write with no answer closes the program's idle connections for writes, to every box. A live box that is too slow to connect within a write's deadline is put last for a minute. A `Client` with `Config.HTTP` gains nothing.
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes it found that closing the idle connections can discard the 204 of another `Delete`, even another `Client`'s at a box that is well, which then fails with `ErrUnsure` (`go-client-breaks-anothers-delete`).
+While some 400 writes a second were given up, that hit 6 of 26,843 deletes. It hit none of 27,663 on `3bf9247d`, and none of 12,335 with this fix undone.

@@ -17,3 +17,5 @@ To note each part in both memories might mend the second, but leaves the unions 
 and a reopened Chromium behind nginx still did not go backwards. `TestKnownIssueSoTheyDoThroughAProxy` is expected to fail, in both ways.
 
 **Cost.** The second open way, which going by likeness alone had mended. This bug was worse, since it needed no proxy.
+
+**Attack.** An independent check saw the test fail without the fix, and three such clients keep 19 cookies each on real boxes. It read the change, found nothing new, and ran no browser.

@@ -14,3 +14,5 @@ A box hears of a new leader from the log, and so after every revocation that the
 
 **Cost.** An order whose client has left is no longer carried through a change of leader, or a leader's refusal.
 Orders that a living leader has already are not called back. They commit for some seconds after the revocation, and the administrator's waits behind them.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes it gave 32 orders with a good token just as the leader was killed, paused or stopped. All were confirmed, as on `3bf9247d`. It did not rerun the case of the revoked key.

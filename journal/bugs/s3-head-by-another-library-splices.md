@@ -13,3 +13,5 @@ So did boto3 alone, if a worker had read that part with `If-Match` during anothe
 The test of a monitor's `HEAD` is now the older bug's, and is expected to fail.
 
 **Cost.** A monitor's `HEAD` during a download again holds back the next for a minute, since the box is sent the same in both. A refusal is the lesser harm.
+
+**Attack.** An independent check saw the test fail without the fix, and the last part refused on real boxes in all 15 runs of the case and its controls. By reading, the monitor's test was right, and is weaker now: it skips while the bug shows, and would then check only the first part of three. The refusal that it shows is in the README's known issues.

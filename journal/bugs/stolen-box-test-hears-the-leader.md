@@ -9,3 +9,5 @@
 **Fix.** It comes back at a new address. What the test asserts is unchanged.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, and ran nothing. The assertions, limits and forgery are as they were, and a run with no forgery still fails, so the test is as strict. The old set-up did not ensure that the victim heard only from the thief.

@@ -11,3 +11,5 @@
 **Test.** `TestARecoveryThatAnEarlierBuildRecordedIsNearTheReleasesThatFollowIt` in `internal/ledger/catalog`.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix, and read the change. It found nothing, and ran nothing on real boxes.

@@ -16,3 +16,5 @@ The earlier fix stays, since the old bug was worse: it served another bucket's b
 `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` in `internal/frontend/web` shows what is open.
 
 **Cost.** The Go client knows one part of a tag's form.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. By reading, the rest of the tag still names the content, so the client can't join two files.
