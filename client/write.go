@@ -139,6 +139,10 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
+// writing is held for reading by each write on the connections that Clients share. To close the idle ones under
+// such a write could discard its answer, since net/http counts a connection as idle just before it hands that over.
+var writing sync.RWMutex
+
 // sendWrite is authorised, and learns from a write that gets no answer. Later ones leave the box only
 // once it takes no connection, since no other box can keep a write that is in doubt from undoing them.
 func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer any) (*http.Response, error) {
@@ -151,13 +155,18 @@ func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer 
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
 	began := time.Now()
+	writing.RLock()
 	resp, err := c.authorised(c.writer, req.WithContext(ctx), success, answer)
+	writing.RUnlock()
 	if _, isUnanswered := errors.AsType[*url.Error](err); !isUnanswered {
 		return resp, err
 	}
 	switch {
 	case connected.Load():
-		c.writer.CloseIdleConnections() // if the box has died, each would cost another write
+		if writing.TryLock() {
+			c.writer.CloseIdleConnections() // if the box has died, each would cost another write
+			writing.Unlock()
+		}
 	case sought.Load() && ctx.Err() != nil:
 		if time.Since(began) >= c.cfg.Patience {
 			c.boxes.noteUnreachable(box)

@@ -221,6 +221,32 @@ func TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections(t *testing.T) {
 	})
 }
 
+// net/http counts a connection as idle just before it hands over an answer with no body, and closing it then discards that.
+func TestAWriteThatIsGivenUpClosesNoConnectionWhileAnotherIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		box := new(aMortalBox)
+		c := dialling(t, func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dials.Add(1)
+			return box.dial(ctx)
+		}, "http://box")
+		t.Cleanup(c.writer.CloseIdleConnections)
+		writeAtOnce(t.Context(), c, 4)
+		box.isSilent.Store(true)
+		var patient sync.WaitGroup
+		defer patient.Wait()
+		patient.Go(func() { writeInTurn(t, c, 1, time.Minute) })
+		writeInTurn(t, c, 1, time.Second)
+
+		box.isSilent.Store(false)
+		before := dials.Load()
+		writeAtOnce(t.Context(), c, 1)
+		if dials.Load() != before {
+			t.Error("the idle connections were closed")
+		}
+	})
+}
+
 func TestABurstIsNotSpentOnASilentBoxsIdleConnections(t *testing.T) {
 	var unsure int32
 	synctest.Test(t, func(t *testing.T) {
