@@ -200,6 +200,23 @@ func (d *disks) holders() map[int][]*box {
 	return holders
 }
 
+// filesByUpload counts the intact files of each upload. A site's file may have been uploaded several times.
+func (d *disks) filesByUpload() map[uploadID]int {
+	d.mark(0)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	counts := map[uploadID]int{}
+	for _, files := range d.files {
+		for path, id := range files {
+			if id != wrongBytes {
+				upload, _ := uploadOf(&Copy{Content: id, File: filepath.Base(path)})
+				counts[upload]++
+			}
+		}
+	}
+	return counts
+}
+
 // filesOf gives the path of each box's intact copy of a content.
 func (d *disks) filesOf(content int) map[*box]string {
 	d.mu.Lock()

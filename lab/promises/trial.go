@@ -231,9 +231,8 @@ func (t *trial) finish() {
 
 // isAtRest is whether no move is under way.
 func (t *trial) isAtRest() bool {
-	for id, holders := range t.disks.holders() {
-		c := t.library.get(id)
-		if hasJudgedFloor(c.name) && (!isApp(c.name) || c.listed.Load()) && len(holders) > 3 {
+	for upload, files := range t.disks.filesByUpload() {
+		if hasJudgedFloor(t.library.get(upload.content).name) && files > 3 {
 			return false
 		}
 	}
