@@ -202,3 +202,5 @@ through 1,051 kills, 392 pauses, 193 cuts, 111 wiped disks and 44 old ones. **Th
 At `d28b26bb`, with `-seed 35461 -parallel 14` on thirteen cores of a busy machine, the whole suite passed in its one run: 51 tests, and no violation in 3,723,050 reads and 57,415 writes,
 through 1,263 kills, 408 pauses, 188 cuts and 127 wiped disks. Nothing had been done for [the floods' goodput](bugs/goodput-falls-in-a-flood.md), so that pass does not close it. Some twenty fixes came after this run.
 A run on packet links was begun on two cores, which starved it, and was given up.
+
+At `a6a62cec` the scenarios ran on packet links (`-seed 7 -packets stock -loss-pct 0.5 -jitter 5ms`), without the soaks, floods and strangers. 38 passed, and [two failed](bugs/lossy-links-outlast-a-client.md).

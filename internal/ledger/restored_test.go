@@ -237,8 +237,16 @@ func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T)
 		})
 		n.start(soleVoter)
 		time.Sleep(30 * time.Second)
-		if n.at(soleVoter).Status().WaitingFor == "" { // for the entries, or for a far box if none answered its last poll
-			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
+		namesTheEntries := false
+		for range 10 { // after a round in which no far box answered, it gives that reason instead
+			if n.at(soleVoter).Status().WaitingFor == "" {
+				n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
+			}
+			namesTheEntries = namesTheEntries || n.waitsFor([]roster.Box{soleVoter}, "the entries up to")
+			time.Sleep(time.Second)
+		}
+		if !namesTheEntries {
+			n.Fatalf("it has not been shown the later head: %+v", n.at(soleVoter).Status())
 		}
 	})
 }

@@ -38,6 +38,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part | `TestKnownIssueSoTheyDoThroughAProxy` |
+| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | on packet links with loss, a few reads outlast their client's 10 s | no |  |
 | [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
@@ -240,6 +241,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [given-up-deploy-loses-its-files](given-up-deploy-loses-its-files.md) | a day after a forced recovery, the files of a deploy that it gave up were deleted |
 | [given-up-token-links-cannot-be-revoked](given-up-token-links-cannot-be-revoked.md) | no command could end the links of a token that a recovery had given up |
 | [given-up-writes-drop-their-tokens-newest](given-up-writes-drop-their-tokens-newest.md) | writes that send no body can drop their own token's whole ones |
+| [go-client-breaks-anothers-delete](go-client-breaks-anothers-delete.md) | a write that was given up could put another's deletion in doubt |
 | [go-client-fails-over-512-at-a-time](go-client-fails-over-512-at-a-time.md) | the Go client left a dead box slowly, and ran out of files |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
 | [go-client-short-write-waits-for-long-ones](go-client-short-write-waits-for-long-ones.md) | slow uploads held up every other write of a Go Client |

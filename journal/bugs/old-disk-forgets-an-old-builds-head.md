@@ -8,7 +8,8 @@
 
 **Fix.** The court keeps it, as it does any head that it is shown. So `waiting_for` also names the box.
 
-**Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. `TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn` still wants the voter to wait, and now takes either reason for that. Both scripts of the case pass.
+**Test.** `TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers` in `internal/ledger` fails without the fix. `TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn` now wants the voter to wait at each of ten looks, and to name the later entries at one of them.
+With one look it failed once in 40 runs. For a while it took any reason, which an independent check found weaker. Both scripts of the case pass.
 
 **Cost.** None.
 
