@@ -312,3 +312,16 @@ and failing system calls on up to all the boxes. A third made 36,373 publishes t
 
 **The verdict on each promise.** P11, P16, P25, P32, P38, P50, P67 and P68 were broken, and P28 by the check's rule. P10, P12 and P14 were broken only as no system can avoid. Still not checked are a cut of power (P4), a POST that is
 run twice (P43), a private bucket's origin (P52), a lasting overload (P39), a publisher's bounded work (P54), and links and ping-pong (P60). All the others held, as far as they were tried.
+
+## After most of the fixes of those
+
+Run once by a maintainer, with a seed drawn at random. About a dozen small fixes came after it.
+
+| build | seed | size | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `e717f262` | 79266 | 6x3 | 909,654 | 18,493 | **Broken:** 7 [splices across boxes](../bugs/s3-download-spliced.md), 64 [parts refused by the guard](../bugs/s3-guard-refuses-a-reader.md) (P38), and 9 refusals in cuts (P16). |
+
+Nothing saved was lost, no client that remembers went backwards, no download that kept to one box was spliced, and P28 held by [its new rule](../bugs/fourth-copy-outlasts-a-drain.md). P54 was not tried.
+The 9 refusals were all of clients with cookies, after the forced recovery, as in [cookie-hides-old-version](../bugs/cookie-hides-old-version.md). They were not traced one by one.
+
+The run waited its full 15 minutes for rest, though no upload had a fourth copy when the disks were looked at. By reading, it counted together the uploads of a site's file that had the same bytes. It now counts each apart, and has not been run since.

@@ -69,7 +69,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## The reviews of `903b918`, and their cases
 
-The cases on real boxes were last run at `1a357785`, and those in Go at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
+The cases on real boxes were last run at `e14663be`, where 90 of 93 passed, and those in Go at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
 
 | bug | what went wrong | its case |
 | --- | --- | --- |
