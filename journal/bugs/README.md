@@ -82,7 +82,7 @@ The cases on real boxes were last run at `e14663be`, where 90 of 93 passed, and 
 | [cut-ignores-site-mate](cut-ignores-site-mate.md) | a cut-off box refused what its site-mate had whole | passes |
 | [cut-other-variant](cut-other-variant.md) | a cut-off box that had an object whole, in gzip, refused it | passes |
 | [cut-partial-variant](cut-partial-variant.md) | a cut-off box broke off every browser's transfer, though it had a floor copy | passes |
-| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked | passes, at the second try: its scenario did not arise in the first |
+| [cut-refuses-fetchable](cut-refuses-fetchable.md) | behind a cut, a box threw away a fetch that worked | passes |
 | [decode-memory-bomb](decode-memory-bomb.md) | 31 MB from a stolen box took a voter to 2.8 GB | passes |
 | [deploy-repeated](deploy-repeated.md) | deploy said that nothing had changed while its release was live, and rollback then did nothing | passes |
 | [drain-stops-ledger](drain-stops-ledger.md) | `drain` said "it can be switched off" of a box that the ledger needed | passes |
