@@ -259,6 +259,8 @@ func TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize(t *testing
 		if b.guard.Admit(who, part(0), &b.now) != nil {
 			b.Skip("known bug: s3-finished-download-holds-back-the-next: a monitor's HEAD is taken for a second download's")
 		}
+		b.get(part(1), served)
+		b.get(part(2), served)
 	})
 }
 
