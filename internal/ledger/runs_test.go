@@ -108,37 +108,66 @@ func TestADeadProcesssWriteThatComesFirstShutsNoLiveOneOut(t *testing.T) {
 	})
 }
 
-func TestKnownIssueADeadProcesssLateAnnouncementLeavesItsSuccessorsAddress(t *testing.T) {
-	const wrongAddr = "wrong.example:7000"
-	var listed roster.Member
+func TestADeadProcesssLateAnnouncementLeavesItsSuccessorsEntry(t *testing.T) {
+	mistakes := map[string]func(*roster.Member){
+		"address": func(m *roster.Member) { m.Addr = "wrong.example:7000" },
+		"disk":    func(m *roster.Member) { m.DiskBytes++ },
+	}
+	for name, mistake := range mistakes {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, threeVoters, func(n *network) {
+				box := without(n.all, n.status().Leader)[0]
+				right := n.members[box]
+				wrong := right
+				mistake(&wrong)
+				late := n.killWhileAnnouncing(wrong)
+				n.members[box] = right
+				n.start(box)
+				n.settle(3)
+				time.Sleep(time.Second)
+
+				_, _ = n.at(box).net.Call(n.Context(), n.status().Leader, late) // to refuse it would do too
+				time.Sleep(30 * time.Second)
+				if listed, _ := n.at(box).Roster().Lookup(box); listed != right {
+					n.Errorf("the roster has %+v, want %+v", listed, right)
+				}
+			})
+		})
+	}
+}
+
+func TestABoxDoesNotFightALiveCopyOfItselfForEver(t *testing.T) {
 	simulate(t, threeVoters, func(n *network) {
 		box := without(n.all, n.status().Leader)[0]
-		right := n.members[box]
-		wrong := right
-		wrong.Addr = wrongAddr
-		n.kill(box)
-		var stuck atomic.Pointer[peer.Message]
-		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
-			if from != box || m.Kind != peer.KindLedgerPropose {
-				return true
+		rival := n.members[box]
+		rival.Addr = "copy.example:7000"
+		for range 50 {
+			if err := n.at(n.status().Leader).Enrol(n.Context(), rival); err != nil { // which changes the entry as its announcement would
+				n.Fatal(err)
 			}
-			stuck.Store(&m)
-			return false
-		})
-		n.members[box] = wrong
-		n.start(box)
-		n.within(10*time.Second, "it announces itself", func() bool { return stuck.Load() != nil })
-		n.kill(box)
-		n.SetFilter(nil)
-		n.members[box] = right
-		n.start(box)
-		n.settle(3)
-		time.Sleep(time.Second)
-		_, _ = n.at(box).net.Call(n.Context(), n.status().Leader, *stuck.Load()) // to refuse it would do too
-		time.Sleep(30 * time.Second)
-		listed, _ = n.at(box).Roster().Lookup(box)
+			time.Sleep(2 * time.Second)
+		}
+		if listed, _ := n.at(box).Roster().Lookup(box); listed != rival {
+			n.Errorf("the roster has %+v: the box is still taking its address back", listed)
+		}
 	})
-	if listed.Addr == wrongAddr {
-		t.Skip("known bug: dead-process-announces-late: the roster has the dead process's address")
-	}
+}
+
+// killWhileAnnouncing starts a box again as described, and kills it. It returns the announcement that was on its way.
+func (n *network) killWhileAnnouncing(as roster.Member) peer.Message {
+	n.kill(as.Box)
+	var stuck atomic.Pointer[peer.Message]
+	n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+		if from != as.Box || m.Kind != peer.KindLedgerPropose {
+			return true
+		}
+		stuck.Store(&m)
+		return false
+	})
+	n.members[as.Box] = as
+	n.start(as.Box)
+	n.within(10*time.Second, "it announces itself", func() bool { return stuck.Load() != nil })
+	n.kill(as.Box)
+	n.SetFilter(nil)
+	return *stuck.Load()
 }

@@ -3,17 +3,11 @@ package ledger
 import (
 	"context"
 	"errors"
-	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 )
-
-// announceEvery is how often a box tries again to get into the roster.
-const announceEvery = 500 * time.Millisecond
 
 // Every write returns once it is committed and visible on this box. After NotNow
 // it may yet happen, whole and once. After any other refusal it never will.
@@ -196,50 +190,4 @@ func explain(c catalog.Command, reason object.Reason) error {
 	default:
 		return object.Refuse(reason, "there is no box called %s", c.Member.Box)
 	}
-}
-
-// stayAnnounced announces this box at its start, and after each snapshot, whose history may have given that announcement up.
-func (l *Ledger) stayAnnounced(ctx context.Context) {
-	replaced := make(chan struct{}, 1)
-	l.Watch(func(c Change) {
-		if c.Reset && len(replaced) == 0 {
-			replaced <- struct{}{} // changes are told one at a time, so there is still room
-		}
-	})
-	for {
-		l.announce(ctx)
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// announce puts this box in the roster, with its present address and disk.
-func (l *Ledger) announce(ctx context.Context) {
-	self := l.config.Self
-	for l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil {
-		listed, _ := l.Roster().Lookup(self.Box)
-		self.Draining = listed.Draining
-		if self == listed {
-			return
-		}
-		err := l.announceOnce(ctx)
-		if err == nil { // the roster may still differ, if it doesn't believe the disk
-			return
-		}
-		if refusal, ok := errors.AsType[*object.Refusal](err); ok && refusal.Reason != object.NotNow {
-			l.config.Log.Error("this box can't be in the roster", "err", err)
-			return
-		}
-		if !sleep.For(ctx, announceEvery) {
-			return
-		}
-	}
-}
-
-// announceOnce makes a new entry at every call, even if it changes nothing. So it serves a voter as its barrier.
-func (l *Ledger) announceOnce(ctx context.Context) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.config.Self})
 }

@@ -1,4 +1,4 @@
-# dead-process-announces-late: a dead process's announcement can leave its address in the roster
+# dead-process-announces-late: a dead process's announcement left its address in the roster
 
 **Found by** an independent check of [a fix](dead-process-finishes-its-handshake-late.md). It is older than that fix.
 
@@ -7,7 +7,9 @@ had the wrong address 30 s later, and a box that restarted dialled it. With a pl
 
 **Cause.** Announcements are outside the rule that refuses a dead process's writes. The successor found itself listed rightly, so it proposed nothing, and it looks again only after a snapshot.
 
-**Open.** No fix was tried. To refuse the late announcement is not enough, since it may come before any write of the successor's. A box could announce itself whenever its entry changes, but two live copies
-of one box would then take the address from each other without end, so that needs a rule for which gives way. Restarting the box mends its entry.
+**Fix.** To refuse the late announcement is not enough, since it may come before any write of the successor's. So a box watches its entry, and announces itself again if the address or the disk changes.
+It does so eight times in a run at most, or two live copies of one box would take the entry from each other without end.
 
-**Test.** `TestKnownIssueADeadProcesssLateAnnouncementLeavesItsSuccessorsAddress` in `internal/ledger`.
+**Test.** `TestADeadProcesssLateAnnouncementLeavesItsSuccessorsEntry` in `internal/ledger` fails without the fix, and `TestABoxDoesNotFightALiveCopyOfItselfForEver` without its bound. On real boxes none of 8 rounds shows it.
+
+**Cost.** Two live copies of a box make up to sixteen more entries. No format changed.
