@@ -30,6 +30,8 @@ type Catalog interface {
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.
 	Bucket(name string) object.Bucket
+	// HostFreed is a position since which a host name that is no bucket's has been so, or zero if it never was one's.
+	HostFreed(host string) object.Version
 	// RedirectsOf gives a bucket's present _redirects and then, newest first and with no gap, the earlier ones that are still known.
 	RedirectsOf(bucket string) []object.Redirects
 	// HeadersOf is the text of the _headers that one of a bucket's releases had, if that is still known.

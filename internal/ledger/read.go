@@ -81,6 +81,9 @@ func (l *Ledger) Bucket(name string) object.Bucket { return l.catalog.Bucket(nam
 // BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
 func (l *Ledger) BucketAt(host string) (name string, ok bool) { return l.catalog.BucketAt(host) }
 
+// HostFreed is a position since which a host name that is no bucket's has been so, or zero if it never was one's.
+func (l *Ledger) HostFreed(host string) object.Version { return l.catalog.HostFreed(host) }
+
 // Buckets returns the settings of every bucket that has any.
 func (l *Ledger) Buckets() map[string]object.Bucket { return l.catalog.Buckets() }
 

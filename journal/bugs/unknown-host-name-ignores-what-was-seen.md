@@ -12,6 +12,6 @@
 
 **Cost.** Such a read is refused at once, even with `?version=`, and even by a box that is only a moment behind.
 If a forced recovery gives up a host name, a client that has read there is refused at it until it is given to a bucket again, or the client forgets its cookie.
-The other direction is not covered: no position is kept for a host name that is taken away and given to no bucket, so a cut-off box goes on serving the site there ([open](freed-host-name-goes-back-to-its-site.md)).
+The other direction, a host name that is taken away and given to no bucket, was [mended later](freed-host-name-goes-back-to-its-site.md).
 
 **Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. With nothing cut, it read a site right after its host name was given, and at once read it at another box. That gave 503 in 15 tries of 15, where `3bf9247d` gave 400.

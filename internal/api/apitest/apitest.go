@@ -37,12 +37,13 @@ type Box struct {
 	bytes     map[object.Version][]byte
 	settings  map[string][]byte
 	buckets   map[string]object.Bucket
+	freed     map[string]object.Version
 	redirects []deployedRedirects
 }
 
 // New makes an empty Box.
 func New() *Box {
-	return &Box{bytes: map[object.Version][]byte{}, settings: map[string][]byte{}, buckets: map[string]object.Bucket{}}
+	return &Box{bytes: map[object.Version][]byte{}, settings: map[string][]byte{}, buckets: map[string]object.Bucket{}, freed: map[string]object.Version{}}
 }
 
 // CutOff makes a second box, which knows what b knows now and hears nothing more.
@@ -57,6 +58,7 @@ func (b *Box) CutOff() *Box {
 		settings:  maps.Clone(b.settings),
 		redirects: slices.Clone(b.redirects),
 		buckets:   maps.Clone(b.buckets),
+		freed:     maps.Clone(b.freed),
 	}
 }
 

@@ -16,7 +16,13 @@ func (b *Box) Configure(_ context.Context, bucket string, change object.BucketCh
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.position++
-	b.buckets[bucket] = b.buckets[bucket].WithAt(change, b.position)
+	changed := b.buckets[bucket].WithAt(change, b.position)
+	for _, host := range b.buckets[bucket].Hosts {
+		if !slices.Contains(changed.Hosts, host) {
+			b.freed[host] = b.position
+		}
+	}
+	b.buckets[bucket] = changed
 	return nil
 }
 
@@ -44,6 +50,13 @@ func (b *Box) BucketAt(host string) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// HostFreed implements api.Catalog.
+func (b *Box) HostFreed(host string) object.Version {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.freed[host]
 }
 
 // SetRules is a release that changes only a bucket's rules.

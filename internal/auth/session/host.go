@@ -6,7 +6,7 @@ import "harborline.example/tidewater/internal/object"
 // It bears on every read, so it has no cells and is never folded: any folder that shared its cell could hold back a whole site.
 const hostKey = "####"
 
-// NoteHost records the position at which the host name was given to the bucket that the client is about to see.
+// NoteHost records the position at which the host name was given to the bucket that the client is about to see, or was freed.
 func (v *Versions) NoteHost(since object.Version) { v.noteKey(hostKey, since) }
 
 // Host is the highest position that was given to NoteHost, or zero.

@@ -191,11 +191,13 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 	if errors.Is(err, errOutranked) {
 		add(reply.HeaderRerouted, reply.Decimal(a.site.rerouted))
 	}
-	if refusal.Reason != object.NotFound && refusal.Redirect == nil {
+	// Most of a site's paths are no names once it is gone.
+	isSiteGone := a.site.bucket == "" && a.site.hostSince != 0 && refusal.Reason == object.Malformed
+	if refusal.Reason != object.NotFound && refusal.Redirect == nil && !isSiteGone {
 		return err
 	}
 	// A deletion has been seen too, and each kind of client needs something to remember it by.
-	// So has the end of a rule.
+	// So has the end of a rule, or of a site.
 	routing := a.routingOf(nil)
 	l.jar.Shown.Note(l.query.Name, refusal.Version)
 	a.noteRouting(&l.jar.Shown, routing)

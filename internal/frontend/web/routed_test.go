@@ -260,8 +260,37 @@ func TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway(t *testing.T) {
 	r.configure(object.BucketChange{Hosts: &[]string{}})
 
 	for _, memory := range r.get("/docs/page", atSite).want(200).wantBody("the bucket's").memories() {
-		if got := behind.get("/docs/page", atSite, memory); got.StatusCode != 503 {
-			t.Skipf("known bug: freed-host-name-goes-back-to-its-site: with %s it gets %d, %q", memory, got.StatusCode, got.body)
+		behind.get("/docs/page", atSite, memory).want(503)
+	}
+}
+
+func TestNorAfterAnyOtherAnswerThatShowsTheSiteToBeGone(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/docs/page", "the site's")
+	behind := newRig(t, r.box.CutOff())
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+
+	for path, status := range map[string]int{"/docs/page": 404, "/index.html": 400, "/": 400} {
+		for _, memory := range r.get(path, atSite).want(status).memories() {
+			behind.get(path, atSite, memory).want(503)
+			r.get(path, atSite, memory).want(status)
 		}
+	}
+	for _, memory := range r.asAdmin("PUT", "/docs/page", "the bucket's", atSite).want(201).memories() {
+		behind.get("/docs/page", atSite, memory).want(503)
+	}
+}
+
+func TestAFreedHostNameHoldsNoOtherBack(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/page", "the site's")
+	r.configure(object.BucketChange{Hosts: &[]string{"app.example", "kept.example"}})
+	behind := newRig(t, r.box.CutOff())
+	r.configure(object.BucketChange{Hosts: &[]string{"kept.example"}})
+
+	for host, path := range map[string]string{"Host: kept.example": "/page", "Host: boxes.example": "/app/page"} {
+		memories := r.get(path, host).want(200).memories()
+		behind.get(path, host, memories[0]).want(200)
+		behind.get(path, host, memories[1]).want(304)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A site is what a host name stands for. The zero site is that of any other name, at which paths begin with a bucket.
+// A site is what a host name stands for. At a name that is no bucket's, paths begin with a bucket, and only hostSince may be set.
 type site struct {
 	bucket, index, fallback string
 	// rules are nil if the release has none.
@@ -24,8 +24,10 @@ type site struct {
 	// rerouted is a position since which no rewrite or fallback has changed.
 	rerouted object.Version
 	// routes is nil if the site has had no release.
-	routes                               *routeHistory
-	hostSince, fallbackSince, indexSince object.Version
+	routes *routeHistory
+	// hostSince is the position since which the host name has stood for this bucket, or for none.
+	hostSince                 object.Version
+	fallbackSince, indexSince object.Version
 }
 
 // siteAt looks up a Host header. A box that is catching up may not know it yet, so whoever acts on the answer asks again afterwards.
@@ -33,7 +35,7 @@ func (fe *Frontend) siteAt(header string) site {
 	host := api.HostIn(header)
 	bucket, _ := fe.cfg.Catalog.BucketAt(host)
 	if bucket == "" {
-		return site{}
+		return site{hostSince: fe.cfg.Catalog.HostFreed(host)}
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
 	parsed := fe.rules.of(bucket, settings.Rules)

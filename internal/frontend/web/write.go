@@ -79,6 +79,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 			jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
 			jar.SentBy(r.UserAgent())
 			jar.Shown.Note(name, rec.Version)
+			jar.Shown.NoteHost(site.hostSince)
 			fe.noteFolders(&jar.Shown, &rec) // a publisher may know every name in the bucket
 			w.Header()["Set-Cookie"] = jar.SetCookies()
 		}

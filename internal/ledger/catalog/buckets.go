@@ -12,10 +12,11 @@ import (
 type bucketIndex struct {
 	byName map[string]object.Bucket
 	byHost map[string]string
+	freed  freedHosts
 }
 
 func indexBuckets(v *tables.View) *bucketIndex {
-	index := &bucketIndex{map[string]object.Bucket{}, map[string]string{}}
+	index := &bucketIndex{byName: map[string]object.Bucket{}, byHost: map[string]string{}, freed: readFreedHosts(v)}
 	v.Ascend(buckets, "", func(name string, value []byte) bool {
 		b := decode[object.Bucket](value)
 		index.byName[name] = b
@@ -47,6 +48,7 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 			return object.ConditionFailed
 		}
 	}
+	s.freeHosts(s.buckets.byName[name].Hosts, b.Hosts)
 	s.putBucket(name, b)
 	return 0
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -52,4 +53,45 @@ func TestABucketHasSeveralHostNamesAndGetsAllOrNone(t *testing.T) {
 	name("app", "app.example")
 	wantOwner("app.example", "app")
 	wantOwner("www.app.example", "")
+}
+
+func TestTheCatalogueKeepsWhenAHostNameWasLastFreed(t *testing.T) {
+	c := open(t)
+	name := func(bucket string, hosts ...string) object.Version {
+		c.do(Command{Op: OpConfigure, Key: bucket, Bucket: object.BucketChange{Hosts: &hosts}})
+		return c.Summary().Mark.Position
+	}
+	name("rival", "rival.example")
+	name("app", "app.example", "www.example")
+	name("app", "www.example")
+	name("app", "app.example", "www.example")
+	freed := name("app", "www.example")
+	name("app", "rival.example") // which is refused
+	for _, c := range []*Catalog{c, copyOf(t, c)} {
+		same(t, "the name that was freed twice", c.HostFreed("app.example"), freed)
+		same(t, "the name that was kept", c.HostFreed("www.example"), 0)
+		same(t, "a name that was never a site's", c.HostFreed("boxes.example"), 0)
+	}
+}
+
+func TestOnePositionStandsForTheHostNamesThatWereFreedLongAgo(t *testing.T) {
+	const names = 2 * maxFreedHosts
+	c := open(t)
+	hostOf := func(i int) string { return fmt.Sprintf("preview%d.example", i) }
+	var given []object.Version // each frees the name before
+	for i := range names + 1 {
+		c.do(Command{Op: OpConfigure, Key: "app", Bucket: object.BucketChange{Hosts: &[]string{hostOf(i)}}})
+		given = append(given, c.Summary().Mark.Position)
+	}
+	if rows := len(c.Settings(freedPrefix)); rows > maxFreedHosts {
+		t.Errorf("%d rows are kept", rows)
+	}
+	longAgo := given[names-maxFreedHosts/2+1]
+	for i, freed := range given[1:] {
+		got := c.HostFreed(hostOf(i))
+		if got < freed || got > max(freed, longAgo) {
+			t.Fatalf("%s was freed at %d, and is said to have been at %d", hostOf(i), freed, got)
+		}
+	}
+	same(t, "an address", c.HostFreed("192.0.2.1"), 0)
 }
