@@ -83,10 +83,10 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	a.least = q.MinVersion
 	if q.Version == 0 {
 		tagged := a.tagged()
-		if a.site.bucket == "" {
+		if a.site.bucket == "" && tagged >= a.site.hostSince {
 			q.MinVersion = max(q.MinVersion, tagged)
 		} else {
-			// The address may have stood for another name, as before its host name moved to this bucket.
+			// The address may have stood for another name, as before its host name moved to this bucket, or was freed.
 			q.MinPosition = tagged
 		}
 		jar.Bound(&q)

@@ -294,3 +294,13 @@ func TestAFreedHostNameHoldsNoOtherBack(t *testing.T) {
 		behind.get(path, host, memories[1]).want(304)
 	}
 }
+
+func TestACopyOfASitesFileIsReplacedOnceItsHostNameIsFreed(t *testing.T) {
+	r := newSite(t)
+	r.publish("/docs/page", "the bucket's")
+	r.publish("/app/docs/page", "the site's, which is newer")
+	held := r.get("/docs/page", atSite).want(200).etag()
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+
+	r.get("/docs/page", atSite, "If-None-Match: "+held).want(200).wantBody("the bucket's")
+}
