@@ -175,8 +175,9 @@ type Upload struct {
 	// Parts and PartsMD5 are set for an S3 multipart upload, whose ETag is not the MD5 of its bytes.
 	Parts    int
 	PartsMD5 [16]byte
-	// Tags and Multipart are as in object.Record.
+	// Tags, Multipart and BeganUnixMs are as in object.Record.
 	Tags, Multipart string
+	BeganUnixMs     int64
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
 	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed variant.

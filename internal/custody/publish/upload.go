@@ -59,6 +59,7 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 		Encoded:     in.Encoded,
 		Tags:        in.Tags,
 		Multipart:   in.Multipart,
+		BeganUnixMs: in.BeganUnixMs,
 	}
 	rand.Read(u.draft.Upload[:])
 	if in.IsEncoded {

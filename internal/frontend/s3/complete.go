@@ -225,6 +225,7 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 	joined := parts.Join(chosen)
 	defer joined.Close()
 	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
+	upload.BeganUnixMs = c.unixMsAt(plan.Began)
 	if version, ontoItself := sources[c.name]; ontoItself {
 		upload.Condition.OneOf = []object.Version{version} // or it would undo a write that came meanwhile
 	}

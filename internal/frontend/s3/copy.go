@@ -55,7 +55,7 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	return c.send("CopyObjectResult", copyResult{etag(rec.MD5, rec.Parts), stamp(published(&rec))})
+	return c.send("CopyObjectResult", copyResult{etag(rec.MD5, rec.Parts), stamp(modified(&rec))})
 }
 
 // sourceTags gives the tags of a copy's source, unless it has some that the key may not see.

@@ -114,14 +114,14 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 		l.Entries = append(l.Entries, listed{
 			XMLName:      xml.Name{Space: namespace, Local: "DeleteMarker"},
 			Key:          encodedKey,
-			LastModified: stamp(published(rec)),
+			LastModified: stamp(modified(rec)),
 			Owner:        l.owner,
 		})
 	default:
 		l.Entries = append(l.Entries, listed{
 			XMLName:      xml.Name{Space: namespace, Local: element},
 			Key:          encodedKey,
-			LastModified: stamp(published(rec)),
+			LastModified: stamp(modified(rec)),
 			ETag:         etag(rec.MD5, rec.Parts),
 			Size:         new(rec.Size),
 			StorageClass: "STANDARD",

@@ -3,8 +3,13 @@ package s3_test
 import (
 	"context"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
@@ -120,5 +125,61 @@ func TestNorThatOfOneReleasedBehindAVersionThatIsKept(t *testing.T) {
 	}
 	if got := statusByDate(t, []int{5, 6, 500}, "If-Modified-Since", 500, releasing); got != http.StatusNotModified {
 		t.Errorf("the date of a version that came long after got %d", got)
+	}
+}
+
+// A slowToCommit is a box at which every publish takes ten minutes.
+type slowToCommit struct{ *apitest.Box }
+
+func (s slowToCommit) Now() time.Time { return s.Box.Now().Add(-10 * time.Minute) }
+
+func TestAVersionIsDatedFromTheStartOfItsUpload(t *testing.T) {
+	r := newRig(t, func(cfg *s3.Config) { cfg.Catalog = slowToCommit{cfg.Reader.(*apitest.Box)} })
+	r.put("fares", "as they were")
+	changed := time.Now().Add(-time.Minute) // the tool's file, while it was being sent
+
+	listed := *must(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket})).Contents[0].LastModified
+	if !listed.Before(changed) {
+		t.Errorf("it is listed as of %v, so a sync would never send a change of %v", listed, changed)
+	}
+	if read := *r.reads(r.getting("fares"), "as they were").LastModified; !read.Equal(listed) {
+		t.Errorf("it is read as of %v, and listed as of %v", read, listed)
+	}
+	get := r.getting("fares")
+	get.IfUnmodifiedSince = &listed
+	r.reads(get, "as they were")
+
+	get = r.getting("fares")
+	get.IfModifiedSince = &listed
+	r.refused("NotModified")(r.GetObject(r.ctx, get))
+	get.IfModifiedSince = &changed // a client that looked then did not find it
+	r.reads(get, "as they were")
+}
+
+// A notesUploads is a publisher that keeps when its last upload began.
+type notesUploads struct {
+	api.Publisher
+	beganUnixMs *atomic.Int64
+}
+
+func (n notesUploads) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
+	n.beganUnixMs.Store(u.BeganUnixMs)
+	return n.Publisher.Publish(ctx, u)
+}
+
+func TestAnUploadInPartsBeganBeforeItsFirstPart(t *testing.T) {
+	var began atomic.Int64
+	r := newRig(t, func(cfg *s3.Config) { cfg.Publisher = notesUploads{cfg.Publisher, &began} })
+	key := new("tiles")
+	id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key})).UploadId
+	time.Sleep(100 * time.Millisecond)
+	sent := time.Now()
+	time.Sleep(100 * time.Millisecond)
+	part := must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: new(int32(1)), Body: strings.NewReader("all")}))
+	all := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}}
+	must(r.CompleteMultipartUpload(r.ctx, &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: all}))
+
+	if ms := began.Load(); ms == 0 || ms > sent.UnixMilli() {
+		t.Errorf("it began at %d, and its first part was sent after %d", ms, sent.UnixMilli())
 	}
 }

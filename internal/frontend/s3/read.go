@@ -217,7 +217,7 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 	h := c.w.Header()
 	rec := &answer.Record
 	h.Set("Etag", etag(rec.MD5, rec.Parts))
-	h.Set("Last-Modified", published(rec).Format(http.TimeFormat))
+	h.Set("Last-Modified", modified(rec).Format(http.TimeFormat))
 	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	h.Set("Cache-Control", reply.CacheControl(rec))
 	if status == http.StatusNotModified {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -86,6 +87,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	upload.Name = c.name
 	upload.Body = c.turn.Body(upload.Body)
 	upload.Permit = c.permit
+	upload.BeganUnixMs = cmp.Or(upload.BeganUnixMs, c.unixMsAt(c.began))
 	own := upload.Condition.OneOf
 	upload.Condition, err = c.condition(c.name, c.r.Header.Get("If-Match"))
 	if err != nil {

@@ -1,0 +1,14 @@
+# s3-sync-misses-a-change-during-the-upload: `aws s3 sync` never sent a file that had changed during its last upload
+
+**Found by** an independent tester of the clients.
+
+**Showed.** With no fault, a file was replaced by one of the same size while it was being sent. Every later sync exited 0 and sent nothing, and readers kept the old bytes.
+
+**Cause.** A version's date to S3 tools was that of its commit. A sync takes a file that is older than that date to have been sent. Amazon dates a multipart upload from its start.
+
+**Fix.** A version that comes by S3 records when its upload began, and that is its date in listings and in `Last-Modified`. Conditions on dates still allow for the commit, so a client that looked in between gets no 304.
+
+**Test.** `TestAVersionIsDatedFromTheStartOfItsUpload` and `TestAnUploadInPartsBeganBeforeItsFirstPart` in `internal/frontend/s3`, which fail without the fix. On real boxes the second sync now sends the file.
+
+**Cost.** A record that came by S3 has one more field, of 10 bytes. A box of an earlier build drops it and gives the date of the commit, so during an upgrade it may refuse an `If-Unmodified-Since` with another's date.
+As at Amazon, a version may now appear with a date that has passed, so a program that looks for what is new by its date must allow for its longest upload.
