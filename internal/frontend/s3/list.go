@@ -112,14 +112,14 @@ func (l *listing) add(element, encodedKey string, rec *object.Record) bool {
 		l.CommonPrefixes = append(l.CommonPrefixes, struct{ Prefix string }{encodedKey})
 	case rec.Deleted:
 		l.Entries = append(l.Entries, listed{
-			XMLName:      xml.Name{Space: namespace, Local: "DeleteMarker"},
+			XMLName:      xml.Name{Local: "DeleteMarker"},
 			Key:          encodedKey,
 			LastModified: stamp(modified(rec)),
 			Owner:        l.owner,
 		})
 	default:
 		l.Entries = append(l.Entries, listed{
-			XMLName:      xml.Name{Space: namespace, Local: element},
+			XMLName:      xml.Name{Local: element},
 			Key:          encodedKey,
 			LastModified: stamp(modified(rec)),
 			ETag:         etag(rec.MD5, rec.Parts),

@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,19 +104,37 @@ func TestABucketComesAndGoes(t *testing.T) {
 	exists(false)
 }
 
-// The SDK overlooks namespaces, but a parser that minds them would find no objects.
-func TestAListingIsAllInS3sNamespace(t *testing.T) {
-	r := newRig(t)
-	r.put("k", "")
-	req := must(http.NewRequest("GET", r.server.URL+"/clips", nil))
+// text is a signed GET's answer as it came, with no SDK to parse it.
+func (r rig) text(path string) []byte {
+	req := must(http.NewRequest("GET", r.server.URL+path, nil))
 	keys := must(r.Options().Credentials.Retrieve(r.ctx))
 	v4.NewSigner().SignHTTP(r.ctx, keys, req, fmt.Sprintf("%x", sha256.Sum256(nil)), "s3", "any", time.Now())
 	resp := must(r.server.Client().Do(req))
 	defer resp.Body.Close()
+	return must(io.ReadAll(resp.Body))
+}
+
+// s3cmd cuts the first mention out of the text, and then finds no element that has another.
+func TestAListingSpellsItsNamespaceOnce(t *testing.T) {
+	r := newRig(t)
+	r.put("kept", "")
+	r.put("gone", "")
+	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("gone")}))
+	for _, path := range []string{"/clips", "/clips?list-type=2", "/clips?versions="} {
+		if text := string(r.text(path)); strings.Count(text, "xmlns") != 1 || !strings.Contains(text, "kept") {
+			t.Errorf("%s gave %s", path, text)
+		}
+	}
+}
+
+// The SDK overlooks namespaces, but a parser that minds them would find no objects.
+func TestAListingIsAllInS3sNamespace(t *testing.T) {
+	r := newRig(t)
+	r.put("k", "")
 	var listing struct {
 		Keys []string `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Contents"`
 	}
-	if err := xml.NewDecoder(resp.Body).Decode(&listing); err != nil || len(listing.Keys) != 1 {
+	if err := xml.Unmarshal(r.text("/clips"), &listing); err != nil || len(listing.Keys) != 1 {
 		t.Fatalf("found %d objects, %v", len(listing.Keys), err)
 	}
 }

@@ -40,13 +40,15 @@ func (c *call) send(root string, document any) error {
 			return err
 		}
 	}
-	return c.sendStatus(http.StatusOK, xml.Name{Space: namespace, Local: root}, document)
+	// As an attribute, the namespace is spelt on the root alone, as at Amazon. Some tools go by the text, and miss an element that repeats it.
+	xmlns := xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: namespace}
+	return c.sendStatus(http.StatusOK, xml.StartElement{Name: xml.Name{Local: root}, Attr: []xml.Attr{xmlns}}, document)
 }
 
-func (c *call) sendStatus(status int, root xml.Name, document any) error {
+func (c *call) sendStatus(status int, root xml.StartElement, document any) error {
 	var text strings.Builder
 	text.WriteString(xml.Header)
-	if err := xml.NewEncoder(&text).EncodeElement(document, xml.StartElement{Name: root}); err != nil {
+	if err := xml.NewEncoder(&text).EncodeElement(document, root); err != nil {
 		return err
 	}
 	c.w.Header().Set("Content-Type", "application/xml")
@@ -61,7 +63,7 @@ func (c *call) refuse(err error) {
 	if f.Status == http.StatusServiceUnavailable {
 		c.w.Header().Set("Retry-After", "1")
 	}
-	c.sendStatus(f.Status, xml.Name{Local: "Error"}, struct {
+	c.sendStatus(f.Status, xml.StartElement{Name: xml.Name{Local: "Error"}}, struct {
 		Code, Message, Resource string
 		RequestID               string `xml:"RequestId"`
 	}{Code: f.Code, Message: f.Message, Resource: c.r.URL.Path, RequestID: c.id})
