@@ -35,7 +35,11 @@ type boxes struct {
 	preferred     *url.URL               // the last to answer, or nil
 	discovered    time.Time              // when that was last tried
 	unreachable   map[*url.URL]time.Time // when a write last failed to connect
+	doubts        map[string]*doubt      // by name, until a later write of it is confirmed
 }
+
+// A doubt is a write that may yet take effect. Only its own box can keep it from undoing the next of its name.
+type doubt struct{ box *url.URL }
 
 // forReads is the order in which a read tries the boxes.
 func (b *boxes) forReads() (order []*url.URL) {
@@ -53,18 +57,47 @@ func (b *boxes) forReads() (order []*url.URL) {
 func (b *boxes) forToken() []*url.URL {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	start := max(0, slices.Index(b.given, b.preferred))
+	return b.givenFrom(b.preferred)
+}
+
+// givenFrom goes round the boxes that were given, from one of them, or else from the first.
+func (b *boxes) givenFrom(box *url.URL) []*url.URL {
+	start := max(0, slices.Index(b.given, box))
 	return slices.Concat(b.given[start:], b.given[:start])
 }
 
-// forWrites puts last the boxes that have lately taken no connection, since it may take half a minute to find that out again.
-func (b *boxes) forWrites() []*url.URL {
-	order := b.forToken()
+// forWrites begins at the box that has a write of the name in doubt, if any, wherever reads have gone since.
+// It puts last the boxes that have lately taken no connection, since it may take half a minute to find that out again.
+func (b *boxes) forWrites(name string) (order []*url.URL, earlier *doubt) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	first := b.preferred
+	earlier = b.doubts[name]
+	if earlier != nil {
+		first = earlier.box
+	}
+	order = b.givenFrom(first)
 	maps.DeleteFunc(b.unreachable, func(_ *url.URL, at time.Time) bool { return time.Since(at) >= rediscoverAfter })
 	slices.SortStableFunc(order, func(x, y *url.URL) int { return b.unreachable[x].Compare(b.unreachable[y]) })
-	return order
+	return order, earlier
+}
+
+func (b *boxes) noteDoubt(name string, box *url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.doubts == nil {
+		b.doubts = map[string]*doubt{}
+	}
+	b.doubts[name] = &doubt{box: box}
+}
+
+// settle forgets the doubt that came before a confirmed write. One that has arisen meanwhile stays.
+func (b *boxes) settle(name string, earlier *doubt) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.doubts[name] == earlier {
+		delete(b.doubts, name)
+	}
 }
 
 func (b *boxes) noteUnreachable(box *url.URL) {

@@ -108,7 +108,8 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			return 0, fmt.Errorf("%w: %w", errNotSent, ctx.Err())
 		}
 	}
-	for _, box := range c.boxes.forWrites() {
+	order, earlier := c.boxes.forWrites(name)
+	for _, box := range order {
 		var req *http.Request
 		req, err = build(box)
 		if err != nil {
@@ -131,7 +132,11 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			}
 		}
 		if err != nil && !final(err) && !noRoom(err) {
+			c.boxes.noteDoubt(name, box)
 			return 0, fmt.Errorf("%w (%w)", err, ErrUnsure)
+		}
+		if version != 0 {
+			c.boxes.settle(name, earlier)
 		}
 		c.Remember(name, version)
 		return version, err

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A pair is two boxes behind one transport.
+type pair struct {
+	paused  string // takes connections, and answers on none
+	dead    string // takes none
+	written string // the last to be sent a write
+	// meanwhile, if set, happens before the next write is confirmed.
+	meanwhile func()
+}
+
+func (p *pair) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == p.dead {
+		return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
+	}
+	status := http.StatusOK
+	if r.Method == http.MethodDelete {
+		status = http.StatusNoContent
+		p.written = r.URL.Host
+	}
+	if r.URL.Host == p.paused {
+		return nil, errSilent
+	}
+	if happen := p.meanwhile; happen != nil {
+		p.meanwhile = nil
+		happen()
+	}
+	return &http.Response{StatusCode: status, Header: http.Header{headerVersion: {"7"}}, Body: http.NoBody}, nil
+}
+
+func (p *pair) publisher() *Client {
+	c, _ := New(Config{Boxes: []string{"http://first", "http://second"}, HTTP: &http.Client{Transport: p}, NoDiscovery: true})
+	return c
+}
+
+func (p *pair) wantWriteAt(t *testing.T, c *Client, name, box string) {
+	t.Helper()
+	c.Delete(t.Context(), name)
+	if p.written != box {
+		t.Errorf("a write of %s went to the %s box, and not the %s", name, p.written, box)
+	}
+}
+
+func TestAReadDoesNotMoveTheWritesOfANameThatIsInDoubt(t *testing.T) {
+	boxes := &pair{paused: "first"}
+	c := boxes.publisher()
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	c.Head(t.Context(), "menus/south", ReadOptions{})
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	boxes.wantWriteAt(t, c, "menus/south", "second")
+
+	boxes.paused = ""
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	boxes.wantWriteAt(t, c, "menus/north", "second") // nothing is in doubt any more
+}
+
+func TestANameThatIsInDoubtDoesNotGoBackToABoxThatHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		boxes := &pair{dead: "first", paused: "second"}
+		c := boxes.publisher()
+		boxes.wantWriteAt(t, c, "menus/north", "second")
+		boxes.dead = ""
+		time.Sleep(rediscoverAfter)
+		boxes.wantWriteAt(t, c, "menus/north", "second")
+	})
+}
+
+func TestANameThatIsInDoubtLeavesABoxThatTakesNoConnection(t *testing.T) {
+	boxes := &pair{paused: "first"}
+	c := boxes.publisher()
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	boxes.dead = "first"
+	boxes.wantWriteAt(t, c, "menus/north", "second")
+}
+
+func TestAnEarlierWriteDoesNotSettleTheDoubtOfALaterOne(t *testing.T) {
+	boxes := new(pair)
+	c := boxes.publisher()
+	boxes.meanwhile = func() {
+		boxes.paused = "first"
+		boxes.wantWriteAt(t, c, "menus/north", "first")
+	}
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	c.Head(t.Context(), "menus/south", ReadOptions{})
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+}
