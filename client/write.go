@@ -47,6 +47,9 @@ type PutOptions struct {
 // Put publishes size bytes of body as a new version. When it returns without an error,
 // the version is on three boxes in two sites. An error that does not wrap ErrUnsure published nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.ReaderAt, size int64, opts PutOptions) (Info, error) {
+	if size < 0 {
+		return Info{}, fmt.Errorf("a put of %s needs its size, and %d is not one", name, size)
+	}
 	var info Info
 	_, err := c.write(ctx, name, size, http.StatusCreated, &info, func(box *url.URL) (*http.Request, error) {
 		req, err := newRequest(ctx, http.MethodPut, box, name, nil, nil)

@@ -358,3 +358,11 @@ func TestAWriteHasAConnectionOfItsOwnWhereHTTP2IsOffered(t *testing.T) {
 		}
 	}
 }
+
+func TestAPutOfUnknownSizeSendsNothing(t *testing.T) {
+	c := clientOf(t, serving(t, func(http.ResponseWriter, *http.Request) { t.Error("the box was sent a write") }))
+	_, err := c.Put(t.Context(), "menus/north", strings.NewReader("{}"), -1, PutOptions{})
+	if err == nil || errors.Is(err, ErrUnsure) {
+		t.Errorf("got %v", err)
+	}
+}
