@@ -126,7 +126,8 @@ func (r *read) run(ctx context.Context) error {
 	for range rounds {
 		err := r.client.failOver(ctx, r.client.forReads, r.attempt)
 		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
-		if !errors.Is(err, ErrStale) || r.client.Remember(r.deletion.Name, r.deletion.Version) {
+		isStaleDeletion := errors.Is(err, ErrStale) && errors.Is(err, ErrNotFound)
+		if !isStaleDeletion || r.client.Remember(r.deletion.Name, r.deletion.Version) {
 			return err
 		}
 	}

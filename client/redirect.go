@@ -37,7 +37,8 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 		again.Header.Del(headerMinVersion)
 		resp, err = via.Do(again)
 	}
-	if err == nil && stale {
+	// A 5xx is no answer at all, so it is tried again like any other.
+	if err == nil && stale && resp.StatusCode < http.StatusInternalServerError {
 		resp.Header.Set(headerStale, "1") // the name may lead elsewhere by now
 	}
 	if err == nil && resp.Header.Get(headerDeletion) != "" {

@@ -261,3 +261,39 @@ func TestAResumeAtASiteThatIsBehindCostsOnlyATry(t *testing.T) {
 		}
 	}
 }
+
+// staleRedirect is a box that is out of touch, whose o/latest leads to a target.
+func staleRedirect(target http.HandlerFunc) http.HandlerFunc {
+	box := redirecting(target, "/o/v1")
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/o/latest" {
+			w.Header().Set(headerStale, "1")
+		}
+		box(w, r)
+	}
+}
+
+func TestA503BehindAStaleRedirectIsTriedAgain(t *testing.T) {
+	var hasRefused atomic.Bool
+	rider := patientClientOf(t, serving(t, staleRedirect(func(w http.ResponseWriter, r *http.Request) {
+		if hasRefused.CompareAndSwap(false, true) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		holding(map[string]uint64{"/o/v1": 24})(w, r)
+	})))
+	if _, info, err := rider.Get(t.Context(), "o/latest", ReadOptions{}); info.Version != 24 {
+		t.Errorf("got version %d and %v", info.Version, err)
+	}
+}
+
+func TestA401BehindAStaleRedirectIsNotTakenForADeletion(t *testing.T) {
+	rider := patientClientOf(t, serving(t, staleRedirect(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+	})))
+	rider.Remember("o/v1", 24)
+	_, _, err := rider.Get(t.Context(), "o/latest", ReadOptions{})
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Status != http.StatusUnauthorized {
+		t.Errorf("got %v", err)
+	}
+}

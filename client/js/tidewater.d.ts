@@ -2,7 +2,7 @@
 export class Refusal extends Error {
   constructor(status: number, detail: string, stale?: boolean);
   readonly status: number;
-  /** With a 404: whether the name may have been published since its deletion, unknown to the box. */
+  /** Whether the name may have been published since its deletion, unknown to the box, or may no longer redirect to what was refused. */
   readonly stale: boolean;
 }
 
@@ -50,7 +50,7 @@ export class Tidewater {
   get(name: string, options?: ReadOptions): Promise<Result>;
   /**
    * Yields the newest version, and then each newer one as it comes, or null while the name doesn't exist. Of versions
-   * that come faster than they are read, it skips to the newest. It outlasts any box, and ends only with its signal or a 4xx.
+   * that come faster than they are read, it skips to the newest. It outlasts any box, and ends only with its signal or a 4xx that is not stale.
    */
   watch(name: string, options?: Omit<ReadOptions, "version">): AsyncGenerator<Result | null, never>;
   /** Learns of the boxes nearby, and says whether it could. Reads do this by themselves, once a minute. */

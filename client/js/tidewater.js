@@ -104,8 +104,8 @@ export class Tidewater {
         if (head.version !== shown) news = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
       } catch (error) {
         signal?.throwIfAborted();
-        if (error instanceof Refusal && error.status !== 404) throw error;
-        const isAbsent = error instanceof Refusal; // otherwise no box could answer, for now
+        const isAbsent = error instanceof Refusal && error.status === 404; // otherwise no box could answer, for now
+        if (isFinal(error) && !isAbsent) throw error;
         stale = !isAbsent || error.stale;
         if (isAbsent && shown !== null) news = null;
       }
@@ -154,7 +154,7 @@ export class Tidewater {
     let failure;
     for (let round = 0; round < ROUNDS; round++) {
       if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
-      let staleAbsence; // stands only if the round ends with nothing better
+      let staleRefusal; // stands only if the round ends with nothing better
       for (const box of this.#inOrder()) {
         signal?.throwIfAborted();
         let judge;
@@ -168,8 +168,8 @@ export class Tidewater {
           this.#favoured = box;
           return result;
         } catch (error) {
-          if (error instanceof Refusal && error.stale) staleAbsence = judge;
-          else if (error instanceof Refusal && error.status < 500) throw error;
+          if (isFinal(error)) throw error;
+          if (error instanceof Refusal && error.status < 500) staleRefusal = judge;
           if (error instanceof Behind) {
             // The header would follow a redirect, so it is only for the name's own versions.
             const headers = error.of === name ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
@@ -180,7 +180,7 @@ export class Tidewater {
       }
       signal?.throwIfAborted();
       try {
-        staleAbsence?.(); // again, since a concurrent read may have passed it meanwhile
+        staleRefusal?.(); // again, since a concurrent read may have passed it meanwhile
       } catch (error) {
         if (error instanceof Refusal) throw error;
       }
@@ -227,6 +227,11 @@ export class Tidewater {
       json: () => JSON.parse(text()),
     };
   }
+}
+
+/** Whether another box would only say the same. Behind a stale redirect it might not, since the name may lead elsewhere by now. */
+function isFinal(error) {
+  return error instanceof Refusal && error.status < 500 && !error.stale;
 }
 
 function pathOf(name, { version, signature }) {

@@ -273,3 +273,26 @@ test("each of a page's watches leaves a box that is out of touch", async (t) => 
   assert.equal((await last.next()).value.version, 5);
   assert.equal((await last.next()).value.version, 6);
 });
+
+/** A box that is out of touch, whose o/latest leads to a target. That refuses its first few reads. */
+function staleRedirect(t, status, refusals) {
+  return box(t, (response) => {
+    const { url } = response.req;
+    if (url.startsWith("/o/latest")) return redirect("/o/v1", { "Tidewater-Stale": 1 })(response);
+    const isRefused = url.includes("manual") && refusals-- > 0;
+    (isRefused ? refuse(status) : serve(24))(response);
+  });
+}
+
+test("a 503 behind a stale redirect is tried again", async (t) => {
+  const only = await staleRedirect(t, 503, 1);
+  assert.equal((await new Tidewater([only.url], patient).get("o/latest")).version, 24);
+});
+
+test("a watch outlasts any refusal behind a stale redirect", async (t) => {
+  for (const [status, refusals] of [[503, 5], [401, 1]]) {
+    const only = await staleRedirect(t, status, refusals);
+    const watch = new Tidewater([only.url], patient).watch("o/latest", { signal: AbortSignal.timeout(30_000) });
+    assert.equal((await watch.next()).value.version, 24);
+  }
+});
