@@ -13,6 +13,12 @@ A plain `GET` below the folder still noted only the object, and so did a `PUT`. 
 **Open.** A cookie lacks the folder if the box that served the name can't tell that it was a file, because it has yet to hear of that or has forgotten it. So it does after a plain read of a private name, whose reader may not be told.
 A cut-off box then says to a service that the folder is missing. No object goes backwards, and a `stat` or a listing is refused. Noting every folder in those cases was tried, and [undone](private-folders-fill-the-cookie.md).
 
+The other side was tried too, and not kept: the cut-off box refused unless it could rule out that the client had read below the name. A cookie has only hashes of names, so it can rule out nothing that is ahead of it, not even by bucket.
+On real boxes that ended the wrong answer. But a client that had read one new name anywhere was refused a deletion that the box had, 20 times in 20, which is [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) again.
+Kept to private buckets, it refused 10 in 10 there, and does nothing for the other two cases.
+No rule at that box alone can be right. With `app` private, a read of `app/notice/179/95895` leaves the very cookie that a read of `app/fares` would have, and only the second client is owed "no such file" for `app/notice`.
+A mend needs a cookie that tells what lies below a name without an entry for each folder, which is a new format.
+
 **Test.** `TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead` in `internal/service` and `folders_test.go` in `internal/frontend/web`, which fail without their fixes.
 `TestNorOneBelowWhichTheClientHasReadWithNoService` was expected to fail. It makes a `GET`'s cookie by hand, and now puts the folder in that. On real boxes the service said "No such file" after a `GET`, and now gets 503.
 `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` in `internal/frontend/web` is expected to fail.
