@@ -24,8 +24,6 @@ type Catalog interface {
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.
 	AwaitFresh(ctx context.Context) bool
-	// Confirm returns once the box has everything that was committed before the call, or enough holds, or with ctx's error.
-	Confirm(ctx context.Context, enough func() bool) error
 	// Position is how far the box has got in the ledger.
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.

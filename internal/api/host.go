@@ -1,15 +1,22 @@
 package api
 
 import (
+	"context"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
+
+// hostConfirmWait is how long a box tries to make sure whose a host name is. It is as long as for a name that doesn't exist.
+const hostConfirmWait = 1500 * time.Millisecond
 
 // Hosts is the part of the ledger that knows the buckets' host names.
 type Hosts interface {
 	// BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
 	BucketAt(host string) (name string, ok bool)
+	// Confirm returns once the box has everything that was committed before the call, or enough holds, or with ctx's error.
+	Confirm(ctx context.Context, enough func() bool) error
 }
 
 // BucketAtHost is the bucket whose host name is in a Host header, or "" if it is no bucket's.
@@ -32,4 +39,21 @@ func CheckHost(hosts Hosts, header, bucket string) error {
 		return nil
 	}
 	return object.Refuse(object.NotFound, "this host name serves only its own bucket; ask for bucket %q at another", bucket)
+}
+
+var errHostUnsure = object.Refuse(object.NotNow, "this host name was another bucket's, and this box can't tell whether it still is; try again, or try another box")
+
+// ConfirmHost is CheckHost for a read. It makes sure before it gives a 404, since the host name may have been freed or
+// moved, and the client been served there by another box.
+func ConfirmHost(ctx context.Context, hosts Hosts, header, bucket string) error {
+	if CheckHost(hosts, header, bucket) == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, hostConfirmWait)
+	defer cancel()
+	err := hosts.Confirm(ctx, func() bool { return CheckHost(hosts, header, bucket) == nil })
+	if err != nil {
+		return errHostUnsure
+	}
+	return CheckHost(hosts, header, bucket)
 }

@@ -136,7 +136,23 @@ type view struct {
 	box roster.Box
 }
 
-func (view) BucketAt(string) (string, bool) { return "", false }
+// BucketAt takes a host name such as "shop.site" for that bucket's.
+func (view) BucketAt(host string) (string, bool) {
+	bucket, isSite := strings.CutSuffix(host, ".site")
+	if !isSite {
+		return "", false
+	}
+	return bucket, true
+}
+
+func (v view) Confirm(context.Context, func() bool) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.unsure[v.box] {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
 
 func (view) Bucket(string) object.Bucket { return object.Bucket{} }
 

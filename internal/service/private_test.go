@@ -118,3 +118,11 @@ func TestARefusalFromAHostThatIsAheadIsASecretToo(t *testing.T) {
 	s.dismissSeller()
 	s.expect(s.askSouth("/-/run/"+hello+"/panic"), 401, "revoked")
 }
+
+func TestABoxThatMayHaveMissedAFreeingDoesNotDenyAnotherBucketsService(t *testing.T) {
+	const url = "http://shop.site/-/run/app/probe.wasm"
+	n := newNetwork(t, time.Hour, "north-0")
+	n.expect(n.do("north-0", "GET", url, ""), 404, "only its own bucket")
+	n.cutOff("north-0")
+	n.expect(n.do("north-0", "GET", url, ""), 503, "can't tell whether it still is")
+}

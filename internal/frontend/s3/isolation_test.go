@@ -7,7 +7,9 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -29,6 +31,23 @@ func TestAHostNameGivesNoOtherBucketsBytesAtTheS3Port(t *testing.T) {
 		if response.StatusCode != want {
 			t.Errorf("at %s, got %d %s", host, response.StatusCode, body)
 		}
+	}
+}
+
+func TestABoxThatMayHaveMissedAFreeingDoesNotDenyAnotherBucketsKey(t *testing.T) {
+	r := newRigWithoutBucket(t, func(cfg *s3.Config) {
+		err := cfg.Buckets.Configure(t.Context(), "shop", object.BucketChange{Hosts: &[]string{"shop.example"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cfg.Catalog = cfg.Catalog.(*apitest.Box).CutOff()
+	})
+	request := must(http.NewRequest("GET", r.server.URL+"/clips/page.html", nil))
+	request.Host = "shop.example:9000"
+	response := must(r.server.Client().Do(request))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %d", response.StatusCode)
 	}
 }
 

@@ -139,12 +139,12 @@ func (c *call) reader() splice.Reader {
 
 // openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
 func (c *call) openAtHost(q api.Query) (api.Answer, error) {
-	foreign := api.CheckHost(c.Catalog, c.r.Host, c.bucket)
+	foreign := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
 	if foreign != nil {
 		return api.Answer{}, foreign
 	}
 	answer, err := c.open(q)
-	foreign = api.CheckHost(c.Catalog, c.r.Host, c.bucket)
+	foreign = api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
 	if foreign == nil {
 		return answer, err
 	}

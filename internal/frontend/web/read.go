@@ -119,7 +119,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			return err
 		}
 	}
-	if err := fe.checkHost(a); err != nil {
+	if err := fe.checkHost(ctx, a); err != nil {
 		return err
 	}
 
@@ -128,7 +128,7 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	l.jar = a.network.ParseCookies(l.cookies)
 	l.jar.SentBy(from.First("User-Agent"))
 	err := fe.find(ctx, w, a, from, &l)
-	if foreign := fe.checkHost(a); foreign != nil { // the box may have just heard of the host name
+	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
 		return foreign
 	}
@@ -322,11 +322,11 @@ func (a *ask) passesOn(name string) bool {
 }
 
 // checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
-func (fe *Frontend) checkHost(a *ask) error {
+func (fe *Frontend) checkHost(ctx context.Context, a *ask) error {
 	if !a.namesBucket {
 		return nil
 	}
-	return api.CheckHost(fe.cfg.Catalog, a.host, object.Name(a.path).Bucket())
+	return api.ConfirmHost(ctx, fe.cfg.Catalog, a.host, object.Name(a.path).Bucket())
 }
 
 // screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.

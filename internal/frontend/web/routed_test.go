@@ -304,3 +304,17 @@ func TestACopyOfASitesFileIsReplacedOnceItsHostNameIsFreed(t *testing.T) {
 
 	r.get("/docs/page", atSite, "If-None-Match: "+held).want(200).wantBody("the bucket's")
 }
+
+func TestABoxThatMayHaveMissedAFreeingDoesNotDenyAnotherBucketsFile(t *testing.T) {
+	const path = "/-/signed/x/docs/page"
+	r := newSite(t)
+	r.publish("/docs/page", "the bucket's")
+	behind := newRig(t, r.box.CutOff())
+	r.get(path, atSite).want(404)
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+
+	for _, memory := range r.get(path, atSite).want(200).memories() {
+		behind.get(path, atSite, memory).want(503)
+	}
+	behind.get("/-/signed/x/app/index.html", atSite).want(200)
+}
