@@ -1,22 +1,29 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
 	"os"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
 
-// blockBytes is how much of a file each checksum covers. It is what net/http asks for at a time.
-const blockBytes = 32 << 10
+const (
+	// blockBytes is how much of a file each checksum covers. It is what net/http asks for at a time.
+	blockBytes = 32 << 10
+	// signalGrace is how long after a pipe's end a signal may yet be heard. It allows for a busy machine, and for a
+	// supervisor that signals its processes one at a time.
+	signalGrace = 100 * time.Millisecond
+)
 
 var errChanged = errors.New("the file changed while it was read, or its size is not its length")
 
 // openBody gives a body that can be sent again to another box. A pipe, or a file of no known length, is first copied to a temporary file.
-func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error) {
+func openBody(ctx context.Context, source string, stdin io.Reader) (*io.SectionReader, func(), error) {
 	if source != "-" {
 		file, err := os.Open(source)
 		if err != nil {
@@ -47,11 +54,34 @@ func openBody(source string, stdin io.Reader) (*io.SectionReader, func(), error)
 		os.Remove(spool.Name())
 	}
 	n, err := io.Copy(spool, io.LimitReader(stdin, object.MaxBytes+1)) // one byte over, for the box to refuse
+	if err == nil && !isRegularFile(stdin) {
+		err = confirmEnd(ctx)
+	}
 	if err != nil {
 		discard()
 		return nil, nil, err
 	}
 	return io.NewSectionReader(spool, 0, n), discard, nil
+}
+
+// confirmEnd fails if the end of a pipe may have been an interruption. A signal to a pipeline kills the producer,
+// and the end that this leaves can be read before the same signal has ended ctx.
+func confirmEnd(ctx context.Context) error {
+	select {
+	case <-time.After(signalGrace):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the input may have been cut short, so nothing was published: %w", context.Cause(ctx))
+	}
+}
+
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // endsAt reports whether a file has exactly so many bytes. Those under /proc and /sys have not as many as their size.

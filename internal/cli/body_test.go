@@ -2,12 +2,16 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // opened is a file of several blocks, which put has opened.
@@ -18,7 +22,7 @@ func opened(t *testing.T) (path string, content []byte, body *io.SectionReader) 
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	body, closeBody, err := openBody(path, nil)
+	body, closeBody, err := openBody(t.Context(), path, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,4 +54,16 @@ func TestAChangeThatAltersNeitherSizeNorTimeIsNoticed(t *testing.T) {
 	if _, err := io.ReadAll(body); !errors.Is(err, errChanged) {
 		t.Errorf("half of each content was sent, with %v", err)
 	}
+}
+
+func TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		time.AfterFunc(10*time.Millisecond, interrupt)
+		_, closeBody, err := openBody(ctx, "-", strings.NewReader("first half"))
+		if err == nil {
+			closeBody()
+			t.Error("what the producer had written so far was taken for all of it")
+		}
+	})
 }

@@ -43,7 +43,7 @@ func put(in *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		body, closeBody, err := openBody(source, cmd.InOrStdin())
+		body, closeBody, err := openBody(cmd.Context(), source, cmd.InOrStdin())
 		if err != nil {
 			return err
 		}
