@@ -15,6 +15,10 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
+// maxUnsynced is how much later than its last durable write the file may be written with no sync. A power cut keeps the
+// kernel's date for such a write, and loses the content. It is three ticks, so only a start or an outage costs a sync more.
+const maxUnsynced = 30 * time.Second
+
 // Progress says where a box records how far its replica has got. That is on another disk than the
 // replica, so a replica that is found to be short of it has been lost, or put back from a copy.
 type Progress struct {
@@ -40,6 +44,8 @@ type progressFile struct {
 	trail  trail
 	loan   latestLoan
 	err    error // the latest write's
+	// writtenUnixNs is the date in the latest write, and syncedUnixNs that in the latest which is durable.
+	writtenUnixNs, syncedUnixNs int64
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -60,15 +66,22 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 		_, rest, _ = cutChecked[int64](rest)
 		f.loan, _, _ = cutChecked[latestLoan](rest)
 	}
-	sum := sha256.Sum256([]byte(p.Boot))
-	if boot := [8]byte(sum[:]); boot != f.record.Boot || p.Boot == "" {
-		f.record.Boot = boot
+	if !p.isThisBoot(f.record) {
+		f.record.Boot = p.bootMark()
 		f.record.Written = f.record.Synced
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
 	return f, errors.Join(err, unwritable)
 }
+
+func (p Progress) bootMark() [8]byte {
+	sum := sha256.Sum256([]byte(p.Boot))
+	return [8]byte(sum[:])
+}
+
+// isThisBoot reports whether a record is sure to be of this run of the kernel, so that no write after it has been lost.
+func (p Progress) isThisBoot(r progressRecord) bool { return p.Boot != "" && r.Boot == p.bootMark() }
 
 // cutChecked reads what appendChecked wrote at the start of data. It gives a zero T unless the checksum is right.
 func cutChecked[T any](data []byte) (_ T, rest []byte, intact bool) {
@@ -111,10 +124,16 @@ func (f *progressFile) write() {
 }
 
 func (f *progressFile) writeLocked() {
-	if f.file != nil {
-		data := appendChecked(appendChecked(nil, f.record), f.trail)
-		data = appendChecked(appendChecked(data, kernelUnixNs()), f.loan)
-		_, f.err = f.file.WriteAt(data, 0)
+	if f.file == nil {
+		return
+	}
+	f.writtenUnixNs = kernelUnixNs()
+	data := appendChecked(appendChecked(nil, f.record), f.trail)
+	data = appendChecked(appendChecked(data, f.writtenUnixNs), f.loan)
+	_, f.err = f.file.WriteAt(data, 0)
+	if time.Duration(f.writtenUnixNs-f.syncedUnixNs) > maxUnsynced {
+		f.err = errors.Join(f.err, f.file.Sync())
+		f.syncedUnixNs = f.writtenUnixNs // even if that failed, or a sick disk would hold up every entry
 	}
 }
 
@@ -125,14 +144,17 @@ func kernelUnixNs() int64 {
 	return now.Nano()
 }
 
-// WrittenAt is when a box last wrote the file, by what it says itself, or zero. A copy of it has a later date than that.
+// WrittenAt is the latest that a box may have last written the file, by what it says itself, or zero. A copy of it has a later date than that.
 func (p Progress) WrittenAt() time.Time {
 	data, _ := os.ReadFile(p.Path) // one that can't be read says nothing
-	_, rest, _ := cutChecked[progressRecord](data)
+	record, rest, _ := cutChecked[progressRecord](data)
 	_, rest, _ = cutChecked[trail](rest)
 	unixNs, _, intact := cutChecked[int64](rest)
 	if !intact {
 		return time.Time{}
+	}
+	if !p.isThisBoot(record) {
+		return time.Unix(0, unixNs).Add(maxUnsynced)
 	}
 	return time.Unix(0, unixNs)
 }
@@ -163,8 +185,14 @@ func (f *progressFile) sync() error {
 	if f.file == nil {
 		return nil
 	}
+	f.mu.Lock()
+	writtenUnixNs := f.writtenUnixNs
+	f.mu.Unlock()
 	err := f.file.Sync()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if err == nil {
+		f.syncedUnixNs = writtenUnixNs
+	}
 	return errors.Join(f.err, err)
 }

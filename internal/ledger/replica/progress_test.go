@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) {
@@ -25,7 +26,7 @@ func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) 
 }
 
 func TestTheRecordOfProgressSaysWhenItWasWritten(t *testing.T) {
-	p := Progress{Path: filepath.Join(t.TempDir(), "progress")}
+	p := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "first"}
 	f, err := openProgress(p, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -38,5 +39,43 @@ func TestTheRecordOfProgressSaysWhenItWasWritten(t *testing.T) {
 	f.advance(1, 7, 7)
 	if at := p.WrittenAt().UnixNano(); at < before || at > kernelUnixNs() {
 		t.Errorf("it says %v", p.WrittenAt())
+	}
+}
+
+// The kernel's date for a write outlasts a power cut that its content doesn't. A date after WrittenAt is taken for a restore's.
+func TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor(t *testing.T) {
+	p := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "first"}
+	f, err := openProgress(p, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	f.advance(1, 7, 7)
+	durable, err := os.ReadFile(p.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.advance(1, 8, 0)
+	lost := p.WrittenAt()
+
+	if err := os.WriteFile(p.Path, durable, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p.Boot = "second"
+	if latest := p.WrittenAt(); latest.Before(lost) {
+		t.Errorf("it says %v, and the box wrote it at %v", latest, lost)
+	}
+}
+
+func TestAWriteAfterALongSilenceIsSyncedAtOnce(t *testing.T) {
+	f, err := openProgress(Progress{Path: filepath.Join(t.TempDir(), "progress")}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.close()
+	f.syncedUnixNs = kernelUnixNs() - int64(time.Hour)
+	f.advance(1, 7, 0)
+	if f.syncedUnixNs != f.writtenUnixNs {
+		t.Error("a power cut would leave the file an hour newer than its content")
 	}
 }
