@@ -86,16 +86,32 @@ func (j *Jar) isCurlCrowded() bool {
 func (j *Jar) makeRoom() (headers, ends []string) {
 	position := j.Seen().Highest()
 	if history := j.network.History; history != nil {
-		position = roundest(position, history.Position())
+		position = roundUp(history, position, 1)
 	}
-	everything := table{width: 1}.with(everythingKey, position).join()
-	everything.NoteHost(j.Host())
 	group := j.parts[:min(len(j.parts), curlEndsParts)]
-	header, ends := j.replace(group, everything.withMarks(j.marksFor(position, j.values()...)))
+	header, ends := j.replace(group, j.everythingAt(position))
 	if !j.curl.isNamed && !j.curl.isFoundOut {
 		return []string{header, j.set(j.name(curlSuffix), "1")}, ends
 	}
 	return []string{header}, ends
+}
+
+// everythingAt is the value of a part that holds every name to a position.
+func (j *Jar) everythingAt(position object.Version) Versions {
+	everything := table{width: 1}.with(everythingKey, position).join()
+	everything.NoteHost(j.Host())
+	return everything.withMarks(j.marksFor(position, j.values()...))
+}
+
+// roundUp gives the roundest position from least on that a ledger has reached, cut down to a multiple of step.
+// The roundest of all come just before an epoch's first, and would be taken for versions that a recovery gave up.
+func roundUp(history History, least, step object.Version) object.Version {
+	reached := history.Position()
+	round := roundest(least, reached) / step * step
+	if history.GivenUp(round) {
+		return history.Opening(reached)
+	}
+	return round
 }
 
 // roundest is the number from least to most that ends in the most zero bits, or least if there is none.

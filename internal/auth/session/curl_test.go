@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -151,4 +152,46 @@ func TestTheWholeIsToldOfWhatOnlyTheSharedPositionCovered(t *testing.T) {
 	if whole := c.jar().whole; whole.Highest() < 1000 {
 		t.Errorf("the whole has seen nothing beyond %d", whole.Highest())
 	}
+}
+
+// justRecovered is a ledger that gave up everything from 1000 on, and has had a few entries since. Its epoch begins as a real one does.
+type justRecovered struct{ ledger }
+
+func (justRecovered) Position() object.Version { return object.Opening(1) + 5 }
+
+func (justRecovered) Recovered() bool { return true }
+
+func (justRecovered) GivenUp(v object.Version) bool { return 1000 <= v && v < object.Opening(1) }
+
+func (justRecovered) Opening(v object.Version) object.Version { return object.Opening(object.Epoch(v)) }
+
+func (r justRecovered) Tenure(v object.Version) (from object.Version, id uint64) {
+	if r.GivenUp(v) {
+		return 0, 0
+	}
+	return ledger{position: r.Position(), elections: []object.Version{object.Opening(1)}}.Tenure(v)
+}
+
+func (c *client) mustHaveLostNothing(t *testing.T) {
+	t.Helper()
+	jar := c.jar()
+	q := api.Query{Name: "other/name"}
+	jar.Bound(&q)
+	if q.SawLost {
+		t.Errorf("it is refused every version below %d of a name that it has never read", q.MinVersion)
+	}
+}
+
+func TestACrowdedCurlIsNotHeldToAPositionThatARecoveryGaveUp(t *testing.T) {
+	c := &client{isCurl: true, history: justRecovered{}}
+	var flying []func()
+	for i := range curlCrowdedCookies {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1+i)))
+	}
+	for _, arrive := range flying {
+		arrive()
+	}
+	c.ask("b/index.html", 1)()
+	c.mustRemember(t)
+	c.mustHaveLostNothing(t)
 }
