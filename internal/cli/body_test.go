@@ -67,3 +67,18 @@ func TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody(t *testing.T) {
 		}
 	})
 }
+
+func TestAPipeWhoseProducerDiesAloneGivesNoBody(t *testing.T) {
+	output, producer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer output.Close()
+	producer.WriteString("first half")
+	producer.Close() // as the kernel does for one that is killed
+	_, closeBody, err := openBody(t.Context(), "-", output)
+	if err == nil {
+		closeBody()
+		t.Skip("known bug: interrupted-put-publishes-half-of-its-pipe: a pipe doesn't say why it ended")
+	}
+}

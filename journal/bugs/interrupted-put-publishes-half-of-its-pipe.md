@@ -11,6 +11,6 @@ To leave the signal uncaught would still be a race, since Go's default handler i
 
 **Open.** A pipe ends alike whether its producer finished or died. So `put` can't tell when only the producer is killed, or when its own signal comes over 100 ms later.
 
-**Test.** `TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody` in `internal/cli` fails without the fix. Two tests there now pass a context to `openBody`.
+**Test.** `TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody` in `internal/cli` fails without the fix, and `TestAPipeWhoseProducerDiesAloneGivesNoBody` shows what is open. Two tests there now pass a context to `openBody`.
 
 **Cost.** A `put` from a pipe takes 100 ms longer. One from a file doesn't.
