@@ -18,50 +18,78 @@ const (
 	// signalGrace is how long after a pipe's end a signal may yet be heard. It allows for a busy machine, and for a
 	// supervisor that signals its processes one at a time.
 	signalGrace = 100 * time.Millisecond
+	// leastStillness is how long a file must have gone unchanged. One can be read in less than its writer waits for a core.
+	leastStillness = 100 * time.Millisecond
 )
 
 var errChanged = errors.New("the file changed while it was read, or its size is not its length")
 
 // openBody gives a body that can be sent again to another box. A pipe, or a file of no known length, is first copied to a temporary file.
 func openBody(ctx context.Context, source string, stdin io.Reader) (*io.SectionReader, func(), error) {
-	if source != "-" {
-		file, err := os.Open(source)
-		if err != nil {
-			return nil, nil, err
-		}
-		info, err := file.Stat()
-		if err == nil && info.Mode().IsRegular() && endsAt(file, info.Size()) {
-			body, err := steady(file, info)
-			if err != nil {
-				file.Close()
-				return nil, nil, err
-			}
-			return body, func() { file.Close() }, nil
-		}
-		if err == nil && info.IsDir() {
-			file.Close()
-			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", source)
-		}
-		defer file.Close()
-		stdin = file
+	if source == "-" {
+		return bodyOf(ctx, stdin)
 	}
-	spool, err := os.CreateTemp("", "tidewater-put-")
+	file, err := os.Open(source)
+	if err != nil {
+		return nil, nil, err
+	}
+	body, discard, err := bodyOf(ctx, file)
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return body, func() {
+		discard()
+		file.Close()
+	}, nil
+}
+
+func bodyOf(ctx context.Context, input io.Reader) (*io.SectionReader, func(), error) {
+	if file, isFile := input.(*os.File); isFile {
+		opened, err := file.Stat()
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case opened.IsDir():
+			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", file.Name())
+		case opened.Mode().IsRegular():
+			return fileBody(file, opened)
+		}
+	}
+	return spool(input, func() error { return confirmEnd(ctx) })
+}
+
+// fileBody is the rest of a regular file, so long as that stays as it was when it was opened.
+func fileBody(file *os.File, opened os.FileInfo) (*io.SectionReader, func(), error) {
+	age := max(0, time.Since(opened.ModTime()))
+	time.Sleep(leastStillness - age)
+	offset, err := file.Seek(0, io.SeekCurrent) // standard input may have been read in part
+	if err != nil || offset != 0 || !endsAt(file, opened.Size()) {
+		return spool(file, func() error { return confirmUnchanged(file, opened) })
+	}
+	body, err := steady(file, opened)
+	return body, func() {}, err
+}
+
+// spool copies an input to a temporary file, and then has confirmWhole say whether that is all of it.
+func spool(input io.Reader, confirmWhole func() error) (*io.SectionReader, func(), error) {
+	copied, err := os.CreateTemp("", "tidewater-put-")
 	if err != nil {
 		return nil, nil, err
 	}
 	discard := func() {
-		spool.Close()
-		os.Remove(spool.Name())
+		copied.Close()
+		os.Remove(copied.Name())
 	}
-	n, err := io.Copy(spool, io.LimitReader(stdin, object.MaxBytes+1)) // one byte over, for the box to refuse
-	if err == nil && !isRegularFile(stdin) {
-		err = confirmEnd(ctx)
+	n, err := io.Copy(copied, io.LimitReader(input, object.MaxBytes+1)) // one byte over, for the box to refuse
+	if err == nil {
+		err = confirmWhole()
 	}
 	if err != nil {
 		discard()
 		return nil, nil, err
 	}
-	return io.NewSectionReader(spool, 0, n), discard, nil
+	return io.NewSectionReader(copied, 0, n), discard, nil
 }
 
 // confirmEnd fails if the end of a pipe may have been an interruption. A signal to a pipeline kills the producer,
@@ -75,13 +103,16 @@ func confirmEnd(ctx context.Context) error {
 	}
 }
 
-func isRegularFile(input io.Reader) bool {
-	file, isFile := input.(*os.File)
-	if !isFile {
-		return false
+// confirmUnchanged goes by size and time.
+func confirmUnchanged(file *os.File, opened os.FileInfo) error {
+	now, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
+	if now.Size() != opened.Size() || !now.ModTime().Equal(opened.ModTime()) {
+		return errChanged
+	}
+	return nil
 }
 
 // endsAt reports whether a file has exactly so many bytes. Those under /proc and /sys have not as many as their size.
@@ -141,12 +172,8 @@ func (s *steadyFile) ReadAt(to []byte, offset int64) (int, error) {
 	if offset+int64(len(to)) < s.opened.Size() {
 		return len(to), nil
 	}
-	now, err := s.file.Stat()
-	if err != nil {
+	if err := confirmUnchanged(s.file, s.opened); err != nil {
 		return 0, err
-	}
-	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
-		return 0, errChanged
 	}
 	return len(to), nil
 }

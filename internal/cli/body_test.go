@@ -82,3 +82,75 @@ func TestAPipeWhoseProducerDiesAloneGivesNoBody(t *testing.T) {
 		t.Skip("known bug: interrupted-put-publishes-half-of-its-pipe: a pipe doesn't say why it ended")
 	}
 }
+
+func TestAFileThatGrowsJustAfterItIsMeasuredGivesNoBody(t *testing.T) {
+	_, path := folderWithFile(t)
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	measured, err := file.Stat()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, []byte("text, and more"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := fileBody(file, measured); !errors.Is(err, errChanged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// redirected is the body of a put whose standard input is a file, of which some bytes have been read already.
+func redirected(t *testing.T, path string, readBytes int) *io.SectionReader {
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	file.Read(make([]byte, readBytes))
+	body, closeBody, err := openBody(t.Context(), "-", file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(closeBody)
+	return body
+}
+
+func TestAFileOnStandardInputThatGrowsIsNeverSentWhole(t *testing.T) {
+	_, path := folderWithFile(t)
+	body := redirected(t, path, 0)
+	if err := os.WriteFile(path, []byte("text, and more"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if sent, err := io.ReadAll(body); !errors.Is(err, errChanged) {
+		t.Errorf("sent %q, with %v", sent, err)
+	}
+}
+
+func TestAFileOnStandardInputIsSentFromWhereItStands(t *testing.T) {
+	_, path := folderWithFile(t)
+	for readBytes, want := range map[int]string{0: "text", 1: "ext", 4: ""} {
+		if sent, err := io.ReadAll(redirected(t, path, readBytes)); string(sent) != want || err != nil {
+			t.Errorf("after %d bytes, sent %q, with %v", readBytes, sent, err)
+		}
+	}
+}
+
+func TestAFileWhoseWriterIsOnlyWaitingForACoreGivesNoBody(t *testing.T) {
+	_, path := folderWithFile(t)
+	synctest.Test(t, func(t *testing.T) {
+		if err := os.Chtimes(path, time.Now(), time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(10*time.Millisecond, func() { os.WriteFile(path, []byte("text, and more"), 0o600) })
+		_, closeBody, err := openBody(t.Context(), path, nil)
+		if err == nil {
+			closeBody()
+		}
+		if !errors.Is(err, errChanged) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -44,6 +44,9 @@ func put(in *invocation) *cobra.Command {
 			return err
 		}
 		body, closeBody, err := openBody(cmd.Context(), source, cmd.InOrStdin())
+		if errors.Is(err, errChanged) {
+			return changed(source)
+		}
 		if err != nil {
 			return err
 		}
@@ -56,7 +59,7 @@ func put(in *invocation) *cobra.Command {
 		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
 		bar.end()
 		if errors.Is(err, errChanged) {
-			return fmt.Errorf("%s changed while it was read, so nothing was published; try again when it is finished", source)
+			return changed(source)
 		}
 		if err != nil {
 			return in.advise(err)
@@ -64,6 +67,13 @@ func put(in *invocation) *cobra.Command {
 		return in.say(info, "saved %s as version %d (%s)", name, info.Version, size(info.Bytes))
 	}
 	return cmd
+}
+
+func changed(source string) error {
+	if source == "-" {
+		source = "the file on standard input"
+	}
+	return fmt.Errorf("%s changed while it was read, so nothing was published; try again when it is finished", source)
 }
 
 func get(in *invocation) *cobra.Command {

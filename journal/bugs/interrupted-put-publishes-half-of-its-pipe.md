@@ -13,4 +13,4 @@ To leave the signal uncaught would still be a race, since Go's default handler i
 
 **Test.** `TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody` in `internal/cli` fails without the fix, and `TestAPipeWhoseProducerDiesAloneGivesNoBody` shows what is open. Two tests there now pass a context to `openBody`.
 
-**Cost.** A `put` from a pipe takes 100 ms longer. One from a file doesn't.
+**Cost.** A `put` from a pipe takes 100 ms longer.
