@@ -14,3 +14,5 @@ marked stale. The test still checks that the site has only a part. On other link
 **Test.** That scenario. It passed six runs of six with 0.5% loss and 5 ms of jitter. None of them had an answer broken off.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, and agrees with [an earlier one](../audits/changed-tests-doors.md): the size and the demands are the same wherever the test ran before. It did not run it.

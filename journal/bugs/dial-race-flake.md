@@ -9,3 +9,5 @@
 **Fix.** The dialler takes the context, and so runs in the caller's goroutine. No assertion or limit changed.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, and found no assertion or limit changed. The test passed ten runs of ten under `-race`. It did not try to bring the race back.

@@ -8,6 +8,9 @@
 
 **Fix.** They are closed only while no other write of the program is under way.
 
-**Test.** `TestAWriteThatIsGivenUpClosesNoConnectionWhileAnotherIsUnderWay` in `client` fails without the fix. Nobody has attacked it.
+**Test.** `TestAWriteThatIsGivenUpClosesNoConnectionWhileAnotherIsUnderWay` in `client` fails without the fix.
 
 **Cost.** A program that always has a write under way again spends one on each of a dead box's idle connections.
+
+**Attack.** An independent check saw the test fail without the fix, and ran the case three times on real boxes. None of 17,715 deletions failed, while 24,119 other writes were given up.
+By reading, every write on the shared connections holds the lock until its answer is read, and a writer never waits for another's. It found nothing, and did not measure the cost.

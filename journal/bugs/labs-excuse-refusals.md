@@ -14,3 +14,6 @@ which can see a box's gate, excuses a refusal while that is shedding load, as it
 the old rules miss.
 
 **Cost.** `tidewater-lab run` now fails on a workload that overloads the boxes. Reports from before this say "no violation" by the older rule.
+
+**Attack.** An independent check saw each test fail with its new rule taken out. By reading, the lab's judge only gained a rule. The simulation's now excuses a refusal for 2 s after an overload, which
+[was judged apart](../audits/changed-tests-doors.md). It ran no workload.

@@ -11,3 +11,5 @@
 **Test.** That one.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, and agrees with [an earlier one](../audits/changed-tests-doors.md): a 504 is a right answer, but the test is slightly weaker, since it would pass a limit that stops the module only now and then. It did not run it.

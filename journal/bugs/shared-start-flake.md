@@ -11,3 +11,5 @@
 **Test.** That one.
 
 **Cost.** None.
+
+**Attack.** An independent check read the change, and agrees with [an earlier one](../audits/changed-tests-doors.md): it demands the same, of one thread only. It did not run it.

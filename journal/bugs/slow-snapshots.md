@@ -18,3 +18,7 @@ second, three boxes now have 197 pages in 202 to 218 s.
 
 **Cost.** On a thin uplink, up to a tenth more pages cross it. A slow box dials a voter, ever less often. At 0.25 Mbit/s the
 first window times out, and site-mates then fetch for themselves: three boxes finished, in three times the least time.
+
+**Attack.** An independent check saw the test fail with a fixed window and timeout, and again with no trials of another source. At 1 Mbit/s, two real boxes of one site had 159 pages in 211 s, and refused none of 206 reads meanwhile.
+It found a sibling (`thinning-link-wastes-a-snapshot`): a timeout does not shrink the window. When their link fell from 12 to 0.4 Mbit/s, they gained 26 pages in 240 s, twice, where it carries 91. On a link that thin from the start they gained 55.
+A stolen source was tried only by reading.
