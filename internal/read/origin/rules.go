@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -23,11 +24,20 @@ const (
 // directives is an answer's Cache-Control, by lower-case name.
 type directives map[string]string
 
+// directive is a name, and its value if it has one. Commas should part them, but some origins use semicolons or spaces.
+var directive = regexp.MustCompile(`([^\s,;="]+)(?:\s*=\s*("[^"]*"|[^\s,;]*))?`)
+
+// directivesOf keeps the shorter of two ages with one name.
 func directivesOf(h http.Header) directives {
 	found := directives{}
-	for directive := range strings.SplitSeq(strings.ToLower(strings.Join(h.Values("Cache-Control"), ",")), ",") {
-		name, value, _ := strings.Cut(directive, "=")
-		found[strings.TrimSpace(name)] = strings.Trim(value, `" `)
+	for _, line := range h.Values("Cache-Control") {
+		for _, match := range directive.FindAllStringSubmatch(strings.ToLower(line), -1) {
+			name := match[1]
+			value := strings.Trim(match[2], `" `)
+			if !found.has(name) || seconds(value) < seconds(found[name]) {
+				found[name] = value
+			}
+		}
 	}
 	return found
 }

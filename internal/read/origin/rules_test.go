@@ -67,3 +67,34 @@ func TestWhereARedirectSendsReaders(t *testing.T) {
 		}
 	}
 }
+
+func TestAMalformedCacheControlStillKeepsAnAnswerPrivate(t *testing.T) {
+	for value, isShared := range map[string]bool{
+		"private; max-age=0":           false,
+		"no-cache; no-store":           false,
+		"max-age=60 private":           false,
+		`max-age=60, note="a, private`: false,
+		`private="Set-Cookie", public`: false,
+		"public; max-age=60":           true,
+		`note="is not private"`:        true,
+	} {
+		why := whyNotShared(http.StatusOK, http.Header{"Cache-Control": {value}})
+		if (why == "") != isShared {
+			t.Errorf("%s gives %q", value, why)
+		}
+	}
+}
+
+func TestAMalformedCacheControlLastsNoLongerThanItSays(t *testing.T) {
+	for value, want := range map[string]time.Duration{
+		"public; max-age=60":       time.Minute,
+		`max-age = "60"`:           time.Minute,
+		"max-age=60, max-age=3600": time.Minute,
+		"max-age=3600, max-age=60": time.Minute,
+		"no-cache; max-age=60":     minLifetime,
+	} {
+		if got := lifetime(http.Header{"Cache-Control": {value}}, time.Time{}); got != want {
+			t.Errorf("%s lasts %v, want %v", value, got, want)
+		}
+	}
+}
