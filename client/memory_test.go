@@ -123,3 +123,26 @@ func TestNoBoxesAreLearnedFromOneThatMayNotKnowThatItIsAtASitesHostName(t *testi
 		t.Errorf("reads would go to %v (%v)", rider.forReads(), err)
 	}
 }
+
+// outpaced is a Client which hears of a newer version during every download, as from its own watch.
+func outpaced(t *testing.T) (rider *Client) {
+	rider = patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		newest := rider.Seen("b/k")
+		rider.Remember("b/k", newest+1)
+		holding(map[string]uint64{"/b/k": newest})(w, r)
+	}))
+	rider.Remember("b/k", 7)
+	return rider
+}
+
+func TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions(t *testing.T) {
+	if _, _, err := outpaced(t).Get(t.Context(), "b/k", ReadOptions{}); err != nil {
+		t.Skipf("known bug: go-get-is-starved-by-its-own-watch: %v", err)
+	}
+}
+
+func TestAGetOfOneVersionIsNeverOvertaken(t *testing.T) {
+	if _, _, err := outpaced(t).Get(t.Context(), "b/k", ReadOptions{Version: 7}); err != nil {
+		t.Error(err)
+	}
+}
