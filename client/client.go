@@ -154,7 +154,12 @@ func newRequest(ctx context.Context, method string, box *url.URL, path string, q
 	u.Path = u.Path + "/" + path
 	u.RawPath = ""
 	u.RawQuery = query.Encode()
-	return http.NewRequestWithContext(ctx, method, u.String(), body)
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), body)
+	if err != nil {
+		return nil, err
+	}
+	req.Close = ctx.Value(lastOnConnection{}) == true
+	return req, nil
 }
 
 func versionQuery(version uint64) url.Values {

@@ -17,6 +17,10 @@ const (
 
 var errSilent = errors.New("the box stopped answering")
 
+// lastOnConnection is true in the context of a request after which its connection is to take no other. To give up a
+// request closes a connection of HTTP/1.1, but leaves one of HTTP/2 in use, though its host name may lead to another box by now.
+type lastOnConnection struct{}
+
 // An attempt is one try at one box. It calls alive whenever it hears from the box.
 type attempt func(ctx context.Context, box *url.URL, alive func()) error
 
@@ -24,6 +28,7 @@ type attempt func(ctx context.Context, box *url.URL, alive func()) error
 // A stale refusal stands only when the round has ended with nothing better.
 func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) (err error) {
 	var boxes []*url.URL
+	wasSilent := map[*url.URL]bool{}
 	for round := range rounds {
 		if round > 0 {
 			select {
@@ -35,7 +40,8 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 		var stale error
 		boxes = order()
 		for _, box := range boxes {
-			err = tryWithin(ctx, box, c.cfg.Patience<<round, try)
+			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, c.cfg.Patience<<round, try)
+			wasSilent[box] = errors.Is(err, errSilent)
 			if err == nil || final(err) {
 				c.boxes.prefer(box)
 				return err
@@ -59,5 +65,9 @@ func tryWithin(ctx context.Context, box *url.URL, patience time.Duration, try at
 	defer cancel(nil)
 	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer silence.Stop()
-	return try(ctx, box, func() { silence.Reset(patience) })
+	err := try(ctx, box, func() { silence.Reset(patience) })
+	if errors.Is(err, context.Canceled) && context.Cause(ctx) == errSilent {
+		return errSilent // HTTP/2 doesn't give the cause
+	}
+	return err
 }

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// overHTTP2 gives a Client of one host name, whose server says which connection each request came by.
+func overHTTP2(t *testing.T, patience time.Duration, handler func(w http.ResponseWriter, r *http.Request, isFirstConnection bool)) *Client {
+	var first string
+	var noteFirst sync.Once
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		noteFirst.Do(func() { first = r.RemoteAddr })
+		handler(w, r, r.RemoteAddr == first)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	c, err := New(Config{Boxes: []string{server.URL}, HTTP: server.Client(), Patience: patience, NoDiscovery: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent(t *testing.T) {
+	rider := overHTTP2(t, 300*time.Millisecond, func(w http.ResponseWriter, r *http.Request, isFirstConnection bool) {
+		if isFirstConnection {
+			<-r.Context().Done()
+			return
+		}
+		holding(map[string]uint64{"/b/k": 7})(w, r)
+	})
+	if _, _, err := rider.Get(t.Context(), "b/k", ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARefusalCostsNoConnection(t *testing.T) {
+	var requests atomic.Int32
+	rider := overHTTP2(t, time.Minute, func(w http.ResponseWriter, r *http.Request, isFirstConnection bool) {
+		if !isFirstConnection {
+			t.Error("the read connected again")
+		}
+		if requests.Add(1) <= 2 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		holding(map[string]uint64{"/b/k": 7})(w, r)
+	})
+	if _, _, err := rider.Get(t.Context(), "b/k", ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,14 @@
+# go-reads-stay-on-a-dead-h2-connection: over HTTPS, a Go client never left a box that hung
+
+**Found by** an independent check of the clients.
+
+**Showed.** One host name led to every box. The box that a `Client` had reached was paused, and new connections went to another. Every `Get` failed after 33 s, for as long as it was watched, in 4 runs of 4. By HTTP/1.1 it took 1 s.
+
+**Cause.** To give up a request of HTTP/2 ends only its stream, so every later try went by the same dead connection.
+
+**Fix.** When a read or a listing tries again at a URL that was silent, it asks for that connection to take no more requests. The try after that connects afresh. The `Get` then took 3 s.
+That needs no transport of the client's own, so it holds with `Config.HTTP` too. Unlike a ping's timeout, it breaks no other transfer on a connection that is only slow.
+
+**Test.** `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` in `client` fails without the fix. `TestARefusalCostsNoConnection` guards its limit.
+
+**Cost.** A try that follows a silence may cost a handshake, as it always has by HTTP/1.1. A caller whose deadlines all end before a second try begins gains nothing.
