@@ -383,11 +383,12 @@ type inquiry struct {
 }
 
 // takeStockOf asks who has the box's versions now. It counts those that no other box has, and lists the unread.
-func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (lost int, err error) {
+func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (int, error) {
 	held, err := rp.atStakeWith(ctx, in.box)
 	if err != nil {
 		return 0, err
 	}
+	var lost []object.Version
 	in.unread = nil
 	for page := range slices.Chunk(held, maxListed) {
 		found := rp.findCopies(ctx, page, "")
@@ -396,13 +397,20 @@ func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (lost int, err
 			isLost, left := where.endWith(in.box)
 			switch {
 			case isLost:
-				lost++
+				lost = append(lost, rec.Version)
 			case left > 0 && rec.Version <= in.began && !slices.Contains(where.have, in.readBy[rec.Version]):
 				in.unread = append(in.unread, rec.Version)
 			}
 		}
 	}
-	return lost, ctx.Err()
+	// The asking takes seconds, and holders rightly lack what was released meanwhile.
+	in.unread = slices.DeleteFunc(in.unread, rp.hasLeftTheCatalogue)
+	return len(slices.DeleteFunc(lost, rp.hasLeftTheCatalogue)), ctx.Err()
+}
+
+func (rp *Repairer) hasLeftTheCatalogue(v object.Version) bool {
+	_, _, passed := rp.lookup(v)
+	return passed
 }
 
 // atStakeWith lists the versions that a box is named for, and those that it has announced, unless they have a floor without it.

@@ -288,6 +288,33 @@ func TestACopyThatWasReadCountsOnlyWhileItsHolderAnswers(t *testing.T) {
 	}
 }
 
+func TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		asker := n.Box(n.Names(rec.Holders...)[0])
+		dead := rec.Holders[0]
+		n.Pause(dead)
+		defer n.Resume(dead)
+		for _, box := range rec.Holders[1:] {
+			n.Wipe(box) // so they lack it, as they do once it is released
+		}
+		var release sync.WaitGroup
+		defer release.Wait()
+		release.Go(func() {
+			time.Sleep(time.Second)
+			if _, err := asker.Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+				t.Error(err)
+			}
+		})
+
+		last, err := asker.Repairer.LastCopies(t.Context(), dead)
+		if err != nil || last != 0 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}
+
 func TestALiarCannotPutItsRevocationOffByAnnouncingEveryVersion(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		records := publishOn(t, n, 4, 2000, "s0-0", "s1-0", "s2-0")

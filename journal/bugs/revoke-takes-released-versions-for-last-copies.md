@@ -1,0 +1,13 @@
+# revoke-takes-released-versions-for-last-copies: `revoke` refused a dead box for last copies of versions that had just been released
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** A dead box had held 20,100 versions, and a full origin bucket released a few each second. `revoke` was refused for "the last copy of 4 versions", and pointed to `--force`. Every file had two other copies.
+
+**Cause.** It listed the box's versions once, and then asked about them for seconds. The live holders rightly lacked any that had been released meanwhile.
+
+**Fix.** After the asking, a version that has left the catalogue is not counted.
+
+**Test.** `TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy` in `internal/custody/repair`, which fails without the fix. On real boxes the case is no longer refused.
+
+**Cost.** None.
