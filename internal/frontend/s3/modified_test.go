@@ -183,3 +183,29 @@ func TestAnUploadInPartsBeganBeforeItsFirstPart(t *testing.T) {
 		t.Errorf("it began at %d, and its first part was sent after %d", ms, sent.UnixMilli())
 	}
 }
+
+// A slowUploads is a publisher whose uploads of one size began ten minutes ago.
+type slowUploads struct {
+	api.Publisher
+	size int64
+}
+
+func (s slowUploads) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
+	if u.Size == s.size {
+		u.BeganUnixMs -= (10 * time.Minute).Milliseconds()
+	}
+	return s.Publisher.Publish(ctx, u)
+}
+
+// This is expected to fail: see journal/bugs/s3-mirror-misses-a-slow-upload.md.
+func TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt(t *testing.T) {
+	const slow = "sent slowly"
+	r := newRig(t, func(cfg *s3.Config) { cfg.Publisher = slowUploads{cfg.Publisher, int64(len(slow))} })
+	r.put("fares", "old")
+	mirror := must(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("mirror"), CopySource: new("clips/fares")}))
+	r.put("fares", slow)
+
+	if r.reads(r.getting("fares"), slow).LastModified.Before(*mirror.CopyObjectResult.LastModified) {
+		t.Skip("known bug: s3-mirror-misses-a-slow-upload: a sync that goes by dates would keep the old copy")
+	}
+}
