@@ -49,13 +49,13 @@ func TestALargeNetworkIsSampledButTheFloorIsAlwaysFound(t *testing.T) {
 func TestTheForecastCountsANamesVersionsUntilItsRuleBeginsToReleaseThem(t *testing.T) {
 	now := time.Now().Truncate(time.Millisecond)
 	version := func(v, previous object.Version) object.Record {
-		return object.Record{Name: "clips/today", Version: v, Previous: previous, Size: 100, PublishedUnixMs: now.Add(-24 * time.Hour).UnixMilli()}
+		return object.Record{Name: "clips/today", Version: v, Previous: previous, Size: 100 * object.BlockBytes, PublishedUnixMs: now.Add(-24 * time.Hour).UnixMilli()}
 	}
 	records := []object.Record{version(1, 0), version(2, 1), version(3, 2)}
 	growth := func(kept []object.Record) int64 {
 		return overview.NewForecast(now, nil, slices.Values(kept), func(string) bool { return true }).GrowthBytesPerDay
 	}
-	if got := growth(records); got != 900 {
+	if got := growth(records); got != 900*object.BlockBytes {
 		t.Errorf("with every version kept, the floor grows by %d a day", got)
 	}
 	if got := growth(records[1:]); got != 0 {
@@ -65,18 +65,27 @@ func TestTheForecastCountsANamesVersionsUntilItsRuleBeginsToReleaseThem(t *testi
 
 func TestTheForecastFollowsTheLastWeek(t *testing.T) {
 	now := time.Now()
-	daysAgo := func(days int, name object.Name, size int64, previous object.Version) object.Record {
-		return object.Record{Name: name, Size: size, Previous: previous, PublishedUnixMs: now.Add(time.Duration(-days) * 24 * time.Hour).UnixMilli()}
+	const block = object.BlockBytes
+	daysAgo := func(days int, name object.Name, blocks int64, previous object.Version) object.Record {
+		return object.Record{Name: name, Size: blocks * block, Previous: previous, PublishedUnixMs: now.Add(time.Duration(-days) * 24 * time.Hour).UnixMilli()}
 	}
-	members := []roster.Member{{DiskBytes: 3000}, {DiskBytes: 3000}, {DiskBytes: 3000}, {DiskBytes: 3000, Draining: true}}
+	members := []roster.Member{{DiskBytes: 3000 * block}, {DiskBytes: 3000 * block}, {DiskBytes: 3000 * block}, {DiskBytes: 3000 * block, Draining: true}}
 	records := []object.Record{daysAgo(90, "clips/old", 1000, 0), daysAgo(3, "clips/new", 700, 0), daysAgo(1, "menus/replaced", 300, 1)}
 	retained := func(bucket string) bool { return bucket == "menus" }
 
 	f := overview.NewForecast(now, members, slices.Values(records), retained)
-	if f.FloorBytes != 6000 || f.GrowthBytesPerDay != 300 || *f.DaysLeft != 10 {
+	if f.FloorBytes != 6000*block || f.GrowthBytesPerDay != 300*block || *f.DaysLeft != 10 {
 		t.Errorf("got %+v", f)
 	}
 	if f := overview.NewForecast(now, members, slices.Values(records[:1]), retained); f.DaysLeft != nil {
 		t.Errorf("with nothing new, %v days are left", *f.DaysLeft)
+	}
+}
+
+func TestTheForecastChargesASmallVersionAWholeBlockAsTheDisksDo(t *testing.T) {
+	board := object.Record{Name: "boards/north", Size: 300}
+	f := overview.NewForecast(time.Now(), nil, slices.Values([]object.Record{board}), func(string) bool { return false })
+	if f.FloorBytes != 3*object.BlockBytes {
+		t.Errorf("its copies take %d bytes", f.FloorBytes)
 	}
 }

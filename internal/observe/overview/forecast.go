@@ -51,11 +51,13 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 			continue
 		}
 		f.Versions++
-		f.FloorBytes += floorCopies * rec.Size
+		blocks := (rec.Size + object.BlockBytes - 1) / object.BlockBytes
+		floorBytes := floorCopies * blocks * object.BlockBytes
+		f.FloorBytes += floorBytes
 		age := now.Sub(time.UnixMilli(rec.PublishedUnixMs))
 		window = max(window, min(age, growthWindow))
 		if age <= growthWindow && (rec.Previous == 0 || !displaces) {
-			grownBytes += floorCopies * rec.Size
+			grownBytes += floorBytes
 		}
 	}
 	f.GrowthBytesPerDay = int64(float64(grownBytes) * float64(day) / float64(window))
