@@ -163,6 +163,15 @@ func (v *view) Await(ctx context.Context, version object.Version) error {
 	return nil
 }
 
+func (v *view) CatchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpDelay+followInterval)
+	defer cancel()
+	v.log.mu.Lock()
+	committed := object.Version(len(v.log.changes))
+	v.log.mu.Unlock()
+	return v.Await(ctx, committed)
+}
+
 func (v *view) Watch(watch func(ledger.Change)) { v.watchers = append(v.watchers, watch) }
 
 func (v *view) Age(object.Record) time.Duration { return 0 }

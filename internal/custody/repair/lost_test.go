@@ -315,6 +315,26 @@ func TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy(t *testing.T
 	})
 }
 
+func TestACheckDoesNotFindAVersionShortThatOnlyItsBoxHasYetToRelease(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		behind := rec.Holders[0]
+		n.Crash(behind)
+		if _, err := n.Box(rec.Holders[1]).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(deadline)
+		n.Restart(behind)
+		time.Sleep(time.Second)
+
+		found, err := n.Box(behind).Repairer.Check(t.Context())
+		if err != nil || found.Copies != 1 || len(found.BelowFloor) != 0 {
+			t.Errorf("it found %+v, %v", found, err)
+		}
+	})
+}
+
 func TestALiarCannotPutItsRevocationOffByAnnouncingEveryVersion(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		records := publishOn(t, n, 4, 2000, "s0-0", "s1-0", "s2-0")

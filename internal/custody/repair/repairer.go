@@ -33,6 +33,7 @@ type Ledger interface {
 	Scan(after object.Version, limit int) []object.Record
 	FindUploads(uploads []object.UploadID, after object.Version) []object.Record
 	Await(context.Context, object.Version) error
+	CatchUp(context.Context) error
 	Watch(func(ledger.Change))
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 	Doubts(object.UploadID, ledger.Ticket) bool

@@ -117,11 +117,11 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	}
 	found := Findings{BelowFloor: rp.missingIn(plightShort), Lost: len(rp.missingIn(plightLost)), FirstLost: firstLost}
 	var mu sync.Mutex
-	checks, ctx := errgroup.WithContext(ctx)
+	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
 	for _, h := range rp.holdings() {
 		checks.Go(func() error {
-			if err := ctx.Err(); err != nil {
+			if err := checking.Err(); err != nil {
 				return err
 			}
 			err := rp.cfg.Floor.Verify(h.record())
@@ -130,9 +130,9 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 			} else if err != nil && !errors.Is(err, store.ErrRotten) {
 				return err
 			}
-			counted := custody.Decide(rp.pollHolders(ctx, h)).Vouching
+			counted := custody.Decide(rp.pollHolders(checking, h)).Vouching
 			whole := custody.Whole(counted)
-			unconfirmed := !whole && custody.Whole(slices.Concat(counted, rp.claimants(ctx, h, counted)))
+			unconfirmed := !whole && custody.Whole(slices.Concat(counted, rp.claimants(checking, h, counted)))
 			rp.reconsider(h)
 			mu.Lock()
 			defer mu.Unlock()
@@ -150,6 +150,12 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 		})
 	}
 	err = checks.Wait()
+	if len(found.BelowFloor)+len(found.Unconfirmed) > 0 {
+		// Other holders may have heard of a release first. With no leader in reach, the findings stand.
+		_ = rp.cfg.Ledger.CatchUp(ctx)
+		found.BelowFloor = slices.DeleteFunc(found.BelowFloor, rp.hasLeftTheCatalogue)
+		found.Unconfirmed = slices.DeleteFunc(found.Unconfirmed, rp.hasLeftTheCatalogue)
+	}
 	slices.Sort(found.Rotten)
 	slices.Sort(found.BelowFloor)
 	slices.Sort(found.Unconfirmed)
