@@ -325,3 +325,30 @@ Nothing saved was lost, no client that remembers went backwards, no download tha
 The 9 refusals were all of clients with cookies, after the forced recovery, as in [cookie-hides-old-version](../bugs/cookie-hides-old-version.md). They were not traced one by one.
 
 The run waited its full 15 minutes for rest, though no upload had a fourth copy when the disks were looked at. By reading, it counted together the uploads of a site's file that had the same bytes. It now counts each apart, and has not been run since.
+
+## With a second checker, and cuts of power
+
+By a seventh tester, who wrote none of the product, and of the check only [one later change](../bugs/settled-passes-a-deployed-files-fourth-copy.md). Each seed was drawn at random, and run once.
+The second run has the five kinds of fault that the first had no time for, and three again.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `b97efccb` | 72813 | 6x3; the opening, and 18 other kinds | 678,762 | 14,716 | **Broken:** 7 splices across boxes, 42 parts refused by the guard (P38), and 19 refusals in cuts (P16). |
+| `b97efccb` | 65537 | 6x3; 8 kinds | 473,149 | 9,264 | **Broken:** 2 splices across boxes, and 38 parts refused by the guard (P38). |
+
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. A second checker, which shares no code with the judge, held both records to the promises about saving, bytes, order and
+visibility, and found nothing more. P54 held in the second run, for 409 refusals. The judge noted 29 and 37 stalls of the cores, on which other tests ran at a lower priority. No cause is new.
+
+- **The 9 [splices](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
+- **Of the 80 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 76 came within five minutes of an S3 answer with another version at that box, and 4 within 38 s of its restart.
+- **One refusal was [past a release](../bugs/release-hides-old-version.md),** of the version after the one in reach.
+- **18 were of [a full cookie](../bugs/cookie-hides-old-version.md),** after the forced recovery, when one lists 37 names. Each client had seen 43 to 74 names at or above the version that followed the one in reach.
+  Their answers were played again through the product's jar, which then ruled that version out in 14 cases. For the other 4 the cause is inferred: the record has no cookies.
+
+In both runs the wait for rest ended at its first look, though 52 and 19 contents had several uploads. In the first, 459 fourth copies went in the 14 s after the load. A separate count of the disks then
+found 9,270 uploads in `floor/` and 2,028 in `encoded/`, each with exactly three files, and nothing in `staging/`.
+
+**Cuts of power** were made under load, with each box on an ext4 of its own that was shut down with no flush. They met drains, cuts and refills, among one, three and five voters.
+Four runs acknowledged 8,807 publishes through 289 cuts of a box's power. None was lost, and none was below its floor before the boxes started again, unless a disk had been wiped. 40 boxes lost power while they joined or just after, and all came up.
+Any sync on ext4 saves every earlier rename, so this can't see a missing sync of a directory. **P19 was broken, and that is new:** [a power cut passed for a restore](../bugs/power-cut-passes-for-a-restore.md).
+The first run showed it. The other three were of a build with the fix, and did not.

@@ -71,7 +71,7 @@ func (j *judge) judgeDisks() {
 
 	kept := func(content int) (string, bool) {
 		v := versionOf[content]
-		return label[content], v != nil && v.doomed == never && j.puts[content] != nil
+		return label[content], v != nil && v.doomed == never
 	}
 	judgeEnd := sync.OnceFunc(func() {
 		for content, uploads := range all {
@@ -162,7 +162,7 @@ func (j *judge) judgeSettled(content int, f *floor, v *version, label string) {
 		j.failAt("kept", broken, at, "%s has no intact copy", label)
 	case isKept && !j.holds("repaired", j.isFloor(holders)):
 		j.failAt("repaired", broken, at, "%s is only on %v, %.0f s after the load ended", label, holders, waited)
-	case j.puts[content] == nil: // staged files wait a day
+	case j.puts[content] == nil: // staged files wait a day, and judgeMoves counts those that were deployed
 	case isKept && !j.holds("settled", len(f.files) == len(holders)): // a fourth box is for judgeMoves
 		j.failAt("settled", broken, at, "%s has %d floor files, on %v, %.0f s after the load ended", label, len(f.files), holders, waited)
 	case !isKept && !j.holds("settled", len(holders) == 0):

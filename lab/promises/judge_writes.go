@@ -272,6 +272,8 @@ func (j *judge) judgeBoxes() {
 			j.failAt("alive", under, f.T1, "%s stopped by itself: %q", f.Box, f.Note)
 		case "panic":
 			j.failAt("alive", broken, f.T1, "%s logged: %s", f.Box, f.Note)
+		case "restless":
+			j.failAt("settled", broken, f.T1, "some upload had a fourth floor file at every look for %d s after the end", restWithin)
 		case "stuck":
 			j.failAt("recovers", broken, f.T1, "%s %s", f.Box, f.Note)
 		}

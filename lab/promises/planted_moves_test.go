@@ -90,6 +90,12 @@ func TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd(t *testing.T) {
 			p.disk(595, "made", 2, "b1")
 			p.disk(605, "lost", 2, "b1")
 		}},
+		"a deployed file's move is under way": {"", func(p *planter) { p.move(595, 111, "b0", "b1") }},
+		"a deployed file keeps a fourth copy": {"settled", func(p *planter) { p.disk(300, "made", 111, "b1") }},
+		"or has two files on one box": {"settled", func(p *planter) {
+			p.Copies = append(p.Copies, &Copy{What: "made", T: 300, Box: "b0", File: "111.v11", Content: 111})
+		}},
+		"the wait for rest runs out": {"settled", func(p *planter) { p.fault(600+restWithin, Fault{Kind: "restless"}) }},
 		"a move takes a copy too many": {"floor", func(p *planter) {
 			p.move(595, 2, "b0", "b1")
 			p.disk(605, "deleted", 2, "c0")

@@ -126,7 +126,7 @@ func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o
 type Fault struct {
 	// Kind is kill, pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
 	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
-	// stayed (though ordered out), episode, stuck, panic or end;
+	// stayed (though ordered out), episode, stuck, panic, end or restless (if the moves then never came to rest);
 	// or, from T0 to T1 in the opening, flood, outage, silence, demand, rescue or lie (by a stolen box, to some sites).
 	Kind   string
 	T0, T1 float64

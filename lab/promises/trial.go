@@ -226,7 +226,11 @@ func (t *trial) finish() {
 	})
 	t.disks.rescan()
 	t.net.fault(Fault{Kind: "end", T0: quiet})
-	until(restWithin*time.Second, t.isAtRest)
+	if until(restWithin*time.Second, t.isAtRest) {
+		fmt.Printf("%6.1f s  at rest\n", t.rec.now())
+	} else {
+		t.net.fault(Fault{Kind: "restless"})
+	}
 }
 
 // isAtRest is whether no move is under way.
