@@ -13,3 +13,6 @@ It does so eight times in a run at most, or two live copies of one box would tak
 **Test.** `TestADeadProcesssLateAnnouncementLeavesItsSuccessorsEntry` in `internal/ledger` fails without the fix, and `TestABoxDoesNotFightALiveCopyOfItselfForEver` without its bound. On real boxes none of 8 rounds shows it.
 
 **Cost.** Two live copies of a box make up to sixteen more entries. No format changed.
+
+**Attack.** An independent check saw each test fail without its part of the fix, and the case pass on real boxes. The first test is stricter than the one that it replaces. Two live copies of an ordinary box stopped after sixteen more entries, with the later one listed.
+Of two live copies of a voter, one ended with a panic in Raft, as on the build before. It was then always the earlier copy, and may now be either.

@@ -12,3 +12,5 @@ On real boxes the cut-off box then answered all six with 404, whatever the cooki
 **Test.** `TestABoxThatMayHaveMissedAFreeing…` in `internal/frontend/web`, `internal/frontend/s3` and `internal/service`, which fail without the fix. On real boxes all six now get 503, and the host name's own bucket is still served.
 
 **Cost.** Such a 404 waits for the leader's word, which took up to 51 ms on loopback. With no leader in reach it is a 503, after 1.5 s. A listing's 404 still goes by the box's catalogue, as the listing would.
+
+**Attack.** An independent check saw the three tests fail without the fix, and the case pass on real boxes. It read the other callers of `CheckHost`, which are the listings and a service's standard error, and found nothing.

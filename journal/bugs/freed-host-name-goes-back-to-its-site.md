@@ -17,3 +17,6 @@ On real boxes all of those reads now get 503, and the bucket's other host name a
 That build writes none, so a box that applied the entry before its upgrade notes nothing, and [tags a file differently](upgraded-boxes-tag-a-file-differently.md).
 At a freed name, an older object's tag changes, so it is sent once more. Each forgetting, once in some 500 names, does that at every host name that is no site's. A box that has missed that many refuses there the clients of boxes that have not.
 If a forced recovery gives up the freeing, a client that saw it is refused at the site until its next release, or until the name is freed again.
+
+**Attack.** An independent check saw the tests in `internal/frontend/web` fail without the fix, and the case pass. On six real boxes it freed names during and after a rolling upgrade, then some 84,000 more, and had a box of each build take a snapshot.
+Every box took every other's cookies and tags. A forced recovery that gave up the freeing had the cost above. If it gave up the giving too, the client was refused at a name that was no site's in either history, in three runs of three; the build before served it.

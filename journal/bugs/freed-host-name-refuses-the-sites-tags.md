@@ -11,3 +11,6 @@
 **Test.** `TestACopyOfASitesFileIsReplacedOnceItsHostNameIsFreed` in `internal/frontend/web`, which fails without the fix. The case passes on real boxes.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes in a rolling upgrade, only those of the earlier build refused the site's tag, and they took it once upgraded. By reading, one that has saved its catalogue since the freeing would go on refusing it.
+The tag of a version that a forced recovery gave up was still refused, also after the name was forgotten.

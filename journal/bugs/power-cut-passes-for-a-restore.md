@@ -14,3 +14,7 @@ A cut in the moment between such a write and its sync can still give the sign, w
 On real file systems none of three boxes gave the sign in five cuts.
 
 **Cost.** One more sync after a start or an outage. A restore that skips the key file, within 30 s of its backup, is not noticed if a reboot came between. Its uploads are then only [in doubt](backup-takes-a-publish-for-failed.md).
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes it put back every file, or only the changed ones, with their dates and without. Each was noticed in the same boot, and after a new boot id and 33 s.
+With a new boot id and 3 s only the first was, as the cost says. On real file systems no box gave the sign in eleven cuts, some of them just after a start, a pause, an idle spell or 40 s with no leader.
+A volume that loses its unsynced writes and is mounted again with no reboot still gives it, in three runs of three. The older test asserts what it did, but now only within one boot, which the fix requires.

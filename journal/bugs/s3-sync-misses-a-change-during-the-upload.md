@@ -12,3 +12,6 @@
 
 **Cost.** A record that came by S3 has one more field, of 10 bytes. A box of an earlier build drops it and gives the date of the commit, so during an upgrade it may refuse an `If-Unmodified-Since` with another's date.
 As at Amazon, a version may now appear with a date that has passed, so a program that looks for what is new by its date must allow for its longest upload.
+
+**Attack.** An independent check saw both tests fail without the fix, and the case pass on real boxes. It found that [a sync between buckets now misses a slow upload](s3-mirror-misses-a-slow-upload.md), in parts or whole, in two runs of two.
+A box that had saved its catalogue under the earlier build, or taken that build's snapshot, kept the date of the commit after its upgrade, and went on giving 412 for the other boxes' date.

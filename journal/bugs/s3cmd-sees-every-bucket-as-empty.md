@@ -11,3 +11,5 @@
 **Test.** `TestAListingSpellsItsNamespaceOnce` in `internal/frontend/s3`, which fails without the fix. On real boxes s3cmd lists, syncs and deletes rightly.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix, and the case pass on real boxes. By reading, the older test of the namespace only had its request moved to a function, and is as strict.
