@@ -45,3 +45,8 @@ It still did, in 2 runs of 2, when nginx's few connections also carried another 
 None of 36 forged cookies and headers had another client on the same connection refused. But such a client was given the hash and version of a private name that the other had read (`shared-connection-tells-of-a-private-name`).
 With the merge by visit, Chromium did not go backwards after a burst of 400 directly, over HTTP/2, or through a quiet or a busy nginx, in one run each.
 It did through one box behind nginx, when it had been closed and the page came from its cache (`reopened-browser-has-no-visit`).
+An independent check saw the second fix's tests fail without it. On real boxes Chromium did not go backwards after a first burst of 400, or a private one, in one run each.
+Python's and Go's jars, curl and one-cookie clients, reading one name at a time through nginx, fared as before, but for a curl that passes for a browser, which was refused five names sooner. The longest answer's headers grew from 3,441 bytes to 3,528.
+But a cut-off box refused unchanged names to a Chromium that had read nothing newer than the box had, and went on doing so after a forced recovery, in 2 runs of 2 (`ceiling-refuses-a-browser-that-saw-nothing-new`). It took a first burst of 130,
+or 70 beside 60 cookies of the site's own, or 190 at another host name of the domain, or 14 names, one at a time, at each of eleven host names. The build before served them all.
+A script with a browser's `User-Agent` that sends back only the last answer's cookies was refused so after three reads (`last-answers-cookies-lack-the-canaries`). Mixed builds were not tried.

@@ -11,3 +11,5 @@
 **Test.** `TestACrowdedCurlIsNotHeldToAPositionThatARecoveryGaveUp` in `internal/auth/session`, which fails without the fix. On real boxes curl was given all 300, twice.
 
 **Cost.** None. A jar that was given such a position before is refused until it is emptied.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes, in one run each, curl was given all 300 twice, and the build before refused it 248 and then 300. It read the change, and found nothing new.

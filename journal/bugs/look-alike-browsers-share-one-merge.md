@@ -22,3 +22,4 @@ and a reopened Chromium behind nginx still did not go backwards. `TestNorDoLikeB
 **Cost.** The many cookies through a proxy that keeps many connections, which going by likeness alone had mended. This bug was worse, since it needed no proxy.
 
 **Attack.** An independent check saw the test fail without the fix, and three such clients keep 19 cookies each on real boxes. It read the change, found nothing new, and ran no browser.
+Another saw the test through a proxy fail when a box does not look for dropped cookies, and ran no like browsers. What it found is under [browser-drops-cookies](browser-drops-cookies.md).
