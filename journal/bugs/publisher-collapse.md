@@ -25,5 +25,5 @@ costs 0.6 ms, about what `lab/scale` charges. The mend has not been run on 4,000
 **Cost.** [Some publishes are refused](../four-thousand.md#the-mend) that were not: in a network that is all but full, and in a burst that meets a cut.
 
 **Attack.** An independent check saw the test fail without the budget. On 14 real boxes it spent a publisher's budget in cuts, paused or killed eight other boxes, and stalled it for 5 s under load. All 2,279 acknowledged publishes had their floor.
-It found a cost that is not a burst's (`spent-budget-refuses-a-lone-publish`). The budget is still empty after the heal, so when eight boxes were later paused, a lone publish got 503 with a floor in reach, in 3 rounds of 5.
+It found a cost that is not a burst's ([spent-budget-refuses-a-lone-publish](spent-budget-refuses-a-lone-publish.md), since mended). The budget was still empty after the heal, so when eight boxes were later paused, a lone publish got 503 with a floor in reach, in 3 rounds of 5.
 None did in 5 rounds with the budget full, or in 6 on a build with no budget. It did not try the collapse on real boxes.

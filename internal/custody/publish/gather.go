@@ -139,7 +139,7 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	}
 	// The first three are free, and so is one for each that declined.
 	isRetry := len(u.outcomes)+len(waiting)-refusals >= custody.FloorBoxes
-	if isRetry && !u.retries.spend() {
+	if isRetry && !u.retries.spend(time.Now()) {
 		return nil
 	}
 	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
