@@ -85,6 +85,12 @@ func (n *Network) startOnPackets(flags []string) {
 		return err
 	})
 	<-started
+	n.t.Cleanup(func() {
+		// A starved machine lengthens every round trip long before a test notices a stall of its own.
+		late := hosts.Lateness()
+		n.t.Logf("the lab itself delayed packets by %v at the median, %v at p99 and %v at most",
+			late.P50.Round(time.Microsecond), late.P99.Round(time.Microsecond), late.Max.Round(time.Microsecond))
+	})
 	for _, b := range n.Boxes {
 		b.t = n.t
 		b.Token = n.Token
