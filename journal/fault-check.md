@@ -204,3 +204,35 @@ through 1,263 kills, 408 pauses, 188 cuts and 127 wiped disks. Nothing had been 
 A run on packet links was begun on two cores, which starved it, and was given up.
 
 At `a6a62cec` the scenarios ran on packet links (`-seed 7 -packets stock -loss-pct 0.5 -jitter 5ms`), without the soaks, floods and strangers. 38 passed, and [two failed](bugs/lossy-links-outlast-a-client.md).
+
+## The whole check on packet links
+
+`lab/faults/check -seed 7 -packets stock -loss-pct 0.5 -jitter 5ms` was run once, at `b97efccb`, on twelve cores of a shared machine. **It failed: 27 tests failed, 21 passed and 6 were skipped,** in 36 minutes.
+One of the 21, `TestOneLinkIsBroken`, skips both of its cases. In 2,299,112 reads and 36,100 writes no byte was wrong or lost, and no client went backwards. There were 7,730 violations:
+6,904 answers marked stale for no reason, 770 of `visible`, 47 of `origin` and 9 of `repaired`. The strangers' 22 attacks and the 14 networks of `TestSoak` passed.
+
+The floods run alone, though a run for diagnosis shared their cores. The rest ran 24 at a time, which kept eleven of the twelve cores busy for twelve minutes. That is too many: six soaks take seven or eight cores on these links.
+
+| failed | how |
+| --- | --- |
+| `TestOverloadCostsOnlyTimeOrRefusals/network`, `TestAFloodThatBeginsInAPauseCostsNoMore` | Goodput was 0.49 and 0.42 of capacity, as in [an open bug](bugs/goodput-falls-in-a-flood.md). |
+| `TestDisksComeBackAfterTheLogHasForgottenThem`, `TestReadsAtTheDeadlineAfterALongCut`, `TestAStarvedBoxBehindACutServesTheNewestVersionInReach` | **Older versions than were due:** six and two in the first two, all marked stale, and some in the third. The first two also had refusals and reads of over 10 s. |
+| `TestFullDisks`, `TestKillsAtEachStepOfARepair`, `TestASiteGoesDarkForGood` | Late repairs, and reads of over 10 s. |
+| `TestAFlappingSiteStartsNoCopying` | Seven copies were made, and reads took over 10 s. |
+| `TestCopiesThatHaveMovedAreFoundInALargeNetwork`, `TestALongTheft`, `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh`, `TestRotUnderARunningBox`, `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld`, `TestFiftyHoldersLetGoAtOnce` | They could not be set up: the network didn't start, a publish failed, or no box was caught letting go. The last three had violations too. |
+| `TestPausedForAMinuteAcrossAPublishAndAskedAtOnce` (all three), `TestALyingBoxStopsNoRepair`, `TestAThiefStopsNoRepairAndHidesNoCopy`, `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder`, `TestAMajorityOfTheVotersIsRestored` (both), `TestEmptyAndOldDisksComeBack/empty`, `TestAllVotersRestartAtOnceAndOneHasAnOldDisk`, `TestTheLedgersFilesRot`, `TestKillsAtEachStepOfAPublish`, `TestWhatAServiceReadsForACookieNeverGoesBackwards` | Reads of over 10 s, refusals, or needless marks of staleness. |
+| `TestSoakWithOrdinaryBoxesAndS3`, `TestSoakWithBuckets` (three networks each) | The same. An order found no leader, and three of an origin's keys were fetched twice. |
+
+These runs were for diagnosis, with the same commit, seed and links. They don't replace that result. The first four had extra logging in the boxes.
+
+| run | result |
+| --- | --- |
+| `TestALongTheft` and `TestFiftyHoldersLetGoAtOnce`, on eight cores | **The theft failed** by one read, for [an open bug](bugs/lossy-links-outlast-a-client.md). The other passed. |
+| `TestALongTheft` | Passed, though twelve reads that the judge doesn't hold to a deadline took 10 s. |
+| `TestALongTheft` | **Failed** by one read. |
+| `TestFiftyHoldersLetGoAtOnce`, starved on three shared cores | **Failed** by 37 reads. The lab made packets up to 1.2 s late. |
+| the 23 scenarios that had failed, five at a time, beside the six soaks | Starved again, and stopped after three minutes. Two had passed. **`TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh` and `TestAThiefStopsNoRepairAndHidesNoCopy` had failed,** with packets 340 and 143 ms late at p99. |
+| the six soaks by themselves | Passed, with no violation in 1,258,226 reads. Packets were 4 to 6 ms late at p99. |
+| the three that had given older versions, beside the end of those soaks | Passed. Packets were 2 to 14 ms late at p99. |
+
+So starvation is the likely cause of all but the floods and the theft's bug, but no other failure was traced. The whole check has never passed on packet links, and has not been run with room to spare.
