@@ -10,7 +10,9 @@ Earlier tests of a power cut had only killed the processes.
 **Fix.** A write that comes over 30 s after the last durable one is synced at once, and after a reboot the dates may differ by that much.
 A cut in the moment between such a write and its sync can still give the sign, which only keeps files.
 
-**Test.** `TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor` and `TestAWriteAfterALongSilenceIsSyncedAtOnce` in `internal/ledger/replica`. The test of the date itself now names a boot.
+**Open.** So can a volume that loses its unsynced writes and is mounted again with no reboot. To allow the 30 s within one boot too would miss a quick restore, and that can lose a file, where this only keeps some.
+
+**Test.** `TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot` is expected to fail. The fix has `TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor` and `TestAWriteAfterALongSilenceIsSyncedAtOnce` in `internal/ledger/replica`. The test of the date itself now names a boot.
 On real file systems none of three boxes gave the sign in five cuts.
 
 **Cost.** One more sync after a start or an outage. A restore that skips the key file, within 30 s of its backup, is not noticed if a reboot came between. Its uploads are then only [in doubt](backup-takes-a-publish-for-failed.md).

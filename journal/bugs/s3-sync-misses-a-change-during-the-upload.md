@@ -10,7 +10,7 @@
 
 **Test.** `TestAVersionIsDatedFromTheStartOfItsUpload` and `TestAnUploadInPartsBeganBeforeItsFirstPart` in `internal/frontend/s3`, which fail without the fix. On real boxes the second sync now sends the file.
 
-**Cost.** A record that came by S3 has one more field, of 10 bytes. A box of an earlier build drops it and gives the date of the commit, so during an upgrade it may refuse an `If-Unmodified-Since` with another's date.
+**Cost.** A record that came by S3 has one more field, of 10 bytes. A box of an earlier build drops it and gives the date of the commit, so it may refuse an `If-Unmodified-Since` with another box's date. For what it recorded then, that outlasts its upgrade.
 As at Amazon, a version may now appear with a date that has passed, so a program that looks for what is new by its date must allow for its longest upload.
 
 **Attack.** An independent check saw both tests fail without the fix, and the case pass on real boxes. It found that [a sync between buckets now misses a slow upload](s3-mirror-misses-a-slow-upload.md), in parts or whole, in two runs of two.

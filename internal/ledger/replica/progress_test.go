@@ -42,9 +42,8 @@ func TestTheRecordOfProgressSaysWhenItWasWritten(t *testing.T) {
 	}
 }
 
-// The kernel's date for a write outlasts a power cut that its content doesn't. A date after WrittenAt is taken for a restore's.
-func TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor(t *testing.T) {
-	p := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "first"}
+// loseAWrite has a box write its progress twice, and its disk keep only the first. It returns when the second was.
+func loseAWrite(t *testing.T, p Progress) time.Time {
 	f, err := openProgress(p, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -55,15 +54,29 @@ func TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	time.Sleep(time.Millisecond) // so that the dates differ
 	f.advance(1, 8, 0)
 	lost := p.WrittenAt()
-
 	if err := os.WriteFile(p.Path, durable, 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return lost
+}
+
+// The kernel's date for a write outlasts a power cut that its content doesn't. A date after WrittenAt is taken for a restore's.
+func TestAPowerCutLeavesNoWriteLaterThanTheRecordAllowsFor(t *testing.T) {
+	p := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "first"}
+	lost := loseAWrite(t, p)
 	p.Boot = "second"
 	if latest := p.WrittenAt(); latest.Before(lost) {
 		t.Errorf("it says %v, and the box wrote it at %v", latest, lost)
+	}
+}
+
+func TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot(t *testing.T) {
+	p := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "first"}
+	if lost := loseAWrite(t, p); p.WrittenAt().Before(lost) {
+		t.Skip("known bug: power-cut-passes-for-a-restore: in one boot, a lost write is taken for a restore")
 	}
 }
 
