@@ -10,7 +10,7 @@
 **Fix.** The ledger's names say who answers for a version: each named box, or the trusted boxes once every name has left the roster
 (`repair/lost.go`). A box keeps the set of those that it lacks, and asks their other holders every 15 s. Those that nobody has are logged by name,
 listed by `fsck`, which fails, and shown by `status` as critical, by `floor_versions_lost`, and in `floor_copies_short`, whose alert pages. `revoke`
-looks for versions of which the box has the only copy to be found, or is silent and the last that may have one. It gives their repair 15 s, and is
+looks for versions of which the box has the only copy to be found, or is silent and may have one. It gives their repair 15 s, and is
 then refused, unless it has `--force`.
 
 **Test.** `lost_test.go` in `internal/custody/repair` and `TestABoxWithALastCopyIsRevokedOnlyByForce` in `internal/frontend/admin`; nothing counted

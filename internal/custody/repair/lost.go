@@ -295,8 +295,8 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 // whereabouts are what the boxes that are listed for a version said of it. Those that are sure that they lack it are left out.
 type whereabouts struct{ have, unsure, silent []roster.Box }
 
-// endWith reports whether a version might be lost with a box, and how many other copies would be left if it may have one. A silent
-// box is hoped to come back. One that is unsure may have the last copy, and is no reason to do without any other.
+// endWith reports whether a version might be lost with a box, and how many other copies would be left if it may have one.
+// A box that is silent or unsure may have the last copy, and is no reason to do without any other.
 func (w whereabouts) endWith(box roster.Box) (lost bool, left int) {
 	has := slices.Contains(w.have, box)
 	if !has && !slices.Contains(w.unsure, box) && !slices.Contains(w.silent, box) {
@@ -304,9 +304,7 @@ func (w whereabouts) endWith(box roster.Box) (lost bool, left int) {
 	}
 	isBox := func(b roster.Box) bool { return b == box }
 	others := slices.DeleteFunc(slices.Clone(w.have), isBox)
-	othersSilent := slices.DeleteFunc(slices.Clone(w.silent), isBox)
-	answered := !slices.Contains(w.silent, box)
-	return len(others) == 0 && (answered || len(othersSilent) == 0), len(others)
+	return len(others) == 0, len(others)
 }
 
 // findCopies asks each box that is listed for any of up to maxListed versions one question, except perhaps one.

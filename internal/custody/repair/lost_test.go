@@ -177,7 +177,7 @@ func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 		n.Crash(rec.Holders[2])
 		expect("with both others dead", 1)
 		n.Crash(rec.Holders[0])
-		expect("with all dead, any of whom may come back", 0)
+		expect("with all dead, when it may be the only one to come back", 1)
 		revoke(n, rec.Holders[1:]...)
 		expect("with the others revoked", 1)
 	})
