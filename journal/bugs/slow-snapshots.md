@@ -20,5 +20,5 @@ second, three boxes now have 197 pages in 202 to 218 s.
 first window times out, and site-mates then fetch for themselves: three boxes finished, in three times the least time.
 
 **Attack.** An independent check saw the test fail with a fixed window and timeout, and again with no trials of another source. At 1 Mbit/s, two real boxes of one site had 159 pages in 211 s, and refused none of 206 reads meanwhile.
-It found a sibling (`thinning-link-wastes-a-snapshot`): a timeout does not shrink the window. When their link fell from 12 to 0.4 Mbit/s, they gained 26 pages in 240 s, twice, where it carries 91. On a link that thin from the start they gained 55.
+It found a sibling ([thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md)): a timeout does not shrink the window. When their link fell from 12 to 0.4 Mbit/s, they gained 26 pages in 240 s, twice, where it carries 91. On a link that thin from the start they gained 55.
 A stolen source was tried only by reading.
