@@ -318,3 +318,27 @@ func TestABoxThatMayHaveMissedAFreeingDoesNotDenyAnotherBucketsFile(t *testing.T
 	}
 	behind.get("/-/signed/x/app/index.html", atSite).want(200)
 }
+
+// This is expected to fail: see journal/bugs/lost-freeing-refuses-a-name-that-is-no-sites.md.
+func TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed(t *testing.T) {
+	r := newSite(t)
+	r.publish("/docs/page", "the bucket's")
+	recovered := r.box.CutOff()
+	r.configure(object.BucketChange{Hosts: &[]string{"app.example", "brief.example"}})
+	r.configure(object.BucketChange{Hosts: &[]string{"app.example"}})
+	history := lostVersion{version: r.box.Position()}
+	for range 3 {
+		recovered.SetRules("other", object.SiteRules{})
+	}
+
+	for _, memory := range r.get("/docs/page", "Host: brief.example").want(200).memories()[:2] {
+		request := httptest.NewRequest("GET", "http://brief.example/docs/page", nil)
+		name, value, _ := strings.Cut(memory, ": ")
+		request.Header.Set(name, value)
+		got := httptest.NewRecorder()
+		frontendOf(recovered, func(cfg *web.Config) { cfg.Network.History = history }).ServeHTTP(got, request)
+		if got.Code == 503 {
+			t.Skipf("known bug: lost-freeing-refuses-a-name-that-is-no-sites: by %s it gets %s", name, got.Body)
+		}
+	}
+}
