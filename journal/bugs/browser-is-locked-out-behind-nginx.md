@@ -12,7 +12,6 @@
 A private bucket's names are [not merged at all](shared-connection-tells-of-a-private-name.md), nor is the burst of a browser that has no cookie yet, so about 140 of those are enough at one box.
 To merge private names by the visit would tell of them to anyone who could plant or copy that cookie. A short life for the small cookies would end the refusals, but a browser that went quiet after a burst would then forget
 what it had seen, and go backwards. So the proxy must take headers of 32 KB.
-A browser that has been opened again [may not be merged either](look-alike-browsers-share-one-merge.md). That a box now [finds out dropped cookies](browser-drops-cookies.md) doesn't help: a browser drops none until it has 180, and those are 10 KB.
 
 **Test.** `TestABurstThroughAProxyThatKeepsNoConnectionsLeavesCookiesThatItWillPass` in `internal/auth/session`, which fails without the fix.
 `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` and `TestKnownIssueSoDoesOneOfAsManyAsABrowserKeeps` are expected to fail.

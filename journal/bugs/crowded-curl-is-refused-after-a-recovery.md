@@ -1,6 +1,6 @@
 # crowded-curl-is-refused-after-a-recovery: `curl -Z` was refused every name from before a forced recovery
 
-**Found by** the author of the second fix for [browser-drops-cookies](browser-drops-cookies.md), which rounds positions in the same way.
+**Found by** the author of a fix for [browser-drops-cookies](browser-drops-cookies.md), since undone, which rounded positions in the same way.
 
 **Showed.** After a forced recovery that lost nothing, `curl -Z -b jar -c jar` read 300 older names. It was refused 239, and then all 300, by a box that had them.
 

@@ -59,7 +59,7 @@ func (j *Jar) setNews(news Versions) (header string, ends []string) {
 			return j.set(j.nameOf(covers), covers), names
 		}
 	}
-	return j.set(name, value) + j.priorityOf(news), nil
+	return j.set(name, value) + expendable, nil
 }
 
 // addToBurst notes a part. If that completes a group, it gives the union that is to be set in its place, and the names to end.

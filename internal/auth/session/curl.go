@@ -86,7 +86,7 @@ func (j *Jar) isCurlCrowded() bool {
 func (j *Jar) makeRoom() (headers, ends []string) {
 	position := j.Seen().Highest()
 	if history := j.network.History; history != nil {
-		position = roundUp(history, position, 1)
+		position = roundUp(history, position)
 	}
 	group := j.parts[:min(len(j.parts), curlEndsParts)]
 	header, ends := j.replace(group, j.everythingAt(position))
@@ -103,11 +103,11 @@ func (j *Jar) everythingAt(position object.Version) Versions {
 	return everything.withMarks(j.marksFor(position, j.values()...))
 }
 
-// roundUp gives the roundest position from least on that a ledger has reached, cut down to a multiple of step.
+// roundUp gives the roundest position from least on that a ledger has reached.
 // The roundest of all come just before an epoch's first, and would be taken for versions that a recovery gave up.
-func roundUp(history History, least, step object.Version) object.Version {
+func roundUp(history History, least object.Version) object.Version {
 	reached := history.Position()
-	round := roundest(least, reached) / step * step
+	round := roundest(least, reached)
 	if history.GivenUp(round) {
 		return history.Opening(reached)
 	}

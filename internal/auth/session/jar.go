@@ -18,7 +18,6 @@ import (
 // a client needs if it sends one request at a time, so it serves those that keep only one cookie, and older boxes.
 //
 // curl's jar is held to the same rules. It only needs its parts ended in another way, and kept fewer: see curl.go.
-// A browser may drop some: see dropped.go.
 
 const (
 	// CookiePrefix begins the name of every network's cookies.
@@ -28,6 +27,8 @@ const (
 	// ended is the value of a cookie that is taken away. A jar that ignores lifetimes may ignore an empty value too, and keep the old one.
 	ended  = "ended"
 	ending = "=" + ended + "; Path=/; Max-Age=0"
+	// expendable has a browser that is short of room drop a small part before a union, or the site's own cookies.
+	expendable = "; Priority=Low"
 
 	// groupParts are merged at a time. Groups are counted off in the order in which the client sends its cookies, oldest
 	// first, so answers in flight together agree on them, and set the same few unions and not one each.
@@ -58,7 +59,6 @@ type Jar struct {
 	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound, so it gets none.
 	keepsEnded bool
 	curl       curlJar
-	watch      dropWatch
 	// burst is the connection's, or nil.
 	burst     *Burst
 	isBrowser bool
@@ -82,7 +82,6 @@ func (n Network) ParseCookies(headers ...string) Jar {
 			j.take(strings.TrimSpace(cookie))
 		}
 	}
-	j.coverDropped()
 	j.gatherLost()
 	return j
 }
@@ -107,12 +106,8 @@ func (j *Jar) take(cookie string) {
 		if len(value) == visitLetters {
 			j.visit = value
 		}
-	case isCanary(suffix):
-		j.watch.canaries++
 	case value == ended:
 		j.keepsEnded = true
-	case strings.HasPrefix(suffix, ceilingSuffix):
-		j.watch.takeCeiling(suffix[len(ceilingSuffix):], value)
 	case strings.HasPrefix(suffix, epochSuffix):
 		j.takeFounding(suffix[len(epochSuffix):], value)
 	case !isPartSuffix(suffix):
@@ -157,12 +152,7 @@ func (j *Jar) values() []Versions { return append(valuesOf(j.parts), j.whole) }
 func (j *Jar) SetCookies() []string {
 	lost := j.lost.settledBy(j.Shown)
 	news := j.news()
-	ceiling, endedCeilings := j.setCeiling(news)
-	parts, ends := j.setParts(news)
-	headers := slices.Concat(j.watch.makesGood, ceiling, parts)
-	if len(ends) == 0 {
-		ends = endedCeilings // an answer that merges is already near the 4 KB of headers that nginx takes
-	}
+	headers, ends := j.setParts(news)
 	if lost != "" && lost != j.lostAsSent {
 		headers = append(headers, j.set(j.name(lostSuffix), lost))
 	}
@@ -262,8 +252,7 @@ func (j *Jar) groupToMerge(news Versions) []part {
 	groups := uint64(len(j.parts) / groupParts)
 	lot := hash(string(news)) >> 32
 	isBusy := len(j.parts) > groupParts && news != ""
-	canWait := len(j.parts) == groupParts && j.getsFirstCanaries(news) // or the headers may be too long for nginx
-	if groups == 0 || canWait || isBusy && lot%mergeShare != 0 {
+	if groups == 0 || isBusy && lot%mergeShare != 0 {
 		return nil
 	}
 	return j.parts[lot/mergeShare%groups*groupParts:][:groupParts]

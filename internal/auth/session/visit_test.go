@@ -114,15 +114,12 @@ func TestABurstOfABrowserThatWasClosedLeavesCookiesThatAProxyWillPass(t *testing
 }
 
 // burstTogether has some reopened browsers fetch the same names at once, each over so many connections of its own.
-func burstTogether(browsers, connections int, prepare ...func(*client)) []*client {
+func burstTogether(browsers, connections int) []*client {
 	box := []*Visits{NewVisits()}
 	var all []*client
 	for range browsers {
 		c := reopened(box)
 		c.connections = make([]connection, connections)
-		for _, change := range prepare {
-			change(c)
-		}
 		all = append(all, c)
 	}
 	var flying []func()
@@ -148,7 +145,7 @@ func TestLikeBrowsersThatBurstTogetherEachHaveTheirCookiesMerged(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/browser-is-locked-out-behind-nginx.md.
+// This is expected to fail: see journal/bugs/browser-drops-cookies.md.
 func TestKnownIssueSoTheyDoThroughAProxy(t *testing.T) {
 	for way, all := range map[string][]*client{
 		"it keeps no connections": burstTogether(3, 400),
@@ -157,7 +154,7 @@ func TestKnownIssueSoTheyDoThroughAProxy(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			for _, c := range all {
 				if len(c.cookies) > 150 {
-					t.Skipf("known bug: browser-is-locked-out-behind-nginx: a reopened browser has %d cookies", len(c.cookies))
+					t.Skipf("known bug: browser-drops-cookies: a reopened browser has %d cookies", len(c.cookies))
 				}
 			}
 		})
