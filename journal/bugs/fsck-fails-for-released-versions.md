@@ -11,3 +11,6 @@
 **Test.** `TestACheckDoesNotFindAVersionShortThatOnlyItsBoxHasYetToRelease` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** Such a check takes a round trip more, or up to 4 s with no leader. `status` asks nobody, so it may still count such a version for a moment.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes, none of 118 checks failed while an origin bucket made way, though `status` counted too few copies 3 times.
+With a holder paused, and again with every voter dead, `fsck` still failed for versions below their floor. It found nothing new.

@@ -11,3 +11,6 @@
 **Test.** `TestOnlyTheLastOfAVersionsHoldersHasALastCopy` in `internal/custody/repair`. It had expected the exception, and now fails without the fix.
 
 **Cost.** If all of a version's holders are gone for good, each needs `--force`, where only the last did.
+
+**Attack.** An independent check saw the test fail without the fix, and ran the case again on real boxes: `revoke` was refused, and the version was served once the box was back.
+The test's old expectation was the bug itself, and the new one is stricter. By reading, the change can only add refusals. It found nothing.

@@ -11,3 +11,6 @@
 **Test.** `TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy` in `internal/custody/repair`, which fails without the fix. On real boxes the case is no longer refused.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. In one run on real boxes, with another bucket's versions expiring, it paused a box and deleted or spoilt the other copies
+of 6 of its versions. `revoke` was refused for exactly 6, and all were served once the box went on. It did not run the case of 20,100 versions again. It found nothing.

@@ -11,3 +11,5 @@
 **Test.** Three plants of `TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd` in `lab/promises` were missed without the fix. The real records of seeds 72813, 65537 and 79266 still hold P28, and so did a short new run, of seed 64654.
 
 **Cost.** None. The rule still doesn't see `encoded/` or `staging/`, or what begins after the first moment of rest.
+
+**Attack.** An independent check read the change, and ran nothing. It widens the versions whose copies are counted, adds one way to fail, and changes no limit, so the judge is at least as strict as before.

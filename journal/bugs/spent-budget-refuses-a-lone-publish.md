@@ -15,3 +15,6 @@ On real boxes, no publish was then refused in 5 rounds.
 
 **Cost.** A publisher whose holders all fail looks for stand-ins twice more each second. An empty budget takes 128 s to fill by time alone, so a second
 burst that meets a fault sooner has less in hand than the first had.
+
+**Attack.** An independent check saw the test fail without the fix, and tried to bring the collapse back, in the simulation of 4,000 boxes only. The publisher recovered from stalls of 30, 60 and 150 s, and from one of 5 s at twice the rate.
+After the two longest, it took a few seconds more than without the fix: of 27 publishes a second, 2,058 were refused against 2,024, and 5,170 against 5,078. Each was run once.

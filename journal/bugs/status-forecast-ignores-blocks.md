@@ -11,3 +11,5 @@
 **Test.** `TestTheForecastChargesASmallVersionAWholeBlockAsTheDisksDo` in `internal/observe/overview`, which fails without the fix. The two tests beside it now give their sizes in blocks.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. On three real boxes with objects of 1, 300, 4,096, 4,097 and 70,000 bytes, the forecast's 282,624 bytes were just what the files took. It found nothing.
