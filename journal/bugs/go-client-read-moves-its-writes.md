@@ -15,3 +15,5 @@ Other names follow the reads as before, which is how they leave a box that hangs
 `TestANameThatIsInDoubtLeavesABoxThatTakesNoConnection` guards its limit.
 
 **Cost.** While a box hangs or is cut off, and still takes connections, the names that are in doubt there can't be written by that `Client`, though another box is well. A read used to free them. The `Client` keeps a pointer for each such name.
+
+**Attack.** An independent check saw the three tests fail with the fix undone, and the case that first showed the bug pass on real boxes, once. It looked for other holes only by reading, and found none.

@@ -11,3 +11,5 @@
 **Test.** `TestAPutOfUnknownSizeSendsNothing` in `client` fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail with the fix undone. On real boxes a size of -1 was refused, and the name kept its version.

@@ -12,3 +12,5 @@ That needs no transport of the client's own, so it holds with `Config.HTTP` too.
 **Test.** `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` in `client` fails without the fix. `TestARefusalCostsNoConnection` guards its limit.
 
 **Cost.** A try that follows a silence may cost a handshake, as it always has by HTTP/1.1. A caller whose deadlines all end before a second try begins gains nothing.
+
+**Attack.** An independent check saw `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` fail with the fix undone, and the case that first showed the bug pass on real boxes, once. It tried no other fault.

@@ -14,3 +14,5 @@ To leave the signal uncaught would still be a race, since Go's default handler i
 **Test.** `TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody` in `internal/cli` fails without the fix, and `TestAPipeWhoseProducerDiesAloneGivesNoBody` shows what is open. Two tests there now pass a context to `openBody`.
 
 **Cost.** A `put` from a pipe takes 100 ms longer.
+
+**Attack.** An independent check saw the test fail without the wait. On real boxes it sent a pipeline SIGHUP, SIGINT, SIGQUIT and SIGTERM, ten times each, and nothing was published. So few runs would often miss the old race.

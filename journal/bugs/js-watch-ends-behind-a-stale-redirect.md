@@ -14,3 +14,5 @@ The Go client no longer compares a stale 401 with the versions that it has seen,
 So do "a 503 behind a stale redirect is tried again" and "a watch outlasts any refusal behind a stale redirect" in `client/js`.
 
 **Cost.** Such a read takes 1.5 s longer to fail, like any other that no box can answer.
+
+**Attack.** An independent check saw the two Go tests and the two JavaScript tests fail with the fix undone, and the case that first showed the bug pass on real boxes, once. It looked for other holes only by reading, and found none.

@@ -11,3 +11,6 @@
 **Test.** `TestAMalformedCacheControlStillKeepsAnAnswerPrivate` and `TestAMalformedCacheControlLastsNoLongerThanItSays` in `internal/read/origin` fail without the fix.
 
 **Cost.** Such objects now get 502, once they are next checked or purged. `public; max-age=60` lasts a minute, and not an hour.
+
+**Attack.** An independent check saw both tests fail with the fix undone, and sent 14 headers through real boxes: mixed separators and case, escaped and unclosed quotes, empty values. None that said `private` or `no-store` outside a quoted value was shared.
+An answer that sets a cookie with `no-cache; max-age=0` is now shared, as it is with a comma; by reading, it got 502 before.
