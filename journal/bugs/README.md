@@ -21,30 +21,32 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed | in part | `TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
-| [dead-process-announces-late](dead-process-announces-late.md) | a dead process's announcement can leave its address in the roster | no | `TestKnownIssueADeadProcesssLateAnnouncementLeavesItsSuccessorsAddress` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [freed-host-name-goes-back-to-its-site](freed-host-name-goes-back-to-its-site.md) | a cut-off box serves a site at a host name that a client has seen taken away | no | `TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well | in part | `TestABurstIsNotSpentOnASilentBoxsIdleConnections`, `TestANewClientsWritesFollowAChangeToTheDefaultTransport` |
+| [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy`, `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` |
+| [interrupted-put-publishes-half-of-its-pipe](interrupted-put-publishes-half-of-its-pipe.md) | Ctrl-C could publish what a pipeline had written so far | in part | `TestAPipeWhoseProducerDiesAloneGivesNoBody` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part | `TestKnownIssueSoTheyDoThroughAProxy` |
-| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | on packet links with loss, a few reads outlast their client's 10 s | no |  |
+| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s | no | `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`, `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` |
+| [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history | no | `TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` |
 | [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
+| [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md) | after a plain power cut, trusted boxes said that they had been restored | in part | `TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot` |
 | [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one | in part | `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterOnesConnectionWasOpenedFirst` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
@@ -55,12 +57,14 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version | in part | `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed`, `TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
+| [s3-mirror-misses-a-slow-upload](s3-mirror-misses-a-slow-upload.md) | a sync between buckets never copies a version that was being uploaded while it last ran | no | `TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
 | [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | in part | `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` |
+| [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away | no | `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` |
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
@@ -187,18 +191,21 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [busy-folder-refuses-a-whole-site](busy-folder-refuses-a-whole-site.md) | following one busy folder got a client refused a whole site in a cut |
 | [busy-proxy-undoes-the-cookie-merge](busy-proxy-undoes-the-cookie-merge.md) | behind a proxy that another browser was using, a browser still went backwards after a burst |
 | [cache-keeps-an-ended-cors-grant](cache-keeps-an-ended-cors-grant.md) | a page went on reading an object after the bucket's CORS rules had shut it out |
+| [ceiling-refuses-a-browser-that-saw-nothing-new](ceiling-refuses-a-browser-that-saw-nothing-new.md) | a box refused every name to a browser, though it had all that the browser saw |
 | [choked-uplink-flake](choked-uplink-flake.md) | a test of a choked uplink had a data race of its own |
 | [chown-after-a-power-cut-fills-the-disks](chown-after-a-power-cut-fills-the-disks.md) | a `chown` after a power cut had a whole release set aside, and deploys were refused |
 | [chromium-taken-for-curl](chromium-taken-for-curl.md) | a busy browser was given only one cookie, and went backwards |
 | [claimed-demand-draws-the-floor](claimed-demand-draws-the-floor.md) | three stolen boxes could draw all three copies of any version, by claiming readers |
 | [clients-at-a-host-name](clients-at-a-host-name.md) | at a site's host name, the clients gave another version, or another bucket's bytes |
 | [credit-stalls-drain](credit-stalls-drain.md) | a link that broke during a drain could stop it for as long as the link was down |
+| [crowded-curl-is-refused-after-a-recovery](crowded-curl-is-refused-after-a-recovery.md) | `curl -Z` was refused every name from before a forced recovery |
 | [cure-keeps-the-other-sides-redirects](cure-keeps-the-other-sides-redirects.md) | after the cure for two ledgers, boxes went on applying the given-up side's rules |
 | [cure-keeps-the-other-sides-validators](cure-keeps-the-other-sides-validators.md) | after the cure for two ledgers, an origin was asked about one name with another's validator |
 | [cure-serves-the-other-sides-bytes](cure-serves-the-other-sides-bytes.md) | after two ledgers were made one, boxes served the other side's bytes under this side's numbers |
 | [curl-jar-goes-backwards](curl-jar-goes-backwards.md) | curl's cookie file grew without bound, and then it went backwards |
 | [curl-polling-goes-backwards](curl-polling-goes-backwards.md) | a curl that followed a few names still grew its cookie file without bound, and went backwards |
 | [dead-gateway-silences-its-site](dead-gateway-silences-its-site.md) | just after a site's gateway dies, a box may take the whole site for out of reach |
+| [dead-process-announces-late](dead-process-announces-late.md) | a dead process's announcement left its address in the roster |
 | [dead-process-finishes-its-handshake-late](dead-process-finishes-its-handshake-late.md) | a dead process's connection passed for the newest, and its deletion undid a confirmed publish |
 | [dead-rover-with-no-stand-in](dead-rover-with-no-stand-in.md) | no floor copy followed demand while the rover was dead and three older names were alive |
 | [dead-site-mate-pins-the-floor](dead-site-mate-pins-the-floor.md) | demand drew no floor copy to a site whose own holder had died |
@@ -230,9 +237,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [floor-stays-in-one-site](floor-stays-in-one-site.md) | after a restart, three copies in one site were taken for a floor |
 | [forecast-ignores-kept-versions](forecast-ignores-kept-versions.md) | under `retain --days 30`, status gave 208 days to disks that took nine more publishes |
 | [forgotten-loan-revives-a-record](forgotten-loan-revives-a-record.md) | a box that had said a name was gone could go back to its old record |
+| [former-host-name-denies-other-buckets](former-host-name-denies-other-buckets.md) | a cut-off box gave 404 for what its client had been served at a host name that was freed or moved |
 | [fourth-copy-outlasts-a-drain](fourth-copy-outlasts-a-drain.md) | the outside check took moves that were under way for fourth copies that stayed |
 | [fourth-copy-outlasts-an-upgrade](fourth-copy-outlasts-an-upgrade.md) | a stand-in that was named on an old build never learnt that its copy was disputed |
+| [freed-host-name-goes-back-to-its-site](freed-host-name-goes-back-to-its-site.md) | a cut-off box served a site at a host name that a client had seen taken away |
+| [freed-host-name-refuses-the-sites-tags](freed-host-name-refuses-the-sites-tags.md) | once a host name was freed, a client that held one of the site's files was refused that path |
 | [fsck-calls-a-repaired-floor-short](fsck-calls-a-repaired-floor-short.md) | `fsck` said "below floor" of versions that had three copies |
+| [fsck-fails-for-released-versions](fsck-fails-for-released-versions.md) | `fsck` found versions below their floor that had just been released |
 | [fsck-test-races-the-scrub](fsck-test-races-the-scrub.md) | a test of `fsck` failed when the box mended the rot first |
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
@@ -244,8 +255,11 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [go-client-breaks-anothers-delete](go-client-breaks-anothers-delete.md) | a write that was given up could put another's deletion in doubt |
 | [go-client-fails-over-512-at-a-time](go-client-fails-over-512-at-a-time.md) | the Go client left a dead box slowly, and ran out of files |
 | [go-client-memory](go-client-memory.md) | the clients forgot what they had listed, and mixed up two names' versions |
+| [go-client-read-moves-its-writes](go-client-read-moves-its-writes.md) | a Go client's confirmed write was undone by its own earlier one |
 | [go-client-short-write-waits-for-long-ones](go-client-short-write-waits-for-long-ones.md) | slow uploads held up every other write of a Go Client |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
+| [go-put-of-unknown-size-publishes-nothing](go-put-of-unknown-size-publishes-nothing.md) | `Put` with a size of -1 published an empty version |
+| [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
@@ -259,12 +273,14 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [js-second-redirected-read-needs-cors](js-second-redirected-read-needs-cors.md) | from another origin, the JavaScript client's second read of a redirected path failed |
+| [js-watch-ends-behind-a-stale-redirect](js-watch-ends-behind-a-stale-redirect.md) | a cut ended a JavaScript watch of a redirected name for good |
 | [js-watch-is-silent-under-a-get-only-cors-rule](js-watch-is-silent-under-a-get-only-cors-rule.md) | in a browser, a watch never yielded if its bucket's CORS rule allowed only `GET` |
 | [js-watches-fill-the-browsers-connections](js-watches-fill-the-browsers-connections.md) | a page with many watches heard of versions late, and its reads waited |
 | [kill-at-a-snapshot-forgets-the-break](kill-at-a-snapshot-forgets-the-break.md) | a box with no tenure that died as it took a snapshot deleted what restored voters had lost |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [large-batch-evicts-tls-riders](large-batch-evicts-tls-riders.md) | under TLS a starved box began more newcomers than it had room for, and evicted honest riders |
 | [largest-release-refused](largest-release-refused.md) | a release within the documented limits was too large for its entry |
+| [last-answers-cookies-lack-the-canaries](last-answers-cookies-lack-the-canaries.md) | a script that sends back only the last answer's cookies was taken for a browser that had dropped some |
 | [last-copies-queue-behind-a-thin-site](last-copies-queue-behind-a-thin-site.md) | last copies stayed single for many minutes, if the first stand-ins shared a thin link |
 | [late-answer-of-a-detached-origin](late-answer-of-a-detached-origin.md) | an origin deleted or replaced objects after it had been taken away |
 | [late-catch-up-hides-a-restore](late-catch-up-hides-a-restore.md) | restored voters that caught up in their seats made no cold start, and a lifted rule deleted files |
@@ -308,6 +324,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [origin-304-keeps-the-old-headers](origin-304-keeps-the-old-headers.md) | headers that an origin changed never reached readers |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-ignores-prefer-wait](origin-ignores-prefer-wait.md) | in a bucket with an origin, a read that asked to wait was refused at once in a cut |
+| [origin-private-with-a-semicolon-is-shared](origin-private-with-a-semicolon-is-shared.md) | an origin's `private; max-age=0` was given to everybody |
 | [origin-redirect-drops-the-link](origin-redirect-drops-the-link.md) | an origin's redirect within a private bucket lost the reader's signature |
 | [origin-redirect-unmarked](origin-redirect-unmarked.md) | an origin's redirect carried no stale mark |
 | [origins-add-up](origins-add-up.md) | readers could fill the whole floor through ten buckets with origins |
@@ -325,6 +342,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [purge-and-token-create-believe-any-server](purge-and-token-create-believe-any-server.md) | three commands succeeded against a server that was no box |
 | [purge-on-full-disks-never-ends](purge-on-full-disks-never-ends.md) | with no room for a second copy, a purged object that had not changed stayed stale |
 | [put-misses-a-quiet-change](put-misses-a-quiet-change.md) | `put` missed a change that altered neither its file's size nor its time |
+| [put-publishes-part-of-a-growing-file](put-publishes-part-of-a-growing-file.md) | `put` saved the first part of a file that was still being written |
 | [put-trusts-a-files-size](put-trusts-a-files-size.md) | `put` saved bytes that its file never had |
 | [queue-brings-old-version](queue-brings-old-version.md) | a burst of reads on a slow uplink got old versions, with no fault |
 | [race-detector-crash](race-detector-crash.md) | Go's race detector now and then ends a package's tests |
@@ -360,9 +378,11 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoke-counts-a-rotten-copy](revoke-counts-a-rotten-copy.md) | `revoke` took a last intact copy, and the loss was never shown |
 | [revoke-counts-an-unread-copy](revoke-counts-an-unread-copy.md) | `revoke` took a last intact copy, when the holder that had vouched died during the reading |
 | [revoke-overlooks-last-copies](revoke-overlooks-last-copies.md) | `revoke` missed a last copy that had no name, or whose two fellows had both rotted |
+| [revoke-reads-nothing-if-all-holders-are-silent](revoke-reads-nothing-if-all-holders-are-silent.md) | `revoke` shut out a box that was only switched off, and had a last copy |
 | [revoke-refuses-after-a-restart](revoke-refuses-after-a-restart.md) | a long revocation was refused for last copies that were none |
 | [revoke-takes-a-box-that-is-catching-up](revoke-takes-a-box-that-is-catching-up.md) | `revoke` gave no warning of last copies on a box that was fetching its ledger |
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
+| [revoke-takes-released-versions-for-last-copies](revoke-takes-released-versions-for-last-copies.md) | `revoke` refused a dead box for last copies of versions that had just been released |
 | [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
 | [revoked-keys-orders-are-proposed-again](revoked-keys-orders-are-proposed-again.md) | a revoked key's orders went to a new leader, and undid the administrator's |
 | [revoked-keys-queued-orders-undo-a-later-one](revoked-keys-queued-orders-undo-a-later-one.md) | a revoked key's waiting orders landed on top of the administrator's |
@@ -395,8 +415,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [s3-second-head-hides-the-first](s3-second-head-hides-the-first.md) | a download got the new version's parts, cut for the old one's size |
 | [s3-splice-guard-forgotten](s3-splice-guard-forgotten.md) | a heal still spliced a download, after a second `HEAD`, after a restart, or in small parts |
 | [s3-start-after-is-refused](s3-start-after-is-refused.md) | an S3 listing was refused for a U+FFFF in its own marker |
+| [s3-sync-misses-a-change-during-the-upload](s3-sync-misses-a-change-during-the-upload.md) | `aws s3 sync` never sent a file that had changed during its last upload |
 | [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md) | `aws s3 sync` exited 0 with a file of two versions when a cut began |
 | [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) | `aws s3 sync` exited 0 with a file of two versions, with no fault |
+| [s3cmd-sees-every-bucket-as-empty](s3cmd-sees-every-bucket-as-empty.md) | s3cmd found no objects in any listing |
 | [scout-has-no-catalogue](scout-has-no-catalogue.md) | a read whose fetch was 2 s late could crash its box |
 | [scrub-reads-the-cache](scrub-reads-the-cache.md) | a copy that stayed in memory was never checked on its medium |
 | [seated-old-disks-pass-as-good](seated-old-disks-pass-as-good.md) | two old disks counted as good once seated, and an acknowledged record was lost |
@@ -414,6 +436,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
 | [settled-misses-a-late-moves-loss](settled-misses-a-late-moves-loss.md) | the outside check's new rule was less strict than the one that it replaced |
+| [settled-passes-a-deployed-files-fourth-copy](settled-passes-a-deployed-files-fourth-copy.md) | the outside check did not count a deployed file's copies at the end |
 | [shared-connection-tells-of-a-private-name](shared-connection-tells-of-a-private-name.md) | a browser's cookie could be given the hash and version of a private name that another had read |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
@@ -431,11 +454,13 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [small-read-buried-in-the-queue](small-read-buried-in-the-queue.md) | a flood of large reads had a smaller one refused, if that was already waiting |
 | [small-side-shows-versions-as-lost](small-side-shows-versions-as-lost.md) | a side of a cut reported the other side's versions as lost |
 | [snapshot-saved-under-the-mount](snapshot-saved-under-the-mount.md) | with its volume away, a box took a snapshot, its pages and S3 parts into the folder underneath |
+| [spent-budget-refuses-a-lone-publish](spent-budget-refuses-a-lone-publish.md) | a burst in a cut cost a later publish its stand-ins |
 | [staged-abort-commits](staged-abort-commits.md) | the abort of a staged upload committed it |
 | [stale-deletion-taken-as-final](stale-deletion-taken-as-final.md) | the word of a box that was cut off was taken as final, or lost its mark |
 | [stalled-upload-refused](stalled-upload-refused.md) | an upload that paused for 45 to 60 s was read to its end, and then refused |
 | [stand-ins-take-the-last-copies-room](stand-ins-take-the-last-copies-room.md) | third copies used up the room that was kept for last ones |
 | [status-clean-after-a-new-disk](status-clean-after-a-new-disk.md) | `status` and `fsck` found nothing wrong with a box that had just lost all its copies |
+| [status-forecast-ignores-blocks](status-forecast-ignores-blocks.md) | `status` gave full disks half a day |
 | [stolen-box-test-hears-the-leader](stolen-box-test-hears-the-leader.md) | a test of a forged ledger failed when its victim was never shown the forgery |
 | [stream-evicts-what-a-lifted-rule-released](stream-evicts-what-a-lifted-rule-released.md) | a stream's expired segments pushed another bucket's files out of doubt |
 | [suspended-signer-played-back](suspended-signer-played-back.md) | what a trusted box signed before a suspension passed for news after it |
