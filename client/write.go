@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -123,7 +124,7 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		if errors.Is(err, errNotSent) {
 			return 0, err
 		}
-		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		if couldNotConnect(err) {
 			c.boxes.noteUnreachable(box)
 			continue
 		}
@@ -145,6 +146,13 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		return version, err
 	}
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
+}
+
+// couldNotConnect leaves out a handshake that only timed out, since a paused box with a write in doubt gives that.
+func couldNotConnect(err error) bool {
+	op, isOfNetwork := errors.AsType[*net.OpError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isOfNetwork && op.Op == "dial" || isUntrusted
 }
 
 // writing is held for reading by each write on the connections that Clients share. To close the idle ones under

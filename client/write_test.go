@@ -366,3 +366,18 @@ func TestAPutOfUnknownSizeSendsNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAWritePassesOverABoxWithABadCertificate(t *testing.T) {
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	sound := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerVersion, "7")
+		w.WriteHeader(http.StatusNoContent)
+	})
+	if _, err := clientOf(t, untrusted.URL, sound).Delete(t.Context(), "menus/north"); err != nil {
+		t.Error(err)
+	}
+	if _, err := clientOf(t, untrusted.URL).Delete(t.Context(), "menus/north"); err == nil || errors.Is(err, ErrUnsure) {
+		t.Errorf("with no other box, got %v", err)
+	}
+}
