@@ -36,6 +36,7 @@ type boxes struct {
 	discovered    time.Time              // when that was last tried
 	unreachable   map[*url.URL]time.Time // when a write last failed to connect
 	doubts        map[string]*doubt      // by name, until a later write of it is confirmed
+	silent        sync.Map               // the hosts at which the last try of a read ran out of time
 }
 
 // A doubt is a write that may yet take effect. Only its own box can keep it from undoing the next of its name.
@@ -107,6 +108,19 @@ func (b *boxes) noteUnreachable(box *url.URL) {
 		b.unreachable = map[*url.URL]time.Time{}
 	}
 	b.unreachable[box] = time.Now()
+}
+
+func (b *boxes) noteSilence(box *url.URL, isSilent bool) {
+	if isSilent {
+		b.silent.Store(box.Host, true)
+	} else {
+		b.silent.Delete(box.Host)
+	}
+}
+
+func (b *boxes) wasSilent(box *url.URL) bool {
+	_, was := b.silent.Load(box.Host)
+	return was
 }
 
 func (b *boxes) prefer(box *url.URL) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -55,4 +56,24 @@ func TestARefusalCostsNoConnection(t *testing.T) {
 	if _, _, err := rider.Get(t.Context(), "b/k", ReadOptions{}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent(t *testing.T) {
+	rider := overHTTP2(t, time.Minute, func(w http.ResponseWriter, r *http.Request, isFirstConnection bool) {
+		if isFirstConnection {
+			<-r.Context().Done()
+			return
+		}
+		holding(map[string]uint64{"/b/k": 7})(w, r)
+	})
+	var err error
+	for try := range 6 {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond<<try)
+		_, _, err = rider.Get(ctx, "b/k", ReadOptions{})
+		cancel()
+		if err == nil {
+			return
+		}
+	}
+	t.Error(err)
 }

@@ -6,11 +6,12 @@
 
 **Cause.** To give up a request of HTTP/2 ends only its stream, so every later try went by the same dead connection.
 
-**Fix.** When a read or a listing tries again at a URL that was silent, it asks for that connection to take no more requests. The try after that connects afresh. The `Get` then took 3 s.
+**Fix.** When a read or a listing tries a host at which the `Client`'s last try ran out of time, it asks for that connection to take no more requests. The try after that connects afresh. The `Get` then took 3 s.
 That needs no transport of the client's own, so it holds with `Config.HTTP` too. Unlike a ping's timeout, it breaks no other transfer on a connection that is only slow.
+At first that was remembered only within one read, and an independent check found that reads with a deadline of 1 s never got so far.
 
-**Test.** `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` in `client` fails without the fix. `TestARefusalCostsNoConnection` guards its limit.
+**Test.** `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` and `TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent` in `client` fail without the fix. `TestARefusalCostsNoConnection` guards its limit.
 
-**Cost.** A try that follows a silence may cost a handshake, as it always has by HTTP/1.1. A caller whose deadlines all end before a second try begins gains nothing.
+**Cost.** A try that follows a silence may cost a handshake, as it always has by HTTP/1.1. So may one that follows a missed deadline.
 
 **Attack.** An independent check saw `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` fail with the fix undone, and the case that first showed the bug pass on real boxes, once. It tried no other fault.
