@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,16 +32,30 @@ type boxes struct {
 	given []*url.URL
 
 	mu            sync.Mutex
-	mates, others []*url.URL             // discovered: in the nearest site, and beyond it
-	preferred     *url.URL               // the last to answer, or nil
-	discovered    time.Time              // when that was last tried
-	unreachable   map[*url.URL]time.Time // when a write last failed to connect
-	doubts        map[string]*doubt      // by name, until a later write of it is confirmed
-	silent        sync.Map               // the hosts at which the last try of a read ran out of time
+	mates, others []*url.URL           // discovered: in the nearest site, and beyond it
+	preferred     *url.URL             // the last to answer, or nil
+	discovered    time.Time            // when that was last tried
+	unreachable   map[*url.URL]failure // how a write last failed to connect
+	underWay      map[string]*convoy   // by name, while any write of it has yet to return
+	doubts        map[string]*doubt    // by name, until a later write of it is confirmed
+	silent        sync.Map             // the hosts at which the last try of a read ran out of time
 }
 
 // A doubt is a write that may yet take effect. Only its own box can keep it from undoing the next of its name.
 type doubt struct{ box *url.URL }
+
+// A convoy is the writes of one name that are under way. They keep to one box, since any of them may end in doubt.
+type convoy struct {
+	box    *url.URL // the last that one of them has tried
+	writes int
+}
+
+// A failure is that of a write to connect.
+type failure struct {
+	at time.Time
+	// inHandshake means that the box took the connection. It may only be paused, and still have writes to carry out.
+	inHandshake bool
+}
 
 // forReads is the order in which a read tries the boxes.
 func (b *boxes) forReads() (order []*url.URL) {
@@ -67,20 +82,59 @@ func (b *boxes) givenFrom(box *url.URL) []*url.URL {
 	return slices.Concat(b.given[start:], b.given[:start])
 }
 
-// forWrites begins at the box that has a write of the name in doubt, if any, wherever reads have gone since.
+// beginWrite gives the order in which a write tries the boxes, and must be followed by endWrite.
+// That begins at the box that has a write of the name under way or in doubt, if any, wherever reads have gone since.
 // It puts last the boxes that have lately taken no connection, since it may take half a minute to find that out again.
-func (b *boxes) forWrites(name string) (order []*url.URL, earlier *doubt) {
+func (b *boxes) beginWrite(name string) (order []*url.URL, earlier *doubt) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	first := b.preferred
 	earlier = b.doubts[name]
-	if earlier != nil {
-		first = earlier.box
+	writes := b.underWay[name]
+	if writes == nil {
+		writes = new(convoy)
+		if earlier != nil {
+			writes.box = earlier.box
+		}
 	}
-	order = b.givenFrom(first)
-	maps.DeleteFunc(b.unreachable, func(_ *url.URL, at time.Time) bool { return time.Since(at) >= rediscoverAfter })
-	slices.SortStableFunc(order, func(x, y *url.URL) int { return b.unreachable[x].Compare(b.unreachable[y]) })
+	order = b.orderForWrite(writes.box)
+	writes.box = order[0]
+	writes.writes++
+	if b.underWay == nil {
+		b.underWay = map[string]*convoy{}
+	}
+	b.underWay[name] = writes
 	return order, earlier
+}
+
+// orderForWrite keeps a name's own box first, if it has one, for as long as that takes connections.
+func (b *boxes) orderForWrite(own *url.URL) []*url.URL {
+	maps.DeleteFunc(b.unreachable, func(_ *url.URL, f failure) bool { return time.Since(f.at) >= rediscoverAfter })
+	failedAt := func(box *url.URL) time.Time {
+		if box == own && b.unreachable[box].inHandshake {
+			return time.Time{}
+		}
+		return b.unreachable[box].at
+	}
+	order := b.givenFrom(cmp.Or(own, b.preferred))
+	slices.SortStableFunc(order, func(x, y *url.URL) int { return failedAt(x).Compare(failedAt(y)) })
+	return order
+}
+
+// noteTry has the name's next writes follow one that is under way, which may have had to move on.
+func (b *boxes) noteTry(name string, box *url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.underWay[name].box = box
+}
+
+func (b *boxes) endWrite(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	writes := b.underWay[name]
+	writes.writes--
+	if writes.writes == 0 {
+		delete(b.underWay, name)
+	}
 }
 
 func (b *boxes) noteDoubt(name string, box *url.URL) {
@@ -101,13 +155,13 @@ func (b *boxes) settle(name string, earlier *doubt) {
 	}
 }
 
-func (b *boxes) noteUnreachable(box *url.URL) {
+func (b *boxes) noteUnreachable(box *url.URL, inHandshake bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.unreachable == nil {
-		b.unreachable = map[*url.URL]time.Time{}
+		b.unreachable = map[*url.URL]failure{}
 	}
-	b.unreachable[box] = time.Now()
+	b.unreachable[box] = failure{at: time.Now(), inHandshake: inHandshake}
 }
 
 func (b *boxes) noteSilence(box *url.URL, isSilent bool) {

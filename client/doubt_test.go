@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 type pair struct {
 	paused  string // takes connections, and answers on none
 	dead    string // takes none
+	expired string // has a certificate that can't be verified
 	written string // the last to be sent a write
 	// meanwhile, if set, happens before the next write is confirmed.
 	meanwhile func()
@@ -21,6 +25,9 @@ type pair struct {
 func (p *pair) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Host == p.dead {
 		return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
+	}
+	if r.URL.Host == p.expired {
+		return nil, &tls.CertificateVerificationError{Err: errors.New("expired")}
 	}
 	status := http.StatusOK
 	if r.Method == http.MethodDelete {
@@ -92,4 +99,55 @@ func TestAnEarlierWriteDoesNotSettleTheDoubtOfALaterOne(t *testing.T) {
 	boxes.wantWriteAt(t, c, "menus/north", "first")
 	c.Head(t.Context(), "menus/south", ReadOptions{})
 	boxes.wantWriteAt(t, c, "menus/north", "first")
+}
+
+func TestAWriteGoesWhereAnotherOfItsNameIsUnderWay(t *testing.T) {
+	boxes := new(pair)
+	c := boxes.publisher()
+	boxes.meanwhile = func() {
+		boxes.paused = "first"
+		c.Head(t.Context(), "menus/south", ReadOptions{})
+		boxes.paused = ""
+		boxes.wantWriteAt(t, c, "menus/south", "second")
+		boxes.wantWriteAt(t, c, "menus/north", "first")
+	}
+	c.Delete(t.Context(), "menus/north")
+	boxes.wantWriteAt(t, c, "menus/north", "second") // none is under way any more
+}
+
+func TestANameThatIsInDoubtDoesNotLeaveABoxForItsCertificate(t *testing.T) {
+	boxes := &pair{paused: "first"}
+	c := boxes.publisher()
+	boxes.wantWriteAt(t, c, "menus/north", "first")
+	boxes.expired = "first"
+	boxes.wantWriteAt(t, c, "menus/south", "second")
+	if _, err := c.Delete(t.Context(), "menus/north"); err == nil || errors.Is(err, ErrUnsure) {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}
+
+// The kernel of a paused box takes connections, and nothing answers their handshakes.
+func TestANameThatIsInDoubtDoesNotLeaveABoxWhoseHandshakesHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialled atomic.Value
+		c := dialling(t, func(_ context.Context, _, address string) (net.Conn, error) {
+			dialled.Store(address)
+			near, far := net.Pipe()
+			t.Cleanup(func() { far.Close() })
+			return near, nil
+		}, "https://first", "https://second")
+		wantWriteAt := func(name, box string) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			c.Delete(ctx, name)
+			if dialled.Load() != box {
+				t.Errorf("a write of %s went to %s, and not %s", name, dialled.Load(), box)
+			}
+		}
+		c.boxes.noteDoubt("menus/north", c.boxes.given[0])
+		wantWriteAt("menus/north", "first:443")
+		wantWriteAt("menus/north", "first:443")
+		wantWriteAt("menus/south", "second:443")
+	})
 }

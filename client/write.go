@@ -112,8 +112,12 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			return 0, fmt.Errorf("%w: %w", errNotSent, ctx.Err())
 		}
 	}
-	order, earlier := c.boxes.forWrites(name)
-	for _, box := range order {
+	order, earlier := c.boxes.beginWrite(name)
+	defer c.boxes.endWrite(name)
+	for i, box := range order {
+		if i > 0 {
+			c.boxes.noteTry(name, box)
+		}
 		var req *http.Request
 		req, err = build(box)
 		if err != nil {
@@ -124,8 +128,12 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		if errors.Is(err, errNotSent) {
 			return 0, err
 		}
-		if couldNotConnect(err) {
-			c.boxes.noteUnreachable(box)
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if isUntrusted && earlier != nil && earlier.box == box {
+			return 0, fmt.Errorf("%w, since an earlier one of %s is in doubt at that box: %w", errNotSent, name, err)
+		}
+		if isUntrusted || couldNotDial(err) {
+			c.boxes.noteUnreachable(box, isUntrusted)
 			continue
 		}
 		if err == nil {
@@ -148,11 +156,10 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
-// couldNotConnect leaves out a handshake that only timed out, since a paused box with a write in doubt gives that.
-func couldNotConnect(err error) bool {
+// couldNotDial leaves out a handshake that only timed out, since a paused box with a write in doubt gives that.
+func couldNotDial(err error) bool {
 	op, isOfNetwork := errors.AsType[*net.OpError](err)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isOfNetwork && op.Op == "dial" || isUntrusted
+	return isOfNetwork && op.Op == "dial"
 }
 
 // writing is held for reading by each write on the connections that Clients share. To close the idle ones under
@@ -165,10 +172,11 @@ func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer 
 	if c.writer == c.cfg.HTTP { // the caller's, whose connections may be scarce, or out of a trace's sight
 		return c.authorised(c.writer, req, success, answer)
 	}
-	var sought, connected atomic.Bool
+	var sought, beganHandshake, connected atomic.Bool
 	ctx := httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
-		GetConn: func(string) { sought.Store(true) },
-		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+		GetConn:           func(string) { sought.Store(true) },
+		TLSHandshakeStart: func() { beganHandshake.Store(true) },
+		GotConn:           func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
 	began := time.Now()
 	writing.RLock()
@@ -185,7 +193,7 @@ func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer 
 		}
 	case sought.Load() && ctx.Err() != nil:
 		if time.Since(began) >= c.cfg.Patience {
-			c.boxes.noteUnreachable(box)
+			c.boxes.noteUnreachable(box, beganHandshake.Load())
 		}
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}

@@ -7,6 +7,7 @@
 **Cause.** Only a failed dial counted as a failure to connect.
 
 **Fix.** A certificate that can't be verified counts too, with `Config.HTTP` as well. A handshake that times out still doesn't, since that is how a paused box looks.
+A name that is in doubt at that box [stays there](go-write-in-doubt-leaves-a-paused-box.md).
 
 **Test.** `TestAWritePassesOverABoxWithABadCertificate` in `client` fails without the fix.
 
