@@ -100,11 +100,22 @@ func destination(path string) (string, os.FileInfo, error) {
 
 // Head describes the version that Get would read. It draws no copy toward the client.
 func (c *Client) Head(ctx context.Context, name string, opts ReadOptions) (Info, error) {
+	found, err := c.head(ctx, name, opts)
+	return found.Info, err
+}
+
+// A sighting is what a path led to. Its rank tells apart the files of one release that a site's rules put there in turn.
+type sighting struct {
+	Info
+	rank uint64
+}
+
+func (c *Client) head(ctx context.Context, name string, opts ReadOptions) (sighting, error) {
 	r := read{client: c, method: http.MethodHead, name: name, opts: opts, to: io.Discard, empty: func() error { return nil }}
 	if err := r.run(ctx); err != nil {
-		return Info{}, err
+		return sighting{}, err
 	}
-	return r.info, nil
+	return sighting{Info: r.info, rank: r.rank}, nil
 }
 
 // A read is one object on its way in, over however many attempts.
@@ -115,9 +126,10 @@ type read struct {
 	to           io.Writer
 	empty        func() error // discards what was written to to
 
-	info      Info  // of the version being read
-	doneBytes int64 // once above zero, only that version will do
-	deletion  Info  // the last stale one that a box has told of
+	info      Info   // of the version being read
+	rank      uint64 // of the answer that began it
+	doneBytes int64  // once above zero, only that version will do
+	deletion  Info   // the last stale one that a box has told of
 }
 
 var errOvertaken = errors.New("a concurrent read saw a newer version")
@@ -171,6 +183,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	case r.opts.Version != 0 && version != r.opts.Version:
 		return localError{fmt.Errorf("%s gave version %d for version %d; a site's host name has only the newest, so use a box's own URL", box, version, r.opts.Version)}
 	case !resuming:
+		r.rank = rankOf(resp)
 		r.info = Info{
 			Name:        name,
 			Version:     version,

@@ -31,7 +31,7 @@ type WatchOptions struct {
 // It ends after a refusal that every box would repeat, and without an error when ctx does.
 func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		var shown Info
+		var shown sighting
 		for turn := 0; ctx.Err() == nil; turn++ {
 			began := time.Now()
 			now, err := c.poll(ctx, name, opts)
@@ -45,7 +45,7 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 				}
 			case isNews:
 				shown = now
-				if !yield(now, nil) {
+				if !yield(now.Info, nil) {
 					return
 				}
 			}
@@ -64,22 +64,23 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 	}
 }
 
-// succeeds reports whether now is worth showing after shown, which is the zero Info at first.
-func succeeds(now, shown Info) bool {
+// succeeds reports whether now is worth showing after shown, which is the zero value at first.
+func succeeds(now, shown sighting) bool {
 	if now.Deleted {
 		return !shown.Deleted
 	}
-	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name // a redirect or a rewrite may go back to an older target
+	// A redirect or a rewrite may go back to an older target, or to another with the same number.
+	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name || now.rank != shown.rank
 }
 
 // poll is Head, but takes it for an answer that the name doesn't exist.
-func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (Info, error) {
-	info, err := c.Head(ctx, name, ReadOptions{Signature: opts.Signature})
+func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (sighting, error) {
+	found, err := c.head(ctx, name, ReadOptions{Signature: opts.Signature})
 	refusal, refused := errors.AsType[*Refusal](err)
 	if refused && refusal.Status == http.StatusNotFound {
-		return Info{Name: name, Version: refusal.Version, Deleted: true, Stale: refusal.Stale}, nil
+		return sighting{Info: Info{Name: name, Version: refusal.Version, Deleted: true, Stale: refusal.Stale}}, nil
 	}
-	return info, err
+	return found, err
 }
 
 // awaitNewer has a box hold a request until it has a newer version or deletion than any seen, and reports whether it does.

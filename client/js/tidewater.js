@@ -87,12 +87,13 @@ export class Tidewater {
   }
 
   async get(name, { version, signature, signal } = {}) {
-    return this.#read(name, { version, signature, signal }, { method: "GET" });
+    const { result } = await this.#read(name, { version, signature, signal }, { method: "GET" });
+    return result;
   }
 
   async *watch(name, { signature, signal } = {}) {
     const path = pathOf(name, { signature });
-    let shown; // the version last yielded, or null while the name doesn't exist
+    let shown; // the identity of what was last yielded, or null while the name doesn't exist
     for (let turn = 0; ; turn++) {
       const beganMs = performance.now();
       let stale = false;
@@ -100,8 +101,11 @@ export class Tidewater {
       try {
         // A browser's cache would otherwise hide a new version for as long as its publisher allows.
         const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
-        stale = head.stale;
-        if (head.version !== shown) news = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
+        stale = head.result.stale;
+        if (head.identity !== shown) {
+          const whole = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
+          if (whole.identity !== shown) news = whole;
+        }
       } catch (error) {
         signal?.throwIfAborted();
         const isAbsent = error instanceof Refusal && error.status === 404; // otherwise no box could answer, for now
@@ -110,8 +114,8 @@ export class Tidewater {
         if (isAbsent && shown !== null) news = null;
       }
       if (news !== undefined) {
-        shown = news && news.version;
-        yield news;
+        shown = news && news.identity;
+        yield news && news.result;
       }
       // A box that is out of touch will hear of nothing new, so the others are asked in turn.
       const boxes = this.#inOrder();
@@ -166,7 +170,7 @@ export class Tidewater {
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
           this.#favoured = box;
-          return result;
+          return { result, identity: identityOf(answer, box, name) };
         } catch (error) {
           if (isFinal(error)) throw error;
           if (error instanceof Refusal && error.status < 500) staleRefusal = judge;
@@ -244,6 +248,12 @@ function pathOf(name, { version, signature }) {
 /** The name that an answer is of. After a redirect, as from a bucket's origin, that is another, with versions of its own. */
 function nameOf({ response, redirected }, box, asked) {
   return redirected ? nameAt(response.url, box, asked) : asked;
+}
+
+/** Tells apart the objects that a path may lead to. A version can't, since all the files of a release have one. */
+function identityOf(answer, box, asked) {
+  const { headers } = answer.response;
+  return JSON.stringify([nameOf(answer, box, asked), headers.get("Tidewater-Version"), headers.get(REROUTED)]);
 }
 
 function nameAt(url, box, asked) {

@@ -296,3 +296,25 @@ test("a watch outlasts any refusal behind a stale redirect", async (t) => {
     assert.equal((await watch.next()).value.version, 24);
   }
 });
+
+test("a watch follows a redirect to another file of the same release", async (t) => {
+  let target = "/app/early";
+  const only = await box(t, (response) => {
+    const path = response.req.url.split("?")[0];
+    if (path === "/app/board") return redirect(target)(response);
+    response.writeHead(200, { "Tidewater-Version": 30 }).end(path);
+  });
+  const watch = new Tidewater([only.url], patient).watch("app/board", { signal: AbortSignal.timeout(30_000) });
+  assert.equal((await watch.next()).value.text(), "/app/early");
+  target = "/app/late";
+  assert.equal((await watch.next()).value.text(), "/app/late");
+});
+
+const standIn = (rule, text) => (response) => response.writeHead(200, { "Tidewater-Version": 30, "Tidewater-Rerouted": rule }).end(text);
+
+test("a watch follows a rewrite to another file of the same release, and gives each once", async (t) => {
+  const only = await box(t, ...Array(6).fill(standIn(31, "early")), standIn(32, "late"));
+  const watch = new Tidewater([only.url], patient).watch("board", { signal: AbortSignal.timeout(30_000) });
+  assert.equal((await watch.next()).value.text(), "early");
+  assert.equal((await watch.next()).value.text(), "late");
+});

@@ -2,12 +2,19 @@ package sites
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -106,4 +113,56 @@ func watchAt(t *testing.T, b *harness.Box) func(limit time.Duration, want string
 			t.Fatalf("the watch that began at %s did not print %q in %v", b, want, limit)
 		}
 	}
+}
+
+// All the files of a release have one number, and those that a later release drops keep it.
+func TestWatchesFollowAPathAmongTheFilesOfOneRelease(t *testing.T) {
+	t.Parallel()
+	browser := openBrowser(t)
+	n := start(t, 3, 1)
+	box := n.Boxes[0]
+	script, err := os.ReadFile("../../../client/js/tidewater.js")
+	harness.Must(t, err)
+	page := []byte(`<body><script type="module">
+		import {Tidewater} from './tidewater.js';
+		for await (const board of new Tidewater([location.origin]).watch('board')) document.body.innerText = board?.text();
+	</script>`)
+	lead := func(rule string) {
+		n.deploy(folder{"tidewater.js": script, "index.html": page, "_redirects": []byte("/board " + rule)})
+	}
+	n.deploy(folder{"early.txt": []byte("early"), "late.txt": []byte("late")})
+	lead("/early.txt 302")
+	n.settle()
+
+	site := strings.Replace(box.URL, "127.0.0.1", host, 1)
+	browser.visit(site + "/index.html")
+	toBox := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(box.URL, "http://"))
+	}}
+	rider, err := client.New(client.Config{Boxes: []string{site}, HTTP: &http.Client{Transport: toBox}})
+	harness.Must(t, err)
+	var watchedBytes atomic.Int64
+	go func() {
+		for info := range rider.Watch(t.Context(), "board", client.WatchOptions{}) {
+			watchedBytes.Store(info.Bytes)
+		}
+	}()
+	bothShow := func(text string) {
+		t.Helper()
+		harness.Within(t, harness.RepairedIn, text, func() error {
+			err := browser.shows("200 /index.html " + text)
+			if got := watchedBytes.Load(); got != int64(len(text)) {
+				err = errors.Join(err, fmt.Errorf("the Go client last told of %d bytes, want %d", got, len(text)))
+			}
+			return err
+		})
+	}
+
+	bothShow("early")
+	lead("/late.txt 302")
+	bothShow("late")
+	lead("/early.txt 200")
+	bothShow("early")
+	lead("/late.txt 200")
+	bothShow("late")
 }
