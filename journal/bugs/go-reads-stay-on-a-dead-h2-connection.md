@@ -15,3 +15,5 @@ At first that was remembered only within one read, and an independent check foun
 **Cost.** A try that follows a silence may cost a handshake, as it always has by HTTP/1.1. So may one that follows a missed deadline.
 
 **Attack.** An independent check saw `TestAReadLeavesAnHTTP2ConnectionThatHasGoneSilent` fail with the fix undone, and the case that first showed the bug pass on real boxes, once. It tried no other fault.
+A second check saw `TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent` fail with its fix undone. At a real box, reads with deadlines of 200 ms and 1 s left a silent connection after two or three failures, where eight of eight had failed before.
+It also found a bug that remembering missed deadlines caused. With no fault, a round trip of 200 ms and a deadline of 300 or 500 ms, every second read failed, where only the first had before. The read after a miss closed the warm connection, and the next had no time to make one.

@@ -16,3 +16,6 @@ On real boxes the third `Put` then failed unsent, and was the newest when it was
 **Test.** `TestANameThatIsInDoubtDoesNotLeaveABoxWhoseHandshakesHang`, `TestAWriteGoesWhereAnotherOfItsNameIsUnderWay` and `TestANameThatIsInDoubtDoesNotLeaveABoxForItsCertificate` in `client` fail without the fix.
 
 **Cost.** A `Client` can't write a name while the box where it is in doubt is paused or has a bad certificate. Nor does a name whose writes always overlap leave a box that hangs.
+
+**Attack.** An independent check saw the three tests fail with the fix undone. On real boxes the build before lost the confirmed write, in one run, and this one refused it unsent in 3 of 3, while another name was written after a read.
+But other names leave only after a bad certificate, or a hang that their context ends. A handshake that is closed, or outlasts net/http's 10 s, still gives `ErrUnsure` and moves nothing, as before the fix. Overlapping writes were not tried on real boxes.

@@ -12,3 +12,6 @@ The Go client followed that, but missed the same change of a `200` rule. `tidewa
 **Test.** `TestWatchesFollowAPathAmongTheFilesOfOneRelease` in `lab/e2e/sites` fails with either client's fix undone. So do `TestAWatchFollowsARewriteToAnotherFileOfTheSameRelease` in `client`, and two in `client/js`.
 
 **Cost.** A watch of a rewritten path gives its version once more when the site's rules change, even if it leads where it did.
+
+**Attack.** An independent check saw the three tests in `client` and `client/js` fail with the fix undone. On real boxes, Go and Node followed redirects, rewrites and a redirect to a rewrite, also with a box paused or killed, and gave each change once. The clients before the fix missed several.
+One sibling remained, as before the fix: when a folder's index document became another file of the same release, neither watch gave anything in 20 s, in 2 runs of 2. `Tidewater-Rerouted` doesn't cover [the index](moved-host-name-strands-the-clients.md).

@@ -12,3 +12,6 @@ A name that is in doubt at that box [stays there](go-write-in-doubt-leaves-a-pau
 **Test.** `TestAWritePassesOverABoxWithABadCertificate` in `client` fails without the fix.
 
 **Cost.** A bad certificate goes unnoticed by a writer while another box is well, as it does by a reader.
+
+**Attack.** An independent check saw the test fail with the fix undone. On real boxes, writes passed over an untrusted certificate and were read back, where the build before gave `ErrUnsure`. With no other box they failed without it.
+Other failed handshakes are as they were: a TCP proxy that closes the connection, or a box that speaks plain HTTP, gives `ErrUnsure`, and no other box is tried.
