@@ -55,7 +55,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
 	if len(voterSet.Voters()) == 1 {
-		if object.Epoch(own.Position) > 0 && !v.Recovered { // its seeds need not answer, so these boxes are all that could tell it
+		if !v.Recovered { // its seeds may be as old as its disk, so these boxes may be all that could tell it
 			silent := slices.DeleteFunc(ordinary, func(box roster.Box) bool { return slices.Contains(showed, box) })
 			showed = append(showed, v.pollWitnesses(ctx, silent)...)
 		}
@@ -76,11 +76,12 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 }
 
 // checkSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
-// majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so all of
-// those must answer, and none may know of a later commit, not even one that only its seat's log remembers.
+// majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so the trusted ones
+// must answer, and none may know of a later commit, not even one that only its seat's log remembers. A forced recovery is the
+// operator's word that those are gone.
 //
-// A forced recovery is the operator's word that those are gone. But a copy of its disk would say the same long afterwards, so at
-// any later start some box in another site must show how far it has got.
+// But the seeds may have been put back too, and a copy of a recovered disk would give that word long afterwards. So silence
+// is no consent: at every start but the one that follows a recovery, some other box must show how far it has got.
 func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, showed []roster.Box) string {
 	own := answers[v.Net.Self().Box]
 	members := v.Replica.Catalog.Roster()
@@ -96,12 +97,36 @@ func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterS
 			showed = append(showed, box)
 		}
 	}
-	isFar := func(box roster.Box) bool {
-		member, enrolled := members.Lookup(box)
-		return enrolled && member.Site != v.Net.Self().Site
+	if v.Recovered {
+		return ""
 	}
-	if afterRecovery && !v.Recovered && len(members.Sites()) > 1 && !slices.ContainsFunc(showed, isFar) {
+	return awaitedWitness(v.Net.Self(), members, showed, afterRecovery)
+}
+
+// awaitedWitness says whose head the only voter has yet to be shown. A site-mate may be behind the same cut, so
+// it will do only if there is no other site. A box that was drained may be off for good, so it is not waited for,
+// except after a recovery, when no seed is.
+func awaitedWitness(self roster.Member, members *roster.Roster, showed []roster.Box, afterRecovery bool) string {
+	var hasMate, hasFar, mateShowed bool
+	for _, m := range members.Members() {
+		hasShown := slices.Contains(showed, m.Box)
+		switch {
+		case m.Box == self.Box:
+		case m.Site != self.Site && hasShown:
+			return ""
+		case m.Draining && !afterRecovery && !hasShown:
+		case m.Site != self.Site:
+			hasFar = true
+		default:
+			hasMate = true
+			mateShowed = mateShowed || hasShown
+		}
+	}
+	switch {
+	case hasFar:
 		return "a box in another site to answer"
+	case hasMate && !mateShowed:
+		return "another box to answer"
 	}
 	return ""
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -92,11 +93,17 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 	return answer{Grant: &grant, Seeds: Seeds(member, d.Register.Roster())}
 }
 
-// isHalfJoined reports whether an applicant's own key is in the roster already, as a trusted box's. It was granted everything
-// once, and stopped before it had saved that. An only voter waits for it to answer, so it can't be made to wait for a leader.
+// isHalfJoined reports whether an applicant's own key is in the roster already, as that of a box for which an only voter may wait. It was granted
+// everything once, and stopped before it had saved that. It can't answer until it has joined, so it can't be made to wait for a leader.
 func (d *Server) isHalfJoined(m roster.Member) bool {
 	enrolled, known := d.Register.Roster().Lookup(m.Box)
-	return known && enrolled.Trusted && enrolled.Key == m.Key
+	return known && enrolled.Key == m.Key && (enrolled.Trusted || d.isOnlyTrustedBox())
+}
+
+func (d *Server) isOnlyTrustedBox() bool {
+	return !slices.ContainsFunc(d.Register.Roster().Members(), func(m roster.Member) bool {
+		return m.Trusted && !m.Draining && m.Box != d.Credentials.Self().Box
+	})
 }
 
 // vet returns the member that an application may become. Its role is the token's to decide.
