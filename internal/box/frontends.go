@@ -69,9 +69,10 @@ func (b *box) wireFrontends() error {
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	order := new(writes.Queue)
 	reader := b.gate.Guard(b.origins, b.services.IsModule)
+	publisher := b.origins.Conditions(b.compressor, b.ledger.CatchUp)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
-		Publisher: b.compressor,
+		Publisher: publisher,
 		Uploads:   uploads.Door(maxWebBytes),
 		Writes:    order,
 		Releaser:  b.ledger,
@@ -96,7 +97,7 @@ func (b *box) wireFrontends() error {
 	}
 	b.serve("S3 frontend", b.ports.s3, s3.New(s3.Config{
 		Reader:    reader,
-		Publisher: b.compressor,
+		Publisher: publisher,
 		Catalog:   b.ledger,
 		Settings:  b.ledger,
 		Buckets:   b.ledger,

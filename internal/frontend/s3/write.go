@@ -128,14 +128,30 @@ func (c *call) condition(name object.Name, ifMatch string) (object.Condition, er
 	if err := c.catchUp(); err != nil {
 		return object.Condition{}, err
 	}
-	switch rec, known := c.Catalog.Newest(name); {
-	case !known || rec.Deleted:
+	switch rec, err := c.newestOrOrigins(name); {
+	case err != nil:
+		return object.Condition{}, err
+	case rec.Version == 0 || rec.Deleted:
 		return object.Condition{}, object.Refuse(object.NotFound, "there is no %s for If-Match to match", name)
 	case !listsETag(ifMatch, etag(rec.MD5, rec.Parts)):
 		return object.Condition{}, errPrecondition()
 	default:
 		return object.Condition{OneOf: []object.Version{rec.Version}}, nil
 	}
+}
+
+// newestOrOrigins gives a name's newest record, or zero. If that is the origin's to say, it is fetched as for a read.
+func (c *call) newestOrOrigins(name object.Name) (object.Record, error) {
+	rec, known := c.Catalog.Newest(name)
+	isPublishers := known && rec.Origin == nil
+	if isPublishers || c.Catalog.Bucket(name.Bucket()).Origin == "" {
+		return rec, nil
+	}
+	answer, err := c.Reader.Open(c.ctx, api.Query{Name: name, Peek: true, Proof: api.Proof{Grant: &c.grant}})
+	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
+		return object.Record{}, nil
+	}
+	return answer.Record, err
 }
 
 // catchUp returns once this box has every record that was acknowledged before the call.

@@ -1,11 +1,13 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -211,7 +213,8 @@ func checkFiles(bucket string, files []object.File) error {
 	return nil
 }
 
-// stagedAs lists the records that have a file's bytes. The name's present one comes first, since its copies are where its readers are.
+// stagedAs lists the records that have a file's bytes, and the headers that those were last staged with.
+// The name's present one comes first, since its copies are where its readers are.
 func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object.Record) {
 	matches := func(rec *object.Record) bool {
 		return rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
@@ -225,7 +228,11 @@ func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object
 			found = append(found, rec)
 		}
 	}
-	return found
+	if len(found) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(found, func(a, b object.Record) int { return cmp.Compare(a.Variant(object.Plain), b.Variant(object.Plain)) })
+	return slices.DeleteFunc(found, func(rec object.Record) bool { return rec.Type() != last.Type() || !maps.Equal(rec.Meta, last.Meta) })
 }
 
 // variantsOf lists the versions that hold a record's bytes, plain and compressed.

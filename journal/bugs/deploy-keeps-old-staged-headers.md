@@ -1,0 +1,13 @@
+# deploy-keeps-old-staged-headers: a deploy ignored headers that were staged again
+
+**Found by** an independent tester of the clients.
+
+**Showed.** The same bytes were staged with another type and policy. The deploy was confirmed, and readers got the old headers.
+
+**Cause.** A deploy preferred the name's present file if its bytes and `Cache-Control` matched.
+
+**Fix.** It takes only versions with the headers that those bytes were last staged with.
+
+**Test.** `TestADeployHasTheHeadersThatWereStagedLast` in `internal/box`.
+
+**Cost.** Headers that were staged and never deployed go with the next deploy of those bytes, until that version is released.
