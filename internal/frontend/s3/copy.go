@@ -24,7 +24,7 @@ func (c *call) copyObject() error {
 		return err
 	}
 	defer from.Close()
-	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.ContentType, Meta: from.Record.Meta}
+	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.Type(), Meta: from.Record.Meta}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
 	ontoItself := from.Record.Name == c.name && from.ofNewest
