@@ -352,3 +352,31 @@ found 9,270 uploads in `floor/` and 2,028 in `encoded/`, each with exactly three
 Four runs acknowledged 8,807 publishes through 289 cuts of a box's power. None was lost, and none was below its floor before the boxes started again, unless a disk had been wiped. 40 boxes lost power while they joined or just after, and all came up.
 Any sync on ext4 saves every earlier rename, so this can't see a missing sync of a directory. **P19 was broken, and that is new:** [a power cut passed for a restore](../bugs/power-cut-passes-for-a-restore.md).
 The first run showed it. The other three were of a build with the fix, and did not.
+
+## After the fixes that followed
+
+By an eighth tester, who wrote none of the product or the check. Each seed was drawn at random, and run once. The second run has the four kinds of fault that the first had no time for.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `3f2be78c` | 796242 | 6x3; the opening, and 19 other kinds | 675,412 | 14,806 | **Broken:** 36 late repairs (P27), 7 splices across boxes, 47 parts refused by the guard (P38), and 12 refusals past a release (P16). |
+| `e748495f` | 418112 | 6x3; 4 kinds, on five cores | 201,922 | 4,532 | **Broken:** 11 parts refused by the guard (P38). |
+
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. A second checker, which shares no code with the judge, held both records to the promises about saving, the floor, bytes, order,
+going forward and staleness. It found nothing more. The record has no floor files for the two buckets that S3 copies from and that have an origin, so it could not count those. The judge noted no stall of the cores in the first run, and 18 in the second.
+
+- **New: 36 versions stayed on two copies for 84 to 122 s** (P27). All had the same three holders. The first came back empty at 938 s, and had them all again by 942 s. But the second had been wiped at 937 s, and was down or cut off until 1036 s.
+  So what was late is the replacement of a silent holder, with seven or eight boxes silent, and no leader from 978 s. That [its bounded rate](../../docs/design/custody.md#watching-and-repair) held them back is inferred. All were whole 7 s after the heal.
+  The judge counts the whole of that time from the first loss. The run was not repeated.
+- **The 7 [splices](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
+- **Of the 58 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 57 came within five minutes of an S3 answer with another version at that box, and one within 70 s of its restart.
+- **The 12 [past a release](../bugs/release-hides-old-version.md)** were of three names. Each has an acknowledged release between the version in reach and the one that was refused.
+
+**New, by a script at `3f2be78c`: a box stops following the ledger if the syncs of its credentials' disk hang** (P15). After 30 s it refused every name that had changed, and still said that it was ready, in two runs of two.
+It served them all with no hang, and so did `b97efccb` with one. The cause is the sync that [the fix for power cuts](../bugs/power-cut-passes-for-a-restore.md) added, for which applying an entry now waits.
+
+Another load, with a checker of its own, made 9,109 acknowledged writes and 318,478 reads at `3f2be78c`, on 3, 6 and 8 boxes. Its faults were limits on descriptors and on the size of files, SIGTERM, wipes, cuts, links that stall
+and deliver late, boxes that run in snatches, and ledgers' logs and seats that are cut short, damaged or removed under a running box. It found no violation.
+
+**The verdict on each promise.** P15, P16, P27 and P38 were broken, and P7 by the splices. P10, P12 and P14 were broken only as no system can avoid. P54 was not tried, since no publish got a 507. P66 and P68 are not checked.
+All the others held, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked.
