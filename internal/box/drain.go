@@ -10,8 +10,14 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// drainPoll is how often a drain looks whether it has been called off, or its last upload has ended.
-const drainPoll = 250 * time.Millisecond
+const (
+	// drainPoll is how often a drain looks whether it has been called off, or its last upload has ended.
+	drainPoll = 250 * time.Millisecond
+	// A drain looks lackingLooks times, lackingPause apart, at the versions that its box lacks: time for a small repair.
+	// Each look asks their other holders.
+	lackingLooks = 6
+	lackingPause = 2 * time.Second
+)
 
 // drain stops publishes from choosing the box, hands on its floor copies, and only then takes it off the roster.
 // It returns nil only when the box can be switched off: it holds no floor copy, and has no vote.
@@ -31,7 +37,34 @@ func (b *box) drain(ctx context.Context) error {
 	if err := b.emptyFloor(ctx); err != nil {
 		return err
 	}
+	if err := b.awaitRepairOfLacking(ctx); err != nil {
+		return err
+	}
 	return b.leave(ctx)
+}
+
+// awaitRepairOfLacking waits until the versions that the box should have had are whole without it. An empty floor doesn't
+// show that they were handed on: its disk may have been wiped, or be unmounted with a last copy on it.
+func (b *box) awaitRepairOfLacking(ctx context.Context) error {
+	for look := 1; ; look++ {
+		found, err := b.repairer.Check(ctx)
+		if err != nil {
+			return err
+		}
+		lacking := len(found.BelowFloor)
+		for _, lost := range found.FirstLost {
+			if slices.Contains(lost.Holders, b.self.Box) { // a trusted box also shows other boxes' losses
+				lacking++
+			}
+		}
+		if lacking == 0 {
+			return nil
+		}
+		if look == lackingLooks || !sleep.For(ctx, lackingPause) {
+			const advice = "see that its disk is mounted, wait for their repair or release those that `tidewater fsck` lists as lost, and drain it again"
+			return object.Refuse(object.NotNow, "%s has not left, because it lacks %d or more versions that are below their floor; %s", b.self.Box, lacking, advice)
+		}
+	}
 }
 
 func (b *box) isLastTrusted() bool {

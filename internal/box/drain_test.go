@@ -1,9 +1,11 @@
 package box
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -70,5 +72,28 @@ func TestABoxWithAnEmptyDiskDoesNotSayThatItHasLeft(t *testing.T) {
 	})
 	if got.status != http.StatusServiceUnavailable {
 		t.Errorf("draining it gave %d %s", got.status, got.body)
+	}
+}
+
+func TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("depot-1", "maps/north", []byte("platform 9"))
+	for _, stop := range n.stops {
+		stop()
+	}
+	for box, cfg := range n.configs {
+		if err := os.RemoveAll(filepath.Join(cfg.DataDir, "floor")); err != nil {
+			t.Fatal(err)
+		}
+		n.launch(box)
+	}
+	var got response
+	n.eventually("it has left, or says why not", func() bool {
+		got = n.drain("mall-1")
+		return got.status == http.StatusNoContent || bytes.Contains(got.body, []byte("lacks"))
+	})
+	if got.status == http.StatusNoContent {
+		t.Error("it says that it can be switched off")
 	}
 }

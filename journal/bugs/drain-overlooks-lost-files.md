@@ -1,0 +1,14 @@
+# drain-overlooks-lost-files: a box that had lost its files was said to have handed them on
+
+**Found by** an independent check of the operator's tools.
+
+**Showed.** A box came back with an empty disk, and was drained. The command said at once that it could be switched off, while 529 of 1,500 versions had two copies. Had the disk only been unmounted, with a last copy on it, nothing would have warned.
+
+**Cause.** A drain went by the number of files on the floor, and not by the versions that the ledger names the box for.
+
+**Fix.** Before it leaves, the box looks for the other copies of the versions that it lacks, as `fsck` does. It gives repair 10 s, and then refuses, and says why.
+A trusted box sees only the oldest 100 lost versions, so that many losses of other boxes can hide its own.
+
+**Test.** `TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy` in `internal/box` fails without the fix.
+
+**Cost.** Such a drain may have to be asked for again. A box that is named for a lost version can't be drained until that is released. A box that lacks nothing asks nobody.
