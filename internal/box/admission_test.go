@@ -58,3 +58,12 @@ func TestAStolenBoxGainsNothingByItsDiskOrItsJoinToken(t *testing.T) {
 	order("DELETE", "/v1/invitations/"+must(identity.ParseToken(mislaid)).ID(), "")
 	expectRefused("kiosk-2", mislaid)
 }
+
+func TestATrustedBoxIsAllowedNoDisk(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	got := n.ask("PUT", n.configs["depot-1"].AdminListen+"/v1/boxes/depot-1/disk", []byte(`{"bytes": 5000000}`))
+	if got.status != http.StatusPreconditionFailed {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+}

@@ -1,6 +1,9 @@
 package box
 
 import (
+	"fmt"
+	"os"
+
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/transport/identity"
 )
@@ -10,6 +13,9 @@ func Recover(cfg Config, epoch uint64, force bool) (ledger.Recovery, error) {
 	credentials, err := identity.Load(cfg.CredentialsDir)
 	if err != nil {
 		return ledger.Recovery{}, err
+	}
+	if _, err := os.Stat(cfg.LedgerDir()); err != nil { // or an empty one would be made
+		return ledger.Recovery{}, fmt.Errorf("--data has no ledger: %w", err)
 	}
 	unlock, err := lockDirs(cfg.CredentialsDir, cfg.DataDir)
 	if err != nil {

@@ -132,3 +132,19 @@ func expectMoved(t *testing.T, n *network, path, folder string) string {
 	}
 	return moved
 }
+
+func TestARecoveryMakesNoDataDirectory(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.stops["depot-1"]()
+	cfg := n.configs["depot-1"]
+	cfg.DataDir = filepath.Join(t.TempDir(), "mistyped")
+	for _, force := range []bool{false, true} {
+		if _, err := Recover(cfg, 0, force); err == nil {
+			t.Error("it found a ledger")
+		}
+		if _, err := os.Stat(cfg.DataDir); err == nil {
+			t.Fatal("it made the directory")
+		}
+	}
+}

@@ -114,6 +114,9 @@ func (l *Ledger) Uninvite(ctx context.Context, id string) error {
 
 // AllowDisk sets the largest disk that an ordinary box is believed to have.
 func (l *Ledger) AllowDisk(ctx context.Context, box roster.Box, bytes int64) error {
+	if member, _ := l.Roster().Lookup(box); member.Trusted {
+		return object.Refuse(object.ConditionFailed, "%s is trusted, so its own --disk-mb is believed; change that instead", box)
+	}
 	return l.submit(ctx, catalog.Command{Op: catalog.OpAllow, Member: roster.Member{Box: box, DiskBytes: bytes}})
 }
 

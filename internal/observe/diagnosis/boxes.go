@@ -156,7 +156,7 @@ func wordingOf(k kind) wording {
 		draining: {
 			one:    "is draining",
 			many:   "are draining",
-			advice: "Switch it off once it has left this list.",
+			advice: "Switch it off once it has left this list. If tidewater drain is no longer running, run it again.",
 		},
 		unbelieved: {
 			one:    "claims more disk than it was allowed",

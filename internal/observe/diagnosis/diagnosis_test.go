@@ -265,3 +265,11 @@ func TestAnUpgradeListsTheNewestVersionFirst(t *testing.T) {
 		t.Errorf("got %q, and %v unknown", got, r.Unknown)
 	}
 }
+
+func TestTheAdviceOnADrainSaysHowToFinishOneThatWasInterrupted(t *testing.T) {
+	w := newTown(3, 1)
+	w.at("s0-0", func(b *Box) { b.Draining = true })
+	if advice := Diagnose(w.View).Findings[0].Advice; !strings.Contains(advice, "run it again") {
+		t.Errorf("it says %q", advice)
+	}
+}
