@@ -61,14 +61,23 @@ func bodyOf(ctx context.Context, input io.Reader) (*io.SectionReader, func(), er
 
 // fileBody is the rest of a regular file, so long as that stays as it was when it was opened.
 func fileBody(file *os.File, opened os.FileInfo) (*io.SectionReader, func(), error) {
-	age := max(0, time.Since(opened.ModTime()))
-	time.Sleep(leastStillness - age)
+	awaitStillness(opened.ModTime())
 	offset, err := file.Seek(0, io.SeekCurrent) // standard input may have been read in part
 	if err != nil || offset != 0 || !endsAt(file, opened.Size()) {
 		return spool(file, func() error { return confirmUnchanged(file, opened) })
 	}
+	// The body is read by position, and the next command on the same input must not be given it again.
+	if _, err := file.Seek(opened.Size(), io.SeekStart); err != nil {
+		return nil, nil, err
+	}
 	body, err := steady(file, opened)
 	return body, func() {}, err
+}
+
+// awaitStillness gives whoever last wrote at that time the chance to show that it has more to write.
+func awaitStillness(lastChange time.Time) {
+	age := max(0, time.Since(lastChange))
+	time.Sleep(leastStillness - age)
 }
 
 // spool copies an input to a temporary file, and then has confirmWhole say whether that is all of it.
@@ -103,16 +112,20 @@ func confirmEnd(ctx context.Context) error {
 	}
 }
 
-// confirmUnchanged goes by size and time.
 func confirmUnchanged(file *os.File, opened os.FileInfo) error {
 	now, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if now.Size() != opened.Size() || !now.ModTime().Equal(opened.ModTime()) {
+	if !looksUnchanged(opened, now) {
 		return errChanged
 	}
 	return nil
+}
+
+// looksUnchanged goes by size and time.
+func looksUnchanged(before, now os.FileInfo) bool {
+	return now.Size() == before.Size() && now.ModTime().Equal(before.ModTime())
 }
 
 // endsAt reports whether a file has exactly so many bytes. Those under /proc and /sys have not as many as their size.

@@ -154,3 +154,20 @@ func TestAFileWhoseWriterIsOnlyWaitingForACoreGivesNoBody(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileOnStandardInputIsNotLeftForTheNextCommandToReadAgain(t *testing.T) {
+	_, path := folderWithFile(t)
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	_, closeBody, err := openBody(t.Context(), "-", file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeBody()
+	if left, err := io.ReadAll(file); len(left) > 0 || err != nil {
+		t.Errorf("%q was left, with %v", left, err)
+	}
+}

@@ -52,11 +52,16 @@ func deploy(in *invocation) *cobra.Command {
 			return err
 		}
 		defer d.folder.Close()
+		d.listed, err = listFolder(d.folder, d.bucket)
+		if err != nil {
+			return fmt.Errorf("%w; nothing was published", err)
+		}
+		awaitStillness(d.listed.lastChange())
 		ruleFiles, err := readRules(d.folder)
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
-		files, err := readFolder(d.folder, d.bucket, *immutable, in.newProgress("reading: "))
+		files, err := readFolder(d.folder, d.listed, *immutable, in.newProgress("reading: "))
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
@@ -93,6 +98,7 @@ type deployment struct {
 	*invocation
 	bucket, id string
 	folder     *os.Root
+	listed     listing // before any file was read
 	http       *http.Client
 	preferred  atomic.Int64 // the box that last answered
 	// inDoubt is set once a box may have had an offer, and has not said what became of it. Only a release ends that doubt.
@@ -132,6 +138,10 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 		return err
 	}
 	for offers := 1; ; offers++ {
+		// Any offer may be the one that is taken.
+		if err := d.listed.confirmUnchanged(d.folder, d.bucket); err != nil {
+			return d.giveUp(ctx, err)
+		}
 		missing, err := d.offer(ctx, "deploy", manifest)
 		if err != nil || len(missing) == 0 {
 			return err
@@ -142,15 +152,20 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 			err = d.upload(ctx, files, missing)
 		}
 		if err != nil {
-			if !isTransient(err) {
-				d.discard(ctx)
-			}
-			if d.inDoubt.Load() {
-				return d.doubtful("deploy", err)
-			}
-			return fmt.Errorf("%w\nThe bucket is as it was", err)
+			return d.giveUp(ctx, err)
 		}
 	}
+}
+
+// giveUp ends a deploy between its offers, and says what became of the bucket.
+func (d *deployment) giveUp(ctx context.Context, err error) error {
+	if !isTransient(err) {
+		d.discard(ctx)
+	}
+	if d.inDoubt.Load() {
+		return d.doubtful("deploy", err)
+	}
+	return fmt.Errorf("%w\nThe bucket is as it was", err)
 }
 
 // offer asks for the step that readers see.

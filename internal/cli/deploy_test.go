@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -41,6 +44,10 @@ func TestADeployWhoseOfferWentUnansweredNeverSaysThatNothingChanged(t *testing.T
 			t.Fatal(err)
 		}
 		defer d.folder.Close()
+		d.listed, err = listFolder(d.folder, d.bucket)
+		if err != nil {
+			t.Fatal(err)
+		}
 		err = d.run(t.Context(), []object.File{{Key: "index.html", Bytes: 1}}, object.RuleFiles{})
 		if err == nil || strings.Contains(err.Error(), "as it was") == unanswered || strings.Contains(err.Error(), "may have happened") != unanswered {
 			t.Errorf("with an offer unanswered (%t), it said: %v", unanswered, err)
@@ -74,5 +81,56 @@ func TestAnOfferThatItsBoxDiedOnMayHaveHappened(t *testing.T) {
 	}
 	if _, err := d.offer(t.Context(), "deploy", []byte("{}")); err == nil || !strings.Contains(err.Error(), "may have happened") {
 		t.Errorf("it said: %v", err)
+	}
+}
+
+func TestAFolderThatChangesDuringItsUploadIsNotReleased(t *testing.T) {
+	for _, key := range []string{"index.html", object.HeadersFile, "new.html"} {
+		t.Run(key, func(t *testing.T) {
+			folder, _ := folderWithFile(t)
+			if err := os.WriteFile(filepath.Join(folder, object.HeadersFile), []byte("/*\n  A: b\n"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			var staged, discarded atomic.Bool
+			_, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Method == http.MethodPut:
+					io.Copy(io.Discard, r.Body)
+					os.WriteFile(filepath.Join(folder, key), []byte("text, and more than there was"), 0o600)
+					staged.Store(true)
+					w.WriteHeader(http.StatusCreated)
+					io.WriteString(w, `{"version": 7}`)
+				case r.Method == http.MethodDelete:
+					discarded.Store(true)
+					w.WriteHeader(http.StatusNoContent)
+				case staged.Load():
+					t.Error("what was there before was offered")
+					io.WriteString(w, `{"release": 8}`)
+				default:
+					io.WriteString(w, `{"missing": ["index.html"]}`)
+				}
+			}, "deploy", folder, "app")
+			if !errors.Is(err, errChanged) || !strings.Contains(err.Error(), key) || !discarded.Load() {
+				t.Errorf("got %v, with the upload discarded: %t", err, discarded.Load())
+			}
+		})
+	}
+}
+
+func TestAFolderWhoseWriterIsOnlyWaitingForACoreIsNotOffered(t *testing.T) {
+	for _, key := range []string{"index.html", object.RedirectsFile} {
+		folder, _ := folderWithFile(t)
+		synctest.Test(t, func(t *testing.T) {
+			path := filepath.Join(folder, key)
+			if err := errors.Join(os.WriteFile(path, []byte("/a /b\n"), 0o600), os.Chtimes(path, time.Now(), time.Now())); err != nil {
+				t.Fatal(err)
+			}
+			time.AfterFunc(10*time.Millisecond, func() { os.WriteFile(path, []byte("/a /b\n/c /d\n"), 0o600) })
+			cmd := deploy(&invocation{urls: []string{"http://127.0.0.1:1"}, token: "token", errOut: io.Discard})
+			cmd.SetContext(t.Context())
+			if err := cmd.RunE(cmd, []string{folder, "app"}); !errors.Is(err, errChanged) {
+				t.Errorf("with %s growing, got %v", key, err)
+			}
+		})
 	}
 }

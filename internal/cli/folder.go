@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
@@ -18,47 +19,91 @@ import (
 // keepForAYear is the Cache-Control of a file whose name changes with its bytes.
 const keepForAYear = "public, max-age=31536000, immutable"
 
-// readFolder describes a folder as a release. It finds all that is wrong with it before it hashes anything.
-func readFolder(folder *os.Root, bucket string, immutable []string, bar *progress) (files []object.File, err error) {
-	defer bar.end()
-	var total, done int64
-	err = fs.WalkDir(folder.FS(), ".", func(key string, entry fs.DirEntry, err error) error {
+// A listing is a folder as it was at one time.
+type listing struct {
+	files []object.File // with no roots yet
+	// measured has the rule files too.
+	measured map[string]os.FileInfo
+}
+
+// listFolder finds all that is wrong with a folder's names and sizes, and reads no file.
+func listFolder(folder *os.Root, bucket string) (listing, error) {
+	l := listing{measured: map[string]os.FileInfo{}}
+	err := fs.WalkDir(folder.FS(), ".", func(key string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
 		if entry.IsDir() && isHidden(key) {
 			return fs.SkipDir
 		}
-		if entry.IsDir() || isHidden(key) || object.IsRuleFile(key) {
+		if entry.IsDir() || isHidden(key) {
 			return nil
 		}
 		info, err := folder.Stat(key) // which follows a link, unless it leads out of the folder
+		if err != nil {
+			return err
+		}
+		l.measured[key] = info
+		if object.IsRuleFile(key) {
+			return nil
+		}
 		_, badName := object.ParseName(bucket + "/" + key)
 		switch {
-		case err != nil:
-			return err
 		case badName != nil:
 			return fmt.Errorf("%q: %w", key, badName)
 		case !info.Mode().IsRegular():
 			return fmt.Errorf("%s is neither a file nor a link to one", key)
 		case info.Size() > object.MaxBytes:
 			return fmt.Errorf("%s has %s, and an object may have at most %s", key, size(info.Size()), size(object.MaxBytes))
-		case len(files) == object.MaxReleaseFiles:
+		case len(l.files) == object.MaxReleaseFiles:
 			return fmt.Errorf("%s has more than the %d files that a release may have (is it the build's output folder?)", folder.Name(), object.MaxReleaseFiles)
 		}
-		file := object.File{Key: key, Bytes: info.Size()}
-		if slices.ContainsFunc(immutable, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-			file.CacheControl = keepForAYear
-		}
-		files = append(files, file)
-		total += file.Bytes
+		l.files = append(l.files, object.File{Key: key, Bytes: info.Size()})
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && len(l.files) == 0 {
+		err = fmt.Errorf("%s is empty, or has only hidden files, and a release must have a file", folder.Name())
 	}
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%s is empty, or has only hidden files, and a release must have a file", folder.Name())
+	return l, err
+}
+
+func (l listing) lastChange() (last time.Time) {
+	for _, info := range l.measured {
+		if info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last
+}
+
+// confirmUnchanged fails if any file has changed, come or gone since the listing was made.
+func (l listing) confirmUnchanged(folder *os.Root, bucket string) error {
+	now, err := listFolder(folder, bucket)
+	if err != nil {
+		return err
+	}
+	for _, keys := range []map[string]os.FileInfo{l.measured, now.measured} {
+		for key := range keys {
+			before := l.measured[key]
+			after := now.measured[key]
+			if before == nil || after == nil || !looksUnchanged(before, after) {
+				return fmt.Errorf("%s: %w; try again when the folder is finished", key, errChanged)
+			}
+		}
+	}
+	return nil
+}
+
+// readFolder describes the listed files as a release.
+func readFolder(folder *os.Root, listed listing, immutable []string, bar *progress) (files []object.File, err error) {
+	defer bar.end()
+	files = slices.Clone(listed.files)
+	var total, done int64
+	for i, file := range files {
+		if slices.ContainsFunc(immutable, func(prefix string) bool { return strings.HasPrefix(file.Key, prefix) }) {
+			files[i].CacheControl = keepForAYear
+		}
+		total += file.Bytes
 	}
 	chunk := make([]byte, object.ChunkBytes)
 	for i, file := range files {

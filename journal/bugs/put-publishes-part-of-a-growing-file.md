@@ -15,4 +15,4 @@ A writer that pauses for longer can't be told from one that has finished.
 **Cost.** A `put` of a file that has just been written takes up to 100 ms longer. A growing log is refused with `<` too, and can still be piped in.
 
 **Attack.** On real boxes, an independent check had `put` refuse a slowly growing file in 20 runs of 20, and save 11 kinds of finished input, among them `/proc`, an empty file and standard input read in part. With the wait and the check after a copy taken out, the first and third tests failed; the second's part was not undone.
-It found a sibling, deploy-publishes-part-of-a-growing-file: `deploy` released the first part of the same file and exited 0, in 20 runs of 20. Also, `put < FILE` now leaves the file's offset where it was, so a later command on the same input reads it again.
+It found a sibling, [deploy-publishes-part-of-a-growing-file](deploy-publishes-part-of-a-growing-file.md): `deploy` released the first part of the same file and exited 0, in 20 runs of 20. Also, the fix had `put < FILE` leave the file's offset where it was, so a later command on the same input read it again. `put` now moves it to the end, which `TestAFileOnStandardInputIsNotLeftForTheNextCommandToReadAgain` checks.
