@@ -51,18 +51,13 @@ func (b *box) awaitRepairOfLacking(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		lacking := len(found.BelowFloor)
-		for _, lost := range found.FirstLost {
-			if slices.Contains(lost.Holders, b.self.Box) { // a trusted box also shows other boxes' losses
-				lacking++
-			}
-		}
+		lacking := len(found.BelowFloor) + found.OwnLost
 		if lacking == 0 {
 			return nil
 		}
 		if look == lackingLooks || !sleep.For(ctx, lackingPause) {
 			const advice = "see that its disk is mounted, wait for their repair or release those that `tidewater fsck` lists as lost, and drain it again"
-			return object.Refuse(object.NotNow, "%s has not left, because it lacks %d or more versions that are below their floor; %s", b.self.Box, lacking, advice)
+			return object.Refuse(object.NotNow, "%s has not left, because it lacks %d versions that are below their floor; %s", b.self.Box, lacking, advice)
 		}
 	}
 }

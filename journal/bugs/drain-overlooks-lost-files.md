@@ -7,8 +7,8 @@
 **Cause.** A drain went by the number of files on the floor, and not by the versions that the ledger names the box for.
 
 **Fix.** Before it leaves, the box looks for the other copies of the versions that it lacks, as `fsck` does. It gives repair 10 s, and then refuses, and says why.
-A trusted box sees only the oldest 100 lost versions, so that many losses of other boxes can hide its own.
+It counts all its own losses, and not just those among the 100 that a check lists.
 
-**Test.** `TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy` in `internal/box` fails without the fix.
+**Test.** `TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy` in `internal/box` fails without the fix. `TestABoxsOwnLossIsCountedBehindMoreOfOthersThanACheckLists` in `internal/custody/repair` is for the count.
 
 **Cost.** Such a drain may have to be asked for again. A box that is named for a lost version can't be drained until that is released. A box that lacks nothing asks nobody.

@@ -182,42 +182,38 @@ func (rp *Repairer) takeStock(ctx context.Context) {
 
 func (rp *Repairer) watchForLosses(ctx context.Context) {
 	for sleep.For(ctx, lossInterval) {
-		_, _ = rp.findLost(ctx) // it fails only when ctx ends
+		_ = rp.findLost(ctx) // it fails only when ctx ends
 	}
 }
 
-// findLost brings the losses up to date, and returns the first few.
-func (rp *Repairer) findLost(ctx context.Context) (first []object.Record, err error) {
+// findLost brings the losses up to date.
+func (rp *Repairer) findLost(ctx context.Context) error {
 	leave, err := acquireSlot(ctx, rp.losses.looking)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer leave()
 	err = rp.scanForMissing(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	logged := 0
 	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
 		missing := rp.stillMissing(page)
 		found := rp.findCopies(ctx, missing, "")
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 		for _, rec := range missing {
 			p := rp.plightOf(found[rec.Version])
-			lost := p == plightLost
-			if lost && len(first) < maxLossesNamed {
-				first = append(first, rec)
-			}
 			isNews := rp.losses.setPlight(rec.Version, p)
-			if isNews && lost && logged < maxLossesNamed {
+			if isNews && p == plightLost && logged < maxLossesNamed {
 				rp.cfg.Log.Error("no floor copy of a version can be found", "name", rec.Name, "version", rec.Version, "holders", rec.Holders)
 				logged++
 			}
 		}
 	}
-	return first, nil
+	return nil
 }
 
 func (rp *Repairer) plightOf(where whereabouts) plight {

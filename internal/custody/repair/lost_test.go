@@ -335,6 +335,48 @@ func TestACheckDoesNotFindAVersionShortThatOnlyItsBoxHasYetToRelease(t *testing.
 	})
 }
 
+func TestACheckDoesNotFindAVersionLostThatOnlyItsBoxHasYetToRelease(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		time.Sleep(deadline)
+		behind := rec.Holders[0]
+		n.Crash(behind)
+		n.Box(behind).Disk.Delete(custodytest.Path(rec))
+		if _, err := n.Box(rec.Holders[1]).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(deadline)
+		n.Restart(behind)
+		time.Sleep(time.Second)
+
+		found, err := n.Box(behind).Repairer.Check(t.Context())
+		if err != nil || found.Lost != 0 || len(found.FirstLost) != 0 {
+			t.Errorf("it found %+v, %v", found, err)
+		}
+	})
+}
+
+func TestABoxsOwnLossIsCountedBehindMoreOfOthersThanACheckLists(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		revoked := []roster.Box{"s1-1", "s2-1", "s3-1"}
+		others := publishOn(t, n, 101, 100, revoked...)
+		own := publishOn(t, n, 1, 100, "s0-0", "s2-1", "s3-1")[0]
+		time.Sleep(deadline)
+		for _, box := range revoked {
+			n.Crash(box)
+		}
+		n.Wipe("s0-0")
+		revoke(n, revoked...)
+		time.Sleep(deadline)
+
+		found, err := n.Box("s0-0").Repairer.Check(t.Context())
+		isListed := slices.ContainsFunc(found.FirstLost, func(rec object.Record) bool { return rec.Version == own.Version })
+		if err != nil || found.Lost != len(others)+1 || found.OwnLost != 1 || isListed {
+			t.Errorf("it found %d lost, %d of them its own (listed: %t), and %v", found.Lost, found.OwnLost, isListed, err)
+		}
+	})
+}
+
 func TestALiarCannotPutItsRevocationOffByAnnouncingEveryVersion(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		records := publishOn(t, n, 4, 2000, "s0-0", "s1-0", "s2-0")

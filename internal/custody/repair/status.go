@@ -107,15 +107,18 @@ type Findings struct {
 	// Lost is as in Status, and FirstLost has the oldest of those versions.
 	Lost      int
 	FirstLost []object.Record
+	// OwnLost is how many of them the ledger names this box for. A trusted box also answers for others.
+	OwnLost int
 }
 
 // Check re-reads every floor copy now, and asks its other holders for theirs. It also looks for those that the box should have, and has not.
 func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
-	firstLost, err := rp.findLost(ctx)
+	err := rp.findLost(ctx)
 	if err != nil {
 		return Findings{}, err
 	}
-	found := Findings{BelowFloor: rp.missingIn(plightShort), Lost: len(rp.missingIn(plightLost)), FirstLost: firstLost}
+	found := Findings{BelowFloor: rp.missingIn(plightShort)}
+	lost := rp.missingIn(plightLost)
 	var mu sync.Mutex
 	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
@@ -150,16 +153,32 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 		})
 	}
 	err = checks.Wait()
-	if len(found.BelowFloor)+len(found.Unconfirmed) > 0 {
+	if len(found.BelowFloor)+len(found.Unconfirmed)+len(lost) > 0 {
 		// Other holders may have heard of a release first. With no leader in reach, the findings stand.
 		_ = rp.cfg.Ledger.CatchUp(ctx)
 		found.BelowFloor = slices.DeleteFunc(found.BelowFloor, rp.hasLeftTheCatalogue)
 		found.Unconfirmed = slices.DeleteFunc(found.Unconfirmed, rp.hasLeftTheCatalogue)
+		lost = slices.DeleteFunc(lost, rp.hasLeftTheCatalogue)
 	}
+	rp.describeLost(&found, lost)
 	slices.Sort(found.Rotten)
 	slices.Sort(found.BelowFloor)
 	slices.Sort(found.Unconfirmed)
 	return found, err
+}
+
+func (rp *Repairer) describeLost(found *Findings, lost []object.Version) {
+	found.Lost = len(lost)
+	slices.Sort(lost)
+	for _, v := range lost {
+		rec, listed, _ := rp.lookup(v)
+		if listed && len(found.FirstLost) < maxLossesNamed {
+			found.FirstLost = append(found.FirstLost, rec)
+		}
+		if slices.Contains(rec.Holders, rp.self.Box) {
+			found.OwnLost++
+		}
+	}
 }
 
 // claimants lists the boxes, besides those that are counted, that say now that they have a copy.
