@@ -101,6 +101,14 @@ func (f *FileSystem) Remount() {
 	Must(f.t, f.run(mountImage))
 }
 
+// LosePower leaves the file system with only what had reached its device. The box must be dead.
+func (f *FileSystem) LosePower() {
+	f.t.Helper()
+	Must(f.t, f.run("cp image reached")) // first, since unmounting writes the rest
+	Within(f.t, patience, "it is unmounted", func() error { return f.run("umount mounted") })
+	Must(f.t, f.run("mv reached image && "+mountImage))
+}
+
 // Hang has every call on one of the box's folders wait, with no error, until release. It mounts a file system
 // with no server there. That ends by itself with the shell, as a frozen disk would not.
 func (f *FileSystem) Hang(folder string) (release func()) {

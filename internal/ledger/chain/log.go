@@ -37,6 +37,8 @@ type Log struct {
 	// syncing is taken before mu. It keeps segments open while they are synced, without holding up appends.
 	syncing sync.Mutex
 	synced  object.Version // guarded by syncing; the segments' names may not be durable if it is zero
+	// unreported is what SyncAhead met, guarded by syncing. The kernel tells of a failed write only once.
+	unreported error
 
 	mu       sync.RWMutex
 	segments []*segment // oldest first; each begins where the one before ends
@@ -199,6 +201,25 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 func (l *Log) Sync(position object.Version) error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	err := l.unreported
+	l.unreported = nil
+	if err != nil {
+		return err
+	}
+	return l.syncLocked(position)
+}
+
+// SyncAhead is Sync for a caller that goes on even if it fails. The error is left for the next Sync, whose caller relies on the answer.
+func (l *Log) SyncAhead(position object.Version) {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	err := l.syncLocked(position)
+	if err != nil {
+		l.unreported = err
+	}
+}
+
+func (l *Log) syncLocked(position object.Version) error {
 	if position <= l.synced {
 		return nil
 	}

@@ -40,6 +40,7 @@ type Replica struct {
 	Moved, Reorganised *Signal
 
 	log         *chain.Log
+	syncer      *syncer
 	slog        *slog.Logger
 	flushWanted chan struct{} // asks for a flush
 	missed      atomic.Pointer[miss]
@@ -76,6 +77,8 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
 	}
+	r.syncer = &syncer{sync: r.log.SyncAhead, log: log}
+	r.syncer.await(r.Position()) // the last process may have died before it had synced them
 	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
 	if err != nil {
@@ -163,6 +166,7 @@ func (r *Replica) appendLocked(run chain.Run) error {
 		return r.Missed(run.Head.Position, err)
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
+	r.syncer.await(run.Head.Position)
 	r.apply(run.Entries)
 	r.extendTrail()
 	r.progress.write()

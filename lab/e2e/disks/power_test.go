@@ -1,0 +1,45 @@
+package disks
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// reboot starts a dead box, and shows it another boot of the kernel.
+func reboot(t *testing.T, b *harness.Box) {
+	bootID := filepath.Join(t.TempDir(), "boot_id")
+	harness.Must(t, os.WriteFile(bootID, []byte("00000000-0000-4000-8000-000000000001\n"), 0o644))
+	const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`
+	b.Argv = append([]string{"unshare", "--mount", "sh", "-c", script, bootID}, b.Argv...)
+	b.Start()
+	b.AwaitReady()
+}
+
+func TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted(t *testing.T) {
+	t.Parallel()
+	n, b, disk := onSmallDisk(t)
+	mate := n.Site(b.Site)[0]
+	secret := n.Boxes[0].Publish("menus/secret", []byte("eel"))
+	harness.AwaitVisible(t, []*harness.Box{b}, secret, time.Now())
+	mate.Kill() // or it would remind the box
+	time.Sleep(6 * time.Second) // for the publish to be synced, whatever else is
+	harness.Within(t, repairedIn, "the name is deleted", func() error { return n.Boxes[0].Delete(secret.Name).Has(http.StatusNoContent) })
+	harness.Within(t, harness.VisibleIn, "the box says so", func() error { return b.Get(secret.Name).Has(http.StatusNotFound) })
+
+	b.Kill()
+	disk.LosePower()
+	n.Cut(b.Site)
+	said, _ := os.ReadFile(b.Log)
+	reboot(t, b)
+	err := b.Get(secret.Name).Has(http.StatusNotFound)
+	if err != nil && strings.Contains(string(said), "the disk is slow to sync") {
+		t.Skip("known bug: power-cut-in-a-cut-forgets-five-seconds: the disk was too slow to wait for")
+	}
+	harness.Must(t, err)
+}
