@@ -14,7 +14,7 @@ and each fsync, by 150. Meanwhile every read asks for a name's newest record, an
 | An LSM tree (Pebble). | Reasoned: it writes less, but brings background work and a large dependency to a box that should idle for nothing. |
 | **An append-only log, and bbolt behind a write buffer.** | Chosen. |
 
-The log gets one `write` a batch and no fsync, so it survives SIGKILL; what a power cut takes is fetched again. The
+The log gets one `write` a batch, and at first had no fsync, [which was a bug](bugs/power-cut-in-a-cut-forgets-five-seconds.md). The
 buffer is a B-tree in memory, which reads merge with the file. It is flushed in the background, and seldom, because
 names arrive in no order, and any flush rewrites most of their index.
 
