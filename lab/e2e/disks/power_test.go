@@ -27,7 +27,7 @@ func TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted(t *testing.T
 	mate := n.Site(b.Site)[0]
 	secret := n.Boxes[0].Publish("menus/secret", []byte("eel"))
 	harness.AwaitVisible(t, []*harness.Box{b}, secret, time.Now())
-	mate.Kill() // or it would remind the box
+	mate.Kill()                 // or it would remind the box
 	time.Sleep(6 * time.Second) // for the publish to be synced, whatever else is
 	harness.Within(t, repairedIn, "the name is deleted", func() error { return n.Boxes[0].Delete(secret.Name).Has(http.StatusNoContent) })
 	harness.Within(t, harness.VisibleIn, "the box says so", func() error { return b.Get(secret.Name).Has(http.StatusNotFound) })
