@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 	"sync"
 	"syscall"
@@ -46,6 +47,8 @@ type progressFile struct {
 	err    error // the latest write's
 	// writtenUnixNs is the date in the latest write, and syncedUnixNs that in the latest which is durable.
 	writtenUnixNs, syncedUnixNs int64
+	// syncer is for the syncs that a write calls for. Entries wait behind those, so a hung disk must not hold them.
+	syncer *syncer
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -72,6 +75,10 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
+	f.syncer = &syncer{
+		sync: func(object.Version) { _ = file.Sync() }, // saveProgress writes and syncs it again, and reports a failure
+		log:  slog.New(slog.DiscardHandler),            // this file's delay puts no entry at risk
+	}
 	return f, errors.Join(err, unwritable)
 }
 
@@ -132,8 +139,8 @@ func (f *progressFile) writeLocked() {
 	data = appendChecked(appendChecked(data, f.writtenUnixNs), f.loan)
 	_, f.err = f.file.WriteAt(data, 0)
 	if time.Duration(f.writtenUnixNs-f.syncedUnixNs) > maxUnsynced {
-		f.err = errors.Join(f.err, f.file.Sync())
-		f.syncedUnixNs = f.writtenUnixNs // even if that failed, or a sick disk would hold up every entry
+		f.syncer.await(f.record.Written)
+		f.syncedUnixNs = f.writtenUnixNs // even if that failed or hangs, or a sick disk would hold up every entry
 	}
 }
 

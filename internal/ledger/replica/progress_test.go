@@ -4,8 +4,12 @@ import (
 	"encoding/hex"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) {
@@ -91,4 +95,28 @@ func TestAWriteAfterALongSilenceIsSyncedAtOnce(t *testing.T) {
 	if f.syncedUnixNs != f.writtenUnixNs {
 		t.Error("a power cut would leave the file an hour newer than its content")
 	}
+}
+
+func TestASyncOfTheRecordThatHangsHoldsUpNoEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, err := openProgress(Progress{Path: filepath.Join(t.TempDir(), "progress")}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer f.close()
+		mended := make(chan struct{})
+		defer close(mended)
+		var begun atomic.Int32
+		f.syncer.sync = func(object.Version) {
+			begun.Add(1)
+			<-mended
+		}
+		for position := object.Version(1); position <= 3; position++ {
+			f.syncedUnixNs = kernelUnixNs() - int64(time.Hour)
+			f.advance(1, position, 0)
+		}
+		if begun.Load() != 1 || f.read().Written != 3 {
+			t.Errorf("%d syncs were left hanging, and the record is at %d; want 1 and 3", begun.Load(), f.read().Written)
+		}
+	})
 }
