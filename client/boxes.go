@@ -38,7 +38,6 @@ type boxes struct {
 	unreachable   map[*url.URL]failure // how a write last failed to connect
 	underWay      map[string]*convoy   // by name, while any write of it has yet to return
 	doubts        map[string]*doubt    // by name, until a later write of it is confirmed
-	silent        sync.Map             // the hosts at which the last try of a read ran out of time
 }
 
 // A doubt is a write that may yet take effect. Only its own box can keep it from undoing the next of its name.
@@ -162,19 +161,6 @@ func (b *boxes) noteUnreachable(box *url.URL, inHandshake bool) {
 		b.unreachable = map[*url.URL]failure{}
 	}
 	b.unreachable[box] = failure{at: time.Now(), inHandshake: inHandshake}
-}
-
-func (b *boxes) noteSilence(box *url.URL, isSilent bool) {
-	if isSilent {
-		b.silent.Store(box.Host, true)
-	} else {
-		b.silent.Delete(box.Host)
-	}
-}
-
-func (b *boxes) wasSilent(box *url.URL) bool {
-	_, was := b.silent.Load(box.Host)
-	return was
 }
 
 func (b *boxes) prefer(box *url.URL) {

@@ -28,6 +28,7 @@ type attempt func(ctx context.Context, box *url.URL, alive func()) error
 // A stale refusal stands only when the round has ended with nothing better.
 func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) (err error) {
 	var boxes []*url.URL
+	wasSilent := map[*url.URL]bool{}
 	for round := range rounds {
 		if round > 0 {
 			select {
@@ -39,8 +40,8 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 		var stale error
 		boxes = order()
 		for _, box := range boxes {
-			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, c.boxes.wasSilent(box)), box, c.cfg.Patience<<round, try)
-			c.boxes.noteSilence(box, errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded))
+			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, c.cfg.Patience<<round, try)
+			wasSilent[box] = errors.Is(err, errSilent)
 			if err == nil || final(err) {
 				c.boxes.prefer(box)
 				return err
