@@ -24,6 +24,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [first-box-backup-leads-alone](first-box-backup-leads-alone.md) | one voter of five, put back from when it was the only one, led alone | in part | `TestNorWithABoxThatHasBeenOffSinceThatBackup` |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
@@ -46,19 +47,23 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
+| [power-cut-in-a-cut-forgets-five-seconds](power-cut-in-a-cut-forgets-five-seconds.md) | a box that lost power, and came back in a cut, served what it had said was deleted | in part | `TestKnownIssueASlowDiskShowsNoEntryBeforeItIsSynced`, `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` |
 | [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md) | after a plain power cut, trusted boxes said that they had been restored | in part | `TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot` |
 | [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one | in part | `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterOnesConnectionWasOpenedFirst` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
 | [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once | in part | `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` |
 | [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
+| [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back | no | `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
+| [s3-copy-changes-the-type](s3-copy-changes-the-type.md) | an S3 copy had another type than its source | in part | in part |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version | in part | `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed`, `TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [s3-mirror-misses-a-slow-upload](s3-mirror-misses-a-slow-upload.md) | a sync between buckets never copies a version that was being uploaded while it last ran | no | `TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
+| [s3-tools-act-on-a-stale-head](s3-tools-act-on-a-stale-head.md) | in a cut, S3 tools act for good on a stale answer | no | `TestKnownIssueAMoveDeletesNoVersionThatItsStaleReadLacked` |
 | [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
@@ -214,7 +219,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [deletions-pass-no-gate](deletions-pass-no-gate.md) | one token's deletions locked riders out, and took a gigabyte |
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room |
 | [deploy-hides-its-doubt](deploy-hides-its-doubt.md) | `deploy` said "connection refused" of a release that was live |
+| [deploy-keeps-old-staged-headers](deploy-keeps-old-staged-headers.md) | a deploy ignored headers that were staged again |
+| [deploy-publishes-part-of-a-growing-file](deploy-publishes-part-of-a-growing-file.md) | `deploy` released the first part of a file that was still being written |
 | [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
+| [drain-overlooks-lost-files](drain-overlooks-lost-files.md) | a box that had lost its files was said to have handed them on |
 | [dropped-rewrite-strands-the-clients](dropped-rewrite-strands-the-clients.md) | a client that had read a path through a rewrite never took the 404 once the rule had gone |
 | [duplicate-deleted-unread](duplicate-deleted-unread.md) | of two files for one upload, one was deleted at the start without being read |
 | [elections-stop-expiry](elections-stop-expiry.md) | while leaders kept changing, nothing expired |
@@ -244,6 +252,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [freed-host-name-refuses-the-sites-tags](freed-host-name-refuses-the-sites-tags.md) | once a host name was freed, a client that held one of the site's files was refused that path |
 | [fsck-calls-a-repaired-floor-short](fsck-calls-a-repaired-floor-short.md) | `fsck` said "below floor" of versions that had three copies |
 | [fsck-fails-for-released-versions](fsck-fails-for-released-versions.md) | `fsck` found versions below their floor that had just been released |
+| [fsck-finds-released-versions-lost](fsck-finds-released-versions-lost.md) | `fsck` counted a version as lost that had just been released |
 | [fsck-test-races-the-scrub](fsck-test-races-the-scrub.md) | a test of `fsck` failed when the box mended the rot first |
 | [full-lineage-stops-a-drain](full-lineage-stops-a-drain.md) | five dead holders that were not revoked stopped a drain |
 | [get-locks-the-owner-out](get-locks-the-owner-out.md) | `get` took a file from its owner, and replaced the file behind `/dev/stdout` |
@@ -260,10 +269,12 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [go-put-of-unknown-size-publishes-nothing](go-put-of-unknown-size-publishes-nothing.md) | `Put` with a size of -1 published an empty version |
 | [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung |
+| [go-write-in-doubt-leaves-a-paused-box](go-write-in-doubt-leaves-a-paused-box.md) | over HTTPS, a Go client's confirmed write was undone by its own earlier one |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
+| [hung-credentials-sync-freezes-the-ledger](hung-credentials-sync-freezes-the-ledger.md) | a box whose credentials' disk hung in a sync stopped following the ledger |
 | [hung-disk-hangs-lent-reads](hung-disk-hangs-lent-reads.md) | at a box whose disk hung, reads of names that had changed hung too |
 | [hung-last-copy-revoked](hung-last-copy-revoked.md) | `revoke` gave no warning of a last copy whose disk was hanging |
 | [import-loses-variants](import-loses-variants.md) | an honest import of text was published without its compressed variants |
@@ -273,6 +284,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [js-redirect-goes-to-null](js-redirect-goes-to-null.md) | the JavaScript client gave a site's home page as the bytes of a redirected file |
 | [js-redirect-hides-the-stale-mark](js-redirect-hides-the-stale-mark.md) | the JavaScript client gave an answer as current that a stale redirect had led to |
 | [js-second-redirected-read-needs-cors](js-second-redirected-read-needs-cors.md) | from another origin, the JavaScript client's second read of a redirected path failed |
+| [js-watch-confuses-names-of-one-release](js-watch-confuses-names-of-one-release.md) | a watch missed its path's move to another file of the same release |
 | [js-watch-ends-behind-a-stale-redirect](js-watch-ends-behind-a-stale-redirect.md) | a cut ended a JavaScript watch of a redirected name for good |
 | [js-watch-is-silent-under-a-get-only-cors-rule](js-watch-is-silent-under-a-get-only-cors-rule.md) | in a browser, a watch never yielded if its bucket's CORS rule allowed only `GET` |
 | [js-watches-fill-the-browsers-connections](js-watches-fill-the-browsers-connections.md) | a page with many watches heard of versions late, and its reads waited |
@@ -320,8 +332,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [old-page-gets-the-new-headers](old-page-gets-the-new-headers.md) | in a cut, an old release's page is sent with the next release's headers |
 | [old-sponsor-admits-a-used-named-token](old-sponsor-admits-a-used-named-token.md) | after a recovery, a used token for one name admitted another machine through a box of an earlier build |
 | [one-slow-disk-blocks-election](one-slow-disk-blocks-election.md) | a voter with a fast disk never waited for the slow vote that it needed |
+| [operator-words-untrue](operator-words-untrue.md) | four small things that the operator was told were untrue |
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
 | [origin-304-keeps-the-old-headers](origin-304-keeps-the-old-headers.md) | headers that an origin changed never reached readers |
+| [origin-conditions-miss-what-made-way](origin-conditions-miss-what-made-way.md) | `If-None-Match: *` replaced an origin's file |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-ignores-prefer-wait](origin-ignores-prefer-wait.md) | in a bucket with an origin, a read that asked to wait was refused at once in a cut |
 | [origin-private-with-a-semicolon-is-shared](origin-private-with-a-semicolon-is-shared.md) | an origin's `private; max-age=0` was given to everybody |
@@ -498,4 +512,5 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [worker-outlives-its-box](worker-outlives-its-box.md) | a worker that was starting went on writing after the services had stopped |
 | [write-behind-a-download-replaces-a-later-one](write-behind-a-download-replaces-a-later-one.md) | a write that lay behind a read replaced a later, confirmed one |
 | [write-from-before-a-restart-undoes-a-later-one](write-from-before-a-restart-undoes-a-later-one.md) | a dead process's deletion undid a later, confirmed publish at the same box |
+| [write-stays-at-a-box-with-a-bad-certificate](write-stays-at-a-box-with-a-bad-certificate.md) | one box's bad certificate stopped a client's writes |
 | [writers-of-one-name-queue-one-by-one](writers-of-one-name-queue-one-by-one.md) | each rival waited for the gate's whole line in turn |

@@ -72,3 +72,19 @@ func TestASampleIsSpreadOverSitesAndIsAllOfASmallRoster(t *testing.T) {
 		t.Errorf("%d sites of a large roster, and %v of a small one", len(sites), small)
 	}
 }
+
+func TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute(t *testing.T) {
+	const boxes, copies = 18, 500
+	const afterTheGrace = 30 * time.Second
+	var share Share
+	made := 0
+	for now := time.Duration(0); now < afterTheGrace && made < copies; now += time.Millisecond {
+		if share.Ready(now, boxes, false) {
+			share.Use(1)
+			made++
+		}
+	}
+	if made < copies {
+		t.Skipf("known bug: repair-late-behind-a-second-loss: the only box with such work began %d of its %d copies", made, copies)
+	}
+}
