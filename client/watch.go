@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"time"
 )
@@ -70,7 +71,27 @@ func succeeds(now, shown sighting) bool {
 		return !shown.Deleted
 	}
 	// A redirect or a rewrite may go back to an older target, or to another with the same number.
-	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name || now.rank != shown.rank
+	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name || now.rank != shown.rank || isLaterFile(now.ETag, shown.ETag)
+}
+
+// tagParts finds in an ETag what stands for the file's bytes, and since when its path has led to them, if it says.
+var tagParts = regexp.MustCompile(`"[0-9]+-([0-9a-f]+)(?:.*-r([0-9]+))?`)
+
+// isLaterFile reports whether a path has come to lead to other bytes, as a folder's does with a new index document.
+// Neither part of the tag is enough: boxes may date the same file differently, and one that is behind has the earlier file.
+func isLaterFile(nowTag, shownTag string) bool {
+	nowHash, nowSince := fileOf(nowTag)
+	shownHash, shownSince := fileOf(shownTag)
+	return nowHash != shownHash && nowSince > shownSince
+}
+
+func fileOf(tag string) (hash string, since uint64) {
+	parts := tagParts.FindStringSubmatch(tag)
+	if parts == nil {
+		return "", 0
+	}
+	since, _ = strconv.ParseUint(parts[2], 10, 64) // zero if the tag doesn't say
+	return parts[1], since
 }
 
 // poll is Head, but takes it for an answer that the name doesn't exist.

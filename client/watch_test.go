@@ -37,3 +37,40 @@ func TestAWatchFollowsARewriteToAnotherFileOfTheSameRelease(t *testing.T) {
 		t.Errorf("the watch told of %q", told)
 	}
 }
+
+func TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease(t *testing.T) {
+	const (
+		first  = `"30-c0ffee11aaaaaaaa"`
+		second = `"30-c0ffee11bbbbbbbb-r32"`
+		third  = `"30-c0ffee11cccccccc-r33"`
+	)
+	tags := []string{
+		first,
+		`"30-c0ffee11aaaaaaaa-r31"`, // the same file, at a box that dates its path otherwise
+		second,
+		first, // at a box that is behind
+		third,
+	}
+	var polls atomic.Int32
+	site := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Prefer") != "" {
+			w.Header().Set(headerVersion, "31") // so that the next poll comes soon
+			return
+		}
+		w.Header().Set(headerVersion, "30")
+		w.Header().Set("Etag", tags[min(int(polls.Add(1)), len(tags))-1])
+		w.Header().Set("Content-Length", "5")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var told []string
+	for info := range clientOf(t, site).Watch(ctx, "f/", WatchOptions{}) {
+		told = append(told, info.ETag)
+		if len(told) == 3 {
+			break
+		}
+	}
+	if !slices.Equal(told, []string{first, second, third}) {
+		t.Errorf("the watch told of %q", told)
+	}
+}

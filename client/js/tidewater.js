@@ -18,6 +18,7 @@ const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
 const REROUTED = "Tidewater-Rerouted";
+const TAG_PARTS = /"\d+-([0-9a-f]+)(?:.*-r(\d+))?/; // what stands for a file's bytes, and since when its path has led to them
 const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
@@ -102,9 +103,9 @@ export class Tidewater {
         // A browser's cache would otherwise hide a new version for as long as its publisher allows.
         const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
         stale = head.result.stale;
-        if (head.identity !== shown) {
+        if (succeeds(head.identity, shown)) {
           const whole = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
-          if (whole.identity !== shown) news = whole;
+          if (succeeds(whole.identity, shown)) news = whole;
         }
       } catch (error) {
         signal?.throwIfAborted();
@@ -253,7 +254,18 @@ function nameOf({ response, redirected }, box, asked) {
 /** Tells apart the objects that a path may lead to. A version can't, since all the files of a release have one. */
 function identityOf(answer, box, asked) {
   const { headers } = answer.response;
-  return JSON.stringify([nameOf(answer, box, asked), headers.get("Tidewater-Version"), headers.get(REROUTED)]);
+  const key = JSON.stringify([nameOf(answer, box, asked), headers.get("Tidewater-Version"), headers.get(REROUTED)]);
+  const [, hash, since = 0] = TAG_PARTS.exec(headers.get("ETag") ?? "") ?? [];
+  return { key, hash, since: Number(since) };
+}
+
+/**
+ * Whether one identity is worth showing after another. A folder's new index document shows only in the ETag, and neither
+ * part of that is enough: boxes may date the same file differently, and one that is behind has the earlier file.
+ */
+function succeeds(now, shown) {
+  if (now.key !== shown?.key) return true;
+  return now.hash !== shown.hash && now.since > shown.since;
 }
 
 function nameAt(url, box, asked) {

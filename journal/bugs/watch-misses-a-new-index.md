@@ -1,0 +1,17 @@
+# watch-misses-a-new-index: a watch of a folder's path stayed on the old index document
+
+**Found by** an independent check of the clients' watches.
+
+**Showed.** `f/` was watched at a site's host name, and the index document became another file of the same release. A plain read gave the new file. The Go and JavaScript watches gave nothing in 20 s, in 2 runs of 2.
+
+**Cause.** A watch went by name, version and `Tidewater-Rerouted`, and none of those changed.
+
+**Fix.** It is news too if the `ETag` stands for other bytes, and says that the path has led to them since later. So neither another encoding nor a box that is behind makes news. On real boxes both watches then gave the new file, in one run.
+
+**Open.** A page at another origin can't read the `ETag` if its bucket has CORS rules that don't expose it, so there the watch still stays. Nothing else in the answer tells the files apart, so the client alone can't mend that.
+Put `ETag` in the rule's `ExposeHeader`. The boxes could expose it always, as they do their own headers, but that was not tried.
+An index document that is older is [another bug](moved-host-name-strands-the-clients.md).
+
+**Test.** `TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease` in `client`, and its twin in `client/js/tidewater.test.js`, fail without the fix. "a watch follows a folder to another index though CORS hides its ETag" is expected to fail.
+
+**Cost.** The clients read more of an `ETag`'s form.
