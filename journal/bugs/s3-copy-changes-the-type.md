@@ -9,7 +9,7 @@
 **Fix.** It takes the one that readers get.
 
 **Open.** In a private bucket, `s3cmd modify` stores the `private, no-cache` that its `HEAD` was shown, in place of the publisher's `Cache-Control`.
-The box can't tell that from a publisher who means it. No fix has been tried, and no test shows it.
+The box can't tell that from a publisher who means it. No fix has been tried. `TestKnownIssueAModifyInAPrivateBucketKeepsThePublishersCacheControl` shows it.
 
 **Test.** `TestACopyKeepsTheTypeThatItsSourceHadFromItsExtension` in `internal/frontend/s3`.
 

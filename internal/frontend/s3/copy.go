@@ -31,6 +31,11 @@ func (c *call) copyObject() error {
 	if ontoItself && !replaceMeta && !replaceTags {
 		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
 	}
+	if ontoItself && c.r.Header.Get("If-Match") == "" {
+		if err := c.refuseUnseen(c.name); err != nil {
+			return err
+		}
+	}
 	if replaceMeta {
 		upload.ContentType, upload.Meta, err = c.meta()
 		if err != nil {

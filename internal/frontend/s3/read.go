@@ -82,6 +82,9 @@ func (c *call) getObject() (err error) {
 		c.w.Header().Set("Content-Range", byterange.ContentRange(span, rec.Size))
 		return object.Refuse(object.Unsatisfiable, "the range is malformed, or outside the object's %d bytes", rec.Size)
 	}
+	if q.Version == 0 {
+		c.noteShown(&answer)
+	}
 	c.describe(&answer, status, span)
 	if answer.Private {
 		delete(c.w.Header(), "cache-control")

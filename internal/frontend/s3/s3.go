@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
+	"harborline.example/tidewater/internal/frontend/s3/shown"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
 	"harborline.example/tidewater/internal/frontend/s3/splice"
 	"harborline.example/tidewater/internal/httpd/intake"
@@ -48,18 +49,20 @@ type Config struct {
 type Frontend struct {
 	cfg     Config
 	splices *splice.Guard
+	shown   *shown.Memory
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
-	return &Frontend{cfg: cfg, splices: splice.New(cfg.Restarted)}
+	return &Frontend{cfg: cfg, splices: splice.New(cfg.Restarted), shown: shown.New()}
 }
 
 // A call is one request on its way through the frontend.
 type call struct {
 	Config
 	splices *splice.Guard
+	shown   *shown.Memory
 	w       http.ResponseWriter
 	r       *http.Request
 	ctx     context.Context
@@ -86,7 +89,7 @@ type call struct {
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, splices: fe.splices, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, splices: fe.splices, shown: fe.shown, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
 	if err := c.serve(); err != nil {

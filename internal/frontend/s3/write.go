@@ -110,6 +110,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	c.Tally.Write(err, time.Since(began))
 	if err == nil {
 		c.turn.Committed()
+		c.shown.Forget(c.readerOf(c.name))
 		c.tellVersion(rec.Version)
 	}
 	return rec, err

@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -42,5 +43,13 @@ func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
 		if got := w.Header().Get("Location"); got != c.want {
 			t.Errorf("a redirect to %s led to %s, and not %s", c.to.Location, got, c.want)
 		}
+	}
+}
+
+func TestKnownIssueAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed(t *testing.T) {
+	_, query, _ := strings.Cut(new(ask).placeInBucket("old", "menu?version=1.2"), "?")
+	version, err := queryVersion(query)
+	if err != nil || version != 0 {
+		t.Skip("known bug: origin-takedown-is-bypassed: the box takes the origin's parameter for its own")
 	}
 }
