@@ -11,3 +11,6 @@
 **Test.** `TestADeployHasTheHeadersThatWereStagedLast` in `internal/box`.
 
 **Cost.** Headers that were staged and never deployed go with the next deploy of those bytes, until that version is released.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes it staged at one box and deployed at another, changed headers back and forth, and staged up to 70 versions first. Every encoding had the last headers.
+After a rollback, a deploy of the same bytes brings back the headers that were rolled back, since they were staged last.

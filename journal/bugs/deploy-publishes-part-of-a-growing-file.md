@@ -14,3 +14,6 @@ As with `put`, a writer that pauses for the whole of the command can't be told f
 
 **Cost.** Up to 100 ms for a folder that has just been built, and one more listing of it for each offer.
 A deploy whose own output goes to a file in the folder is refused, unless that is hidden. So is a rule file that is a link to nothing, which used to be passed over.
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes, a growing file and a folder that `cp` was filling were each refused 8 times of 8.
+A folder that `cp -p` was filling with files that the bucket already had was released in part, 16 times of 16, and one that was being emptied 7 times of 8. The wait went by the dates of files alone. The build before did the same.

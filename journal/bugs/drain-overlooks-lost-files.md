@@ -12,3 +12,6 @@ It counts all its own losses, and not just those among the 100 that a check list
 **Test.** `TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy` in `internal/box` fails without the fix. `TestABoxsOwnLossIsCountedBehindMoreOfOthersThanACheckLists` in `internal/custody/repair` is for the count.
 
 **Cost.** Such a drain may have to be asked for again. A box that is named for a lost version can't be drained until that is released. A box that lacks nothing asks nobody.
+
+**Attack.** An independent check saw both tests fail without the fix. On real boxes, a wiped box left only once all 400 versions had three copies elsewhere; the build before left 207 with two.
+A box that was named for 120 lost versions was refused, with that count, and left once they were released. Files deleted under a running box were made good too. Nothing broke.

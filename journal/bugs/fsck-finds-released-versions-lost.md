@@ -11,3 +11,5 @@
 **Test.** `TestACheckDoesNotFindAVersionLostThatOnlyItsBoxHasYetToRelease` in `internal/custody/repair`, which fails without the fix.
 
 **Cost.** Such a check takes a round trip more, or up to 4 s with no leader. `status` and the log ask no leader, so they may still show such a version until the box hears of the release.
+
+**Attack.** An independent check saw the test fail without the fix. A real box that had lost files, and was down while they were released, was checked as soon as it started, 6 times, and spoke of no loss. The build before did twice, though it exited 0. True losses were still listed.

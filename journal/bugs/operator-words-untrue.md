@@ -12,3 +12,5 @@
 **Test.** `TestTheAdviceOnADrainSaysHowToFinishOneThatWasInterrupted` in `internal/observe/diagnosis`, and `TestATrustedBoxIsAllowedNoDisk` and `TestARecoveryMakesNoDataDirectory` in `internal/box`, fail without their fixes. The last row has no test.
 
 **Cost.** A script that gives `allow` for every box now fails at the trusted ones.
+
+**Attack.** An independent check saw the three tests fail without their fixes. On real boxes, an interrupted drain finished when it was run again, as `status` advised, `allow` refused trusted boxes, and `recover` made no directory. The last row was not tried.

@@ -11,3 +11,8 @@
 **Test.** `TestAConditionGoesByWhatTheOriginHas` in `internal/box`. It does not cover S3's `If-Match`.
 
 **Cost.** Such a write counts toward the origin's limits, and gets 503 if the origin fails or takes over 3 s.
+
+**Attack.** An independent check saw the test fail without the fix. On real boxes it held for unread files, multipart uploads and rival creates, and an unread name got 503 while the origin failed or hung.
+Two things broke. With a purged copy, and an origin that failed or took 1.5 s, conditions went by that copy, so `If-Match` overwrote a newer file, as it did before the fix.
+And, because of the fix, 20 creates a second used up the allowance for new keys: two thirds of them got 503, and so did half of the first reads at that box.
+Also, every create gets 503 if the origin answers 403 for a missing key, and an S3 `If-Match` waited 8 s for a hung origin.
