@@ -23,3 +23,9 @@ On real boxes the tester's case gave 65 wrong answers and stopped publishing. It
 
 **Cost.** An only voter that restarts with no such box in reach marks its answers stale, and takes no orders and no new boxes, until one answers. It could not have
 taken a publish there anyway. If all are gone for good, it needs a forced recovery. A silent box among those that it asks delays its start by up to 3 s, where it was 1 s.
+
+**Attack.** An independent check saw the three tests fail without the fix, and the tester's case give no wrong answer. On real boxes an only voter led again within 3 s with its far boxes restarted,
+emptied or at new addresses, at a new address itself, and with one far box among twelve site-mates. With its only far box dead it took neither a replacement nor a `revoke`, until a forced recovery and a new join token.
+It found that **the fix, as first made, could leave an honest network stuck**. If the only far box died while joining, and the voter was restarted with no reboot, each waited for the other, in 3 runs of 3: a box keeps its date
+within a boot, and the grant was given again only with no date. After a reboot they did so too if a trusted site-mate had also died while joining, in 2 of 2. The build before got over both.
+A trusted box that died while joining met the first of these in both builds. The one older test that was changed was only renamed.

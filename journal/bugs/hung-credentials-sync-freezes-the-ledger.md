@@ -11,3 +11,6 @@
 **Test.** `TestASyncOfTheRecordThatHangsHoldsUpNoEntry` in `internal/ledger/replica`, which fails with the sync in line.
 
 **Cost.** A power cut that ends such a hang may pass for a restore, which only keeps files.
+
+**Attack.** An independent check saw the test fail with the sync in line, and ran the tester's case again. All six rounds were visible within 10 s, where three were just before the fix.
+With every sync of an ordinary box hung for 45 s, it served each of 611 new names at once.

@@ -18,3 +18,7 @@ the power cut its disk is that of a box which never heard of it, and must serve.
 
 **Cost.** One fsync for each batch at each box, so at each hop. On six real boxes on a busy machine, in three runs of each, the median publish went from 94–96 ms to 97–98 ms.
 128 clients made 446–521 publishes a second before, and 384–586 after. Slow disks were not measured.
+
+**Attack.** An independent check saw both tests fail without the wait. It ran six real boxes for 45 s under six writers, with every sync delayed by 200 ms or by 700 ms, with the leader's log hung or failing in its syncs,
+and with all of an ordinary box's syncs hung. Every publish got 201 and was read back, and the leader stayed. At 200 ms the median publish went from 0.74 s to 1.11 s, and at 700 ms it was 2.5 s in both builds.
+By reading, entries that keep coming faster than the disk syncs them are not waited for after one overdue sync, even if each later sync takes under 250 ms. Four runs on real boxes did not show that.
