@@ -11,3 +11,5 @@
 **Test.** `TestADeadlineThatEndsBeforeAConnectionIsMadeCostsNoLaterOne` in `client` fails without the fix.
 
 **Cost.** Reads with short deadlines stay on an HTTP/2 connection that has gone silent, as they did before.
+
+**Attack.** An independent check read the change, and saw the test fail without it. It ran no real boxes.

@@ -15,3 +15,5 @@ An index document that is older is [another bug](moved-host-name-strands-the-cli
 **Test.** `TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease` in `client`, and its twin in `client/js/tidewater.test.js`, fail without the fix. "a watch follows a folder to another index though CORS hides its ETag" is expected to fail.
 
 **Cost.** The clients read more of an `ETag`'s form.
+
+**Attack.** An independent check saw the Go test fail without the fix. On real boxes, once, both watches gave the new index, and gave nothing twice through changes of rules and a paused and a killed box.
