@@ -17,6 +17,9 @@ func (l *Ledger) Roster() *roster.Roster { return l.catalog.Roster() }
 // Revoked reports whether a box's certificate is no longer to be believed.
 func (l *Ledger) Revoked(box roster.Box) bool { return l.catalog.Revoked(box) }
 
+// Voters lists the boxes that have a vote.
+func (l *Ledger) Voters() []roster.Box { return l.catalog.Summary().VoterSet.Voters() }
+
 // Unrevoked lists, in order, the boxes that have left the roster and were not revoked. Their certificates are still believed.
 func (l *Ledger) Unrevoked() []roster.Box { return l.catalog.Unrevoked() }
 

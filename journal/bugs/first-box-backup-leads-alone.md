@@ -10,7 +10,7 @@ that was then lost. When it met the others, all five voters stopped for an opera
 The silence of every ordinary box was taken for consent. [recovered-box-leads-alone](recovered-box-leads-alone.md) had mended that for later epochs alone.
 
 **Fix.** In every epoch, an only voter leads only once a box in another site has shown a head that its own ledger accounts for. If its roster has
-no other site, a site-mate must. Only a box with no other in its roster, and the start that follows a forced recovery, need none. The only trusted box
+no other site, a site-mate must. Only a box with no other in its roster, and the start that follows a forced recovery, need none. An only voter
 gives an ordinary one its grant again with no leader, or one that stopped while joining would wait for it in turn.
 
 **Open.** It still leads if the box that answers has heard nothing since the backup, and no newer one has been heard from by then, or if the backup is
@@ -18,7 +18,7 @@ from before any other box joined. All that it can then see is what a true only v
 such a voter, and would still fail if all of those had been off since the backup. A sign of a restore is no help: an image leaves none, and a true only voter may be restored too.
 
 **Test.** `TestAnEarlyBackupOfTheFirstBoxDoesNotLeadAlone` and `TestTheOnlyVoterLeadsAgainOnceOneOtherBoxAnswers` in `internal/ledger`, and
-`TestAnOrdinaryOneIsTooButOnlyByTheOnlyTrustedBox` in `internal/transport/enrol`, which fail without the fix. `TestNorWithABoxThatHasBeenOffSinceThatBackup` is expected to fail.
+`TestAnOrdinaryOneIsTooButOnlyByTheOnlyVoter` in `internal/transport/enrol`, which fail without the fix. `TestNorWithABoxThatHasBeenOffSinceThatBackup` is expected to fail.
 On real boxes the tester's case gave 65 wrong answers and stopped publishing. It now gives none, in either form, and publishing goes on.
 
 **Cost.** An only voter that restarts with no such box in reach marks its answers stale, and takes no orders and no new boxes, until one answers. It could not have

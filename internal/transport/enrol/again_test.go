@@ -11,14 +11,19 @@ import (
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
-// leaderless is a register whose box has restarted, and has heard from no leader since.
-type leaderless struct{ *network }
+// restarted is a register whose box has kept the date through a restart, and has heard from no leader since.
+type restarted struct{ *network }
 
-func (leaderless) Date() (time.Time, bool) { return time.Now(), false }
+func (restarted) HasLeader() bool { return false }
 
-func (leaderless) Enrol(context.Context, roster.Member) error {
+func (restarted) Admit(context.Context, roster.Member, roster.Admission) error {
 	return object.Refuse(object.NotNow, "there is no leader")
 }
+
+// leaderless is the same after a reboot, which loses the date too.
+type leaderless struct{ restarted }
+
+func (leaderless) Date() (time.Time, bool) { return time.Now(), false }
 
 func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
 	n := newNetwork(t)
@@ -35,7 +40,7 @@ func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
 	otherKey := must(identity.BoxKey(t.TempDir()))
 	apply("quay-1", key, token) // and it stops before it has saved the answer
 
-	server.Register = leaderless{n}
+	server.Register = leaderless{restarted{n}}
 	if got := apply("quay-1", key, token); got.Grant == nil || got.Grant.Secret == nil {
 		t.Errorf("applying again gave %+v", got)
 	}
@@ -50,7 +55,7 @@ func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
 	}
 }
 
-func TestAnOrdinaryOneIsTooButOnlyByTheOnlyTrustedBox(t *testing.T) {
+func TestAnOrdinaryOneIsTooButOnlyByTheOnlyVoter(t *testing.T) {
 	n := newNetwork(t)
 	server := n.enroller(n.founder)
 	ordinary := n.invite(identity.Invitation{})
@@ -65,7 +70,7 @@ func TestAnOrdinaryOneIsTooButOnlyByTheOnlyTrustedBox(t *testing.T) {
 	}
 	apply("quay-1", key, ordinary) // and it stops before it has saved the answer
 
-	server.Register = leaderless{n}
+	server.Register = leaderless{restarted{n}}
 	if got := apply("quay-1", key, ordinary); got.Grant == nil || got.Grant.Secret != nil {
 		t.Errorf("applying again gave %+v", got)
 	}
@@ -78,8 +83,37 @@ func TestAnOrdinaryOneIsTooButOnlyByTheOnlyTrustedBox(t *testing.T) {
 
 	server.Register = n
 	apply("quay-2", otherKey, n.invite(identity.Invitation{Trusted: true}))
-	server.Register = leaderless{n}
+	server.Register = leaderless{restarted{n}}
+	if apply("quay-1", key, ordinary).Grant == nil {
+		t.Error("it was refused by an only voter, because a second trusted box had begun to join")
+	}
+	n.otherVoters = []roster.Box{"quay-2"}
 	if apply("quay-1", key, ordinary).Grant != nil {
 		t.Error("it was granted by a box that does not wait for it")
+	}
+}
+
+func TestAHalfJoinedBoxIsGrantedByOneThatKeptTheDateThroughARestart(t *testing.T) {
+	for _, trusted := range []bool{false, true} {
+		n := newNetwork(t)
+		server := n.enroller(n.founder)
+		token := n.invite(identity.Invitation{Trusted: trusted})
+		apply := func(name roster.Box, key ed25519.PrivateKey) answer {
+			challenge := []byte("challenge")
+			return server.answer(t.Context(), application{
+				Token: token, Member: roster.Member{Box: name, Site: "quay", Addr: "quay:1"},
+				Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, challenge),
+			}, challenge)
+		}
+		key := must(identity.BoxKey(t.TempDir()))
+		apply("quay-1", key) // and it stops before it has saved the answer
+
+		server.Register = restarted{n}
+		if got := apply("quay-1", key); got.Grant == nil {
+			t.Errorf("applying again, trusted %v, gave %+v", trusted, got)
+		}
+		if apply("quay-2", must(identity.BoxKey(t.TempDir()))).Grant != nil {
+			t.Error("a new box was granted with no leader")
+		}
 	}
 }

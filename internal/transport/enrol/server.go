@@ -30,6 +30,8 @@ const (
 type Register interface {
 	Roster() *roster.Roster
 	Revoked(roster.Box) bool
+	Voters() []roster.Box
+	HasLeader() bool
 	// Admit adds a member. It refuses a name that was revoked or has another key, and a token that was ended or is used up.
 	Admit(context.Context, roster.Member, roster.Admission) error
 	// Date is the date by the voters' clocks, or a lower bound if it isn't current. Trust is granted by no other.
@@ -73,8 +75,9 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 	}
 	member, err := d.vet(app, challenge)
 	_, dated := d.Register.Date()
+	canAdmit := dated && d.Register.HasLeader() // a box keeps the date through a restart, and not its leader
 	switch {
-	case !dated && err == nil && d.isHalfJoined(member):
+	case !canAdmit && err == nil && d.isHalfJoined(member):
 	case !dated:
 		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
 	case err == nil:
@@ -97,13 +100,11 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 // everything once, and stopped before it had saved that. It can't answer until it has joined, so it can't be made to wait for a leader.
 func (d *Server) isHalfJoined(m roster.Member) bool {
 	enrolled, known := d.Register.Roster().Lookup(m.Box)
-	return known && enrolled.Key == m.Key && (enrolled.Trusted || d.isOnlyTrustedBox())
+	return known && enrolled.Key == m.Key && (enrolled.Trusted || d.isOnlyVoter())
 }
 
-func (d *Server) isOnlyTrustedBox() bool {
-	return !slices.ContainsFunc(d.Register.Roster().Members(), func(m roster.Member) bool {
-		return m.Trusted && !m.Draining && m.Box != d.Credentials.Self().Box
-	})
+func (d *Server) isOnlyVoter() bool {
+	return slices.Equal(d.Register.Voters(), []roster.Box{d.Credentials.Self().Box})
 }
 
 // vet returns the member that an application may become. Its role is the token's to decide.
