@@ -54,6 +54,8 @@ type Query struct {
 	Patience time.Duration
 	// RefreshBy, if set, is when the read stops waiting for an origin to confirm an overdue copy, and takes that, marked stale.
 	RefreshBy time.Time
+	// ForCondition, with Peek, says that a write will go by the answer. In a bucket with an origin, it is refused rather than stale.
+	ForCondition bool
 	// Interim, if set, is how a patient client is told that its read is in hand.
 	Interim Interim
 	// Proof matters only in a private bucket.

@@ -148,7 +148,7 @@ func (c *call) newestOrOrigins(name object.Name) (object.Record, error) {
 	if isPublishers || c.Catalog.Bucket(name.Bucket()).Origin == "" {
 		return rec, nil
 	}
-	answer, err := c.Reader.Open(c.ctx, api.Query{Name: name, Peek: true, Proof: api.Proof{Grant: &c.grant}})
+	answer, err := c.Reader.Open(c.ctx, api.Query{Name: name, Peek: true, ForCondition: true, Proof: api.Proof{Grant: &c.grant}})
 	if err != nil && object.AsRefusal(err).Reason == object.NotFound {
 		return object.Record{}, nil
 	}

@@ -71,14 +71,12 @@ func asksWhatIsThere(c object.Condition) bool { return c.Absent || c.Present || 
 
 // fetch brings a name up to date as a read would, and reports whether it then has a file from the origin.
 func (p conditional) fetch(ctx context.Context, name object.Name) (bool, error) {
-	q := api.Query{Name: name, Peek: true}
+	q := api.Query{Name: name, Peek: true, ForCondition: true}
 	newest, known := p.origins.cfg.Ledger.Newest(name)
 	isPublishers := known && newest.Origin == nil
 	if isPublishers || !p.origins.backs(q) {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, conditionWait)
-	defer cancel()
 	answer, err := p.origins.Open(ctx, q)
 	if err == nil {
 		discard(&answer)
@@ -89,6 +87,18 @@ func (p conditional) fetch(ctx context.Context, name object.Name) (bool, error) 
 		return false, nil
 	}
 	return false, object.Refuse(object.NotNow, "the condition on %s can't be tested without the bucket's origin, so nothing changed: %v", name, err)
+}
+
+// openForCondition gives no stale copy. A stale read passes, but a write that went by one would be kept.
+func (r *Reader) openForCondition(ctx context.Context, q api.Query) (api.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, conditionWait)
+	defer cancel()
+	answer, err := r.open(ctx, q, (*Reader).backs)
+	if err == nil && answer.Stale {
+		discard(&answer)
+		return api.Answer{}, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s; try again", q.Name)
+	}
+	return answer, err
 }
 
 // blameEviction has a client try again whose condition failed while a file that was just fetched had made way.

@@ -134,6 +134,9 @@ func (v verdict) refusal(name object.Name, notFound *object.Refusal) error {
 
 // Open implements api.Reader.
 func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if q.ForCondition {
+		return r.openForCondition(ctx, q)
+	}
 	return r.open(ctx, q, (*Reader).backs)
 }
 
@@ -249,7 +252,7 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 	for round := range maxFetches {
 		consulted := r.questionOf(q.Name)
 		newest, _ := r.cfg.Ledger.Newest(q.Name)
-		v, stale, err := r.consult(ctx, q.Name, q.RefreshBy)
+		v, stale, err := r.consult(ctx, &q)
 		if err != nil {
 			return api.Answer{}, err
 		}
@@ -298,15 +301,16 @@ func (r *Reader) meantToBeMissing(name object.Name) bool {
 
 // consult has a name brought up to date, if it is due. stale says that this failed, and that there is a copy to fall back on.
 // The verdict has a Version only if the read must wait for that one.
-func (r *Reader) consult(ctx context.Context, name object.Name, refreshBy time.Time) (v verdict, stale bool, err error) {
+func (r *Reader) consult(ctx context.Context, read *api.Query) (v verdict, stale bool, err error) {
+	name := read.Name
 	q := r.questionOf(name)
 	rec, known := r.cfg.Ledger.Newest(name)
 	if known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
 		return verdict{}, false, nil
 	}
 	in := r.asked.about(q, rec.Version, r.ask)
-	if known && !rec.Deleted {
-		v, err = in.awaitBriefly(ctx, refreshBy)
+	if known && !rec.Deleted && !read.ForCondition {
+		v, err = in.awaitBriefly(ctx, read.RefreshBy)
 		if err != nil {
 			return verdict{}, true, nil
 		}
