@@ -74,7 +74,8 @@ func TestASampleIsSpreadOverSitesAndIsAllOfASmallRoster(t *testing.T) {
 }
 
 func TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute(t *testing.T) {
-	const boxes, copies = 18, 500
+	const boxes = 18
+	const copies = 500
 	const afterTheGrace = 30 * time.Second
 	var share Share
 	made := 0
