@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -56,7 +57,7 @@ func deploy(in *invocation) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
-		awaitStillness(d.listed.lastChange())
+		time.Sleep(leastStillness) // whatever the files' dates: a copier may keep old ones, and a removal leaves none
 		ruleFiles, err := readRules(d.folder)
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)

@@ -134,3 +134,26 @@ func TestAFolderWhoseWriterIsOnlyWaitingForACoreIsNotOffered(t *testing.T) {
 		})
 	}
 }
+
+func TestAFolderThatIsBeingChangedIsNotOfferedThoughItsDatesAreOld(t *testing.T) {
+	for name, change := range map[string]func(folder string) error{
+		"a file comes": func(folder string) error { return os.WriteFile(filepath.Join(folder, "new.html"), nil, 0o600) },
+		"a file goes":  func(folder string) error { return os.Remove(filepath.Join(folder, object.RedirectsFile)) },
+	} {
+		folder, index := folderWithFile(t)
+		synctest.Test(t, func(t *testing.T) {
+			redirects := filepath.Join(folder, object.RedirectsFile)
+			old := time.Now().Add(-time.Hour)
+			err := errors.Join(os.WriteFile(redirects, []byte("/a /b\n"), 0o600), os.Chtimes(redirects, old, old), os.Chtimes(index, old, old))
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.AfterFunc(20*time.Millisecond, func() { change(folder) })
+			cmd := deploy(&invocation{urls: []string{"http://127.0.0.1:1"}, token: "token", errOut: io.Discard})
+			cmd.SetContext(t.Context())
+			if err := cmd.RunE(cmd, []string{folder, "app"}); !errors.Is(err, errChanged) {
+				t.Errorf("when %s, got %v", name, err)
+			}
+		})
+	}
+}

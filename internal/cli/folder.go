@@ -10,7 +10,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
@@ -65,15 +64,6 @@ func listFolder(folder *os.Root, bucket string) (listing, error) {
 		err = fmt.Errorf("%s is empty, or has only hidden files, and a release must have a file", folder.Name())
 	}
 	return l, err
-}
-
-func (l listing) lastChange() (last time.Time) {
-	for _, info := range l.measured {
-		if info.ModTime().After(last) {
-			last = info.ModTime()
-		}
-	}
-	return last
 }
 
 // confirmUnchanged fails if any file has changed, come or gone since the listing was made.
