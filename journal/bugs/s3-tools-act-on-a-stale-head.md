@@ -25,4 +25,4 @@ before answers are marked stale; and a client whose address and key are shared b
 So does the second step of a move from one key to another, which then leaves both.
 
 **Attack.** An independent check saw both tests fail without the fix. On real boxes, moves of a folder by `aws` and `rclone` took the new version, a batch deletion refused only the replaced name, and a new read lifted the refusal.
-But `s3cmd cp --add-header` to another key published the new bytes with the old headers, in 2 runs of 2, since only a copy onto itself was refused.
+But `s3cmd cp --add-header` to another key published the new bytes with the old headers, in 2 runs of 2, since only a copy onto itself was refused. [That is now refused too](s3-copy-elsewhere-takes-stale-headers.md).

@@ -31,8 +31,11 @@ func (c *call) copyObject() error {
 	if ontoItself && !replaceMeta && !replaceTags {
 		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
 	}
-	if ontoItself && c.r.Header.Get("If-Match") == "" {
-		if err := c.refuseUnseen(c.name); err != nil {
+	rewritesBlindly := ontoItself && c.r.Header.Get("If-Match") == ""
+	// A tool that adds one header sends all the rest as it last read them at the source.
+	relabelsBlindly := !ontoItself && replaceMeta && from.ofNewest && c.r.Header.Get(headerCopySource+"-If-Match") == ""
+	if rewritesBlindly || relabelsBlindly {
+		if err := c.refuseUnseen(from.Record.Name); err != nil {
 			return err
 		}
 	}

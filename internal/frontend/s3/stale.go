@@ -24,7 +24,7 @@ func (c *call) noteShown(answer *api.Answer) {
 	}
 }
 
-// refuseUnseen refuses to delete or rewrite a version that a publisher made, if this client was lately shown a stale one in its place.
+// refuseUnseen refuses to delete, rewrite or relabel a version that a publisher made, if this client was lately shown a stale one in its place.
 func (c *call) refuseUnseen(name object.Name) error {
 	seen, wasStale := c.shown.Stale(c.readerOf(name), time.Now())
 	if !wasStale {
@@ -37,5 +37,5 @@ func (c *call) refuseUnseen(name object.Name) error {
 	if !known || newest.Deleted || newest.Origin != nil || newest.Version == seen {
 		return nil
 	}
-	return object.Refuse(object.ConditionFailed, "this client's last read of %s was stale, and of another version, so nothing was changed; read it again, or send If-Match", name)
+	return object.Refuse(object.ConditionFailed, "this client's last read of %s was stale, and of another version, so nothing was changed; read it again, or send If-Match (x-amz-copy-source-if-match for a copy to another key)", name)
 }

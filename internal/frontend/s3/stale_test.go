@@ -59,6 +59,17 @@ func TestAStaleReadsHeadersAreNotPutOnANewerVersion(t *testing.T) {
 	must(r.modifyInbox(new("max-age=60")))
 }
 
+func TestAStaleReadsHeadersAreNotPutOnACopyOfANewerVersion(t *testing.T) {
+	r := afterAStaleRead(t)
+	plain := sdk.CopyObjectInput{Bucket: r.bucket, Key: new("outbox"), CopySource: new("clips/inbox")}
+	replacing := plain
+	replacing.MetadataDirective = types.MetadataDirectiveReplace
+	r.refused("PreconditionFailed")(r.CopyObject(r.ctx, &replacing))
+	must(r.CopyObject(r.ctx, &plain))
+	r.reads(r.getting("inbox"), "new")
+	must(r.CopyObject(r.ctx, &replacing))
+}
+
 func TestAClientDeletesWhatItWroteAfterAStaleRead(t *testing.T) {
 	r := afterAStaleRead(t)
 	r.put("inbox", "its own")
