@@ -8,12 +8,11 @@
 
 **Fix.** It is news too if the `ETag` stands for other bytes, and says that the path has led to them since later. So neither another encoding nor a box that is behind makes news. On real boxes both watches then gave the new file, in one run.
 
-**Open.** A page at another origin can't read the `ETag` if its bucket has CORS rules that don't expose it, so there the watch still stays. Nothing else in the answer tells the files apart, so the client alone can't mend that.
-Put `ETag` in the rule's `ExposeHeader`. The boxes could expose it always, as they do their own headers, but that was not tried.
+A page at another origin could not read the `ETag` if its bucket's CORS rules didn't expose it, so every rule now does. That has not been run in a browser.
 An index document that is older is [another bug](moved-host-name-strands-the-clients.md).
 
-**Test.** `TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease` in `client`, and its twin in `client/js/tidewater.test.js`, fail without the fix. "a watch follows a folder to another index though CORS hides its ETag" is expected to fail.
+**Test.** `TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease` in `client`, and its twin in `client/js/tidewater.test.js`, fail without the fix. So does `TestEveryRuleLetsAPageSeeTheETag` in `internal/httpd/reply`. It replaces a JavaScript test whose stand-in for a box hid the `ETag`, as no box now does.
 
-**Cost.** The clients read more of an `ETag`'s form.
+**Cost.** The clients read more of an `ETag`'s form, and a rule can't hide that header from a page that it lets read the answer.
 
 **Attack.** An independent check saw the Go test fail without the fix. On real boxes, once, both watches gave the new index, and gave nothing twice through changes of rules and a paused and a killed box.

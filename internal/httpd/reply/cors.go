@@ -10,7 +10,7 @@ import (
 )
 
 // OwnHeaders are exposed by every rule, since the JavaScript client needs them.
-const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + ",Content-Encoding,Location"
+const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + ",Content-Encoding,ETag,Location"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"

@@ -19,6 +19,16 @@ func TestEveryRuleLetsAPageSeeTheEncoding(t *testing.T) {
 	}
 }
 
+// Nothing else tells a watch that a folder's path now leads to another file of the same release.
+func TestEveryRuleLetsAPageSeeTheETag(t *testing.T) {
+	h := http.Header{}
+	rules := []object.CORSRule{{AllowedOrigin: []string{"https://app.example"}, AllowedMethod: []string{http.MethodGet}}}
+	CORS(h.Set, rules, "https://app.example", http.MethodGet)
+	if exposed := h.Get("Access-Control-Expose-Headers"); !strings.Contains(exposed, "ETag") {
+		t.Errorf("it sees only %q", exposed)
+	}
+}
+
 func TestEveryRuleAllowsALeastVersion(t *testing.T) {
 	rules := []object.CORSRule{{AllowedOrigin: []string{"*"}, AllowedMethod: []string{"GET"}}}
 	for asked, isAllowed := range map[string]bool{"tidewater-min-version": true, "tidewater-min-version, x-fare": false} {
