@@ -17,6 +17,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
+| [cut-off-box-refuses-a-public-bucket](cut-off-box-refuses-a-public-bucket.md) | a client stops at the 401 of a box that has not heard that a bucket is public | no | `TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate` |
 | [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
 | [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed | in part | `TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
@@ -30,6 +31,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well | in part | `TestABurstIsNotSpentOnASilentBoxsIdleConnections`, `TestANewClientsWritesFollowAChangeToTheDefaultTransport` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
+| [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung | in part | `TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
@@ -44,7 +46,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
+| [origin-creates-use-up-the-allowance](origin-creates-use-up-the-allowance.md) | create-only writes get readers refused | no | `TestReadersDoNotPayForAPublishersCreates` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
+| [origin-takedown-is-bypassed](origin-takedown-is-bypassed.md) | a deleted file of an origin is served under a doubled slash | no | `TestKnownIssueAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed`, `TestKnownIssueADoubledSlashReachesNoOtherNamesFile` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
 | [power-cut-in-a-cut-forgets-five-seconds](power-cut-in-a-cut-forgets-five-seconds.md) | a box that lost power, and came back in a cut, served what it had said was deleted | in part | `TestKnownIssueASlowDiskShowsNoEntryBeforeItIsSynced`, `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` |
@@ -57,13 +61,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back | no | `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` |
 | [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
 | [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
-| [s3-copy-changes-the-type](s3-copy-changes-the-type.md) | an S3 copy had another type than its source | in part | in part |
+| [s3-copy-changes-the-type](s3-copy-changes-the-type.md) | an S3 copy had another type than its source | in part | `TestKnownIssueAModifyInAPrivateBucketKeepsThePublishersCacheControl` |
 | [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
 | [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version | in part | `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed`, `TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` |
 | [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
 | [s3-mirror-misses-a-slow-upload](s3-mirror-misses-a-slow-upload.md) | a sync between buckets never copies a version that was being uploaded while it last ran | no | `TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt` |
 | [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
-| [s3-tools-act-on-a-stale-head](s3-tools-act-on-a-stale-head.md) | in a cut, S3 tools act for good on a stale answer | no | `TestKnownIssueAMoveDeletesNoVersionThatItsStaleReadLacked` |
+| [s3-tools-act-on-a-stale-head](s3-tools-act-on-a-stale-head.md) | in a cut, S3 tools act for good on a stale answer | in part | `TestKnownIssueAPublishersHeadDoesNotPassAReplacedVersionForTheNewest` |
 | [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
@@ -75,6 +79,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
+| [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box | no | `TestAWriteLeavesABoxThatClosesItsHandshakes` |
 
 ## The reviews of `903b918`, and their cases
 
@@ -220,6 +225,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [deletions-take-the-ledgers-room](deletions-take-the-ledgers-room.md) | on full file systems, deletions stopped the ledger, and no release could free room |
 | [deploy-hides-its-doubt](deploy-hides-its-doubt.md) | `deploy` said "connection refused" of a release that was live |
 | [deploy-keeps-old-staged-headers](deploy-keeps-old-staged-headers.md) | a deploy ignored headers that were staged again |
+| [deploy-misses-a-copy-in-progress](deploy-misses-a-copy-in-progress.md) | deploy released part of a folder whose copier kept old dates |
 | [deploy-publishes-part-of-a-growing-file](deploy-publishes-part-of-a-growing-file.md) | `deploy` released the first part of a file that was still being written |
 | [dial-race-flake](dial-race-flake.md) | the tests of the shaped links had a data race on a starved machine |
 | [drain-overlooks-lost-files](drain-overlooks-lost-files.md) | a box that had lost its files was said to have handed them on |
@@ -268,10 +274,10 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [go-client-short-write-waits-for-long-ones](go-client-short-write-waits-for-long-ones.md) | slow uploads held up every other write of a Go Client |
 | [go-list-goes-back](go-list-goes-back.md) | the Go client listed an older version than it had read |
 | [go-put-of-unknown-size-publishes-nothing](go-put-of-unknown-size-publishes-nothing.md) | `Put` with a size of -1 published an empty version |
-| [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung |
 | [go-write-in-doubt-leaves-a-paused-box](go-write-in-doubt-leaves-a-paused-box.md) | over HTTPS, a Go client's confirmed write was undone by its own earlier one |
 | [h2-bodies-evict-honest-calls](h2-bodies-evict-honest-calls.md) | strangers' large HTTP/2 bodies got honest calls of 200 KB evicted |
 | [half-closed-download-holds-a-name](half-closed-download-holds-a-name.md) | a slow download between two writes held up the name's other writers |
+| [half-joined-box-stops-a-restarted-founder](half-joined-box-stops-a-restarted-founder.md) | an only voter and a box that had died while joining waited for each other |
 | [header-stays-on-dropped-and-signed](header-stays-on-dropped-and-signed.md) | a header that a deploy took away stayed in browsers, on dropped files and signed paths |
 | [hung-calls-freeze-the-box](hung-calls-freeze-the-box.md) | with every read and write of a file held, a box stopped answering altogether |
 | [hung-credentials-sync-freezes-the-ledger](hung-credentials-sync-freezes-the-ledger.md) | a box whose credentials' disk hung in a sync stopped following the ledger |
@@ -336,6 +342,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [opinion-too-blunt](opinion-too-blunt.md) | a trusted box's opinion had reads refused that should have been served |
 | [origin-304-keeps-the-old-headers](origin-304-keeps-the-old-headers.md) | headers that an origin changed never reached readers |
 | [origin-conditions-miss-what-made-way](origin-conditions-miss-what-made-way.md) | `If-None-Match: *` replaced an origin's file |
+| [origin-conditions-trust-a-stale-copy](origin-conditions-trust-a-stale-copy.md) | `If-Match` succeeded against a purged copy |
 | [origin-date-validator](origin-date-validator.md) | an origin's date confirmed old bytes for ever, even after a purge |
 | [origin-ignores-prefer-wait](origin-ignores-prefer-wait.md) | in a bucket with an origin, a read that asked to wait was refused at once in a cut |
 | [origin-private-with-a-semicolon-is-shared](origin-private-with-a-semicolon-is-shared.md) | an origin's `private; max-age=0` was given to everybody |
@@ -411,6 +418,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [s3-404s-and-listings-are-cached](s3-404s-and-listings-are-cached.md) | a cache kept the S3 port's 404s and listings |
 | [s3-cached-picture-is-kept-from-scripts](s3-cached-picture-is-kept-from-scripts.md) | a page could not fetch a picture from the S3 port once it had shown it |
 | [s3-copy-cut-for-what-made-way](s3-copy-cut-for-what-made-way.md) | `aws s3 sync` copied only the start of a source that had made way and grown |
+| [s3-copy-elsewhere-takes-stale-headers](s3-copy-elsewhere-takes-stale-headers.md) | a copy got the new bytes with the old version's headers |
 | [s3-copy-in-parts](s3-copy-in-parts.md) | a copy in parts published halves of two versions, or undid a write |
 | [s3-copy-truncated-after-cut](s3-copy-truncated-after-cut.md) | `aws s3 mv` published the start of an object, and deleted the source |
 | [s3-date-hides-a-version](s3-date-hides-a-version.md) | If-Modified-Since got 304 for an object that had changed |
@@ -454,6 +462,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [shared-connection-tells-of-a-private-name](shared-connection-tells-of-a-private-name.md) | a browser's cookie could be given the hash and version of a private name that another had read |
 | [shared-position-goes-backwards-in-an-upgrade](shared-position-goes-backwards-in-an-upgrade.md) | during an upgrade, curl could go backwards at a box of the earlier build |
 | [shared-start-flake](shared-start-flake.md) | a test of how a start is shared among lanes failed now and then |
+| [short-deadlines-burn-connections](short-deadlines-burn-connections.md) | with no fault, every second Go read over HTTPS missed a tight deadline |
 | [site-at-the-boxes-domain-learns-boxes](site-at-the-boxes-domain-learns-boxes.md) | a site whose new host name was just above the boxes' names still lost its clients to another bucket |
 | [site-client-learns-boxes-early-in-a-cut](site-client-learns-boxes-early-in-a-cut.md) | in a cut's first seconds, a box still told clients that a new host name was no site's |
 | [site-client-learns-boxes-in-a-cut](site-client-learns-boxes-in-a-cut.md) | a client at a site's new host name failed over to URLs where its paths were another bucket's |
@@ -507,6 +516,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [vanished-file-condemned-for-good](vanished-file-condemned-for-good.md) | a floor file that was out of sight for a moment never counted again |
 | [variants-outgrow-the-quota](variants-outgrow-the-quota.md) | a bucket could take nearly three times its quota |
 | [watch-behind-nginx-gives-others-wrong-bytes](watch-behind-nginx-gives-others-wrong-bytes.md) | behind nginx, one client's watch was answered to another's read |
+| [watch-misses-a-new-index](watch-misses-a-new-index.md) | a watch of a folder's path stayed on the old index document |
 | [watch-of-a-missing-name-spins](watch-of-a-missing-name-spins.md) | at a deployed site, a watch of a missing name made 20 requests a second |
 | [wiped-snapshot-maker](wiped-snapshot-maker.md) | a box that had made the snapshot on offer could not refill its own disk |
 | [worker-outlives-its-box](worker-outlives-its-box.md) | a worker that was starting went on writing after the services had stopped |
