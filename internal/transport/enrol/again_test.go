@@ -25,17 +25,22 @@ type leaderless struct{ restarted }
 
 func (leaderless) Date() (time.Time, bool) { return time.Now(), false }
 
-func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
-	n := newNetwork(t)
-	server := n.enroller(n.founder)
-	token := n.invite(identity.Invitation{Trusted: true})
-	apply := func(name roster.Box, key ed25519.PrivateKey, token string) answer {
+// applicant applies to a server for a box at the quay.
+func applicant(t *testing.T, server *Server) func(roster.Box, ed25519.PrivateKey, string) answer {
+	return func(name roster.Box, key ed25519.PrivateKey, token string) answer {
 		challenge := []byte("challenge")
 		return server.answer(t.Context(), application{
 			Token: token, Member: roster.Member{Box: name, Site: "quay", Addr: "quay:1"},
 			Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, challenge),
 		}, challenge)
 	}
+}
+
+func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
+	n := newNetwork(t)
+	server := n.enroller(n.founder)
+	token := n.invite(identity.Invitation{Trusted: true})
+	apply := applicant(t, server)
 	key := must(identity.BoxKey(t.TempDir()))
 	otherKey := must(identity.BoxKey(t.TempDir()))
 	apply("quay-1", key, token) // and it stops before it has saved the answer
@@ -61,13 +66,7 @@ func TestAnOrdinaryOneIsTooButOnlyByTheOnlyVoter(t *testing.T) {
 	ordinary := n.invite(identity.Invitation{})
 	key := must(identity.BoxKey(t.TempDir()))
 	otherKey := must(identity.BoxKey(t.TempDir()))
-	apply := func(name roster.Box, key ed25519.PrivateKey, token string) answer {
-		challenge := []byte("challenge")
-		return server.answer(t.Context(), application{
-			Token: token, Member: roster.Member{Box: name, Site: "quay", Addr: "quay:1"},
-			Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, challenge),
-		}, challenge)
-	}
+	apply := applicant(t, server)
 	apply("quay-1", key, ordinary) // and it stops before it has saved the answer
 
 	server.Register = leaderless{restarted{n}}
@@ -98,21 +97,15 @@ func TestAHalfJoinedBoxIsGrantedByOneThatKeptTheDateThroughARestart(t *testing.T
 		n := newNetwork(t)
 		server := n.enroller(n.founder)
 		token := n.invite(identity.Invitation{Trusted: trusted})
-		apply := func(name roster.Box, key ed25519.PrivateKey) answer {
-			challenge := []byte("challenge")
-			return server.answer(t.Context(), application{
-				Token: token, Member: roster.Member{Box: name, Site: "quay", Addr: "quay:1"},
-				Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, challenge),
-			}, challenge)
-		}
+		apply := applicant(t, server)
 		key := must(identity.BoxKey(t.TempDir()))
-		apply("quay-1", key) // and it stops before it has saved the answer
+		apply("quay-1", key, token) // and it stops before it has saved the answer
 
 		server.Register = restarted{n}
-		if got := apply("quay-1", key); got.Grant == nil {
+		if got := apply("quay-1", key, token); got.Grant == nil {
 			t.Errorf("applying again, trusted %v, gave %+v", trusted, got)
 		}
-		if apply("quay-2", must(identity.BoxKey(t.TempDir()))).Grant != nil {
+		if apply("quay-2", must(identity.BoxKey(t.TempDir())), token).Grant != nil {
 			t.Error("a new box was granted with no leader")
 		}
 	}
