@@ -17,3 +17,4 @@ A deploy whose own output goes to a file in the folder is refused, unless that i
 
 **Attack.** An independent check saw both tests fail without the fix. On real boxes, a growing file and a folder that `cp` was filling were each refused 8 times of 8.
 A folder that `cp -p` was filling with files that the bucket already had was released in part, 16 times of 16, and one that was being emptied 7 times of 8. The wait went by the dates of files alone. The build before did the same.
+Once the wait no longer went by dates, the check ran all four cases again on real boxes, and each was refused 8 times of 8.

@@ -16,3 +16,4 @@
 Two things broke. With a purged copy, and an origin that failed or took 1.5 s, conditions went by that copy, so `If-Match` overwrote a newer file, as it did before the fix.
 And, because of the fix, 20 creates a second used up the allowance for new keys: two thirds of them got 503, and so did half of the first reads at that box.
 Also, every create gets 503 if the origin answers 403 for a missing key, and an S3 `If-Match` waited 8 s for a hung origin.
+Once conditions refused a stale copy, the check ran these cases again on real boxes. The old tag got 412 from the slow origin, and 503 from the failed one. The right tag passed with an origin that took up to 2.5 s, and got 503 after 3 s at both ports.
