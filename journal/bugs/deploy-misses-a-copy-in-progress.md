@@ -6,8 +6,10 @@
 
 **Cause.** The wait between its two listings went by the files' dates, so there was none if they were old.
 
-**Fix.** It always waits 100 ms after the first listing. A copier that pauses for longer than the whole deploy still looks finished. It has not been rerun on real boxes.
+**Fix.** It always waits 100 ms after the first listing. A copier that pauses for longer than the whole deploy still looks finished.
 
 **Test.** `TestAFolderThatIsBeingChangedIsNotOfferedThoughItsDatesAreOld` in `internal/cli` fails without the fix.
 
 **Cost.** A deploy takes up to 100 ms longer.
+
+**Attack.** An independent check saw the test fail without the fix, in its case of a file that comes. On real boxes, a folder that `cp -p` was filling and one that was being emptied were each refused 8 times of 8. A build from before the fix released part of them 7 and 6 times of 8.

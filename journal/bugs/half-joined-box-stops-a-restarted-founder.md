@@ -13,3 +13,9 @@ So it was after a reboot, if a trusted site-mate had died while joining too.
 The second's last refusal now takes a second voter, where a second trusted box was enough. On real boxes the box now joins, in all three forms of the case.
 
 **Cost.** With no leader, a box whose key is on the roster gets its grant again even if its token has been ended, as it already did after a reboot.
+
+**Attack.** An independent check saw both tests fail without the fix, and reran the three forms on real boxes, once each: a publish passed within about a second.
+The changed test is as strict for the new rule: it still fails if any trusted box gives an ordinary one its grant. No test in that package fails if a box that *has* a leader gives a grant again without asking it.
+On real boxes, a restarted voter with no majority gave nothing to another key, another name, or a box that it knew to be revoked. With a leader, an ended token and a revoked box were refused.
+But that voter gave a half-joined trusted box its grant, with the network's keys, after its token had been ended, and also after **the box had been revoked** while the voter was down, each in 2 runs of 2.
+The build before refused both after a restart, and granted both after a reboot, so the fix widens an old gap. It takes the box's own key and a token that has not expired. Once the other voters were back, the revoked box's certificate was refused, but it kept the keys.

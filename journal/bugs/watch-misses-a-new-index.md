@@ -16,3 +16,5 @@ An index document that is older is [another bug](moved-host-name-strands-the-cli
 **Cost.** The clients read more of an `ETag`'s form, and a rule can't hide that header from a page that it lets read the answer.
 
 **Attack.** An independent check saw the Go test fail without the fix. On real boxes, once, both watches gave the new index, and gave nothing twice through changes of rules and a paused and a killed box.
+A second check saw `TestEveryRuleLetsAPageSeeTheETag` fail without its fix. On real boxes, `GET` and `HEAD` of a folder exposed the `ETag` under a rule that didn't name it, and under a `_headers` file with a list of its own, and the tag changed with the index document. It ran no browser.
+The old JavaScript test skipped while the bug showed, and the new one fails. But the new one looks only at the header, and leaves the watch to the twin above.
