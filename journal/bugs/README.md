@@ -405,6 +405,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoke-takes-an-unreadable-last-copy](revoke-takes-an-unreadable-last-copy.md) | `revoke` gave no warning of last copies that had been unreadable a moment before |
 | [revoke-takes-released-versions-for-last-copies](revoke-takes-released-versions-for-last-copies.md) | `revoke` refused a dead box for last copies of versions that had just been released |
 | [revoke-trusts-a-deleted-copy](revoke-trusts-a-deleted-copy.md) | a holder that was unsure of its copy let `revoke` take another's last one |
+| [revoked-half-joined-box-gets-its-grant](revoked-half-joined-box-gets-its-grant.md) | a voter with no leader gave the network's keys again to a box that had been revoked |
 | [revoked-keys-orders-are-proposed-again](revoked-keys-orders-are-proposed-again.md) | a revoked key's orders went to a new leader, and undid the administrator's |
 | [revoked-keys-queued-orders-undo-a-later-one](revoked-keys-queued-orders-undo-a-later-one.md) | a revoked key's waiting orders landed on top of the administrator's |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |

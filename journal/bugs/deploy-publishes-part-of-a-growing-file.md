@@ -12,7 +12,7 @@ As with `put`, a writer that pauses for the whole of the command can't be told f
 
 **Test.** `TestAFolderThatChangesDuringItsUploadIsNotReleased` and `TestAFolderWhoseWriterIsOnlyWaitingForACoreIsNotOffered` in `internal/cli` fail without the fix.
 
-**Cost.** Up to 100 ms for a folder that has just been built, and one more listing of it for each offer.
+**Cost.** 100 ms for [every folder](deploy-misses-a-copy-in-progress.md), and one more listing of it for each offer.
 A deploy whose own output goes to a file in the folder is refused, unless that is hidden. So is a rule file that is a link to nothing, which used to be passed over.
 
 **Attack.** An independent check saw both tests fail without the fix. On real boxes, a growing file and a folder that `cp` was filling were each refused 8 times of 8.

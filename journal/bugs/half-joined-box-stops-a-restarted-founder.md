@@ -7,12 +7,12 @@ So it was after a reboot, if a trusted site-mate had died while joining too.
 
 **Cause.** The grant was [given again](half-joined-box-stops-the-founder.md) only by a box with no date, and a box keeps the date through a restart. An ordinary box's was given only by the only trusted box, though it is an only *voter* that waits.
 
-**Fix.** It is given again by a box that lacks either the date or a leader, and an ordinary box's by an only voter.
+**Fix.** It is given again by an only voter that lacks either the date or a leader, and [by no other box](revoked-half-joined-box-gets-its-grant.md).
 
 **Test.** `TestAHalfJoinedBoxIsGrantedByOneThatKeptTheDateThroughARestart` and `TestAnOrdinaryOneIsTooButOnlyByTheOnlyVoter` in `internal/transport/enrol` fail without the fix.
 The second's last refusal now takes a second voter, where a second trusted box was enough. On real boxes the box now joins, in all three forms of the case.
 
-**Cost.** With no leader, a box whose key is on the roster gets its grant again even if its token has been ended, as it already did after a reboot.
+**Cost.** From an only voter with no leader, a box whose key is on the roster gets its grant again even if its token has been ended, as it already did after a reboot.
 
 **Attack.** An independent check saw both tests fail without the fix, and reran the three forms on real boxes, once each: a publish passed within about a second.
 The changed test is as strict for the new rule: it still fails if any trusted box gives an ordinary one its grant. No test in that package fails if a box that *has* a leader gives a grant again without asking it.

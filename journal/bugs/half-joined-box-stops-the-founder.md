@@ -7,9 +7,9 @@
 **Cause.** An only voter waits for every trusted box in the roster, and every grant needed a leader, even one that had been given
 before.
 
-**Fix.** With no leader, a box still gives the grant again to an applicant that has a good token, and proves a key that the roster
+**Fix.** With no leader, an only voter still gives the grant again to an applicant that has a good token, and proves a key that the roster
 already has as a trusted box's. Nothing is written, and nobody gains anything that the ledger had not granted.
-An only voter does the same for an ordinary one, since [it may wait for that too](first-box-backup-leads-alone.md).
+It does the same for an ordinary one, since [it may wait for that too](first-box-backup-leads-alone.md).
 
 **Test.** `TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader` in `internal/transport/enrol`, which fails without the
 fix. The case prints "it joined".

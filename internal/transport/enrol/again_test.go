@@ -110,3 +110,41 @@ func TestAHalfJoinedBoxIsGrantedByOneThatKeptTheDateThroughARestart(t *testing.T
 		}
 	}
 }
+
+func TestOneOfSeveralVotersGrantsNothingAgainWithNoLeader(t *testing.T) {
+	n := newNetwork(t)
+	n.otherVoters = []roster.Box{"pier-1", "pier-2"}
+	server := n.enroller(n.founder)
+	apply := applicant(t, server)
+	token := n.invite(identity.Invitation{Trusted: true})
+	key := must(identity.BoxKey(t.TempDir()))
+	apply("quay-1", key, token) // it stops before it has saved the answer, and the others may have revoked it since
+
+	for after, register := range map[string]Register{"a restart": restarted{n}, "a reboot": leaderless{restarted{n}}} {
+		server.Register = register
+		if apply("quay-1", key, token).Grant != nil {
+			t.Errorf("after %s, it was given the network's keys by a box that does not wait for it", after)
+		}
+	}
+}
+
+// tokenEnded is a register that has a leader, and whose ledger no longer takes the token.
+type tokenEnded struct{ *network }
+
+func (tokenEnded) Admit(context.Context, roster.Member, roster.Admission) error {
+	return object.Refuse(object.Unauthenticated, "the join token has been ended")
+}
+
+func TestWithALeaderAHalfJoinedBoxStillNeedsTheLedgersWord(t *testing.T) {
+	n := newNetwork(t)
+	server := n.enroller(n.founder)
+	apply := applicant(t, server)
+	token := n.invite(identity.Invitation{Trusted: true})
+	key := must(identity.BoxKey(t.TempDir()))
+	apply("quay-1", key, token)
+
+	server.Register = tokenEnded{n}
+	if apply("quay-1", key, token).Grant != nil {
+		t.Error("it was granted by a token that had been ended")
+	}
+}

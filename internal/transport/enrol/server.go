@@ -98,9 +98,10 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 
 // isHalfJoined reports whether an applicant's own key is in the roster already, as that of a box for which an only voter may wait. It was granted
 // everything once, and stopped before it had saved that. It can't answer until it has joined, so it can't be made to wait for a leader.
+// One of several voters waits for no such box, and may have missed its revocation.
 func (d *Server) isHalfJoined(m roster.Member) bool {
 	enrolled, known := d.Register.Roster().Lookup(m.Box)
-	return known && enrolled.Key == m.Key && (enrolled.Trusted || d.isOnlyVoter())
+	return known && enrolled.Key == m.Key && d.isOnlyVoter()
 }
 
 func (d *Server) isOnlyVoter() bool {
