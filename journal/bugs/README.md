@@ -78,12 +78,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
+| [voter-without-certificate-waits-for-a-leader](voter-without-certificate-waits-for-a-leader.md) | one of two voters that has lost its certificate can't join again | no | `TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate` |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 | [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box | no | `TestAWriteLeavesABoxThatClosesItsHandshakes` |
 
 ## The reviews of `903b918`, and their cases
 
-The cases on real boxes were last run at `e14663be`, where 90 of 93 passed, and those in Go at `365f8991`. One that passes may have left a narrower bug, which is then among the open ones.
+The cases on real boxes were last run at `a96c166e`, where 89 of 93 passed, and those in Go at `53b7b934`. One that passes may have left a narrower bug, which is then among the open ones.
 
 | bug | what went wrong | its case |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ It took the box's own key and a token that had not expired, and the box had been
 
 **Test.** `TestOneOfSeveralVotersGrantsNothingAgainWithNoLeader` in `internal/transport/enrol` fails without the fix. `TestWithALeaderAHalfJoinedBoxStillNeedsTheLedgersWord` guards the ordinary way.
 
-**Cost.** Among several voters, a box that stopped while joining waits for a leader, as a new one does.
+**Cost.** Among several voters, a box that stopped while joining waits for a leader, as a new one does. So does [a voter that has lost its certificate](voter-without-certificate-waits-for-a-leader.md).
 
 **Attack.** An independent check saw the first test fail without the fix. On real boxes, one of three voters with no leader gave no grant in 12 s after a revocation that it had missed, or an ended token: twice each after a restart, and once each after a reboot.
 With a leader both were refused, and a box in good standing was granted. The three forms of [the restarted founder's case](half-joined-box-stops-a-restarted-founder.md) and [the first case](half-joined-box-stops-the-founder.md) passed, once each. A sole voter put back from a backup was not tried.

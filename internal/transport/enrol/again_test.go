@@ -148,3 +148,18 @@ func TestWithALeaderAHalfJoinedBoxStillNeedsTheLedgersWord(t *testing.T) {
 		t.Error("it was granted by a token that had been ended")
 	}
 }
+
+func TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate(t *testing.T) {
+	n := newNetwork(t)
+	server := n.enroller(n.founder)
+	apply := applicant(t, server)
+	token := n.invite(identity.Invitation{Trusted: true})
+	key := must(identity.BoxKey(t.TempDir()))
+	apply("quay-1", key, token)
+	n.otherVoters = []roster.Box{"quay-1"}
+
+	server.Register = leaderless{restarted{n}}
+	if apply("quay-1", key, token).Grant == nil {
+		t.Skip("known bug: voter-without-certificate-waits-for-a-leader: its grant needs a leader, and a leader needs its vote")
+	}
+}
