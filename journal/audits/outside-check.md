@@ -383,21 +383,24 @@ All the others held, as far as [the list](../../lab/promises/PROMISES.md) says t
 
 ## After the last fixes
 
-By a ninth tester, who wrote none of the product or the check. Each seed was drawn at random, and run once. The first two runs went side by side, on cores of their own, and some small fixes came after their build.
+By a ninth tester, who wrote none of the product or the check. Each seed was drawn at random, and run once. The first two runs went side by side, on cores of their own.
+The third has the fixes that came meanwhile, and the three kinds of fault that they had no time for. A few small changes came after its build too, and no run has those.
 
 | build | seed | size and faults | reads | writes | verdict |
 | --- | --- | --- | --: | --: | --- |
 | `07e9bae6` | 114630 | 6x3 with relays (`TIDEWATER_WARM_PEERS=4`), on five cores; the opening, and 14 other kinds | 548,009 | 11,537 | **Broken:** 2 splices across boxes, and 48 parts refused by the guard (P38). |
 | `07e9bae6` | 749852 | 50x2 with 7 trusted boxes; the opening, and 13 other kinds | 434,691 | 9,869 | **Broken:** 1 splice across boxes, 19 parts refused by the guard (P38), 2 refusals in a cut (P16), and 2 calls refused (P43). |
+| `53b7b934` | 935422 | 6x3, on five cores; the opening, and 7 other kinds | 274,440 | 5,764 | **Broken:** 6 splices across boxes, 22 parts refused by the guard (P38), and 2 refusals past a release (P16). |
 
-No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. The judge noted 48 and 214 stalls of the cores. No second checker read these records.
+No run lost a saved byte, gave a wrong one in any one answer, or took back a client that remembers. The judge noted 48, 214 and 13 stalls of the cores. No second checker read these records.
 
-- **The 3 [splices](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
-- **Of the 67 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 64 came within five minutes of an S3 answer with another version at that box, and 3 within 52 s of its restart.
+- **The 9 [splices](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
+- **Of the 89 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 85 came within five minutes of an S3 answer with another version at that box, and 4 within 52 s of its restart.
 - **The 2 refusals in a cut** were of one client with [a full cookie](../bugs/cookie-hides-old-version.md), after the forced recovery. It had seen 65 names at or above the version that followed the one in reach,
-  and clients with no cookie were served at that box. The cause is inferred: the record has no cookies. The judge files these under no documented limit, so that run's status was 1, and the other's 3.
+  and clients with no cookie were served at that box. The cause is inferred: the record has no cookies. The judge files these under no documented limit, so that run's status was 1, and the others' 3.
+- **The 2 [past a release](../bugs/release-hides-old-version.md)** were of one name, with an acknowledged release between the version in reach and the one that was refused.
 - **The 2 calls** got 503 after 9 s, at a box that was still compiling the service, 26 s after its restart. [The guide](../../docs/guides/services.md) has that limit. The 100 boxes left no core idle for nearly all of that time,
   and the judge files them under a starved machine. The box ran the next call, 2 s later. It was not tried again on more cores.
 
-**The verdict on each promise.** P16, P38 and P43 were broken, and P7 by the splices. P15 was broken only by the guard's refusals. P10, P12 and P14 were broken only as no system can avoid. P54 held in the second run, for 384 refusals.
+**The verdict on each promise.** P16, P38 and P43 were broken, and P7 by the splices. P15 was broken only by the guard's refusals. P10, P12 and P14 were broken only as no system can avoid. P54 held in the last two runs, for 497 refusals. P44 was tried only in the first two.
 P66 and P68 are not checked. All the others held, P27 among them, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked.
