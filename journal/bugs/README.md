@@ -84,7 +84,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## The reviews of `903b918`, and their cases
 
-The cases on real boxes were last run at `a96c166e`, where 89 of 93 passed, and those in Go at `53b7b934`. One that passes may have left a narrower bug, which is then among the open ones.
+The cases on real boxes were last run at `a96c166e`, where 90 of 93 passed, and those in Go at `53b7b934`. One that passes may have left a narrower bug, which is then among the open ones.
 
 | bug | what went wrong | its case |
 | --- | --- | --- |
