@@ -205,6 +205,10 @@ A run on packet links was begun on two cores, which starved it, and was given up
 
 At `a6a62cec` the scenarios ran on packet links (`-seed 7 -packets stock -loss-pct 0.5 -jitter 5ms`), without the soaks, floods and strangers. 38 passed, and [two failed](bugs/lossy-links-outlast-a-client.md).
 
+At `07e9bae6`, with `-seed 41610 -parallel 14` on thirteen cores of a busy machine, the whole suite was run once. 50 tests passed, and its judge found no violation in 3,782,818 reads and 61,785 writes.
+**One test failed:** `TestAFloodThatBeginsInAPauseCostsNoMore`, for [its goodput](bugs/goodput-falls-in-a-flood.md). Small fixes to the clients, S3, origins, `deploy` and joining came after this run.
+A thousand fresh seeds of the simulation, from 81633000, passed at `a96c166e`.
+
 ## The whole check on packet links
 
 `lab/faults/check -seed 7 -packets stock -loss-pct 0.5 -jitter 5ms` was run once, at `b97efccb`, on twelve cores of a shared machine. **It failed: 27 tests failed, 21 passed and 6 were skipped,** in 36 minutes.

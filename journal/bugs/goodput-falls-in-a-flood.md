@@ -24,7 +24,7 @@ To bring the failure on, a copy of the tests was told that capacity was 1.3 to 1
 | after a pause | 375 | **368**, 512 | 492, 543 |
 
 The unchanged tests then passed eight floods of eight on a busy machine, at 0.79 to 1.24 of capacity. In one, after a pause, 467 riders gave up, which was not traced.
-In a later run of the whole fault check, at `d42c56bc` on a busy machine, one site's flood failed again, at 0.43.
+In a later run of the whole fault check, at `d42c56bc` on a busy machine, one site's flood failed again, at 0.43. At `07e9bae6` the flood after a pause did, at 0.26, with the log now synced for each batch. Whether that had a part in it was not traced.
 
 **Open.** A box can't refuse for less than a read and a write, so some flood always takes all of its CPU, and a machine that slows enough in mid-test still fails.
 A crowd that asks again as soon as it is refused is such a flood: its requests are all late, so next to no large read is served. Giving every eighth turn to the newest request was only reasoned about.
