@@ -77,6 +77,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
 | [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
 | [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
+| [unread-calls-pass-the-memory-bound](unread-calls-pass-the-memory-bound.md) | callers who don't read a service's answers can take a box past 300 MB | no | `TestStrangersDoNotStopTheRiders` |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
 | [voter-without-certificate-waits-for-a-leader](voter-without-certificate-waits-for-a-leader.md) | one of two voters that has lost its certificate can't join again | no | `TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate` |
 | [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
