@@ -16,7 +16,7 @@ import (
 
 const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
-	dataFormat = 3
+	dataFormat = 4
 	labelFile  = "label.json"
 	// labelSumBytes is how much of its hash a label keeps.
 	labelSumBytes = 8

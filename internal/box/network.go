@@ -158,6 +158,8 @@ func (b *box) wireNetwork() error {
 		Self:      b.self,
 		Seeds:     notes.Seeds,
 		Log:       b.log,
+
+		ShutOutOlderBuilds: b.mesh.ShutOutOlderBuilds,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the ledger: %w", err)

@@ -34,6 +34,9 @@ func status(in *invocation) *cobra.Command {
 			fmt.Fprintf(w, "Floor    %s\n", describeFloor(s))
 			fmt.Fprintf(w, "Disks    %s\n", describeDisks(s.Disks))
 			showRollout(w, s.Rollout, len(s.Members))
+			if s.Upgrading {
+				fmt.Fprintln(w, "         the upgrade ends once every box runs this build, or by 'tidewater upgrade finish'")
+			}
 			if len(s.Unrevoked) > 0 {
 				fmt.Fprintf(w, "Left     %s: off the roster, but let in until 'tidewater revoke'\n", diagnosis.List(s.Unrevoked, mostNamed))
 			}

@@ -85,6 +85,8 @@ type Config struct {
 	DoubtFor time.Duration
 	// Cramped, if set, reports whether the file system has less than Headroom left.
 	Cramped func() bool
+	// ShutOutOlderBuilds, if set, is called before any other box can learn from this one that the newest format has begun.
+	ShutOutOlderBuilds func()
 	// BootDate is where the date is kept through a restart. Its Uptime also shows when the machine has been suspended.
 	BootDate bootdate.Config
 	Log      *slog.Logger
@@ -129,6 +131,10 @@ func Open(c Config) (*Ledger, error) {
 	r, err := replica.Open(c.Dir, c.Progress, c.Signer, c.Log)
 	if err != nil {
 		return nil, err
+	}
+	r.BeforeFormat(c.ShutOutOlderBuilds)
+	if c.ShutOutOlderBuilds != nil && r.Catalog.Summary().Format == catalog.NewestFormat {
+		c.ShutOutOlderBuilds()
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
@@ -175,6 +181,7 @@ func Open(c Config) (*Ledger, error) {
 	})
 	l.courier = l.newCourier()
 	l.opinions = l.newOpinions()
+	wire.Handle(c.Net, peer.KindLedgerFormat, answerFormat)
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil
@@ -189,6 +196,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.reportRoom, l.retain, l.commitCallOffs} {
 		wg.Go(func() { part(ctx) })
 	}
+	wg.Go(func() { l.watchUpgrade(ctx) })
 	return l.review(ctx)
 }
 
@@ -296,6 +304,8 @@ type Status struct {
 	Position object.Version `json:"position"`
 	Epoch    uint64         `json:"epoch"`
 	Fresh    bool           `json:"fresh"`
+	// Upgrading says that the newest format has yet to begin.
+	Upgrading bool `json:"upgrading,omitempty"`
 	// Leader is the last box to have been elected. Unless Fresh, it may be gone.
 	Leader   roster.Box   `json:"leader"`
 	Voters   []roster.Box `json:"voters"`
@@ -320,6 +330,7 @@ func (l *Ledger) Status() Status {
 		Position:   summary.Mark.Position,
 		Epoch:      object.Epoch(summary.Mark.Position),
 		Fresh:      l.replica.Lease.Within(replica.LeaseTime),
+		Upgrading:  summary.Format < catalog.NewestFormat,
 		Leader:     summary.VoterSet.Leader,
 		Voters:     summary.VoterSet.Voters(),
 		Following:  l.follower.Parent(),

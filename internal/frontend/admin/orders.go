@@ -110,6 +110,10 @@ func (fe *Frontend) revokeUnknown(ctx context.Context, box roster.Box, force boo
 	return object.Refuse(object.NotFound, "there is no box %q. In case a recovery gave its join up, that name has been shut out; if you meant another, see: tidewater status", box)
 }
 
+func (fe *Frontend) finishUpgrade(r *http.Request) (any, error) {
+	return nil, fe.cfg.Ledger.FinishUpgrade(r.Context())
+}
+
 func (fe *Frontend) uninvite(r *http.Request) (any, error) {
 	return nil, fe.cfg.Ledger.Uninvite(r.Context(), r.PathValue("id"))
 }

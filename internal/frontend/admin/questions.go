@@ -33,6 +33,7 @@ type Ledger interface {
 	Status() ledger.Status
 	Roster() *roster.Roster
 	Unrevoked() []roster.Box
+	FinishUpgrade(context.Context) error
 	CutShort() bool
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
@@ -59,6 +60,8 @@ type Status struct {
 	// Findings is what is wrong, worst first.
 	Findings []diagnosis.Finding `json:"findings"`
 	Rollout  diagnosis.Rollout   `json:"rollout"`
+	// Upgrading says that the ledger keeps to its former rules, until every box runs this build or the operator finishes the upgrade.
+	Upgrading bool `json:"upgrading,omitempty"`
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`
 	WaitingFor string     `json:"waiting_for,omitempty"`
@@ -102,6 +105,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	return Status{
 		Findings:   found.Findings,
 		Rollout:    diagnosis.Versions(boxes),
+		Upgrading:  state.Upgrading,
 		Box:        fe.cfg.Self.Box,
 		Position:   state.Position,
 		Fresh:      state.Fresh,

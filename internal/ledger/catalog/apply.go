@@ -76,18 +76,25 @@ type step struct {
 	enrolled []enrolment // those that have changed, in order
 }
 
+// applyOnce carries out a request, unless it has expired or is a repeat. Refusals are remembered too: a repeat of
+// a publish whose condition failed must not succeed after its client has been told that it never will.
+func (s *step) applyOnce(c Command) {
+	key := resultKey(c.Until, c.Request())
+	expired := c.Until < s.Tick
+	if !expired && s.Get(results, key) == nil {
+		result := s.request(c)
+		result.Position = s.Mark.Position
+		s.Put(results, key, wire.Encode(result))
+	}
+}
+
 func (s *step) apply(c Command) {
+	if c.Op.isRequest() {
+		s.applyOnce(c)
+	}
 	switch c.Op {
-	case OpPublish, OpRelease, OpSet, OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpForget, OpConfigure, OpStage, OpDeploy, OpRollback, OpPurge, OpAllow, OpUninvite:
-		// Refusals are remembered too: a repeat of a publish whose condition
-		// failed must not succeed after its client has been told that it never will.
-		key := resultKey(c.Until, c.Request())
-		expired := c.Until < s.Tick
-		if !expired && s.Get(results, key) == nil {
-			result := s.request(c)
-			result.Position = s.Mark.Position
-			s.Put(results, key, wire.Encode(result))
-		}
+	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
+		s.Format = max(s.Format, c.Format)
 	case OpFound, OpLead:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 		s.Dated = false
@@ -171,9 +178,13 @@ func (s *step) request(c Command) Result {
 		s.Put(settings, c.Key, c.Value)
 		s.heedSign(c.Key)
 		return Result{}
-	default:
+	case OpFormat:
+		return Result{}
+	}
+	if c.Op.changesRoster() {
 		return Result{Refused: s.enrol(c)}
 	}
+	return Result{Refused: object.Malformed}
 }
 
 func (s *step) publish(r, previous object.Record) {

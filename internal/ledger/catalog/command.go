@@ -30,6 +30,7 @@ const (
 	OpPurge                   // what the bucket named by Key has pulled under the prefix in Value is due for a refresh
 	OpAllow                   // Member's Box is believed to have up to its DiskBytes
 	OpUninvite                // the join token whose ID is Key admits nobody more
+	OpFormat                  // Format begins
 )
 
 // What only the voters put in the log.
@@ -42,6 +43,17 @@ const (
 	OpDate                  // Time's UnixMs is the date
 	OpName                  // Namings change versions' holders, unless Until has passed
 )
+
+// isRequest reports whether boxes ask for this kind of command, and not the voters themselves.
+func (op Op) isRequest() bool { return op >= OpPublish && op < OpFound }
+
+func (op Op) changesRoster() bool {
+	switch op {
+	case OpEnrol, OpAnnounce, OpDrain, OpRemove, OpRevoke, OpAllow:
+		return true
+	}
+	return false
+}
 
 // MaxTicksAhead is how far a request's Until may lie beyond the present tick. It is a day, where the longest upload has minutes.
 const MaxTicksAhead = 8640
@@ -84,6 +96,8 @@ type Command struct {
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// KeepBytes has an OpRelease's files kept in doubt, and not deleted.
 	KeepBytes bool `cbor:"50,keyasint,omitempty"`
+
+	Format Format `cbor:"60,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -111,7 +125,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case c.Op < OpPublish || c.Op > OpUninvite:
+	case !c.Op.isRequest():
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && !sameCertificate(m, from):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")
@@ -130,7 +144,9 @@ func (c Command) Check(from roster.Member) error {
 		return c.Bucket.Check(c.Key)
 	case c.Op == OpAllow && m.DiskBytes <= 0:
 		return object.Refuse(object.Malformed, "a box must be allowed some disk")
-	case c.Op != OpSet && c.Op != OpUninvite && m.Box == "":
+	case c.Op == OpFormat && c.Format != NewestFormat:
+		return object.Refuse(object.Malformed, "this build can begin only format %d", NewestFormat)
+	case c.Op.changesRoster() && m.Box == "":
 		return object.Refuse(object.Malformed, "no box was named")
 	}
 	return nil

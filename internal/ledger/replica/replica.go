@@ -52,6 +52,9 @@ type Replica struct {
 
 	mu       timedMutex // held while the history grows
 	watchers []func(catalog.Change)
+
+	beforeFormat   func() // guarded by mu
+	reportOutdated sync.Once
 }
 
 // Open opens or creates the replica in dir.
@@ -162,6 +165,9 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 }
 
 func (r *Replica) appendLocked(run chain.Run) error {
+	if err := r.admitFormatLocked(catalog.FormatBegunBy(run.Entries)); err != nil {
+		return err
+	}
 	if err := r.log.Append(run); err != nil {
 		return r.Missed(run.Head.Position, err)
 	}
@@ -203,6 +209,9 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	defer r.mu.Unlock()
 	if position <= r.Position() {
 		return nil
+	}
+	if err := r.admitFormatLocked(snapshot.Format()); err != nil {
+		return err
 	}
 	if r.noteBreak(position, snapshot.TenureOf) {
 		r.saveTrail() // first, since nothing would show the break after a crash

@@ -32,6 +32,9 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 	if len(doubtful) > 0 {
 		doubtful = append(doubtful, wire.Encode(catalog.NoteSalvaged(epoch, len(doubtful), until)))
 	}
+	if epoch == 0 {
+		doubtful = append(doubtful, wire.Encode(catalog.BeginFormat(catalog.NewestFormat, until)))
+	}
 	term := chain.FirstTerm(summary.Mark)
 	for i, command := range slices.Concat([][]byte{wire.Encode(found)}, doubtful, [][]byte{wire.Encode(enrol)}) {
 		entries = append(entries, chain.Entry{Position: object.Opening(epoch) + object.Version(i), Term: term, Command: command})

@@ -125,7 +125,7 @@ func (m *Mesh) connect(ctx context.Context, box roster.Box) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	wire, stream, err := m.handshake(ctx, box, protocol)
+	wire, stream, err := m.handshake(ctx, box, m.protocols()...)
 	if err == nil {
 		m.adopt(wire, stream, true)
 	}

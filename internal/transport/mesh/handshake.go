@@ -16,7 +16,9 @@ import (
 // The version of everything that boxes say to each other is agreed by ALPN, which costs no round trip.
 // A later release lists every version that it speaks, so that a network can be upgraded box by box.
 const (
-	protocol = "tidewater/2"
+	protocol = "tidewater/3"
+	// formerProtocol is spoken only until ShutOutOlderBuilds.
+	formerProtocol = "tidewater/2"
 	// laneProtocol adds a lane to a connection that is open already.
 	laneProtocol = "tidewater-lane/2"
 	// JoinProtocol is for a box that has no certificate yet.
@@ -26,6 +28,8 @@ const (
 // errRefused marks a failure that trying again won't cure.
 var errRefused = errors.New("refused")
 
+var errOlderBuild = fmt.Errorf("%w: it runs an older build, and must be upgraded", errRefused)
+
 var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked, another network's, or expired by the voters' clocks", errRefused)
 
 // secured is a TLS connection, and the box that is proven to be at its other end.
@@ -34,11 +38,33 @@ type secured struct {
 	peer roster.Member
 }
 
+// protocols lists those that a new connection may speak, best first.
+func (m *Mesh) protocols() []string {
+	if m.olderShutOut.Load() {
+		return []string{protocol}
+	}
+	return []string{protocol, formerProtocol}
+}
+
+// ShutOutOlderBuilds closes the connections that speak the former protocol, and takes no more. Nothing is sent on them once it returns.
+func (m *Mesh) ShutOutOlderBuilds() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.olderShutOut.Store(true)
+	for _, l := range m.links {
+		for _, c := range l.connections {
+			if c.isOlderBuild {
+				c.Close(errOlderBuild)
+			}
+		}
+	}
+}
+
 // baseConfig leaves all checking of certificates to VerifyConnection: boxes have names, not host names.
 func (m *Mesh) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{protocol, laneProtocol},
+		NextProtos:         append(m.protocols(), laneProtocol),
 		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,

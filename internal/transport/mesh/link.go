@@ -68,6 +68,8 @@ type connection struct {
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
 
+	isOlderBuild bool // it speaks formerProtocol
+
 	id    string    // the same at both ends
 	lanes laneCount // guarded by Mesh.mu
 
@@ -196,7 +198,8 @@ func (l *link) unreachable() error {
 func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.life.Err() != nil {
+	isOlderBuild := stream.ConnectionState().NegotiatedProtocol == formerProtocol
+	if m.life.Err() != nil || isOlderBuild && m.olderShutOut.Load() {
 		wire.Close()
 		return
 	}
@@ -204,6 +207,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
+	c.isOlderBuild = isOlderBuild
 	c.site = m.sites.Of(stream.peer.Site)
 	c.Conn = mux.New(m.life, wire, stream.Conn, c, mux.Loads{Sender: &l.load, All: &m.load})
 	c.id = connectionID(stream.Conn)

@@ -17,6 +17,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -62,14 +63,15 @@ type Config struct {
 
 // A Mesh is one box's connections.
 type Mesh struct {
-	cfg       Config
-	serverTLS *tls.Config
-	handlers  [256]peer.Handler
-	inline    [256]peer.InlineHandler
-	traffic   traffic
-	load      mux.Load
-	trips     roundTrips
-	running   chan struct{} // closed by Run
+	cfg          Config
+	serverTLS    *tls.Config
+	handlers     [256]peer.Handler
+	inline       [256]peer.InlineHandler
+	traffic      traffic
+	load         mux.Load
+	trips        roundTrips
+	running      chan struct{} // closed by Run
+	olderShutOut atomic.Bool   // set under mu
 	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.
 	life    context.Context
 	stop    context.CancelFunc

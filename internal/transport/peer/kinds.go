@@ -26,6 +26,9 @@ const (
 	KindLedgerDate
 )
 
+// The newest format of the ledger that a box's build knows.
+const KindLedgerFormat Kind = 130
+
 // The ledger's word on one name.
 const KindLedgerConsult Kind = 36
 

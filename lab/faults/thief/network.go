@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocol    = "tidewater/2"
+	protocol    = "tidewater/3"
 	connectTime = 2 * time.Second
 	redialGap   = time.Second
 	// claimedRTT makes every site seem to be next door.

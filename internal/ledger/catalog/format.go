@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A Format is a set of rules for what entries do. An OpFormat entry begins one, and those before it keep the rules that
+// they had. So a log replays alike in every later build. Zero is the rules from before there were such entries.
+type Format uint8
+
+const (
+	// Format4 is the first that an entry begins.
+	Format4 Format = 4
+	// NewestFormat is the latest that this build knows. A box takes no entry from a later one.
+	NewestFormat = Format4
+)
+
+// BeginFormat is the command that begins a format. It does nothing if that, or a later one, has begun already.
+func BeginFormat(f Format, untilTick uint64) Command {
+	return Command{Op: OpFormat, ID: NewRequestID(), Until: untilTick, Format: f}
+}
+
+// FormatBegunBy is the latest format that any of the entries begins, or zero.
+// It reads only two fields, so it understands the entry of a build whose other fields have changed.
+func FormatBegunBy(entries []chain.Entry) (latest Format) {
+	type opening struct {
+		Op     Op     `cbor:"1,keyasint"`
+		Format Format `cbor:"60,keyasint"`
+	}
+	for _, e := range entries {
+		o, err := wire.DecodeOwn[opening](e.Command)
+		if err == nil && o.Op == OpFormat {
+			latest = max(latest, o.Format)
+		}
+	}
+	return latest
+}
+
+// Format is the one in force in a snapshot.
+func (i *Import) Format() (f Format) {
+	i.store.View(func(v *tables.View) {
+		s, _ := get[struct {
+			Format Format `cbor:"60,keyasint"`
+		}](v, summary, "")
+		f = s.Format
+	})
+	return f
+}

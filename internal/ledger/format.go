@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// surveyEvery is how often a leader looks again at the boxes that an upgrade is waiting for.
+	surveyEvery = 2 * time.Second
+	// surveyWait is time for a far box to be dialled, and to answer.
+	surveyWait = 3 * time.Second
+	// surveyedAtOnce bounds the dials that an upgrade costs the leader.
+	surveyedAtOnce = 16
+)
+
+// A build is what a box has shown of the program that it runs.
+type build int
+
+const (
+	silentBuild build = iota
+	olderBuild
+	currentBuild
+)
+
+// Format says which rules entries have, as far as this box has got.
+func (l *Ledger) Format() catalog.Format { return l.catalog.Summary().Format }
+
+// FinishUpgrade begins the newest format, without waiting for every box. Those that run an older build are shut out until they are
+// upgraded. Raft would still bring the entry to an older voter, so it refuses while one has a seat, or is running and might be given one.
+func (l *Ledger) FinishUpgrade(ctx context.Context) error {
+	if l.Format() >= catalog.NewestFormat {
+		return nil
+	}
+	trusted := slices.DeleteFunc(slices.Clone(l.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
+	for i, b := range l.survey(ctx, trusted) {
+		box := trusted[i].Box
+		_, seated := l.catalog.Summary().VoterSet.SeatOf(box)
+		switch {
+		case b == olderBuild:
+			return object.Refuse(object.ConditionFailed, "%s is trusted, and runs an older build; upgrade it or stop it first", box)
+		case b == silentBuild && seated:
+			return object.Refuse(object.NotNow, "%s is a voter, and did not say which build it runs; start it on this one, or wait until it has lost its seat", box)
+		}
+	}
+	return l.submit(ctx, catalog.BeginFormat(catalog.NewestFormat, 0))
+}
+
+// watchUpgrade finishes an upgrade once every box has told this one, as the leader, that it runs the newest build.
+func (l *Ledger) watchUpgrade(ctx context.Context) {
+	upgraded := map[roster.Box]bool{}
+	for l.config.Self.Trusted && l.Format() < catalog.NewestFormat && sleep.Tick(ctx, surveyEvery) {
+		leads := l.catalog.Summary().VoterSet.Leader == l.config.Self.Box
+		if leads && l.surveyRest(ctx, upgraded) {
+			_ = l.FinishUpgrade(ctx) // the next survey tries again
+		}
+	}
+}
+
+// surveyRest adds to the boxes that are known to be upgraded, and reports whether those are all.
+// It stops at the first few that are not, so waiting for one box costs little however many there are.
+func (l *Ledger) surveyRest(ctx context.Context, upgraded map[roster.Box]bool) bool {
+	rest := slices.DeleteFunc(slices.Clone(l.Roster().Members()), func(m roster.Member) bool { return upgraded[m.Box] })
+	for members := range slices.Chunk(rest, surveyedAtOnce) {
+		all := true
+		for i, b := range l.survey(ctx, members) {
+			upgraded[members[i].Box] = b == currentBuild
+			all = all && b == currentBuild
+		}
+		if !all {
+			return false
+		}
+	}
+	return true
+}
+
+// survey asks some boxes which build they run.
+func (l *Ledger) survey(ctx context.Context, members []roster.Member) []build {
+	builds := make([]build, len(members))
+	var asking errgroup.Group
+	asking.SetLimit(surveyedAtOnce)
+	for i, m := range members {
+		asking.Go(func() error {
+			builds[i] = l.askBuild(ctx, m.Box)
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	return builds
+}
+
+func (l *Ledger) askBuild(ctx context.Context, box roster.Box) build {
+	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	known, err := wire.Ask[catalog.Format](ctx, l.config.Net, box, peer.KindLedgerFormat, peer.Urgent, struct{}{})
+	_, refused := errors.AsType[*object.Refusal](err) // by a build that doesn't know the question
+	switch {
+	case err == nil && known >= catalog.NewestFormat:
+		return currentBuild
+	case err == nil || refused:
+		return olderBuild
+	}
+	return silentBuild
+}
+
+func answerFormat(context.Context, roster.Member, struct{}) (catalog.Format, error) {
+	return catalog.NewestFormat, nil
+}
