@@ -9,8 +9,12 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// MaxVoters can lose any two and carry on.
-const MaxVoters = 5
+const (
+	// MaxVoters can lose any two and carry on.
+	MaxVoters = 5
+	// MinVoters can lose any one. A network begins with no fewer, and the dead lose their seats down to it.
+	MinVoters = 3
+)
 
 // A health is how much the leader wants to keep a seat, from most to least.
 type health uint8
@@ -75,7 +79,9 @@ func plan(members []member, candidate roster.Site) (action, member) {
 		return dismiss, worst
 	case candidate != "" && replace:
 		return recruit, member{}
-	default: // a dead voter keeps its seat until there is a replacement, as it may return
+	case worst.health == dead && len(voters) > MinVoters: // so that the rest can do without one more; it gets a new seat if it returns
+		return dismiss, worst
+	default:
 		return rest, member{}
 	}
 }
