@@ -10,23 +10,47 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Header is one that a rule sets. Its name is in canonical form.
+// A Header is one that a rule sets or, if it has no Value, takes off. Its name is in canonical form.
 type Header struct{ Name, Value string }
 
-// Headers are those of every rule that a path matches, each name once. The caller must not modify them.
-func (r *Rules) Headers(path string) (headers []Header) {
-	for matched := range r.headers.matching(path) {
-		if headers == nil {
-			headers = matched.action
-		} else {
-			headers = merge(headers, matched.action...)
+// A headerBlock is the lines under one path.
+type headerBlock struct {
+	// lines are in the file's order, and merged is what they come to if no other path matches.
+	lines, merged []Header
+	// hasPlaceholders is set if a value takes something from the path.
+	hasPlaceholders bool
+}
+
+// Headers is HeadersAt, for no host name.
+func (r *Rules) Headers(path string) []Header { return r.HeadersAt("", path) }
+
+// HeadersAt are those of every rule that a request matches, each name once. The caller must not modify them.
+func (r *Rules) HeadersAt(host, path string) (headers []Header) {
+	for matched := range r.headers.matching(host, path) {
+		block := &matched.action
+		switch {
+		case block.hasPlaceholders:
+			headers = merge(headers, fillIn(block.lines, matched.path.valuesIn(host, path))...)
+		case headers == nil:
+			headers = block.merged
+		default:
+			headers = merge(headers, block.lines...)
 		}
 	}
 	return headers
 }
 
+// fillIn escapes what it takes from the path, since the reader chooses that.
+func fillIn(headers []Header, values map[string]string) []Header {
+	filled := slices.Clone(headers)
+	for i := range filled {
+		filled[i].Value = expand(filled[i].Value, values, escapePath)
+	}
+	return filled
+}
+
 // merge makes a new list, in which the values of one name are joined, as HTTP would join repeated lines.
-// A Content-Type is no list, so a later one replaces an earlier.
+// A file has one type and one encoding, so there a later value replaces an earlier.
 func merge(headers []Header, more ...Header) []Header {
 	merged := append(make([]Header, 0, len(headers)+len(more)), headers...)
 	for _, h := range more {
@@ -34,7 +58,7 @@ func merge(headers []Header, more ...Header) []Header {
 		switch {
 		case i < 0:
 			merged = append(merged, h)
-		case h.Name == "Content-Type":
+		case h.Value == "" || merged[i].Value == "" || h.Name == "Content-Type" || h.Name == "Content-Encoding":
 			merged[i] = h
 		case merged[i].Value != h.Value:
 			merged[i].Value += ", " + h.Value
@@ -43,28 +67,14 @@ func merge(headers []Header, more ...Header) []Header {
 	return merged
 }
 
-func (r *Rules) parseHeaders(text string) error {
-	for l := range linesOf(object.HeadersFile, text) {
-		err := r.addHeadersLine(l)
-		if err != nil {
-			return l.refuse(err)
-		}
-	}
-	return nil
-}
-
 // addHeadersLine takes a path, or one of the headers under it.
 func (r *Rules) addHeadersLine(l line) error {
-	err := l.check()
-	if err != nil || l.isComment() {
-		return err
-	}
 	if l.text[0] == '/' || isAbsolute(l.text) {
-		path, err := parsePattern(l.text)
+		path, err := parsePattern(withoutComment(l.text))
 		if err != nil {
 			return err
 		}
-		return r.headers.add(rule[[]Header]{line: l, path: path})
+		return r.headers.add(rule[headerBlock]{line: l, path: path})
 	}
 	h, err := parseHeader(l.text)
 	if err != nil {
@@ -74,21 +84,44 @@ func (r *Rules) addHeadersLine(l line) error {
 		return errors.New("a header must come under a path, such as /*")
 	}
 	last := &r.headers.rules[len(r.headers.rules)-1]
-	last.action = merge(last.action, h)
+	block := &last.action
+	block.lines = append(block.lines, h)
+	block.merged = merge(block.merged, h)
+	if expand(h.Value, last.path.valuesIn(last.path.example()), escapePath) != h.Value {
+		block.hasPlaceholders = true
+		return checkColons(h.Value)
+	}
 	return nil
 }
 
+// parseHeader reads "Name: value", or "! Name". Its errors never show a value, which may be a password.
 func parseHeader(text string) (Header, error) {
 	name, value, _ := strings.Cut(text, ":")
-	h := Header{Name: textproto.CanonicalMIMEHeaderKey(name), Value: strings.TrimSpace(value)}
-	if !isToken(name) || h.Value == "" {
-		return Header{}, fmt.Errorf("a line is a path, or a header such as \"X-Frame-Options: DENY\", and %.60q is neither", text)
+	value = strings.TrimSpace(value)
+	if !isColour(value) {
+		value = withoutComment(value)
 	}
-	why := whyReserved(h.Name)
-	if why != "" {
-		return Header{}, fmt.Errorf("%s can't be set, since %s", name, why)
+	if text[0] == '!' {
+		name = withoutComment(text[1:])
+		value = ""
+	}
+	h := Header{Name: textproto.CanonicalMIMEHeaderKey(strings.TrimSpace(name)), Value: value}
+	switch {
+	case !isToken(h.Name):
+		return Header{}, errors.New(`a line is a path, a header such as "X-Frame-Options: DENY", or "! Name" to take one off; a value has one line`)
+	case whyReserved(h.Name) != "":
+		return Header{}, fmt.Errorf("%s can't be set or taken off, since %s", h.Name, whyReserved(h.Name))
+	case h.Value == "" && text[0] != '!':
+		return Header{}, fmt.Errorf("%.60s has no value; to take it off, write \"! %.60s\"", h.Name, h.Name)
+	case h.Value == "" && h.Name == "Content-Type":
+		return Header{}, errors.New("Content-Type can't be taken off, since browsers would then guess it")
 	}
 	return h, nil
+}
+
+// isColour reports whether a value begins as "#fff" does, which is no comment.
+func isColour(value string) bool {
+	return len(value) > 1 && value[0] == '#' && strings.Trim(value[1:], digits+"abcdefABCDEF") == ""
 }
 
 // isToken is as in RFC 9110, 5.6.2.
@@ -99,9 +132,11 @@ func isToken(name string) bool {
 // whyReserved gives "" for a header that a site may set.
 func whyReserved(name string) string {
 	switch name {
+	case "Basic-Auth", "Basic_auth", "Basicauth", "Authorization", "Proxy-Authorization", "Www-Authenticate":
+		return "a box asks for no password: the pages would be public, and the line sent to every reader. " + usePrivateBucket
 	case "Connection", "Proxy-Connection", "Keep-Alive", "Upgrade", "Te", "Trailer", "Transfer-Encoding":
 		return "it speaks for the connection"
-	case "Content-Length", "Content-Encoding", "Content-Range", "Accept-Ranges", "Date", "Age":
+	case "Content-Length", "Content-Range", "Accept-Ranges", "Date", "Age":
 		return "the box works it out for each answer"
 	case "Etag", "Last-Modified", "Set-Cookie", "Clear-Site-Data":
 		return "it could take a reader back to an older version"

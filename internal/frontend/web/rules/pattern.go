@@ -3,7 +3,6 @@ package rules
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"net/url"
 	"slices"
 	"strings"
@@ -19,6 +18,8 @@ const (
 
 // A pattern is a path with any number of placeholders, as in /trains/:line/stops, and then perhaps one *.
 type pattern struct {
+	// labels are those of the host name, if the rule names one. Each may be a placeholder or a *, which match one label.
+	labels []string
 	// start is the text before the first wildcard, or all of it.
 	start     string
 	wildcards []wildcard
@@ -27,14 +28,23 @@ type pattern struct {
 // A wildcard is a placeholder, which matches one segment, or the splat, which matches anything. then is the text after it.
 type wildcard struct{ name, then string }
 
-func parsePattern(text string) (pattern, error) {
+// parsePattern takes a path, or a URL whose scheme and port are ignored.
+func parsePattern(text string) (p pattern, err error) {
+	if isAbsolute(text) {
+		_, rest, _ := strings.Cut(text, "://")
+		host, path, _ := strings.Cut(rest, "/")
+		p.labels, err = parseLabels(host)
+		if err != nil {
+			return pattern{}, err
+		}
+		text = "/" + path
+	}
 	if !strings.HasPrefix(text, "/") || strings.ContainsAny(text, "?# \t") {
 		return pattern{}, fmt.Errorf("a path begins with / and has no space, query or fragment, and %.60q does not", text)
 	}
 	if strings.HasPrefix(text, "/-/") {
 		return pattern{}, errors.New("paths under /-/ are the box's own")
 	}
-	var p pattern
 	for segment := range strings.SplitSeq(text[1:], "/") {
 		err := p.addSegment(segment)
 		if err != nil {
@@ -42,6 +52,24 @@ func parsePattern(text string) (pattern, error) {
 		}
 	}
 	return p, nil
+}
+
+func parseLabels(host string) ([]string, error) {
+	withoutPort, hasPort := strings.CutSuffix(strings.TrimRight(host, digits), ":")
+	if hasPort {
+		host = withoutPort
+	}
+	labels := strings.Split(strings.TrimSuffix(host, "."), ".")
+	for i, label := range labels {
+		switch {
+		case label == "*" || label != ":" && label == ":"+placeholderAt(label):
+		case label != "" && strings.Trim(label, letters+digits+"-_") == "":
+			labels[i] = strings.ToLower(label)
+		default:
+			return nil, fmt.Errorf("a host name is labels in ASCII, each of which may be a * or a placeholder, and %.60q is not", host)
+		}
+	}
+	return labels, nil
 }
 
 func (p *pattern) addSegment(segment string) error {
@@ -89,7 +117,7 @@ func (p *pattern) addWildcard(name string) error {
 }
 
 func (p *pattern) has(name string) bool {
-	return slices.ContainsFunc(p.wildcards, func(w wildcard) bool { return w.name == name })
+	return slices.Contains(p.labels, ":"+name) || slices.ContainsFunc(p.wildcards, func(w wildcard) bool { return w.name == name })
 }
 
 // placeholderAt is the name of the placeholder with which text begins, or "".
@@ -101,8 +129,32 @@ func placeholderAt(text string) string {
 	return text[1 : len(text)-len(rest)]
 }
 
-// match never backtracks, so no path can make it slow. It fills values, unless that is nil, with what each wildcard matched.
-func (p *pattern) match(path string, values map[string]string) bool {
+// valuesIn gives what each wildcard matched in a request.
+func (p *pattern) valuesIn(host, path string) map[string]string {
+	values := map[string]string{}
+	p.matchHost(host, values)
+	p.matchPath(path, values)
+	return values
+}
+
+// matchHost fills values as matchPath does.
+func (p *pattern) matchHost(host string, values map[string]string) bool {
+	for _, want := range p.labels {
+		var label string
+		label, host, _ = strings.Cut(host, ".")
+		name, isPlaceholder := strings.CutPrefix(want, ":")
+		if label == "" || label != want && want != "*" && !isPlaceholder {
+			return false
+		}
+		if isPlaceholder && values != nil {
+			values[name] = label
+		}
+	}
+	return p.labels == nil || host == ""
+}
+
+// matchPath never backtracks, so no path can make it slow. It fills values, unless that is nil, with what each wildcard matched.
+func (p *pattern) matchPath(path string, values map[string]string) bool {
 	rest, ok := strings.CutPrefix(path, p.start)
 	if !ok {
 		return false
@@ -128,63 +180,12 @@ func (w wildcard) take(rest string) (value string, ok bool) {
 	return value, value != "" && strings.HasPrefix(rest[len(value):], w.then)
 }
 
-// example is a path that the pattern matches.
-func (p *pattern) example() string {
+// example is a request that the pattern matches. Its host is "" if any would do.
+func (p *pattern) example() (host, path string) {
 	const anySegment = "~"
-	path := p.start
+	path = p.start
 	for _, w := range p.wildcards {
 		path += anySegment + w.then
 	}
-	return path
-}
-
-// A table is a file's rules, each of which does something of type T.
-type table[T any] struct {
-	rules []rule[T]
-	// exact and patterns are indexes of rules, in order.
-	exact    map[string][]int
-	patterns []int
-}
-
-type rule[T any] struct {
-	line   line
-	path   pattern
-	action T
-}
-
-func (t *table[T]) add(r rule[T]) error {
-	switch {
-	case len(r.path.wildcards) == 0:
-		if t.exact == nil {
-			t.exact = map[string][]int{}
-		}
-		t.exact[r.path.start] = append(t.exact[r.path.start], len(t.rules))
-	case len(t.patterns) == maxPatterns:
-		return fmt.Errorf("at most %d paths may have a * or a placeholder", maxPatterns)
-	default:
-		t.patterns = append(t.patterns, len(t.rules))
-	}
-	t.rules = append(t.rules, r)
-	return nil
-}
-
-// matching yields the rules that a path matches, in the file's order.
-func (t *table[T]) matching(path string) iter.Seq[*rule[T]] {
-	return func(yield func(*rule[T]) bool) {
-		exact := t.exact[path]
-		patterns := t.patterns
-		for len(exact) > 0 || len(patterns) > 0 {
-			var r *rule[T]
-			if len(patterns) == 0 || len(exact) > 0 && exact[0] < patterns[0] {
-				r = &t.rules[exact[0]]
-				exact = exact[1:]
-			} else {
-				r = &t.rules[patterns[0]]
-				patterns = patterns[1:]
-			}
-			if r.path.match(path, nil) && !yield(r) {
-				return
-			}
-		}
-	}
+	return strings.Join(p.labels, "."), path
 }

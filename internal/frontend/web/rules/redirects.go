@@ -4,27 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 const (
 	// Rewrite is the status of a rule that serves another of the site's files, for a path that has none of its own.
 	Rewrite = 200
+	// firstRefusal is the lowest status of a rule that serves a file as an error page.
+	firstRefusal = 400
 	// defaultStatus is temporary, since a browser may keep a permanent redirect through a rollback.
 	defaultStatus = 302
-	// maxHops is the longest chain of redirects that browsers follow.
-	maxHops = 20
-	// maxColons in a target keeps a short request from being made into megabytes, by repeating its splat.
+	// maxColons in a target or a value keeps a short request from being made into megabytes, by repeating its splat.
 	maxColons = 16
 )
 
 // A redirect is what a line of _redirects does.
 type redirect struct {
 	status int
+	force  bool
 	// host is the target's scheme and authority, or "" within the site. rest is all after it, and may have placeholders.
 	host, rest string
 }
@@ -32,26 +30,35 @@ type redirect struct {
 // A Route is where a path leads. The zero Route is that of a path that no rule matches.
 type Route struct {
 	Status int
+	// Force is set if a rule that ServesFile applies even where the path has a file. A redirect always does.
+	Force bool
 	// Host is "" within the site, and otherwise as in "https://example.com". Path and Query are escaped.
 	// Query and Fragment begin with their marks, unless they are empty.
 	Host, Path, Query, Fragment string
 }
 
-// Route applies the first rule that a path matches.
-func (r *Rules) Route(path string) Route {
-	for matched := range r.redirects.matching(path) {
-		return follow(matched, path)
+// ServesFile reports whether Path is one of the site's files, to be served with Status. Otherwise the route is a redirect, or none.
+func (r Route) ServesFile() bool { return servesFile(r.Status) }
+
+func servesFile(status int) bool { return status == Rewrite || status >= firstRefusal }
+
+// Route is RouteAt, for no host name.
+func (r *Rules) Route(path string) Route { return r.RouteAt("", path) }
+
+// RouteAt applies the first rule that a request matches.
+func (r *Rules) RouteAt(host, path string) Route {
+	for matched := range r.redirects.matching(host, path) {
+		return follow(matched, matched.path.valuesIn(host, path))
 	}
 	return Route{}
 }
 
-func follow(r *rule[redirect], path string) Route {
-	values := map[string]string{}
-	r.path.match(path, values)
+func follow(r *rule[redirect], values map[string]string) Route {
 	rest, fragment := cutBefore(r.action.rest, "#")
 	rest, query := cutBefore(rest, "?")
 	return Route{
 		Status: r.action.status,
+		Force:  r.action.force,
 		Host:   r.action.host,
 		// The reader chooses what a splat matches, and two slashes would begin another host's name.
 		Path:     "/" + strings.TrimLeft(expand(rest, values, escapePath), "/"),
@@ -84,47 +91,75 @@ func expand(template string, values map[string]string, escape func(string) strin
 	return out.String()
 }
 
-func (r *Rules) parseRedirects(text string) error {
-	for l := range linesOf(object.RedirectsFile, text) {
-		err := r.addRedirectsLine(l)
-		if err != nil {
-			return l.refuse(err)
-		}
-	}
-	return nil
-}
-
 func (r *Rules) addRedirectsLine(l line) error {
-	err := l.check()
-	if err != nil || l.isComment() {
+	fields := strings.Fields(withoutComment(l.text))
+	err := checkFields(fields)
+	if err != nil {
 		return err
-	}
-	fields := strings.Fields(l.text)
-	comment := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' })
-	if comment >= 0 {
-		fields = fields[:comment]
-	}
-	if len(fields) < 2 || len(fields) > 3 {
-		return errors.New(`a rule is a path, a target and perhaps a status, as in "/old/* /new/:splat 301"`)
 	}
 	from, err := parsePattern(fields[0])
 	if err != nil {
 		return err
 	}
-	to, err := parseTarget(fields[1], from)
-	if err != nil {
-		return err
-	}
+	status := defaultStatus
+	force := false
 	if len(fields) == 3 {
-		to.status, err = parseStatus(fields[2])
+		status, force, err = parseStatus(fields[2])
 		if err != nil {
 			return err
 		}
 	}
-	if to.status == Rewrite && (to.host != "" || strings.HasPrefix(to.rest, "/-/")) {
-		return errors.New("with 200, the target must be one of the site's own files: a box is no proxy")
+	target := fields[1]
+	if servesFile(status) && !strings.HasPrefix(target, "/") && !strings.Contains(target, "://") {
+		target = "/" + strings.TrimPrefix(target, "./") // as in "/* index.html 200"
+	}
+	to, err := parseTarget(target, from)
+	if err != nil {
+		return err
+	}
+	to.status = status
+	to.force = force && servesFile(status)
+	if servesFile(status) && (to.host != "" || strings.HasPrefix(to.rest, "/-/")) {
+		return fmt.Errorf("with %d, the target must be one of the site's own files: a box is no proxy", status)
+	}
+	if isUpgrade(fields[0], target) {
+		return nil
 	}
 	return r.redirects.add(rule[redirect]{line: l, path: from, action: to})
+}
+
+// checkFields refuses Netlify's conditions. To pass over one would give everyone what was meant for some.
+func checkFields(fields []string) error {
+	for i, field := range fields {
+		name, _, isCondition := strings.Cut(field, "=")
+		switch {
+		case !isCondition || strings.ContainsAny(name, "/?"):
+		case i == 1:
+			return fmt.Errorf("a rule can't go by the query, as with %.60s=", name)
+		default:
+			return fmt.Errorf("a box can't honour %.60s=, so every reader would get the same. %s", name, usePrivateBucket)
+		}
+	}
+	if len(fields) < 2 || len(fields) > 3 {
+		return errors.New(`a rule is a path, a target and perhaps a status, as in "/old/* /new/:splat 301"`)
+	}
+	return nil
+}
+
+// isUpgrade reports whether a rule only leads from HTTP to HTTPS at one host name. A box that has HTTPS does that itself,
+// and one behind a proxy can't tell the two apart, so the rule would be a loop.
+func isUpgrade(from, to string) bool {
+	plain, isPlain := strings.CutPrefix(from, "http://")
+	secure, isSecure := strings.CutPrefix(to, "https://")
+	plain = strings.Replace(plain, "*", ":"+splat, 1)
+	return isPlain && isSecure && strings.EqualFold(strings.TrimSuffix(plain, "/"), strings.TrimSuffix(secure, "/"))
+}
+
+func checkColons(template string) error {
+	if strings.Count(template, ":") > maxColons {
+		return fmt.Errorf("a target, or a value with a placeholder, may have at most %d placeholders and other colons", maxColons)
+	}
+	return nil
 }
 
 func parseTarget(text string, from pattern) (redirect, error) {
@@ -134,10 +169,11 @@ func parseTarget(text string, from pattern) (redirect, error) {
 	if err != nil || strings.Contains(text, `\`) || !(withinSite || atOtherHost) {
 		return redirect{}, fmt.Errorf("a target is a path or an http or https URL, and %.60q is neither", text)
 	}
-	if strings.Count(text, ":") > maxColons {
-		return redirect{}, fmt.Errorf("a target may have at most %d placeholders and other colons", maxColons)
+	err = checkColons(text)
+	if err != nil {
+		return redirect{}, err
 	}
-	to := redirect{status: defaultStatus, rest: text}
+	to := redirect{rest: text}
 	if !withinSite {
 		to.host = u.Scheme + "://" + u.Host
 		to.rest = strings.TrimPrefix(text, to.host)
@@ -155,42 +191,15 @@ func isAbsolute(text string) bool {
 	return strings.HasPrefix(text, "http://") || strings.HasPrefix(text, "https://")
 }
 
-// parseStatus takes Netlify's "!", for a redirect that applies even where there is a file, since here they all do.
-func parseStatus(text string) (int, error) {
-	switch text {
-	case "200", "301", "302", "303", "307", "308", "301!", "302!", "303!", "307!", "308!":
-		return strconv.Atoi(strings.TrimSuffix(text, "!"))
+// parseStatus takes Netlify's "!", for a rule that applies even where there is a file.
+func parseStatus(text string) (status int, force bool, err error) {
+	number, force := strings.CutSuffix(text, "!")
+	switch number {
+	case "200", "301", "302", "303", "307", "308", "403", "404", "410", "451":
+		status, err = strconv.Atoi(number)
+		return status, force, err
+	case "401":
+		return 0, false, errors.New("a box asks for no password, so it can't honour 401. " + usePrivateBucket)
 	}
-	return 0, fmt.Errorf("a status is 301, 302, 303, 307, 308 or 200, and not %.60q", text)
-}
-
-// checkLoops follows each rule from an example of its path, as a browser would.
-func (r *Rules) checkLoops(hosts []string) error {
-	for _, start := range r.redirects.rules {
-		if !r.comesToRest(start.path.example(), hosts) {
-			return start.line.refuse(fmt.Errorf("this leads into a loop, or a chain of more than %d redirects", maxHops))
-		}
-	}
-	return nil
-}
-
-func (r *Rules) comesToRest(path string, hosts []string) bool {
-	for range maxHops + 1 {
-		route := r.Route(path)
-		if route.Status == 0 || route.Status == Rewrite {
-			return true
-		}
-		next, err := url.Parse(route.Host + route.Path)
-		if err != nil || route.Host != "" && !slices.Contains(hosts, object.CanonicalHost(next.Hostname())) {
-			return true
-		}
-		path = next.ResolveReference(next).Path // without its dot segments
-		if strings.HasPrefix(path, "/-/") {
-			return true
-		}
-		if len(path) > maxLineBytes {
-			return false // only a loop makes it grow so
-		}
-	}
-	return false
+	return 0, false, fmt.Errorf("a status is 301, 302, 303, 307, 308, 200, 403, 404, 410 or 451, and not %.60q", text)
 }

@@ -3,26 +3,23 @@
 package rules
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"iter"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/object"
 )
 
-const (
-	// maxPatterns bounds the rules of a file that have a * or a placeholder. A read tries each of those, and looks the others up.
-	maxPatterns = 100
-	// maxLineBytes allows a long Content-Security-Policy.
-	maxLineBytes = 8 << 10
-)
+// maxPatterns bounds the rules of a file that have a * or a placeholder. A read tries each of those, and looks the others up.
+const maxPatterns = 100
+
+// usePrivateBucket ends the refusal of a rule that would keep some readers out.
+const usePrivateBucket = "Deploy what is not for everyone to a bucket of its own, after: tidewater bucket BUCKET --private"
 
 // Rules are one release's. They never change. Every path given to them is decoded, and begins with a slash.
+// Every host name is as object.CanonicalHost gives it.
 type Rules struct {
-	headers   table[[]Header]
+	headers   table[headerBlock]
 	redirects table[redirect]
 }
 
@@ -32,20 +29,58 @@ func Parse(files object.RuleFiles, hosts []string) (*Rules, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Rules{}
-	err = r.parseHeaders(files.Headers)
-	if err != nil {
-		return nil, err
+	r, err := parse(files)
+	if err == nil {
+		err = r.checkLoops(hosts)
 	}
-	err = r.parseRedirects(files.Redirects)
-	if err != nil {
-		return nil, err
-	}
-	err = r.checkLoops(hosts)
 	if err != nil {
 		return nil, err
 	}
 	return r, nil
+}
+
+// Stored reads the rules of a release that has been made. It leaves out any line that an earlier build took and this
+// one refuses, such as a password, and keeps the others.
+func Stored(files object.RuleFiles) *Rules {
+	r, _ := parse(files)
+	return r
+}
+
+// parse gives the rules of all the good lines, and the refusal of the first bad one.
+func parse(files object.RuleFiles) (r *Rules, first error) {
+	r = &Rules{}
+	read := func(file, text string, add func(line) error) {
+		for l := range linesOf(file, text) {
+			err := l.check()
+			if err == nil {
+				err = add(l)
+			}
+			if err != nil {
+				first = cmp.Or(first, l.refuse(err))
+			}
+		}
+	}
+	read(object.HeadersFile, files.Headers, r.addHeadersLine)
+	read(object.RedirectsFile, files.Redirects, r.addRedirectsLine)
+	return r, first
+}
+
+// CheckFiles refuses a release with a file that a rule is meant to hide. Rules hold only at host names,
+// so it could still be read under the bucket's name at any box.
+func (r *Rules) CheckFiles(files []object.File) error {
+	for _, hiding := range r.redirects.rules {
+		if !hiding.action.force || hiding.action.status < firstRefusal {
+			continue
+		}
+		for _, file := range files {
+			path := "/" + file.Key
+			if path != hiding.action.rest && hiding.path.matchPath(path, nil) {
+				return hiding.line.refuse(fmt.Errorf("this would not hide %s, which anyone could read at a box's own URL; "+
+					"leave it out of the folder. %s", file.Key, usePrivateBucket))
+			}
+		}
+	}
+	return nil
 }
 
 // checkSize names the line at which the files pass their limit.
@@ -63,44 +98,4 @@ func checkSize(files object.RuleFiles) error {
 	}
 	at := line{file: file, number: 1 + strings.Count(text[:roomBytes], "\n")}
 	return at.refuse(fmt.Errorf("%s and %s may have %d bytes together", object.HeadersFile, object.RedirectsFile, object.MaxRuleBytes))
-}
-
-// A line is one of a file's, without the space around it.
-type line struct {
-	file   string
-	number int
-	text   string
-}
-
-// linesOf yields every line but the blank ones.
-func linesOf(file, text string) iter.Seq[line] {
-	const byteOrderMark = "\ufeff"
-	return func(yield func(line) bool) {
-		number := 0
-		for raw := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
-			number++
-			l := line{file: file, number: number, text: strings.Trim(raw, " \t\r\n")}
-			if l.text != "" && !yield(l) {
-				return
-			}
-		}
-	}
-}
-
-func (l line) isComment() bool { return l.text[0] == '#' }
-
-// check refuses text that could not be stored, or could end a header early.
-func (l line) check() error {
-	isControl := func(r rune) bool { return r != '\t' && unicode.IsControl(r) }
-	if !utf8.ValidString(l.text) || strings.ContainsFunc(l.text, isControl) {
-		return errors.New("a line must be UTF-8 without control characters")
-	}
-	if len(l.text) > maxLineBytes {
-		return fmt.Errorf("a line may have at most %d bytes", maxLineBytes)
-	}
-	return nil
-}
-
-func (l line) refuse(why error) error {
-	return object.Refuse(object.Malformed, "%s:%d: %v", l.file, l.number, why)
 }

@@ -46,7 +46,7 @@ func TestTheFirstRedirectThatMatchesApplies(t *testing.T) {
 		"/docs/":              "0 ",
 		"/line/a/b/map":       "0 ",
 	} {
-		to := r.Route(path)
+		to := r.RouteAt("app.example", path)
 		got := fmt.Sprint(to.Status, " ", to.Host, to.Path, to.Query, to.Fragment)
 		if got != want {
 			t.Errorf("%q leads to %q, want %q", path, got, want)
@@ -72,7 +72,7 @@ func TestAPathGetsTheHeadersOfEveryRuleThatItMatches(t *testing.T) {
 			"/a/b.js": "[{X-Frame-Options DENY} {X-Robots-Tag noindex, nofollow}]",
 			"/feed":   "[{X-Frame-Options DENY} {X-Robots-Tag noindex} {Link <https://example.com/a>; rel=preload}]",
 		} {
-			got := fmt.Sprint(r.Headers(path))
+			got := fmt.Sprint(r.HeadersAt("app.example", path))
 			if got != want {
 				t.Errorf("%s has %s, want %s", path, got, want)
 			}
@@ -89,8 +89,8 @@ func TestBadRulesAreRefusedWithTheirFileAndLine(t *testing.T) {
 		}
 	}
 	for _, bad := range []string{
-		"no colon", "Bad Name: x", "X-Empty:", "X-Split: a\rSet-Cookie: b", "X-Binary: \xff", "! X-Detached", "https://app.example/*",
-		"Content-Length: 1", "transfer-encoding: chunked", "Connection: close", "Content-Encoding: gzip",
+		"no colon", "Bad Name: x", "X-Empty:", "X-Split: a\rSet-Cookie: b", "X-Binary: \xff", "! Content-Type", "! ETag", "https://a b/*", "X-Comment: # only",
+		"Content-Length: 1", "transfer-encoding: chunked", "Connection: close",
 		"ETag: \"1\"", "Tidewater-Version: 9", "Set-Cookie: a=b", "Clear-Site-Data: \"cookies\"", "/a/*/b/*",
 	} {
 		refused(object.RuleFiles{Headers: "/*\n\n  " + bad}, "_headers:3: ")
@@ -100,7 +100,8 @@ func TestBadRulesAreRefusedWithTheirFileAndLine(t *testing.T) {
 		"/a", "a /b", "/a b", "/a /b 999", "/a /b 301 Country=nz", "/a?x=1 /b", "/%zz /b", "/-/boxes /b",
 		"/a //other.example", "/a javascript:alert(1)", "/a /:splat", "/a https://other.example/ 200", "/* https://:splat/",
 		"/a /a", "/a /a?again", "/a /b\n/b /a", "/* /closed.html", "/a/* /a/b/:splat", "/a/* /a/:splat:splat:splat:splat",
-		"/a https://APP.example/a", "/a /b/../a", "/a/* /b" + strings.Repeat("/:splat", 17),
+		"/a https://APP.example/a", "/a /b/../a", "https://www.example/* https://www.example/:splat", "/a https://other.example/ 404",
+		"/store id=:id /blog/:id", "/a/* /b" + strings.Repeat("/:splat", 17),
 	} {
 		refused(object.RuleFiles{Redirects: "# fine\n" + bad}, "_redirects:2: ")
 	}
@@ -115,10 +116,106 @@ func FuzzNoPathLeadsOffTheSite(f *testing.F) {
 		if err != nil {
 			return
 		}
-		route := r.Route(path)
+		route := r.RouteAt("app.example", path)
 		to, err := url.Parse(route.Path)
 		if route.Status != 0 && (err != nil || to.Host != "") {
 			t.Errorf("%q leads to %q (%v)", path, route.Path, err)
 		}
 	})
+}
+
+func TestARuleThatWouldKeepReadersOutIsRefusedAndItsSecretIsNotShown(t *testing.T) {
+	for _, files := range []object.RuleFiles{
+		{Headers: "/staff/*\n  Basic-Auth: staff:hunter2"},
+		{Headers: "/staff/*\n  basic-auth : staff:hunter2"},
+		{Headers: "# old Mac\r/staff/*\r  Basic-Auth: staff:hunter2\r"},
+		{Headers: "/*\n  Authorization: Bearer hunter2"},
+		{Redirects: "/admin/* 200! Role=hunter2"},
+		{Redirects: "/admin/* /admin/:splat 200! Role=hunter2"},
+		{Redirects: "/* /closed 302 Country=hunter2"},
+		{Redirects: "/* /beta/:splat 200 Cookie=hunter2"},
+		{Redirects: "/api/* https://api.example/:splat 200 Signed=hunter2"},
+		{Redirects: "/admin/* /login 401!"},
+	} {
+		_, err := rules.Parse(files, nil)
+		if err == nil || !strings.Contains(err.Error(), "--private") || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%q: %v", files, err)
+		}
+	}
+}
+
+func TestAPasswordThatAnEarlierBuildStoredIsLeftOutAndTheOtherRulesHold(t *testing.T) {
+	r := rules.Stored(object.RuleFiles{Headers: "/*\n  Basic-Auth: a:b\n  X-Frame-Options: DENY", Redirects: "/a /b"})
+	got := fmt.Sprint(r.HeadersAt("", "/"), r.RouteAt("", "/a").Path)
+	if got != "[{X-Frame-Options DENY}]/b" {
+		t.Error(got)
+	}
+}
+
+func TestARuleThatOnlySeemsToHideAFileIsRefused(t *testing.T) {
+	files := []object.File{{Key: "404.html"}, {Key: "drafts/plan.html"}}
+	for rule, isRefused := range map[string]bool{
+		"/drafts/* /404.html 404!": true,
+		"/drafts/* /404.html 403!": true,
+		"/gone/* /404.html 410!":   false,
+		"/404.html /404.html 404!": false,
+		"/* /404.html 404":         false,
+	} {
+		err := parse(t, object.RuleFiles{Redirects: rule}).CheckFiles(files)
+		if (err != nil) != isRefused {
+			t.Errorf("%s: %v", rule, err)
+		}
+	}
+}
+
+func TestRulesMayNameAHostOrServeAFileWithAStatus(t *testing.T) {
+	r := parse(t, object.RuleFiles{Redirects: `
+http://app.example/*           https://app.example/:splat 301!
+https://WWW.app.example:443/*  https://app.example/:splat 301!
+https://:line.app.example/     /lines/:line
+/app/*                         index.html 200!
+/*                             /404.html 404
+`})
+	for request, want := range map[string]rules.Route{
+		"www.app.example/a":   {Status: 301, Host: "https://app.example", Path: "/a"},
+		"red.app.example/":    {Status: 302, Path: "/lines/red"},
+		"app.example/app/x":   {Status: 200, Force: true, Path: "/index.html"},
+		"app.example/a":       {Status: 404, Path: "/404.html"},
+		"www.app.example.nz/": {Status: 404, Path: "/404.html"},
+	} {
+		host, path, _ := strings.Cut(request, "/")
+		if got := r.RouteAt(host, "/"+path); got != want {
+			t.Errorf("%s leads to %+v, want %+v", request, got, want)
+		}
+	}
+}
+
+func TestHeadersMayHaveCommentsAndPlaceholdersAndBeTakenOff(t *testing.T) {
+	r := parse(t, object.RuleFiles{Headers: `
+/*  # everything
+  X-Frame-Options: DENY  # no frames
+/embed/*
+  ! X-Frame-Options  # but here
+/own/*
+  ! X-Frame-Options
+  X-Frame-Options: SAMEORIGIN
+/text
+  Link: </a#b>; title="no # comment" #but this is
+  X-Colour: #fff
+https://preview.app.example/line/:name
+  X-Line: :name
+`})
+	for request, want := range map[string]string{
+		"app.example/":                   "[{X-Frame-Options DENY}]",
+		"app.example/embed/map":          "[{X-Frame-Options }]",
+		"app.example/own/map":            "[{X-Frame-Options SAMEORIGIN}]",
+		"app.example/text":               `[{X-Frame-Options DENY} {Link </a#b>; title="no # comment"} {X-Colour #fff}]`,
+		"app.example/line/red":           "[{X-Frame-Options DENY}]",
+		"preview.app.example/line/a\r\n": "[{X-Frame-Options DENY} {X-Line a%0D%0A}]",
+	} {
+		host, path, _ := strings.Cut(request, "/")
+		if got := fmt.Sprint(r.HeadersAt(host, "/"+path)); got != want {
+			t.Errorf("%q has %s, want %s", request, got, want)
+		}
+	}
 }
