@@ -97,7 +97,7 @@ type retentionScan struct {
 
 // next returns the entry, if any, that a record calls for.
 func (s *retentionScan) next(p bucketPolicy, r object.Record) (c catalog.Command, due bool) {
-	c = catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: r.Name, Version: r.Version}}
+	c = catalog.Command{Op: catalog.OpRelease, ByRule: true, Record: object.Record{Name: r.Name, Version: r.Version}}
 	isNewest := r.Name != s.last.Name
 	if isNewest {
 		s.newest = r

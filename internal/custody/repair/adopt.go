@@ -58,7 +58,7 @@ func (rp *Repairer) recruits(s custody.Situation, staying []roster.Member) []ros
 		failures = work.failures
 	}
 	rp.mu.Unlock()
-	usable := func(m roster.Member) bool { return !rp.cfg.Net.Link(m.Box).Suspect }
+	usable := func(m roster.Member) bool { return !rp.cfg.Net.Link(m.Box).Suspect && !rp.cfg.Keepers.Distrusts(m.Box) }
 	all := s.Recruits(staying, s.Candidates(rp.cfg.Ledger.Roster(), staying, failures), usable)
 	if len(all) <= maxRecruits {
 		return all

@@ -73,6 +73,7 @@ func (rp *Repairer) collectGarbage(ctx context.Context) {
 		rp.released = nil
 		rp.mu.Unlock()
 		for _, rec := range released {
+			rp.cfg.Keepers.Releasing(rec)
 			if rp.remove(rec) != nil {
 				rp.recheck.Store(true)
 			}

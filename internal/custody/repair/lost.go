@@ -212,6 +212,7 @@ func (rp *Repairer) findLost(ctx context.Context) error {
 				logged++
 			}
 		}
+		rp.cfg.Keepers.ReportLost(slices.DeleteFunc(missing, func(rec object.Record) bool { return len(found[rec.Version].have) > 0 }))
 	}
 	return nil
 }

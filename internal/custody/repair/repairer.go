@@ -67,6 +67,8 @@ type Config struct {
 	Log          *slog.Logger
 	// Census is needed only by LastCopies.
 	Census Census
+	// Keepers may be nil.
+	Keepers Keepers
 }
 
 // A Repairer answers for one box's floor copies.
@@ -127,6 +129,9 @@ type Repairer struct {
 func New(cfg Config) *Repairer {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Keepers == nil {
+		cfg.Keepers = noKeepers{}
 	}
 	rp := &Repairer{
 		cfg:           cfg,

@@ -25,6 +25,7 @@ type Budget struct {
 	// possible is what the file system could provide at the last Fit.
 	possible int64
 	reclaim  func(needBytes int64)
+	kept     keptShare
 	// inDoubt is the bytes of the files in doubt, and dropInDoubt deletes those that are in the floor's way.
 	inDoubt     int64
 	dropInDoubt func()
@@ -34,7 +35,7 @@ type Budget struct {
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
 // Limit is what the operator allowed, or less while the file system can't provide that.
-type Usage struct{ Limit, Floor, Demand int64 }
+type Usage struct{ Limit, Floor, Demand, Kept int64 }
 
 // NewBudget makes a Budget with nothing reserved.
 func NewBudget(limitBytes int64) *Budget { return NewBlockBudget(limitBytes, 1) }
@@ -61,9 +62,10 @@ func (b *Budget) Footprint(n int64) int64 {
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	possible := b.usage.Floor + b.inDoubt + b.usage.Demand + spare - b.unwritten
+	possible := b.usage.Floor + b.inDoubt + b.usage.Kept + b.usage.Demand + spare - b.unwritten
 	b.possible = possible
 	b.usage.Limit = max(0, min(b.allowed, possible))
+	b.clearKeptLocked()
 	b.clearDoubtLocked()
 	reclaim := b.reclaim
 	need := min(-b.freeLocked(), b.usage.Demand)
@@ -94,6 +96,7 @@ func (b *Budget) ReserveFloor(n int64) error {
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
+	b.clearKeptLocked()
 	b.clearDoubtLocked()
 	for try := 0; b.freeLocked() < 0; try++ {
 		if try == reclaimTries {
@@ -222,7 +225,7 @@ func (b *Budget) takeCrowding() (shareBytes int64, isCrowded bool) {
 }
 
 func (b *Budget) freeLocked() int64 {
-	return b.usage.Limit - b.usage.Floor - b.inDoubt - b.usage.Demand
+	return b.usage.Limit - b.usage.Floor - b.inDoubt - b.usage.Kept - b.usage.Demand
 }
 
 // ErrBudgetFull means that the budget has no room for a demand copy. Drop another and try again.

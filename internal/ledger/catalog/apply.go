@@ -82,7 +82,11 @@ func (s *step) applyOnce(c Command) {
 	key := resultKey(c.Until, c.Request())
 	expired := c.Until < s.Tick
 	if !expired && s.Get(results, key) == nil {
+		first := len(s.changes)
 		result := s.request(c)
+		if c.ByRule {
+			s.markReleasesByRule(first)
+		}
 		result.Position = s.Mark.Position
 		s.Put(results, key, wire.Encode(result))
 	}
@@ -166,6 +170,8 @@ func (s *step) request(c Command) Result {
 			s.keepToQuota(c.Key, c)
 		}
 		return Result{Refused: refused}
+	case OpReplaceHolders:
+		return s.replaceHolders(c)
 	case OpPurge:
 		return Result{Refused: s.purge(c.Key, string(c.Value))}
 	case OpUninvite:

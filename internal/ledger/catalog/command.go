@@ -33,6 +33,9 @@ const (
 	OpFormat                  // Format begins
 )
 
+// OpReplaceHolders is a trusted box's request that Namings change a version's holders.
+const OpReplaceHolders Op = 25
+
 // What only the voters put in the log.
 const (
 	OpFound  Op = iota + 32 // an epoch opens, with Seat as its only voter
@@ -92,6 +95,8 @@ type Command struct {
 	Kinships []Kinship `cbor:"25,keyasint,omitempty"`
 	// Markings has one for each of the Kinships, unless the leader's build is from before those.
 	Markings []Marking `cbor:"35,keyasint,omitempty"`
+	// ByRule marks an OpRelease that a bucket's rule or expiry called for.
+	ByRule bool `cbor:"80,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// KeepBytes has an OpRelease's files kept in doubt, and not deleted.
@@ -228,6 +233,8 @@ type Change struct {
 	Released bool
 	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed, DoubtOf or SparedAt says.
 	MayBeClaimed bool
+	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
+	ByRule bool
 	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.
 	Renamed object.Record
 	Added   bool

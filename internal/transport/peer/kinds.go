@@ -101,6 +101,14 @@ const (
 	KindRiderCertificate
 )
 
+// Keepers.
+const (
+	KindKeptSurvey Kind = 155 + iota
+	KindKeep
+	KindChallenge
+	KindFloorLost
+)
+
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
@@ -112,7 +120,7 @@ func (k Kind) Part() string {
 		return "mesh"
 	case k < KindStage:
 		return "ledger"
-	case k < KindHave:
+	case k < KindHave || k >= KindKeptSurvey && k <= KindFloorLost:
 		return "custody"
 	case k < KindServiceCall:
 		return "placement"

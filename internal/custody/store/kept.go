@@ -1,0 +1,79 @@
+package store
+
+// A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks after. They may have
+// whatever the floor leaves, less a room that is set aside for demand copies.
+
+// keptShare is the Budget's terms for kept copies. Budget.mu guards it.
+type keptShare struct {
+	demandRoom int64
+	// drop is nil on a box that keeps nothing.
+	drop func(needBytes int64)
+}
+
+// OnKeptPressure sets the hook by which kept copies make way. It is called as OnPressure's is, and should call AddKept for what it deletes.
+func (b *Budget) OnKeptPressure(drop func(needBytes int64)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.kept.drop = drop
+}
+
+// SetDemandRoom says how many bytes no kept copy may take.
+func (b *Budget) SetDemandRoom(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.kept.demandRoom = bytes
+}
+
+// KeptRoom is how many more bytes kept copies may take. It is negative if they have too many, as when the floor has grown.
+func (b *Budget) KeptRoom() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.keptRoomLocked()
+}
+
+func (b *Budget) keptRoomLocked() int64 {
+	return max(0, b.usage.Limit-b.usage.Floor-b.kept.demandRoom) - b.usage.Kept
+}
+
+// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom. Demand copies that have more than their room make way.
+func (b *Budget) ReserveKept(n int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n > b.keptRoomLocked() {
+		return false
+	}
+	b.usage.Kept += n
+	for try := 0; b.freeLocked() < 0; try++ {
+		if try == reclaimTries {
+			b.usage.Kept -= n
+			return false
+		}
+		reclaim := b.reclaim
+		need := -b.freeLocked()
+		b.mu.Unlock()
+		reclaim(need)
+		b.mu.Lock()
+	}
+	return true
+}
+
+// AddKept charges for kept copies that were found on the disk or, if n is negative, gives their bytes back.
+func (b *Budget) AddKept(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.usage.Kept += n
+}
+
+// clearKeptLocked has kept copies make way in an overdrawn budget, before any demand copy that is within its room. It lets go of the lock meanwhile.
+func (b *Budget) clearKeptLocked() {
+	need := min(-b.freeLocked(), -b.keptRoomLocked())
+	drop := b.kept.drop
+	if need > 0 && drop != nil {
+		b.mu.Unlock()
+		drop(need)
+		b.mu.Lock()
+	}
+}
+
+// Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.
+func Uncache(disk Disk, path string) { Watch(disk).uncache(path) }
