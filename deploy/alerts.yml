@@ -28,6 +28,14 @@ groups:
           summary: The boxes keep two different ledgers, so they disagree on what is published.
           action: Stop publishing. `tidewater status` names the boxes; docs/guides/recovery.md says how to give one ledger up. Empty no disk.
 
+      - alert: TidewaterRecoveryUnconfirmed
+        expr: max(tidewater_ledger_releases_held) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: A recovery or a restore has not been confirmed, so no rule, expiry or quota frees any disk.
+          action: Give again any order that may have been lost, and then run `tidewater confirm-recovery`.
+
       - alert: TidewaterVoteWithheld
         expr: tidewater_ledger_vote_withheld == 1
         for: 2m

@@ -48,11 +48,11 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newInviteCommand(),
 		newServeCommand(),
-		newRecoverCommand(),
 		newWorkerCommand(),
 		newDevCommand(),
 		newVersionCommand(),
 	)
+	root.AddCommand(recoveryCommands()...)
 	root.AddCommand(cli.Commands(defaultDevDir)...)
 	return root
 }

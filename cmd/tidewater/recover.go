@@ -14,6 +14,8 @@ const givenUpWarning = `A recovery gives up EVERYTHING that was recorded after t
 A token or a box that was revoked since then is let in again, and a bucket that was made --private since then is public again.
 Give those orders again as soon as this box is up. Holders keep the files of the versions that are given up, in set-aside/.`
 
+func recoveryCommands() []*cobra.Command { return []*cobra.Command{newRecoverCommand()} }
+
 func newRecoverCommand() *cobra.Command {
 	var (
 		cfg   box.Config

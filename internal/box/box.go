@@ -157,6 +157,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 	// In the order of their dependence. They stop in the opposite order.
 	for _, wire := range []func() error{
 		b.claimDataDir,
+		b.rememberProxy,
 		b.wireNetwork,
 		b.wireDelivery,
 		b.wireCustody,

@@ -63,6 +63,7 @@ func (b *box) wireFrontends() error {
 		Stay:        b.stay,
 		LastCopies:  b.repairer.LastCopies,
 		Check:       b.check,
+		Recovery:    b.recovery(),
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))

@@ -38,6 +38,7 @@ func (b *box) measureLedger(p *metrics.Page) {
 	p.Gauge("ledger_records", "Unreleased versions and deletions in the network.", float64(ledger.Records))
 	p.Gauge("ledger_object_bytes", "Bytes of the network's unreleased versions, counted once each.", float64(ledger.Bytes))
 	p.Flag("ledger_rival", "Whether another box has lately shown a different ledger.", ledger.Rival != "")
+	p.Flag("ledger_releases_held", "Whether a recovery or a restore has yet to be confirmed.", b.ledger.ReleasesHeld())
 	p.Flag("clock_wrong", "Whether the box's wall clock is over 30 s from those of a majority of the voters.", ledger.ClockError != 0)
 	p.Gauge("boxes", "Boxes in the network.", float64(len(b.ledger.Roster().Members())))
 }

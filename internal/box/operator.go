@@ -79,6 +79,7 @@ func (b *box) health() diagnosis.Health {
 		Position:      ledger.Position,
 		VoteWithheld:  ledger.WaitingFor != "",
 		ClockAheadS:   int64(ledger.ClockError / time.Second),
+		ReleasesHeld:  b.ledger.ReleasesHeld(),
 		Rival:         ledger.Rival,
 		DiskBytes:     disk.Limit,
 		BelievedBytes: b.believedBytes(),

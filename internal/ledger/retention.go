@@ -81,8 +81,6 @@ func lastPublishMs(r object.Record) int64 { return r.ElapsedMs - r.IdleMs }
 type retentionScan struct {
 	// isOldest reports whether a record's name has none before it.
 	isOldest func(object.Record) bool
-	// isSalvaged is Catalog.Salvaged.
-	isSalvaged func(object.Version) bool
 	// withholds is Catalog.Withholds.
 	withholds func(object.Record) bool
 
@@ -162,9 +160,6 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 	if s.expiredBehind(p, r) {
 		return true
 	}
-	if !s.newest.Deleted && s.isSalvaged(s.newest.Version) {
-		return false // that may have no bytes, and then these are all that the name has
-	}
 	if showsDeletion && !s.isOldest(r) {
 		return false // it goes last, or the count would keep any that a scan had missed
 	}
@@ -177,7 +172,7 @@ func (s *retentionScan) outlived(p bucketPolicy, r object.Record) bool {
 
 // applyRetention hands submit each page's worth of the entries that a bucket's rule and expiry call for, with that policy, until it returns false.
 func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy, []catalog.Command) bool) {
-	s := &retentionScan{isSalvaged: c.Salvaged, withholds: c.Withholds, isOldest: func(r object.Record) bool {
+	s := &retentionScan{withholds: c.Withholds, isOldest: func(r object.Record) bool {
 		_, hasOlder := c.Before(r.Name, r.Version)
 		return !hasOlder
 	}}
@@ -201,10 +196,10 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy,
 	}
 }
 
-// policyOf reads a bucket's policy, and reports whether it may release anything. One that can't be read does not.
+// policyOf reads a bucket's policy, and reports whether it may release anything. One that can't be read does not, nor does any during a hold.
 func policyOf(c *catalog.Catalog, bucket string) (p bucketPolicy, limited bool) {
 	value, hasRule := c.Setting(RetentionKey(bucket))
-	if hasRule && json.Unmarshal(value, &p.Retention) != nil {
+	if c.ReleasesHeld() || hasRule && json.Unmarshal(value, &p.Retention) != nil {
 		return p, false
 	}
 	p.expiry = c.Bucket(bucket).ExpireAfter()

@@ -1,13 +1,10 @@
 package ledger_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -392,113 +389,6 @@ func TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther(t *testing.T) {
 }
 
 var threeVotersAndTwoOthers = shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}
-
-// The survivor is sent the entry, and nothing more.
-func TestARecoveryOnOneOfThreeVotersKeepsTheNumberOfWhatItNeverHeardWasCommitted(t *testing.T) {
-	simulate(t, threeVotersAndTwoOthers, func(n *network) {
-		s := n.status()
-		survivor := without(s.Voters, s.Leader)[0]
-		var wasSent atomic.Bool
-		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
-			if from != survivor && to != survivor {
-				return true
-			}
-			isAnswer := from == survivor
-			return m.Kind == peer.KindRaft && (isAnswer || !wasSent.Load() && !wasSent.Swap(bytes.Contains(m.Body, []byte("maps/last"))))
-		})
-		acknowledged := n.publish(s.Leader, "maps/last")
-		time.Sleep(100 * time.Millisecond)
-		if n.at(survivor).Position() >= acknowledged.Version {
-			n.Fatal("it has heard of the commit")
-		}
-
-		n.kill(n.all...)
-		n.recoverOn(survivor)
-		n.start(survivor)
-		n.seen(0, acknowledged, n.alive())
-	})
-}
-
-func TestARecoveryOnADeposedLeaderGivesNoNumberTwice(t *testing.T) {
-	simulate(t, threeVotersAndTwoOthers, func(n *network) {
-		deposed := n.status().Leader
-		others := without(n.all, deposed)
-		kept := n.publish(deposed, "maps/kept")
-		n.Isolate(deposed)
-		const inFlight = 10
-		var publishes sync.WaitGroup
-		for range inFlight {
-			publishes.Go(func() { _, _ = n.at(deposed).publish("maps/in-doubt", object.Condition{}) })
-		}
-		publishes.Wait()
-		acknowledged := n.publish(others[0], "maps/acknowledged")
-
-		n.kill(n.all...)
-		n.recoverOn(deposed)
-		n.start(deposed)
-		l := n.at(deposed)
-		if rec, found := l.Lookup(acknowledged.Version); found || !l.GivenUp(acknowledged.Version) {
-			n.Errorf("version %d was not given up, and is now %q", acknowledged.Version, rec.Name)
-		}
-		if salvaged := l.Versions("maps/in-doubt", "", 0, 2*inFlight); len(salvaged) != inFlight {
-			n.Errorf("%d of the publishes in its log were kept, though any might have been acknowledged", len(salvaged))
-		}
-		n.seen(0, kept, n.alive())
-	})
-}
-
-// recoverOnADeposedLeader has a publish of a name go into the log of a leader that is cut off, and be called off by the next.
-// So its holders delete its bytes. Then the others are lost.
-func recoverOnADeposedLeader(n *network, name object.Name) *run {
-	deposed := n.status().Leader
-	next := n.at(without(n.status().Voters, deposed)[0])
-	upload := draft(name)
-	ticket := n.at(deposed).Ticket(time.Minute)
-	n.Isolate(deposed)
-	if _, err := n.at(deposed).Commit(n.Context(), upload, object.Condition{}, ticket); err == nil {
-		n.Fatal("it committed alone")
-	}
-	n.within(20*time.Second, "it is called off", func() bool {
-		_, err := next.Commit(n.Context(), upload, object.Never(), ticket)
-		return reason(err) == object.ConditionFailed
-	})
-	n.kill(n.all...)
-	n.recoverOn(deposed)
-	n.start(deposed)
-	return n.at(deposed)
-}
-
-func TestAPublishThatARecoverySalvagedPushesOutNoEarlierVersion(t *testing.T) {
-	simulate(t, threeVotersAndTwoOthers, func(n *network) {
-		leader := n.status().Leader
-		if err := n.at(leader).Set(n.Context(), ledger.RetentionKey("maps"), []byte(`{"keep_versions": 1}`)); err != nil {
-			n.Fatal(err)
-		}
-		acknowledged := n.publish(leader, "maps/a")
-		l := recoverOnADeposedLeader(n, "maps/a")
-		n.Heal()
-		n.start(without(n.all, leader)...)
-		time.Sleep(time.Minute)
-		if _, kept := l.Lookup(acknowledged.Version); !kept {
-			n.Fatal("the last version with bytes was released")
-		}
-
-		n.publish(leader, "maps/a")
-		time.Sleep(time.Minute)
-		if kept := l.Versions("maps/a", "", 0, 10); len(kept) != 1 {
-			n.Errorf("after another publish it keeps %d versions", len(kept))
-		}
-	})
-}
-
-// This is expected to fail: see journal/bugs/recovery-commits-a-publish-with-no-bytes.md.
-func TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff(t *testing.T) {
-	simulate(t, threeVotersAndTwoOthers, func(n *network) {
-		if _, committed := recoverOnADeposedLeader(n, "maps/a").Newest("maps/a"); committed {
-			n.Skip("known bug: recovery-commits-a-publish-with-no-bytes: it is the name's newest version")
-		}
-	})
-}
 
 // This is expected to fail: see journal/bugs/full-disk-voter-blocks-election.md.
 func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {

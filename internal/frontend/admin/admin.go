@@ -52,6 +52,8 @@ type Config struct {
 	Check func(context.Context) (CheckResult, error)
 	// LastCopies counts the versions that would be lost with a box.
 	LastCopies func(context.Context, roster.Box) (int, error)
+	// Recovery is what backups, restores and recoveries need.
+	Recovery Recovery
 	// Metrics answers /metrics.
 	Metrics http.Handler
 	// Console answers the paths that are not the frontend's own. It may be nil.
@@ -123,6 +125,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
+	fe.routeRecovery()
 	fe.mux.Handle("/debug/pprof/", fe.guard(maintain, profiles()))
 	fe.mux.HandleFunc("/", fe.other)
 	return fe

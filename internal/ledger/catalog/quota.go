@@ -138,7 +138,7 @@ func (s *step) admit(c Command) object.Reason {
 	room := s.quotaOf(bucket, c) - cost(c.Record)
 	u, _ := get[Usage](&s.View, usages, bucket)
 	kept := u.Bytes
-	if s.buckets.byName[bucket].Origin != "" {
+	if s.mayEvict(bucket) {
 		kept -= u.PulledBytes
 	}
 	if kept > room {
@@ -149,6 +149,11 @@ func (s *step) admit(c Command) object.Reason {
 		return object.NotNow
 	}
 	return 0
+}
+
+// mayEvict reports whether a bucket's pulled records can make way. Once its origin has been taken away, they could not be fetched again.
+func (s *step) mayEvict(bucket string) bool {
+	return s.buckets.byName[bucket].Origin != "" && !s.releasesHeld()
 }
 
 // keepToQuota ends an entry that may have taken a bucket past its quota.
@@ -171,11 +176,10 @@ func (s *step) makeWay(bucket string, quotaBytes int64) {
 }
 
 // victims lists the pulled records that must go, oldest first, up to MaxEvictions. It spares the entry's own.
-// A bucket whose origin was taken away has none, since they could not be fetched again.
 func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record) {
 	u, _ := get[Usage](&s.View, usages, bucket)
 	isOver := func() bool { return u.Bytes > quotaBytes || u.PulledRecords > maxPulledRecords }
-	if !isOver() || s.buckets.byName[bucket].Origin == "" {
+	if !isOver() || !s.mayEvict(bucket) {
 		return nil
 	}
 	s.Ascend(pulled, pulledPrefix(bucket)+numberKey(u.Evicted+1), func(key string, _ []byte) bool {

@@ -101,6 +101,9 @@ func dueKey(sinceMs int64, r object.Record) string {
 
 // endGrace deletes the names that a release dropped a day ago, and the staged versions that nothing has claimed in a day.
 func (s *step) endGrace() {
+	if s.releasesHeld() {
+		return
+	}
 	var ended []string
 	s.Ascend(due, "", func(key string, _ []byte) bool {
 		if int64(binary.BigEndian.Uint64([]byte(key))) > s.Time.ElapsedMs {

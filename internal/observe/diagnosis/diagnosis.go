@@ -76,6 +76,7 @@ const (
 	silent
 	lost
 	belowFloor
+	unconfirmed
 	setAside
 	upstream
 	behind
@@ -94,7 +95,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "set-aside", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "unconfirmed-recovery", "set-aside", "upstream", "behind",
 		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "held-back",
 	}[k]
 }
@@ -137,6 +138,7 @@ func Diagnose(v View) Diagnosis {
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
 	d.findBelowFloor()
+	d.findUnconfirmedRecovery()
 	d.findUpstream()
 	d.findFillingUp()
 	d.Findings = append(d.Findings, slices.Concat(d.found[:]...)...)

@@ -32,6 +32,8 @@ type Health struct {
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.
 	ClockAheadS int64 `cbor:"30,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
+	// ReleasesHeld is whether its ledger has a recovery that has not been confirmed.
+	ReleasesHeld bool `cbor:"72,keyasint,omitempty" json:"releases_held,omitempty"`
 	// Rival is a box that has lately shown it a different ledger.
 	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
 
