@@ -35,7 +35,7 @@ func deploy(in *invocation) *cobra.Command {
 		Use:   "deploy DIR BUCKET",
 		Short: "Make a folder the bucket's next release, all at once",
 		Long: "Make a folder the bucket's next release, all at once. Only files that the network lacks are uploaded.\n" +
-			"Hidden files and folders are left out, except .well-known.\n" +
+			"Hidden files and folders are left out, except .well-known. A link is followed if it stays inside the folder.\n" +
 			"At the bucket's host names, the folder's _headers, _redirects and 404.html apply, as at Netlify or Cloudflare Pages.\n" +
 			"Readers see nothing of it until the last step, so it is safe to interrupt, and to run again.\n" +
 			"A name that the last release had, and this one lacks, can be read for another day.",
@@ -58,13 +58,16 @@ func deploy(in *invocation) *cobra.Command {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
 		time.Sleep(leastStillness) // whatever the files' dates: a copier may keep old ones, and a removal leaves none
-		ruleFiles, err := readRules(d.folder)
+		ruleFiles, err := readRules(d.folder, d.listed)
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
 		files, err := readFolder(d.folder, d.listed, *immutable, in.newProgress("reading: "))
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
+		}
+		for _, note := range d.listed.notes(*immutable) {
+			fmt.Fprintln(in.errOut, note)
 		}
 		if err := d.run(cmd.Context(), files, ruleFiles); err != nil {
 			return in.advise(err)
@@ -73,25 +76,6 @@ func deploy(in *invocation) *cobra.Command {
 			d.bucket, d.result.Release, d.result.Files, d.result.Uploaded, size(d.result.UploadedBytes))
 	}
 	return cmd
-}
-
-func rollback(in *invocation) *cobra.Command {
-	return &cobra.Command{
-		Use:   "rollback BUCKET",
-		Short: "Make the release before the present one the bucket's next, with no upload",
-		Long:  "Make the release before the present one the bucket's next, with no upload. A second rollback undoes the first.\nA deploy that changed no file and no rule is passed over.",
-		Args:  arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := in.newDeployment(args[0])
-			if err != nil {
-				return err
-			}
-			if _, err := d.offer(cmd.Context(), "rollback", nil); err != nil {
-				return in.advise(err)
-			}
-			return in.say(d.result, "%s is at release %d, with the files of the release before last", d.bucket, d.result.Release)
-		},
-	}
 }
 
 // A deployment is one deploy or rollback. Its id lets any box tell a repeat of its last step, so every request may be repeated.
@@ -106,6 +90,8 @@ type deployment struct {
 	inDoubt atomic.Bool
 	// stopsInDoubt is for a request that is not safe to repeat.
 	stopsInDoubt bool
+	// query goes with each offer.
+	query string
 
 	mu     sync.Mutex
 	staged map[object.Version]string // keys
@@ -114,6 +100,8 @@ type deployment struct {
 		Files         int            `json:"files,omitempty"`
 		Uploaded      int            `json:"uploaded"`
 		UploadedBytes int64          `json:"uploaded_bytes"`
+		// Removed are the keys that a publisher had removed, and that a rollback left so or, if told to, brought back.
+		Removed []string `json:"removed,omitempty"`
 	}
 }
 
@@ -174,9 +162,10 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 	var answer struct {
 		Release object.Version
 		Missing []string
+		Removed []string
 	}
 	body := io.NewSectionReader(bytes.NewReader(manifest), 0, int64(len(manifest)))
-	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket}, http.Header{"Idempotency-Key": {d.id}}, body, &answer, http.StatusCreated, http.StatusOK)
+	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket, RawQuery: d.query}, http.Header{"Idempotency-Key": {d.id}}, body, &answer, http.StatusCreated, http.StatusOK)
 	asksForFiles := kind == "deploy" && len(answer.Missing) > 0
 	if err == nil && answer.Release == 0 && !asksForFiles {
 		return nil, fmt.Errorf("the answer to the %s has no release, so it is not a Tidewater box's; check --url", kind)
@@ -185,6 +174,7 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (m
 		err = d.doubtful(kind, err)
 	}
 	d.result.Release = answer.Release
+	d.result.Removed = answer.Removed
 	return answer.Missing, err
 }
 
@@ -233,7 +223,7 @@ func (d *deployment) upload(ctx context.Context, files []object.File, keys []str
 }
 
 func (d *deployment) stage(ctx context.Context, file object.File) (object.Version, error) {
-	in, err := d.folder.Open(file.Key)
+	in, err := d.folder.Open(d.listed.entries[file.Key].path)
 	if err != nil {
 		return 0, err
 	}

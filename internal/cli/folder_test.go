@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// folderOf makes a folder with an index.html. A text that begins with "->" makes a link, in which TOP is the folder's path.
+func folderOf(t *testing.T, files map[string]string) *os.Root {
+	t.Helper()
+	top := t.TempDir()
+	files["index.html"] = "home"
+	for key, text := range files {
+		at := filepath.Join(top, key)
+		err := os.MkdirAll(filepath.Dir(at), 0o755)
+		if err != nil {
+			t.Fatal(err)
+		}
+		target, isLink := strings.CutPrefix(text, "->")
+		if isLink {
+			err = os.Symlink(strings.Replace(target, "TOP", top, 1), at)
+		} else {
+			err = os.WriteFile(at, []byte(text), 0o644)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	folder, err := os.OpenRoot(top)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { folder.Close() })
+	return folder
+}
+
+func TestADeployFollowsLinksThatStayInsideItsFolder(t *testing.T) {
+	folder := folderOf(t, map[string]string{
+		"200.html":   "->TOP/index.html",
+		"v2/map.png": "north",
+		"latest":     "->v2",
+		"conf/rules": "/a /b",
+		"_redirects": "->TOP/conf/rules",
+	})
+	listed, err := listFolder(folder, "app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := readFolder(folder, listed, nil, (&invocation{}).newProgress(""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	roots := map[string]string{}
+	for _, file := range files {
+		roots[file.Key] = file.Root
+	}
+	if len(roots) != 5 || roots["200.html"] != roots["index.html"] || roots["latest/map.png"] != roots["v2/map.png"] {
+		t.Errorf("the release has %v", roots)
+	}
+	ruleFiles, err := readRules(folder, listed)
+	if ruleFiles.Redirects != "/a /b" {
+		t.Errorf("its rules are %q (%v)", ruleFiles, err)
+	}
+}
+
+func TestADeployRefusesLinksThatLeaveItsFolderOrGoRound(t *testing.T) {
+	for target, want := range map[string]string{t.TempDir(): "outside", "../..": "outside", "..": "loop", "gone": "nowhere"} {
+		_, err := listFolder(folderOf(t, map[string]string{"a/link": "->" + target}), "app")
+		if err == nil || !strings.Contains(err.Error(), want) || !strings.HasPrefix(err.Error(), "a/link") {
+			t.Errorf("a link to %s: %v", target, err)
+		}
+	}
+}
+
+func TestADeploySaysWhatItLeavesOutAndWhatHasNoEffect(t *testing.T) {
+	folder := folderOf(t, map[string]string{"assets/a.js": "", "assets/.pnpm/b.ttf": "", "_headers.txt": "", ".well-known/c": ""})
+	listed, err := listFolder(folder, "app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes := listed.notes([]string{"/assets/*", "./assets", "static/"})
+	wanted := []string{"assets/.pnpm", "static/ matches no file", "_headers.txt"}
+	for i, want := range wanted {
+		if len(notes) != len(wanted) || !strings.Contains(notes[i], want) {
+			t.Fatalf("no note has %q alone: %q", want, notes)
+		}
+	}
+}
+
+func TestADeployRefusesAFolderThatAnotherHostWouldProtect(t *testing.T) {
+	for _, c := range []struct {
+		key, text string
+		isRefused bool
+	}{
+		{key: "netlify.toml", text: "[headers.values]\nBasic-Auth = \"a:hunter2\"", isRefused: true},
+		{key: "netlify.toml", text: "conditions = {Role = [\"hunter2\"]}", isRefused: true},
+		{key: "netlify.toml", text: "[build]\npublish = \"dist\" # no Role = here"},
+		{key: "staff/_headers", text: "/*\n  Basic-Auth: a:hunter2", isRefused: true},
+		{key: "_Headers.txt", text: "/*\n  Basic-Auth: a:hunter2", isRefused: true},
+		{key: "staff/.htaccess", text: "Require valid-user", isRefused: true},
+		{key: ".htaccess", text: "RewriteEngine On\n# AuthType Basic"},
+		{key: "_worker.js/index.js", isRefused: true},
+		{key: "functions/_middleware.ts", isRefused: true},
+		{key: "_redirects", text: "/* /404.html 404!", isRefused: true},
+		{key: "guide.html", text: "Basic-Auth: is a header"},
+	} {
+		folder := folderOf(t, map[string]string{c.key: c.text})
+		listed, err := listFolder(folder, "app")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = readRules(folder, listed)
+		if (err != nil) != c.isRefused || strings.Contains(fmt.Sprint(err), "hunter2") {
+			t.Errorf("%s with %q: %v", c.key, c.text, err)
+		}
+	}
+}
