@@ -2,6 +2,7 @@ package object
 
 import (
 	"maps"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -32,9 +33,24 @@ type File struct {
 type Release struct {
 	// Files are staged versions.
 	Files []Record
-	Rules SiteRules
+	// Removed are those of their names that a publisher has deleted since.
+	Removed []Name
+	Rules   SiteRules
 	// Replaces is the bucket's present release.
 	Replaces Version
+}
+
+// WithoutRemoved leaves the Removed names out of Files.
+func (r Release) WithoutRemoved() Release {
+	isRemoved := map[Name]bool{}
+	for _, name := range r.Removed {
+		isRemoved[name] = true
+		if name.Key() == NotFoundPage {
+			r.Rules.HasNotFoundPage = false
+		}
+	}
+	r.Files = slices.DeleteFunc(slices.Clone(r.Files), func(file Record) bool { return isRemoved[file.Name] })
+	return r
 }
 
 // SameFile reports whether a reader could tell two records apart only by their versions.

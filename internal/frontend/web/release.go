@@ -32,6 +32,8 @@ type manifest struct {
 type deployment struct {
 	Release object.Version `json:"release,omitempty"`
 	Missing []string       `json:"missing,omitempty"`
+	// Removed are the keys of a rollback's release that a publisher had deleted.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // serveRelease answers /-/deploy/{bucket} and /-/rollback/{bucket}. A box remembers nothing
@@ -80,7 +82,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	switch {
 	case err != nil || done.Release != 0:
 	case kind == "rollback":
-		done.Release, err = fe.rollBack(ctx, r.Context(), grant, bucket, request)
+		done, err = fe.rollBack(ctx, r, grant, bucket, request)
 	default:
 		done, err = fe.deploy(ctx, r.Context(), grant, bucket, offered, request)
 	}
@@ -128,7 +130,10 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 	if err != nil {
 		return done, err
 	}
-	_, err = rules.Parse(offered.Rules, fe.cfg.Catalog.Bucket(bucket).Hosts)
+	parsed, err := rules.Parse(offered.Rules, fe.cfg.Catalog.Bucket(bucket).Hosts)
+	if err == nil {
+		err = parsed.CheckFiles(files)
+	}
 	if err != nil {
 		return done, err
 	}

@@ -2,12 +2,14 @@ package web
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -20,13 +22,32 @@ const (
 	maxLinksSearched = 10_000
 )
 
-// rollBack deploys the earlier release again, and so is held to the floor as a deploy is. But it is wanted most when other
-// things are failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
-func (fe *Frontend) rollBack(ctx, client context.Context, grant access.Grant, bucket, request string) (object.Version, error) {
+// rollBack makes the earlier release the next. A name that a publisher has removed stays so, unless the request says otherwise.
+func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.Grant, bucket, request string) (done deployment, err error) {
 	release, err := fe.cfg.Releaser.Earlier(bucket)
 	if err != nil {
-		return 0, err
+		return done, err
 	}
+	_, err = rules.Parse(release.Rules.RuleFiles, nil)
+	if err != nil { // an earlier build took it
+		return done, object.Refuse(object.ConditionFailed, "the earlier release has a rule that is now refused, so nothing changed: %v", err)
+	}
+	if r.URL.Query().Get("restore-removed") != "true" {
+		release = release.WithoutRemoved()
+	}
+	if len(release.Files) == 0 {
+		return done, object.Refuse(object.ConditionFailed, "every file of the earlier release has been removed, so nothing changed; --restore-removed brings them back")
+	}
+	for _, name := range release.Removed {
+		done.Removed = append(done.Removed, name.Key())
+	}
+	done.Release, err = fe.deployAgain(ctx, r.Context(), grant, bucket, release, request)
+	return done, err
+}
+
+// deployAgain is held to the floor as a deploy is. But a rollback is wanted most when other things are
+// failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
+func (fe *Frontend) deployAgain(ctx, client context.Context, grant access.Grant, bucket string, release object.Release, request string) (object.Version, error) {
 	names := make([]object.Name, len(release.Files))
 	candidates := make([][]object.Record, len(release.Files))
 	for i, file := range release.Files {

@@ -95,8 +95,21 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 			return release, ErrFileReleased
 		}
 		release.Files = append(release.Files, file)
+		if c.wasRemoved(file.Name) {
+			release.Removed = append(release.Removed, file.Name)
+		}
 	}
 	return release, nil
+}
+
+// wasRemoved reports whether a name's newest record is a publisher's deletion. The one that ends a dropped name's day is a link.
+func (c *Catalog) wasRemoved(name object.Name) bool {
+	newest, _ := c.Newest(name)
+	if !newest.Deleted || newest.Origin != nil {
+		return false
+	}
+	_, hasOwnEntry := c.Lookup(newest.Version)
+	return hasOwnEntry
 }
 
 // ErrFileReleased refuses a release that needs a version which is gone.
