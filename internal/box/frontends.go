@@ -106,7 +106,6 @@ func (b *box) wireFrontends() error {
 		Uploads:   uploads.Door(maxS3Bytes),
 		Writes:    order,
 		Parts:     store,
-		Restarted: b.ledger.Restarted(),
 		Tally:     &b.tally,
 	}))
 	return nil

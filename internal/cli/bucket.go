@@ -51,6 +51,9 @@ func bucket(in *invocation) *cobra.Command {
 	// journal/never-backwards.md.
 	noCookie := flags.Bool("no-cookie", false, "set no session cookie, though a browser may then be served a mix of two releases")
 	cookie := flags.Bool("cookie", false, "set the session cookie, as a new bucket does")
+	// Ends every splice of two versions by a tool that sends no If-Match, however slow its download. Off, since Debian's aws can then download
+	// no large object that was ever overwritten. Turn it on where a wrong file is worse than none: journal/s3-reads.md.
+	pinnedRanges := flags.Bool("pinned-ranges", false, "have S3 refuse a signed range without If-Match or versionId, of a name that has had another version; =false ends that")
 	AllowEmpty(cmd, "host", "fallback", "origin")
 	cmd.MarkFlagsMutuallyExclusive("private", "public")
 	cmd.MarkFlagsMutuallyExclusive("cookie", "no-cookie")
@@ -69,6 +72,7 @@ func bucket(in *invocation) *cobra.Command {
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
+			PinnedRanges:  given(cmd, "pinned-ranges", *pinnedRanges),
 			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
 		}
 		buckets := map[string]object.BucketReport{}
@@ -117,6 +121,9 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		}
 		if b.NoCookie {
 			access += ",no-cookie"
+		}
+		if b.PinnedRanges {
+			access += ",pinned-ranges"
 		}
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()

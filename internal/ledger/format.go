@@ -25,6 +25,9 @@ const (
 	surveyedAtOnce = 16
 )
 
+// errUpgrading refuses what the boxes of an older build would not apply.
+var errUpgrading = object.Refuse(object.ConditionFailed, "that can't be done until every box has been upgraded; see: tidewater upgrade --help")
+
 // A build is what a box has shown of the program that it runs.
 type build int
 

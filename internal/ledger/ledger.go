@@ -94,22 +94,21 @@ type Config struct {
 
 // A Ledger is one box's view of the log.
 type Ledger struct {
-	config    Config
-	replica   *replica.Replica
-	catalog   *catalog.Catalog
-	voter     *voting.Voter
-	follower  *follow.Follower
-	court     *witness.Court
-	courier   *naming.Courier
-	board     *naming.Board
-	opinions  *consult.Service
-	loans     *borrowed.Store
-	bootDate  *bootdate.File
-	opened    time.Time
-	run       runID
-	restarted bool
-	ready     atomic.Bool
-	sound     atomic.Bool // CaughtUp has passed
+	config   Config
+	replica  *replica.Replica
+	catalog  *catalog.Catalog
+	voter    *voting.Voter
+	follower *follow.Follower
+	court    *witness.Court
+	courier  *naming.Courier
+	board    *naming.Board
+	opinions *consult.Service
+	loans    *borrowed.Store
+	bootDate *bootdate.File
+	opened   time.Time
+	run      runID
+	ready    atomic.Bool
+	sound    atomic.Bool // CaughtUp has passed
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
@@ -139,13 +138,13 @@ func Open(c Config) (*Ledger, error) {
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
 	l.run = runID(rand.Uint64() | 1) // never zero
-	l.restarted = r.Position() > 0 || r.Reached() > 0
+	restarted := r.Position() > 0 || r.Reached() > 0
 	for i := range l.vetting {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.court = witness.New(c.Net, r)
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
-	if err == nil && c.Found && !l.restarted {
+	if err == nil && c.Found && !restarted {
 		err = voting.Found(c.Dir, r, c.Self, 0)
 	}
 	if err == nil {
@@ -234,9 +233,6 @@ func (l *Ledger) LastPeerAhead() time.Time { return l.follower.LastPeerAhead() }
 
 // Rejoined is when this box first heard from such a box again, after a cut.
 func (l *Ledger) Rejoined() time.Time { return l.follower.Rejoined() }
-
-// Restarted reports whether this box had entries in an earlier run, though its disk may have lost them since.
-func (l *Ledger) Restarted() bool { return l.restarted }
 
 // Awake is how long this box has been running, since its start or its last pause.
 func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }

@@ -40,6 +40,8 @@ type Bucket struct {
 	Index string `cbor:"7,keyasint,omitempty" json:"index,omitempty"`
 	// CORS says which other origins' pages may use the bucket. With no rule, any may. It must not be modified.
 	CORS []CORSRule `cbor:"8,keyasint,omitempty" json:"cors,omitempty"`
+	// PinnedRanges has S3 refuse a tool's later range that names no version, of any name that has had more than one.
+	PinnedRanges bool `cbor:"60,keyasint,omitempty" json:"pinned_ranges,omitempty"`
 	// QuotaBytes bounds the bucket's kept versions, unless it is zero. See Quota.
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty" json:"quota_bytes,omitempty"`
 	// Purges are never shown, since a private bucket's names are in them.
@@ -97,6 +99,7 @@ type BucketChange struct {
 	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
 	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
 	NoCookie      *bool     `cbor:"9,keyasint,omitzero" json:"no_cookie,omitempty"`
+	PinnedRanges  *bool     `cbor:"60,keyasint,omitzero" json:"pinned_ranges,omitempty"`
 	QuotaBytes    *int64    `cbor:"30,keyasint,omitzero" json:"quota_bytes,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
@@ -117,6 +120,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	set(&b.ExpiryName, c.ExpiryName)
 	set(&b.Index, c.Index)
 	set(&b.NoCookie, c.NoCookie)
+	set(&b.PinnedRanges, c.PinnedRanges)
 	set(&b.QuotaBytes, c.QuotaBytes)
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none

@@ -43,8 +43,10 @@ type Record struct {
 	Tags string `cbor:"15,keyasint,omitempty"`
 	// Multipart is the S3 upload that made the version, by which a repeat of its completion is recognised.
 	Multipart string `cbor:"16,keyasint,omitempty"`
-	// BeganUnixMs is when an S3 upload began, which is its date to S3 tools. It is zero for other versions.
+	// BeganUnixMs is when an S3 upload began, or the date of the version that it copies. The ledger turns it into Dating.
 	BeganUnixMs int64 `cbor:"17,keyasint,omitempty"`
+	// Dating is nil until the record is committed, and in one from before format 4.
+	Dating *Dating `cbor:"60,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
 	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed variant.

@@ -16,3 +16,5 @@ The box can't tell that from a publisher who means it. No fix has been tried. `T
 **Cost.** A copy no longer takes its type from its own extension.
 
 **Attack.** An independent check saw the test fail without the fix, and three copies keep their types on real boxes. The open case still shows. Beyond that it only read the change, and found nothing.
+
+**Since then.** Mended: a publisher is shown its own `Cache-Control` inside the private one, and a write takes it out. `TestAToolThatWritesBackAPrivateObjectsHeadersKeepsItsCacheControl`.

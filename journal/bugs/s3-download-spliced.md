@@ -52,3 +52,5 @@ An independent tester later published during a download in parts, on real boxes 
 `aws s3 sync`, which sends no `HEAD`, exited 0 with a file of two versions, in 2 runs of 2. See [s3-sync-spliced-by-a-publish](s3-sync-spliced-by-a-publish.md) and [s3-sync-spliced-by-a-cut](s3-sync-spliced-by-a-cut.md).
 Since a download must be covered after its `HEAD`, an independent check on real boxes had a finished one hold back the next version's: if another `HEAD` came during it, or if it
 had 24 streams (`s3-finished-download-holds-back-the-next`). The build before served both. Plain downloads by boto3 and rclone, and two at once, held back nothing.
+
+**Since then.** The guard is gone: see [S3 reads](../s3-reads.md). A publisher's read in a cut is refused, and any box ends a download in the 8 s after an overwrite. A slower one without `If-Match` can splice at any S3 store, and is a limit in the reference. `internal/frontend/s3/ranges_test.go` has the tests.

@@ -23,3 +23,5 @@ So the fixes were not undone. The older bugs were worse, since they gave wrong b
 **Attack.** An independent check saw both tests fail without the fix. But on real boxes a splice at one box came back (`s3-head-by-another-library-splices`). A script asked for the size with boto3 and for the parts with urllib, and an earlier try had
 fetched only the last part. After a publish it got that part of the new version, in 3 runs of 3, where the build just before refused it. So did boto3 alone, if a worker had read that part with `If-Match` during another program's download.
 With one library, no earlier try, or another program's whole download between, the part was refused.
+
+**Since then.** Mended by deleting the guard: see [S3 reads](../s3-reads.md). `TestAReadThatCannotBeSplicedIsNeverRefusedAfterAnOverwrite`.

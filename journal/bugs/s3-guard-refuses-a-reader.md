@@ -21,3 +21,5 @@ The guard never refuses a read that has `If-Match`, `If-Range` or a `versionId`,
 **Test.** `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` in `internal/frontend/s3/splice` is expected to fail, in each of the five ways.
 
 **Cost.** Those refusals.
+
+**Since then.** Mended by deleting the guard: see [S3 reads](../s3-reads.md). `TestAReadThatCannotBeSplicedIsNeverRefusedAfterAnOverwrite`.

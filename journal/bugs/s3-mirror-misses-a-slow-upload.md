@@ -13,3 +13,5 @@ The fix stays, since the old bug was worse. It left riders the wrong bytes by th
 `rclone sync --checksum` goes by no date.
 
 **Test.** `TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt` in `internal/frontend/s3`, which is expected to fail.
+
+**Since then.** Mended: the ledger fixes dates, and a copy has its source's. See [S3 reads](../s3-reads.md), and `TestAMirrorThatGoesByDatesSeesAVersionThatWasSentSlowly`.

@@ -22,3 +22,5 @@ That is the ninth way of [s3-download-spliced](s3-download-spliced.md).
 
 **Attack.** Its test fails with the fix undone. An independent check read the change, and ran the case with another program as the neighbour, three times on real boxes. No file was
 spliced.
+
+**Since then.** Mended by deleting the guard: see [S3 reads](../s3-reads.md). `TestAReadThatCannotBeSplicedIsNeverRefusedAfterAnOverwrite`.

@@ -27,3 +27,5 @@ So does the second step of a move from one key to another, which then leaves bot
 **Attack.** An independent check saw both tests fail without the fix. On real boxes, moves of a folder by `aws` and `rclone` took the new version, a batch deletion refused only the replaced name, and a new read lifted the refusal.
 But `s3cmd cp --add-header` to another key published the new bytes with the old headers, in 2 runs of 2, since only a copy onto itself was refused. [That is now refused too](s3-copy-elsewhere-takes-stale-headers.md).
 Once that was mended, the check ran it again on real boxes, once: `s3cmd` exited 1 and published nothing, and `rclone copyto` still ended with the new bytes and headers.
+
+**Since then.** Mended: a publisher's read is confirmed or refused. See [S3 reads](../s3-reads.md), and `TestABoxThatIsCutOffRefusesAPublishersReadAndServesEveryoneElse`.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -21,6 +22,7 @@ import (
 // A Box is an api.Reader, api.Publisher, api.Catalog and access.Settings.
 type Box struct {
 	cutOff bool
+	passed atomic.Int64
 
 	// BreakAfterBytes, if set, makes every read fail at the first chunk past that many bytes.
 	BreakAfterBytes int64
@@ -162,7 +164,8 @@ func (b *Box) commit(rec object.Record, c object.Condition, data []byte) (object
 	b.position++
 	rec.Version = b.position
 	rec.Previous = newest.Version
-	rec.PublishedUnixMs = time.Now().UnixMilli()
+	rec.PublishedUnixMs = b.Now().UnixMilli()
+	rec = rec.DatedAfter(newest)
 	b.records = append(b.records, rec)
 	b.bytes[rec.Version] = data
 	return rec, nil
@@ -204,13 +207,16 @@ func (b *Box) Confirm(context.Context, func() bool) error {
 func (*Box) CaughtUp(context.Context) error { return nil }
 
 // Now implements api.Catalog.
-func (*Box) Now() time.Time { return time.Now() }
+func (b *Box) Now() time.Time { return time.Now().Add(time.Duration(b.passed.Load())) }
+
+// Pass moves the box's date on.
+func (b *Box) Pass(d time.Duration) { b.passed.Add(int64(d)) }
 
 // Latest implements api.Catalog.
-func (b *Box) Latest() time.Time { return time.Now().Add(b.Lag) }
+func (b *Box) Latest() time.Time { return b.Now().Add(b.Lag) }
 
 // Date implements api.Catalog.
-func (b *Box) Date() (time.Time, bool) { return time.Now(), !b.Undated }
+func (b *Box) Date() (time.Time, bool) { return b.Now(), !b.Undated }
 
 // Newest implements api.Catalog.
 func (b *Box) Newest(name object.Name) (object.Record, bool) {

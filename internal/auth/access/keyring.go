@@ -69,6 +69,16 @@ func (k *Keyring) Recheck(g Grant) error {
 	return nil
 }
 
+// MightPublish reports whether a key, if its signature is genuine, may publish to a bucket. It grants nothing, so an ordinary box can ask.
+// A key of our own form that the box has not heard of may have been made a moment ago.
+func (k *Keyring) MightPublish(id, bucket string) bool {
+	e, known := k.lookup(id)
+	if !known {
+		return id == rootID || idForm.MatchString(id)
+	}
+	return !e.Grant.Revoked && e.Grant.MayPublish(bucket) == nil
+}
+
 // Revoked reports whether this box has heard that a token was revoked. It may not have heard of the token at all.
 func (k *Keyring) Revoked(id string) bool {
 	value, known := k.settings.Setting(settingPrefix + id)

@@ -9,18 +9,18 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/object"
 )
 
-// A laggard is a box that hears what others have done only when it writes to the ledger itself.
+// A laggard is a box that hears what others have done only when it writes to the ledger, or asks the leader.
 type laggard struct {
 	*apitest.Box
 	mu      sync.Mutex
@@ -38,6 +38,7 @@ func newLaggard(t *testing.T) (rig, *laggard) {
 		l.Box = cfg.Publisher.(*apitest.Box)
 		cfg.Publisher = l
 		cfg.Settings = l
+		cfg.Catalog = l
 	}), l
 }
 
@@ -66,6 +67,8 @@ func (l *laggard) hear(context.Context) error {
 	l.unheard = nil
 	return nil
 }
+
+func (l *laggard) Confirm(ctx context.Context, _ func() bool) error { return l.hear(ctx) }
 
 func (l *laggard) Set(ctx context.Context, key string, value []byte) error {
 	if err := l.hear(ctx); err != nil {
@@ -240,13 +243,15 @@ type outOfTouch struct{ *apitest.Box }
 
 func (outOfTouch) Fresh(context.Context) bool { return false }
 
+func (outOfTouch) Confirm(context.Context, func() bool) error { return context.DeadlineExceeded }
+
 func (o outOfTouch) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	answer, err := o.Box.Open(ctx, q)
 	answer.Stale = q.Version == 0
 	return answer, err
 }
 
-func TestABoxThatIsOutOfTouchMarksTagsAndFailedConditionsAndConfirmsNoACL(t *testing.T) {
+func TestABoxThatIsOutOfTouchRefusesTagsAndACLsAndMarksAFailedCondition(t *testing.T) {
 	r := newRig(t, func(cfg *s3.Config) {
 		box := outOfTouch{cfg.Reader.(*apitest.Box)}
 		cfg.Reader = box
@@ -255,12 +260,9 @@ func TestABoxThatIsOutOfTouchMarksTagsAndFailedConditionsAndConfirmsNoACL(t *tes
 	key := new("fares")
 	version := r.put(*key, "old").VersionId
 	for _, named := range []*string{nil, version} {
-		out := must(r.GetObjectTagging(r.ctx, &sdk.GetObjectTaggingInput{Bucket: r.bucket, Key: key, VersionId: named}))
-		if middleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response).Header.Get("Tidewater-Stale") == "" {
-			t.Error("tags came unmarked")
-		}
+		r.refused("ServiceUnavailable")(r.GetObjectTagging(r.ctx, &sdk.GetObjectTaggingInput{Bucket: r.bucket, Key: key, VersionId: named}))
 	}
-	_, err := r.GetObject(r.ctx, &sdk.GetObjectInput{Bucket: r.bucket, Key: key, IfMatch: new(`"newer"`)})
+	_, err := r.as(r.keys(access.Grant{Role: access.Observer})).GetObject(r.ctx, &sdk.GetObjectInput{Bucket: r.bucket, Key: key, IfMatch: new(`"newer"`)})
 	if failed, ok := errors.AsType[*smithyhttp.ResponseError](err); !ok || failed.Response.Header.Get("Tidewater-Stale") == "" {
 		t.Errorf("this came unmarked: %v", err)
 	}

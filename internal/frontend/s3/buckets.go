@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/object"
@@ -59,8 +60,8 @@ func (c *call) needBucket(needs need) error {
 }
 
 func (c *call) needCurrent() error {
-	if c.Catalog.CaughtUp(c.ctx) != nil || !c.Catalog.Fresh(c.ctx) {
-		return fault.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this box can't tell whether its catalogue is current; try again, or try another box")
+	if _, err := api.Confirm(c.ctx, c.Catalog); err != nil {
+		return err
 	}
 	return c.Keyring.Recheck(c.grant) // the box may have caught up since it took the key
 }
@@ -102,9 +103,6 @@ func (c *call) createBucket() error {
 }
 
 func (c *call) deleteBucket() error {
-	if err := c.catchUp(); err != nil {
-		return err
-	}
 	if err := c.needBucket(currentBucket); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/hex"
@@ -182,6 +183,17 @@ func sourcesOf(chosen []parts.Part) (map[object.Name]object.Version, error) {
 	return sources, nil
 }
 
+// dateOfSources is the latest date of the versions that the parts were copied from, or zero unless they all were.
+func dateOfSources(chosen []parts.Part) (unixMs int64) {
+	for _, part := range chosen {
+		if part.Source.DateUnixMs == 0 {
+			return 0
+		}
+		unixMs = max(unixMs, part.Source.DateUnixMs)
+	}
+	return unixMs
+}
+
 // refuseMiscut refuses parts that are the start of one source, and stop where an earlier version of it did. A tool cuts
 // its ranges for the size that it was told, whenever and by whichever box, so it has left the end out and doesn't know.
 func (c *call) refuseMiscut(chosen []parts.Part) error {
@@ -225,7 +237,7 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 	joined := parts.Join(chosen)
 	defer joined.Close()
 	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
-	upload.BeganUnixMs = c.unixMsAt(plan.Began)
+	upload.BeganUnixMs = cmp.Or(dateOfSources(chosen), c.unixMsAt(plan.Began))
 	if version, ontoItself := sources[c.name]; ontoItself {
 		upload.Condition.OneOf = []object.Version{version} // or it would undo a write that came meanwhile
 	}

@@ -25,19 +25,12 @@ func (c *call) copyObject() error {
 	}
 	defer from.Close()
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.Type(), Meta: from.Record.Meta}
+	upload.BeganUnixMs = from.Record.DateUnixMs() // so that a mirror is never newer than its source's next version
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
 	ontoItself := from.Record.Name == c.name && from.ofNewest
 	if ontoItself && !replaceMeta && !replaceTags {
 		return fault.Bad("InvalidRequest", "this would copy an object onto itself, and change nothing")
-	}
-	rewritesBlindly := ontoItself && c.r.Header.Get("If-Match") == ""
-	// A tool that adds one header sends all the rest as it last read them at the source.
-	relabelsBlindly := !ontoItself && replaceMeta && from.ofNewest && c.r.Header.Get(headerCopySource+"-If-Match") == ""
-	if rewritesBlindly || relabelsBlindly {
-		if err := c.refuseUnseen(from.Record.Name); err != nil {
-			return err
-		}
 	}
 	if replaceMeta {
 		upload.ContentType, upload.Meta, err = c.meta()
@@ -104,22 +97,11 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 	if err := c.admit(u); err != nil {
 		return nil, err
 	}
-	// A stale read passes, but a copy of one would be kept. That goes for an older version's tags too.
-	if err := c.catchUp(); err != nil {
-		return nil, err
-	}
-	if newest, known := c.Catalog.Newest(q.Name); known && q.Version == 0 {
-		q.MinVersion = newest.Version
-	}
-	answer, err := c.open(q)
+	answer, err := c.openCurrent(q) // a copy of a stale read would be kept. That goes for an older version's tags too.
 	if err != nil {
 		return nil, err
 	}
 	from := &source{Stream: api.Stream{Answer: answer}, ofNewest: q.Version == 0}
-	if from.ofNewest && answer.Stale { // as when it is overdue for a check with its origin
-		from.Close()
-		return nil, object.Refuse(object.NotNow, "this box can't tell that it has the newest %s, so it copied nothing; try again", q.Name)
-	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:
 		return nil, errPrecondition()

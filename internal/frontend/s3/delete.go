@@ -42,11 +42,6 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 	if err != nil {
 		return done, err
 	}
-	if version == 0 && ifMatch == "" {
-		if err := c.refuseUnseen(name); err != nil {
-			return done, err
-		}
-	}
 	if err := c.permitIn(turn); err != nil {
 		return done, err
 	}

@@ -159,7 +159,6 @@ func (c *call) listObjects() error {
 	if err != nil {
 		return fault.Bad("InvalidArgument", "the continuation token is not one of ours")
 	}
-	c.splices.Listed(c.client(), c.bucket)
 	last := cmp.Or(string(resume), c.query.Get("start-after"), c.query.Get("marker"))
 	for key, rec := range c.walk(c.bucket, c.query.Get("prefix"), c.query.Get("delimiter"), last, false) {
 		if !l.add("Contents", c.encode(key), rec) {

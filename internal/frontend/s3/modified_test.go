@@ -17,114 +17,57 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A redated is a box whose versions have the date, in seconds, that their size gives.
-type redated struct{ *apitest.Box }
-
-func (d redated) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	span := q.Span
-	q.Span = func(rec object.Record) object.Span {
-		rec.PublishedUnixMs = rec.Size * 1000
-		return span(rec)
-	}
-	answer, err := d.Box.Open(ctx, q)
-	answer.Record.PublishedUnixMs = answer.Record.Size * 1000
-	return answer, err
-}
-
-func (d redated) Before(name object.Name, v object.Version) (object.Record, bool) {
-	rec, ok := d.Box.Before(name, v)
-	rec.PublishedUnixMs = rec.Size * 1000
-	return rec, ok
-}
-
-// statusByDate publishes a version of each date in turn, and reads the name with a condition.
-func statusByDate(t *testing.T, dates []int, header string, since int64, changes ...func(*s3.Config)) int {
-	r := newRig(t, func(cfg *s3.Config) {
-		box := redated{cfg.Reader.(*apitest.Box)}
-		cfg.Reader = box
-		cfg.Catalog = box
-		for _, change := range changes {
-			change(cfg)
+// statusByDate publishes versions whose uploads began in some seconds, releases all but the last if it is told to, and reads the name with a condition.
+func statusByDate(t *testing.T, began []int64, release bool, header string, since int64) int {
+	r := newRig(t)
+	const start = 1_000_000
+	for _, second := range began {
+		earlier, _ := r.box.Newest("clips/fares")
+		must(r.box.Publish(r.ctx, api.Upload{Name: "clips/fares", Body: strings.NewReader("x"), BeganUnixMs: (start + second) * 1000}))
+		if release && earlier.Version != 0 {
+			must(r.box.Release(r.ctx, "clips/fares", earlier.Version))
 		}
-	})
-	for _, date := range dates {
-		r.put("fares", string(make([]byte, date)))
+	}
+	date := time.Unix(start+since, 0)
+	if since == afterTheCommits {
+		date = time.Now().Add(time.Second)
 	}
 	request := must(http.NewRequestWithContext(r.ctx, http.MethodGet, r.server.URL+"/clips/fares", nil))
-	request.Header.Set(header, time.Unix(since, 0).UTC().Format(http.TimeFormat))
+	request.Header.Set(header, date.UTC().Format(http.TimeFormat))
 	answer := must(r.server.Client().Do(request))
 	answer.Body.Close()
 	return answer.StatusCode
 }
 
-func TestAnEarlierVersionsDateDoesNotPassForTheNewests(t *testing.T) {
-	const ifModified = "If-Modified-Since"
-	const ifUnmodified = "If-Unmodified-Since"
+const afterTheCommits = -1
+
+func TestAnEarlierVersionsDateDoesNotPassForTheNewestsEvenOnceItIsReleased(t *testing.T) {
 	for scenario, c := range map[string]struct {
-		dates  []int
-		header string
-		date   int64
-		want   int
+		began     []int64
+		date      int64
+		unchanged bool
 	}{
-		"in order, and the client has the newest": {dates: []int{1, 2}, header: ifModified, date: 2, want: http.StatusNotModified},
-		"two in one second":                       {dates: []int{2, 2}, header: ifModified, date: 2, want: http.StatusOK},
-		"two commits came late":                   {dates: []int{5, 1, 2}, header: ifModified, date: 5, want: http.StatusOK},
-		"a date after them all":                   {dates: []int{5, 2}, header: ifModified, date: 6, want: http.StatusNotModified},
-		"a download began before a late commit":   {dates: []int{5, 2}, header: ifUnmodified, date: 5, want: http.StatusPreconditionFailed},
-		"a download began in the same second":     {dates: []int{2, 5, 2}, header: ifUnmodified, date: 2, want: http.StatusPreconditionFailed},
-		"a download began after it":               {dates: []int{5, 2}, header: ifUnmodified, date: 2, want: http.StatusOK},
+		"there never was another":                 {began: []int64{2}, date: 2, unchanged: true},
+		"in order, and the client has the newest": {began: []int64{1, 2}, date: 2, unchanged: true},
+		"in order, and the client has the first":  {began: []int64{1, 2}, date: 1},
+		"two in one second":                       {began: []int64{2, 2}, date: 2},
+		"two commits came late":                   {began: []int64{5, 1, 2}, date: 5},
+		"the date of a version between":           {began: []int64{2, 5, 2}, date: 2},
+		"the client looked during the upload":     {began: []int64{5, 2}, date: 6},
+		"the client looked afterwards":            {began: []int64{5, 2}, date: afterTheCommits, unchanged: true},
+		"it came long after some that raced":      {began: []int64{5, 1, 500}, date: 500, unchanged: true},
 	} {
-		if got := statusByDate(t, c.dates, c.header, c.date); got != c.want {
-			t.Errorf("%s: got %d, want %d", scenario, got, c.want)
+		want := map[string]int{"If-Modified-Since": http.StatusOK, "If-Unmodified-Since": http.StatusPreconditionFailed}
+		if c.unchanged {
+			want = map[string]int{"If-Modified-Since": http.StatusNotModified, "If-Unmodified-Since": http.StatusOK}
 		}
-	}
-}
-
-// A keepsOne is a box that has released all but the newest version of each name.
-type keepsOne struct{ redated }
-
-func (keepsOne) Before(object.Name, object.Version) (object.Record, bool) {
-	return object.Record{}, false
-}
-
-func TestNorDoesThatOfAVersionThatHasBeenReleased(t *testing.T) {
-	releasing := func(cfg *s3.Config) { cfg.Catalog = keepsOne{cfg.Catalog.(redated)} }
-	for scenario, c := range map[string]struct {
-		dates  []int
-		header string
-		date   int64
-		want   int
-	}{
-		"a revalidation":          {dates: []int{2, 2}, header: "If-Modified-Since", date: 2, want: http.StatusOK},
-		"a download":              {dates: []int{2, 2}, header: "If-Unmodified-Since", date: 2, want: http.StatusPreconditionFailed},
-		"its date was the later":  {dates: []int{5, 2}, header: "If-Modified-Since", date: 5, want: http.StatusOK},
-		"a download by that date": {dates: []int{5, 2}, header: "If-Unmodified-Since", date: 5, want: http.StatusPreconditionFailed},
-		"a much later date":       {dates: []int{2, 2}, header: "If-Modified-Since", date: 100, want: http.StatusNotModified},
-		"there never was another": {dates: []int{2}, header: "If-Modified-Since", date: 2, want: http.StatusNotModified},
-	} {
-		if got := statusByDate(t, c.dates, c.header, c.date, releasing); got != c.want {
-			t.Errorf("%s: got %d, want %d", scenario, got, c.want)
+		for header, status := range want {
+			for _, release := range []bool{false, true} {
+				if got := statusByDate(t, c.began, release, header, c.date); got != status {
+					t.Errorf("%s, by %s, released %t: got %d, want %d", scenario, header, release, got, status)
+				}
+			}
 		}
-	}
-}
-
-// A keepsTwo is a box that has released the first version of each name, whose date is 5.
-type keepsTwo struct{ redated }
-
-func (k keepsTwo) Before(name object.Name, v object.Version) (object.Record, bool) {
-	if rec, _ := k.redated.Before(name, v); rec.Previous != 0 {
-		return rec, true
-	}
-	return object.Record{}, false
-}
-
-func TestNorThatOfOneReleasedBehindAVersionThatIsKept(t *testing.T) {
-	releasing := func(cfg *s3.Config) { cfg.Catalog = keepsTwo{cfg.Catalog.(redated)} }
-	if got := statusByDate(t, []int{5, 1, 2}, "If-Modified-Since", 5, releasing); got != http.StatusOK {
-		t.Errorf("the released version's date got %d", got)
-	}
-	if got := statusByDate(t, []int{5, 6, 500}, "If-Modified-Since", 500, releasing); got != http.StatusNotModified {
-		t.Errorf("the date of a version that came long after got %d", got)
 	}
 }
 
@@ -142,7 +85,7 @@ func TestAVersionIsDatedFromTheStartOfItsUpload(t *testing.T) {
 	if !listed.Before(changed) {
 		t.Errorf("it is listed as of %v, so a sync would never send a change of %v", listed, changed)
 	}
-	if read := *r.reads(r.getting("fares"), "as they were").LastModified; !read.Equal(listed) {
+	if read := *r.reads(r.getting("fares"), "as they were").LastModified; !read.Equal(listed.Truncate(time.Second)) {
 		t.Errorf("it is read as of %v, and listed as of %v", read, listed)
 	}
 	get := r.getting("fares")
@@ -197,15 +140,23 @@ func (s slowUploads) Publish(ctx context.Context, u api.Upload) (object.Record, 
 	return s.Publisher.Publish(ctx, u)
 }
 
-// This is expected to fail: see journal/bugs/s3-mirror-misses-a-slow-upload.md.
-func TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt(t *testing.T) {
+func TestAMirrorThatGoesByDatesSeesAVersionThatWasSentSlowly(t *testing.T) {
 	const slow = "sent slowly"
-	r := newRig(t, func(cfg *s3.Config) { cfg.Publisher = slowUploads{cfg.Publisher, int64(len(slow))} })
-	r.put("fares", "old")
-	mirror := must(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("mirror"), CopySource: new("clips/fares")}))
-	r.put("fares", slow)
+	for way, mirror := range map[string]func(rig){
+		"whole": func(r rig) {
+			must(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("mirror"), CopySource: new("clips/fares")}))
+		},
+		"in parts": func(r rig) { must(r.copyInHalves("mirror", "clips/fares", func(int) {})) },
+	} {
+		r := newRig(t, func(cfg *s3.Config) { cfg.Publisher = slowUploads{cfg.Publisher, int64(len(slow))} })
+		r.put("fares", "oooo")
+		r.box.Pass(time.Minute)
+		mirror(r)
+		r.put("fares", slow)
 
-	if r.reads(r.getting("fares"), slow).LastModified.Before(*mirror.CopyObjectResult.LastModified) {
-		t.Skip("known bug: s3-mirror-misses-a-slow-upload: a sync that goes by dates would keep the old copy")
+		listed := must(r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket})).Contents
+		if !listed[0].LastModified.After(*listed[1].LastModified) {
+			t.Errorf("copied %s: the new version is of %v, and the copy of the old one of %v", way, listed[0].LastModified, listed[1].LastModified)
+		}
 	}
 }

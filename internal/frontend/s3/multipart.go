@@ -60,6 +60,7 @@ func (c *call) putPart() error {
 				Offset:   from.Span.Offset,
 			}
 		}
+		source.DateUnixMs = from.Record.DateUnixMs()
 		part, err := put(from.Span.Length, from, &payload.Checksum{}, source)
 		if err != nil {
 			return err

@@ -35,7 +35,7 @@ const (
 	signature
 	// existingBucket is that, and that the bucket exists.
 	existingBucket
-	// currentBucket is that, and that the box is up to date. A sync acts on what a listing lacks, and S3 has no way to mark one stale.
+	// currentBucket is that, and that the box is confirmed to be up to date. A sync acts on what a listing lacks, and S3 has no way to mark one stale.
 	// It is also for a write that only checks what the box knows, and so never reaches the ledger.
 	currentBucket
 )
@@ -138,7 +138,7 @@ var operations = [...]operation{
 		method:    "GET",
 		parameter: "tagging",
 		serve:     (*call).getObjectTags,
-		needs:     existingBucket,
+		needs:     currentBucket,
 		options:   "versionId",
 	},
 	{
@@ -188,7 +188,6 @@ var operations = [...]operation{
 		method:  "PUT",
 		serve:   (*call).putObject,
 		needs:   existingBucket,
-		options: objectOptions,
 		headers: objectHeaders + ifHeaders + copyHeaders,
 	},
 	{
@@ -197,7 +196,6 @@ var operations = [...]operation{
 		parameter: "uploads",
 		serve:     (*call).beginUpload,
 		needs:     existingBucket,
-		options:   objectOptions,
 		headers:   objectHeaders + "X-Amz-Metadata-Directive X-Amz-Tagging-Directive",
 	},
 	{

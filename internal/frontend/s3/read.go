@@ -2,23 +2,17 @@ package s3
 
 import (
 	"cmp"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
-	"harborline.example/tidewater/internal/frontend/s3/splice"
 	"harborline.example/tidewater/internal/httpd/byterange"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
-
-// justPublished is how long a version takes to be visible everywhere.
-const justPublished = 10 * time.Second
 
 func (c *call) getObject() (err error) {
 	began := time.Now()
@@ -49,13 +43,7 @@ func (c *call) getObject() (err error) {
 	revalidates := c.r.Header.Get("If-None-Match") != "" || c.r.Header.Get("If-Modified-Since") != ""
 	q.OnePartOfMany = !revalidates && (head || c.r.Header.Get("Range") != "")
 	reply.Speculative(c.w, &q, c.Catalog.Position())
-	answer, err := c.openAtHost(q)
-	if err == nil && !revalidates && q.Version == 0 {
-		err = c.refuseSplice(&answer)
-		if err != nil && answer.Rest != nil {
-			answer.Rest.Close()
-		}
-	}
+	answer, err := c.openForClient(q)
 	if !head {
 		c.Tally.Read(&answer, err, time.Since(began))
 	}
@@ -82,96 +70,72 @@ func (c *call) getObject() (err error) {
 		c.w.Header().Set("Content-Range", byterange.ContentRange(span, rec.Size))
 		return object.Refuse(object.Unsatisfiable, "the range is malformed, or outside the object's %d bytes", rec.Size)
 	}
-	if q.Version == 0 {
-		c.noteShown(&answer)
-	}
 	c.describe(&answer, status, span)
 	if answer.Private {
 		delete(c.w.Header(), "cache-control")
-		c.w.Header().Set("Cache-Control", private.CacheControl)
+		c.w.Header().Set("Cache-Control", c.privateCacheControl(rec))
 	} else if len(c.Catalog.Bucket(c.bucket).CORS) == 0 {
 		reply.AllowAnyOrigin(c.w.Header().Set) // a cache may give this answer to a page, whoever asked first
 	}
 	if len(c.Catalog.Bucket(c.bucket).CORS) > 0 && c.w.Header().Get("Access-Control-Allow-Origin") == "" {
 		reply.WithdrawCORS(c.w.Header().Set, status)
 	}
-	if !head && q.Version == 0 {
-		c.splices.Watch(c.reader(), &answer)
-	}
 	c.w.WriteHeader(status)
 	reply.Body(c.w, &answer)
 	return nil
 }
 
-// refuseSplice refuses an answer that its client would join to bytes of another version.
-func (c *call) refuseSplice(answer *api.Answer) error {
-	h := c.r.Header
-	switch {
-	case c.r.Method == http.MethodHead:
-		c.splices.Sized(c.reader(), answer)
-	case h.Get("If-Match") == "" && h.Get("If-Range") == "":
-		if size, ok := splice.SizeCutFor(h.Get("Range"), answer.Record.Size); ok && c.latelyHadSize(size) {
-			return object.Refuse(object.ConditionFailed, "this range was cut for another version, of %d bytes; begin the download again, or if this is a new read send If-Match", size)
-		}
-		return c.splices.Admit(c.reader(), h.Get("Range"), answer)
+// isPublishersRead reports whether a tool that could change the bucket is reading it. It may act on the answer, and heeds no mark of staleness.
+func (c *call) isPublishersRead() bool {
+	return c.signedInHeader && c.Keyring.MightPublish(c.accessKey, c.bucket)
+}
+
+// openForClient is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
+func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
+	if foreign := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket); foreign != nil {
+		return answer, foreign
 	}
-	return nil
-}
-
-// latelyHadSize reports whether a tool may have planned a download of the name by a size. Any box can tell, whichever gave it that.
-func (c *call) latelyHadSize(size int64) bool {
-	since := c.Catalog.Now().Add(-splice.ListingLife)
-	rec, kept := c.Catalog.Newest(c.name)
-	for range maxVersionsSearched {
-		if !kept || rec.Size == size || published(&rec).Before(since) {
-			break
-		}
-		rec, kept = c.Catalog.Before(c.name, rec.Version)
+	if q.Version == 0 && c.isPublishersRead() {
+		answer, err = c.openCurrent(q)
+	} else {
+		answer, err = c.open(q)
 	}
-	return kept && rec.Size == size
-}
-
-func (c *call) client() splice.Client {
-	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
-	return splice.Client{Address: address, Key: c.grant.ID}
-}
-
-func (c *call) reader() splice.Reader {
-	return splice.Reader{Client: c.client(), Name: c.name, Agent: c.r.UserAgent()}
-}
-
-// openAtHost is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
-func (c *call) openAtHost(q api.Query) (api.Answer, error) {
-	foreign := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
-	if foreign != nil {
-		return api.Answer{}, foreign
+	refusal := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
+	if refusal == nil && err == nil {
+		refusal = c.refuseUnpinnedRange(&answer.Record)
 	}
-	answer, err := c.open(q)
-	foreign = api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
-	if foreign == nil {
+	if refusal != nil {
+		return discard(answer, refusal)
+	}
+	return answer, err
+}
+
+// openCurrent gives nothing older than what was acknowledged before the call.
+func (c *call) openCurrent(q api.Query) (answer api.Answer, err error) {
+	q.MinPosition, err = api.Confirm(c.ctx, c.Catalog)
+	if err != nil {
 		return answer, err
 	}
+	answer, err = c.open(q)
+	if err == nil && answer.Stale && answer.Record.Origin != nil {
+		return discard(answer, object.Refuse(object.NotNow, "this box can't check %s with its origin; try again", q.Name))
+	}
+	return answer, err
+}
+
+// discard refuses a read that has been opened.
+func discard(answer api.Answer, refusal error) (api.Answer, error) {
 	if answer.Rest != nil {
 		answer.Rest.Close()
 	}
-	return api.Answer{}, foreign
+	return api.Answer{}, refusal
 }
 
-// open reads for a tool, which expects to read what it has just written. So it first requires
-// a version that was just published, where the HTTP frontend might serve the old one for a moment.
+// open reads with the request's proof, and refuses in S3's words.
 func (c *call) open(q api.Query) (api.Answer, error) {
 	q.Proof = api.Proof{RawQuery: c.r.URL.RawQuery, Authorization: c.bearer()}
 	if c.grant.ID != "" {
 		q.Proof.Grant = &c.grant
-	}
-	newest, _ := c.Catalog.Newest(q.Name)
-	signedReadOfNewest := q.Version == 0 && c.grant.ID != ""
-	if signedReadOfNewest && newest.Version > q.MinVersion && c.isJustPublished(&newest) {
-		strict := q
-		strict.MinVersion = newest.Version
-		if answer, err := c.Reader.Open(c.ctx, strict); err == nil {
-			return answer, nil
-		}
 	}
 	answer, err := c.Reader.Open(c.ctx, q)
 	if err != nil && object.AsRefusal(err).Reason == object.Unauthenticated {
@@ -187,10 +151,6 @@ func (c *call) open(q api.Query) (api.Answer, error) {
 	return answer, err
 }
 
-func (c *call) isJustPublished(rec *object.Record) bool {
-	return c.Catalog.Now().Sub(time.UnixMilli(rec.PublishedUnixMs)) < justPublished
-}
-
 // decide gives the status and the bytes to send for a version. The headers of
 // a copy's source have the same names as a read's, but for a prefix.
 func (c *call) decide(prefix string, rec *object.Record) (status int, span object.Span) {
@@ -202,8 +162,8 @@ func (c *call) decide(prefix string, rec *object.Record) (status int, span objec
 	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
 	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
 	// A date counts only where there is no ETag to test.
-	changedSince := ifMatch == "" && unmodifiedErr == nil && c.datesOf(rec).changedSince(unmodified)
-	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && c.datesOf(rec).unchangedSince(modified)
+	changedSince := ifMatch == "" && unmodifiedErr == nil && !c.unchangedSince(rec, unmodified)
+	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && c.unchangedSince(rec, modified)
 	switch {
 	case ifMatch != "" && !listsETag(ifMatch, tag), changedSince:
 		return http.StatusPreconditionFailed, span

@@ -17,9 +17,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
-	"harborline.example/tidewater/internal/frontend/s3/shown"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
-	"harborline.example/tidewater/internal/frontend/s3/splice"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -41,33 +39,27 @@ type Config struct {
 	Uploads *intake.Door
 	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
 	Writes *writes.Queue
-	// Restarted says that the box has run before, and so may have forgotten downloads that are under way.
-	Restarted bool
 }
 
 // A Frontend serves the S3 interface.
 type Frontend struct {
-	cfg     Config
-	splices *splice.Guard
-	shown   *shown.Memory
+	cfg Config
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
-	return &Frontend{cfg: cfg, splices: splice.New(cfg.Restarted), shown: shown.New()}
+	return &Frontend{cfg: cfg}
 }
 
 // A call is one request on its way through the frontend.
 type call struct {
 	Config
-	splices *splice.Guard
-	shown   *shown.Memory
-	w       http.ResponseWriter
-	r       *http.Request
-	ctx     context.Context
-	query   url.Values
-	began   time.Time
+	w     http.ResponseWriter
+	r     *http.Request
+	ctx   context.Context
+	query url.Values
+	began time.Time
 	// id is for the client to quote.
 	id string
 	// turn is set for a request that may change its object.
@@ -75,6 +67,11 @@ type call struct {
 
 	bucket string      // empty at the root
 	name   object.Name // empty at the root or a bucket
+
+	// signedInHeader marks a tool that has a key of its own, unlike a reader with a presigned URL. accessKey is the one that
+	// the request claims. Both are set even at an ordinary box, which can't check them.
+	signedInHeader bool
+	accessKey      string
 
 	// Set once the signature has been checked.
 	grant       access.Grant
@@ -84,12 +81,10 @@ type call struct {
 	pass *intake.Pass
 	// unlistable is why the listing that is being made can't be sent.
 	unlistable error
-	// dates are those that the request's conditions have been tested against.
-	dates map[object.Version]dates
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	c := &call{Config: fe.cfg, splices: fe.splices, shown: fe.shown, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
 	if err := c.serve(); err != nil {
@@ -131,6 +126,9 @@ func (c *call) serve() (err error) {
 		}
 	}
 	if err := c.authenticate(op.public()); err != nil {
+		return err
+	}
+	if err := c.takeHeadersFromQuery(op); err != nil {
 		return err
 	}
 	if err := c.understand(op); err != nil {
@@ -206,6 +204,8 @@ func (c *call) authenticate(public bool) error {
 	if claim == nil {
 		return fault.Denied("AccessDenied", "this request must be signed; make keys with: tidewater token create")
 	}
+	c.signedInHeader = !claim.IsPresigned()
+	c.accessKey = claim.AccessKey
 	if !public {
 		c.Catalog.Fresh(c.ctx) // after a start or a pause, hear of revoked keys first
 	}

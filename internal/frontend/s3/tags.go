@@ -106,12 +106,9 @@ func (c *call) namedVersion() (rec object.Record, err error) {
 	if err != nil {
 		return rec, err
 	}
-	if newest, known := c.Catalog.Newest(c.name); known && q.Version == 0 {
-		q.MinVersion = newest.Version
-	}
-	fresh := c.Catalog.Fresh(c.ctx) // even a version that is named may have other tags by now
+	q.MinPosition = c.Catalog.Position()
 	answer, err := c.open(q)
-	if !fresh || answer.Stale {
+	if answer.Stale {
 		c.w.Header().Set(reply.HeaderStale, "1")
 	}
 	if err == nil {

@@ -13,9 +13,9 @@ import (
 // at Amazon either is accepted, since tools send much of that unasked. A name that ends in *
 // stands for all that begin so, and NAME=A,B may have only those values.
 const (
-	// anyParameters carry a signature or change nothing. sigv4 has better advice than ours for the last three.
-	anyParameters = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders X-Amz-Signature X-Amz-Security-Token " +
-		"X-Amz-Content-Sha256 X-Amz-User-Agent X-Amz-Sdk-Checksum-Algorithm X-Amz-Checksum-Mode x-amz-checksum-mode x-id AWSAccessKeyId Signature Expires "
+	// signatureParameters carry a signature or change nothing. sigv4 has better advice than ours for the last three.
+	signatureParameters = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders X-Amz-Signature X-Amz-Security-Token " +
+		"X-Amz-Content-Sha256 x-id AWSAccessKeyId Signature Expires "
 	anyHeaders = "X-Amz-Date X-Amz-Content-Sha256 X-Amz-Security-Token X-Amz-User-Agent X-Amz-Api-Version X-Amz-Request-Payer X-Amz-Te X-Amz-Cf-Id " +
 		"X-Amz-Checksum-* X-Amz-Sdk-* X-Amz-Trailer X-Amz-Decoded-Content-Length X-Amz-Expected-Bucket-Owner=tidewater "
 
@@ -25,8 +25,6 @@ const (
 	aclHeaders    = "X-Amz-Acl=,public-read," + ownerACLs + " "
 	bucketHeaders = aclHeaders + "X-Amz-Bucket-Object-Lock-Enabled=false,False X-Amz-Object-Ownership=BucketOwnerEnforced,BucketOwnerPreferred,ObjectWriter"
 	objectHeaders = aclHeaders + "X-Amz-Meta-* X-Amz-Storage-Class=,STANDARD X-Amz-Tagging X-Amz-Server-Side-Encryption-Bucket-Key-Enabled=false,False "
-	// objectOptions are the same, as some SDKs move them into a presigned URL.
-	objectOptions = "x-amz-acl=" + ownerACLs + " X-Amz-Acl=" + ownerACLs + " x-amz-storage-class=STANDARD X-Amz-Storage-Class=STANDARD"
 	// deleteHeaders get past object locks and MFA delete, which no bucket has.
 	deleteHeaders = "X-Amz-Bypass-Governance-Retention X-Amz-Mfa "
 	// listHeaders ask about restoring from an archive, which no object is in.
@@ -41,7 +39,7 @@ const (
 // understand refuses a request that says anything which its operation would not act on.
 func (c *call) understand(op operation) error {
 	for parameter, values := range c.query {
-		known := parameter == op.parameter || among(anyParameters, parameter, values[0]) || among(op.options, parameter, values[0])
+		known := parameter == op.parameter || among(signatureParameters, parameter, values[0]) || among(op.options, parameter, values[0])
 		if len(values) > 1 || !known {
 			return fault.NotImplemented("?" + parameter + "=" + strings.Join(values, ",") + " here")
 		}

@@ -164,7 +164,7 @@ func listsETag(header, etag string) bool {
 	return false
 }
 
-// published is in whole seconds, so that listings agree with Last-Modified.
+// published is the second of a record's commit.
 func published(rec *object.Record) time.Time { return time.Unix(rec.PublishedUnixMs/1000, 0).UTC() }
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

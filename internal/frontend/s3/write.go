@@ -55,6 +55,11 @@ func (c *call) meta() (contentType string, meta map[string]string, err error) {
 	if len(h["Content-Encoding"]) == 0 {
 		h.Del("Content-Encoding")
 	}
+	if own, wasWrapped := unwrapCacheControl(h.Get("Cache-Control")); wasWrapped && own == "" {
+		h.Del("Cache-Control")
+	} else if wasWrapped {
+		h.Set("Cache-Control", own)
+	}
 	contentType, meta, err = reply.Meta(h)
 	if expires := h.Get("Expires"); expires != "" && err == nil {
 		date, err := http.ParseTime(expires)
@@ -110,7 +115,6 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	c.Tally.Write(err, time.Since(began))
 	if err == nil {
 		c.turn.Committed()
-		c.shown.Forget(c.readerOf(c.name))
 		c.tellVersion(rec.Version)
 	}
 	return rec, err

@@ -222,6 +222,10 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	r.Version = s.Mark.Position
 	r.Previous = previous.Version
 	r.ElapsedMs = s.Time.ElapsedMs
+	r.Dating = nil
+	if s.Format >= Format4 && !r.Staged {
+		r = r.DatedAfter(previous)
+	}
 	r.IdleMs = 0
 	if r.Deleted && previous.Version != 0 {
 		r.IdleMs = r.ElapsedMs - previous.ElapsedMs + previous.IdleMs

@@ -53,8 +53,9 @@ func (m *Mesh) ShutOutOlderBuilds() {
 	m.olderShutOut.Store(true)
 	for _, l := range m.links {
 		for _, c := range l.connections {
-			if c.isOlderBuild {
+			if c.olderWire != nil {
 				c.Close(errOlderBuild)
+				c.olderWire.Close() // which Close leaves to another goroutine
 			}
 		}
 	}

@@ -68,7 +68,7 @@ type connection struct {
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
 
-	isOlderBuild bool // it speaks formerProtocol
+	olderWire *mux.Wire // nil unless it speaks formerProtocol
 
 	id    string    // the same at both ends
 	lanes laneCount // guarded by Mesh.mu
@@ -207,7 +207,9 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
-	c.isOlderBuild = isOlderBuild
+	if isOlderBuild {
+		c.olderWire = wire
+	}
 	c.site = m.sites.Of(stream.peer.Site)
 	c.Conn = mux.New(m.life, wire, stream.Conn, c, mux.Loads{Sender: &l.load, All: &m.load})
 	c.id = connectionID(stream.Conn)

@@ -74,8 +74,10 @@ type Part struct {
 	path     string
 }
 
-// A Source is the version that a part was copied from, if it was asked for as its name's newest. Otherwise it is zero.
+// A Source is the version that a part was copied from. It is zero for a part that was sent.
 type Source struct {
+	DateUnixMs int64
+	// The rest is set only if that version was asked for as its name's newest.
 	Name    object.Name
 	Version object.Version
 	// Previous and Size are as in that version's record, and Offset is where in it the part begins.

@@ -81,3 +81,11 @@ func ChecksumOf(h http.Header) (Checksum, error) {
 	}
 	return Checksum{}, fault.Bad("InvalidRequest", "a request may have only one x-amz-checksum-* value")
 }
+
+// IsChecksumOfNothing reports whether a header is an x-amz-checksum-* of no bytes.
+func IsChecksumOfNothing(name, value string) bool {
+	algorithm, isChecksum := strings.CutPrefix(strings.ToLower(name), checksumPrefix)
+	c := Checksum{Algorithm: algorithm, Value: value}
+	h, err := c.NewHash()
+	return isChecksum && err == nil && c.Verify(h) == nil
+}

@@ -125,19 +125,21 @@ func (c *Claim) hasValidScope() bool {
 // SignedAt is the date that the request bears.
 func (c *Claim) SignedAt() time.Time { return c.signedAt }
 
+// IsPresigned reports whether the signature is in the URL, and not in a header.
+func (c *Claim) IsPresigned() bool { return c.lifetime > 0 }
+
 // HasExpired reports whether the request is presigned, and its time is up at some date.
 func (c *Claim) HasExpired(now time.Time) bool {
-	return c.lifetime > 0 && now.Sub(c.signedAt) > c.lifetime
+	return c.IsPresigned() && now.Sub(c.signedAt) > c.lifetime
 }
 
 // Verify checks the signature over everything but the body. The Chain checks a body that is signed in chunks.
 func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
 	age := now.Sub(c.signedAt)
-	presigned := c.lifetime > 0
 	switch {
 	case c.HasExpired(now):
 		return nil, fault.Denied("AccessDenied", "Request has expired")
-	case age < -maxSkew || !presigned && age > maxSkew:
+	case age < -maxSkew || !c.IsPresigned() && age > maxSkew:
 		return nil, fault.Denied("RequestTimeTooSkewed", "the request was signed at %s, and the box's clock says %s", c.stamp, now.UTC().Format(timeLayout))
 	case !slices.Contains(c.signedHeaders, "host"):
 		return nil, fault.Denied("AccessDenied", "the Host header must be signed")

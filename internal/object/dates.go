@@ -1,0 +1,68 @@
+package object
+
+import "cmp"
+
+const (
+	// settledMs is how long a version must have stood for its replacement to open a RangeWindow. A playlist, which changes all the time, never does.
+	settledMs = 60_000
+	// rangeWindowMs outlasts the gaps between a download's requests, and leaves some of the ten seconds in which a version must be visible.
+	rangeWindowMs = 8_000
+	// maxSkewMs is how far ahead a publisher's clock may be without ending a RangeWindow early. With it, the window is those ten seconds.
+	maxSkewMs = 2_000
+)
+
+// Dating is what the ledger works out for a record from the one before it, so that nobody needs that one again.
+type Dating struct {
+	_ struct{} `cbor:",toarray"`
+	// AheadMs is how much later the record's Date is than its PublishedUnixMs. It is often negative.
+	AheadMs int64
+	// SharesSecond says that an earlier version of the name has its Date in the same second.
+	SharesSecond bool
+	// RangeWindowMs is how long after PublishedUnixMs a download of a long-standing earlier version may still be under way.
+	RangeWindowMs int64
+}
+
+// DatedAfter is the record as it follows the name's newest, which is zero if there is none.
+//
+// Its Date is when its upload began, as at Amazon, since a tool that syncs takes any older file to have been sent. But it is always
+// later than its predecessor's, so a mirror that has that one's date sees the change. A deletion only carries the date on.
+func (r Record) DatedAfter(previous Record) Record {
+	var d Dating
+	date := previous.DateUnixMs()
+	if !r.Deleted {
+		date = max(r.beganUnixMs(), date+1)
+		d.SharesSecond = previous.Version != 0 && date/1000 == previous.DateUnixMs()/1000
+	}
+	d.AheadMs = date - r.PublishedUnixMs
+	stoodMs := r.PublishedUnixMs - previous.PublishedUnixMs
+	switch {
+	case previous.Version != 0 && !previous.Deleted && stoodMs >= settledMs:
+		d.RangeWindowMs = rangeWindowMs
+	case previous.Dating != nil && previous.Dating.RangeWindowMs > 0:
+		d.RangeWindowMs = max(0, previous.Dating.RangeWindowMs-max(stoodMs, 0))
+	}
+	r.BeganUnixMs = 0
+	r.Dating = &d
+	return r
+}
+
+// DateUnixMs is a version's date to S3 tools. One from before the ledger fixed dates has whole seconds.
+func (r *Record) DateUnixMs() int64 {
+	if r.Dating == nil {
+		return r.beganUnixMs() / 1000 * 1000
+	}
+	return r.PublishedUnixMs + r.Dating.AheadMs
+}
+
+func (r *Record) beganUnixMs() int64 {
+	return min(cmp.Or(r.BeganUnixMs, r.PublishedUnixMs), r.PublishedUnixMs)
+}
+
+// InRangeWindow reports whether, at some date, a range of the name may be meant for a version that has just been replaced.
+func (r *Record) InRangeWindow(nowUnixMs int64) bool {
+	if r.Dating == nil || r.Dating.RangeWindowMs == 0 {
+		return false
+	}
+	ageMs := nowUnixMs - r.PublishedUnixMs
+	return ageMs > -maxSkewMs && ageMs < r.Dating.RangeWindowMs
+}
