@@ -67,7 +67,7 @@ func (q *callOffs) lastDone() <-chan struct{} {
 	return q.queue[len(q.queue)-1].done
 }
 
-// proposeInOrder is propose, after every write that this box has given up on.
+// proposeInOrder is propose, after every write that this box has given up on, and behind its client's fence.
 func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	if !needsOrder(c) {
 		return l.propose(ctx, c)
@@ -77,17 +77,8 @@ func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.
 	if err != nil {
 		return voting.Receipt{}, err
 	}
-	if err := l.awaitCallOffs(ctx); err != nil {
-		return voting.Receipt{}, err
-	}
-	if err := checkProviso(ctx, c); err != nil {
-		return voting.Receipt{}, err
-	}
-	receipt, err := l.propose(ctx, c)
-	if err != nil {
-		l.callOffs.add(l.callOffOf(c))
-	}
-	return receipt, err
+	defer l.tellSender(c)
+	return l.proposeFenced(ctx, c)
 }
 
 // callOffOf gives an entry that has a request's identity, and no effect. An ordinary box may not publish, so it announces itself again.

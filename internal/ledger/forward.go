@@ -215,7 +215,7 @@ func (l *Ledger) answerProposal(ctx context.Context, from roster.Member, p propo
 	if err != nil {
 		return a, err
 	}
-	a.Receipt, err = l.proposeVetted(ctx, command)
+	a.Receipt, err = l.proposeInTurn(ctx, command)
 	if err != nil {
 		return a, err
 	}

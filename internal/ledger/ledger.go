@@ -116,6 +116,7 @@ type Ledger struct {
 	fetches     pendingFetches
 	callOffs    callOffs
 	orders      openOrders
+	claims      claims
 	writers     writers
 }
 

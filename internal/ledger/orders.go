@@ -12,7 +12,7 @@ import (
 )
 
 // openOrders are this box's orders that are under way, oldest first. An order goes on when its client has left, and that client's
-// next must not overtake it. (Writes of names have had their turn at the port.) The zero value is ready.
+// next must not overtake it. (Writes of names have a Sender for that.) The zero value is ready.
 type openOrders struct {
 	mu     sync.Mutex
 	orders []*openOrder
@@ -29,7 +29,7 @@ type openOrder struct {
 // canBeUndone reports whether a command is an order that an earlier one could undo. A revocation or a purge can't be.
 func canBeUndone(op catalog.Op) bool {
 	switch op {
-	case catalog.OpSet, catalog.OpConfigure, catalog.OpEnrol, catalog.OpDrain, catalog.OpRemove, catalog.OpAllow:
+	case catalog.OpSet, catalog.OpConfigure, catalog.OpEnrol, catalog.OpDrain, catalog.OpRemove, catalog.OpAllow, catalog.OpDeploy:
 		return true
 	}
 	return false

@@ -56,6 +56,8 @@ type Record struct {
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
 	// IdleMs is how long before a deletion its name was last published. An earlier build left it zero.
 	IdleMs int64 `cbor:"24,keyasint,omitempty"`
+	// Writer is that of the Fence with which the record was published.
+	Writer uint32 `cbor:"85,keyasint,omitempty"`
 	// NamedAt is the position at which a holder was last added, or zero if none has been since the publish.
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 	// Lineages has those of the Holders that were named on the word of one ordinary box.
@@ -99,6 +101,8 @@ type Condition struct {
 	OneOf []Version `cbor:"3,keyasint,omitempty"`
 	// Below, unless zero, requires that the name has no record this new, not even a deletion.
 	Below Version `cbor:"4,keyasint,omitempty"`
+	// Sender, if set, is the client that the write must not outlive: it gives the write its Fence. It stays at its own box.
+	Sender Sender `cbor:"-"`
 }
 
 // Never is the condition that no name meets. A write that has it is refused, and so is any later try of the same request.

@@ -81,7 +81,7 @@ type step struct {
 func (s *step) applyOnce(c Command) {
 	key := resultKey(c.Until, c.Request())
 	expired := c.Until < s.Tick
-	if !expired && s.Get(results, key) == nil {
+	if !expired && s.Get(results, key) == nil && s.passFence(&c) {
 		first := len(s.changes)
 		result := s.request(c)
 		if c.ByRule {

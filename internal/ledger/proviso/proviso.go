@@ -13,6 +13,9 @@ func With(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, key{}, check)
 }
 
+// Has reports whether the context has a proviso. The ledger then gives the order a fence, as of each time that it holds.
+func Has(ctx context.Context) bool { return ctx.Value(key{}) != nil }
+
 // Check is nil if the context has no proviso, or that still holds.
 func Check(ctx context.Context) error {
 	if check, ok := ctx.Value(key{}).(func() error); ok {

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
+)
+
+// A write that is turned back needs a round trip to its box for a later fence. Were the leader to take others of that name meanwhile,
+// near boxes would turn a far one back for ever. So such a write has a claim, and rivals wait at the leader for earlier claims.
+// Safety doesn't rest on this: a new leader begins with none.
+
+// claimTime is how long a claim lasts once its turn has come: a round trip on a bad link, and all that a box which dies can cost its rivals.
+const claimTime = 2 * time.Second
+
+// A claim is one request's place among those that are contending for a target.
+type claim struct {
+	request catalog.RequestID
+	target  catalog.Target
+	writer  uint32
+	// rank is shared by a writer's claims that wait together, since those don't turn each other back.
+	rank uint64
+	// lapse is set once its turn has come.
+	lapse *time.Timer
+	ended chan struct{}
+}
+
+// claims are the leader's. Each has a handler waiting for it, or lapses. The zero value is ready.
+type claims struct {
+	mu       sync.Mutex
+	open     []*claim
+	lastRank uint64
+}
+
+// proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
+// a position for the box to catch up with, and the request's turn has come.
+func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
+	if c.Fence == nil {
+		l.claims.end(c.Request()) // it may be a call-off
+		return l.proposeVetted(ctx, c)
+	}
+	if l.claims.hasRival(c) {
+		err = l.claims.awaitTurn(ctx, c)
+	}
+	isTurnedBack := l.catalog.WouldTurnBack(c)
+	if err == nil && !isTurnedBack {
+		receipt, err = l.proposeVetted(ctx, c)
+		_, hasResult := l.catalog.Result(c.Until, c.Request())
+		isTurnedBack = !hasResult
+	}
+	if err == nil && isTurnedBack {
+		err = l.claims.awaitTurn(ctx, c)
+		receipt = voting.Receipt{Position: max(receipt.Position, l.Position())}
+	}
+	if err != nil || !isTurnedBack {
+		l.claims.end(c.Request())
+	}
+	return receipt, err
+}
+
+// hasRival reports whether there is any claim to a request's target, its own included.
+func (cs *claims) hasRival(c catalog.Command) bool {
+	target := c.Target()
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return slices.ContainsFunc(cs.open, func(other *claim) bool { return other.target.Overlaps(target) })
+}
+
+// awaitTurn gives a request a claim, unless it has one, and returns once no other writer has an earlier one.
+func (cs *claims) awaitTurn(ctx context.Context, c catalog.Command) error {
+	own := cs.enter(c)
+	for earlier := cs.advance(own); earlier != nil; earlier = cs.advance(own) {
+		select {
+		case <-earlier.ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (cs *claims) enter(c catalog.Command) *claim {
+	own := &claim{request: c.Request(), target: c.Target(), writer: c.Fence.Writer, ended: make(chan struct{})}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.lastRank++
+	own.rank = cs.lastRank
+	for _, other := range cs.open {
+		if other.request == own.request {
+			return other
+		}
+		if other.lapse == nil && other.target == own.target && own.goesWith(other) {
+			own.rank = other.rank
+		}
+	}
+	cs.open = append(cs.open, own)
+	return own
+}
+
+// advance gives an earlier claim to wait for, or else begins a claim's turn.
+func (cs *claims) advance(own *claim) *claim {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, other := range slices.Backward(cs.open) {
+		if other.rank < own.rank && other.target.Overlaps(own.target) && !own.goesWith(other) {
+			return other
+		}
+	}
+	if own.lapse == nil {
+		own.lapse = time.AfterFunc(claimTime, func() { cs.endIf(func(c *claim) bool { return c == own }) })
+	}
+	return nil
+}
+
+func (c *claim) goesWith(other *claim) bool { return c.writer != 0 && c.writer == other.writer }
+
+// end ends a request's claim, if it has one.
+func (cs *claims) end(request catalog.RequestID) {
+	cs.endIf(func(c *claim) bool { return c.request == request })
+}
+
+func (cs *claims) endIf(matches func(*claim) bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	i := slices.IndexFunc(cs.open, matches)
+	if i < 0 {
+		return
+	}
+	if lapse := cs.open[i].lapse; lapse != nil {
+		lapse.Stop()
+	}
+	close(cs.open[i].ended)
+	cs.open = slices.Delete(cs.open, i, i+1)
+}
