@@ -50,7 +50,7 @@ func (l *Ledger) withFence(ctx context.Context, c catalog.Command) (_ catalog.Co
 	c.Condition.Sender = nil
 	var fence object.Fence
 	if sender != nil {
-		fence, err = sender.Fence(ctx)
+		fence, err = sender.Fence(ctx.Done())
 		if err != nil {
 			return c, err
 		}

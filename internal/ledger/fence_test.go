@@ -29,7 +29,7 @@ func (c *client) check() error {
 	return nil
 }
 
-func (c *client) Fence(context.Context) (object.Fence, error) {
+func (c *client) Fence(<-chan struct{}) (object.Fence, error) {
 	return object.Fence{Position: c.box.Position(), Writer: c.writer}, c.check()
 }
 
@@ -212,7 +212,7 @@ type vanishingClient struct {
 	looks int
 }
 
-func (c *vanishingClient) Fence(context.Context) (object.Fence, error) {
+func (c *vanishingClient) Fence(<-chan struct{}) (object.Fence, error) {
 	c.looks++
 	if c.looks > 1 {
 		c.cut()

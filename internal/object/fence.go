@@ -1,7 +1,5 @@
 package object
 
-import "context"
-
 // A Fence keeps a write from replacing what was committed after its client left. The ledger tests it at the write's own position.
 type Fence struct {
 	// Position is in the ledger. The write may replace what was committed up to there.
@@ -18,8 +16,9 @@ func (f Fence) Admits(newest Record) bool {
 
 // A Sender is the client of a write of one name, as the ledger needs to know it.
 type Sender interface {
-	// Fence is called before the write is proposed, and again whenever the ledger has turned it back. It may wait. An error ends the write.
-	Fence(context.Context) (Fence, error)
+	// Fence is called before the write is proposed, and again whenever the ledger has turned it back. It may wait, until
+	// giveUp is closed. An error ends the write.
+	Fence(giveUp <-chan struct{}) (Fence, error)
 	// Committed gives the version that the write has become, before that is acknowledged.
 	Committed(Version)
 }
