@@ -14,7 +14,7 @@ type Version uint64
 // An UploadID names a publish's bytes from before the ledger has given it a Version.
 type UploadID [16]byte
 
-// A Record is the ledger's entry for one version of a name. Only its holders ever change.
+// A Record is the ledger's entry for one version of a name. Only its holders and its Stub ever change.
 type Record struct {
 	Name    Name    `cbor:"1,keyasint"`
 	Version Version `cbor:"2,keyasint,omitempty"`
@@ -37,6 +37,8 @@ type Record struct {
 	Meta map[string]string `cbor:"12,keyasint,omitempty"`
 	// Previous is the version that was the name's newest just before this one, or zero.
 	Previous Version `cbor:"13,keyasint,omitempty"`
+	// Stub is set once Previous has been released, if an earlier version was still kept.
+	Stub *Stub `cbor:"61,keyasint,omitempty"`
 	// ElapsedMs is the ledger's own time when the record was committed, from which the ledger works out its age.
 	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`
 	// Tags are S3's, as a query string. TagsKey has any that have replaced them.

@@ -6,14 +6,10 @@
 
 **Cause.** A read falls back only along an unbroken chain of records, and a release takes its record away.
 
-**Open.** The refusal stays, since two promises ask opposite things of this very read. The brief has old versions served in a cut.
-GUARANTEES.md has the version before a released one never served, and the contract says that after a release "an older version never
-resurfaces". To step over the gap would be a wrong answer where it is now a refusal. The released record may have been a deletion, so v61
-would come back from the dead; or v62 may have withdrawn a wrong price, and been released only to save room. The catalogue could be made to
-remember which gaps hide no deletion, but that keeps only half of the second promise. Retention releases the oldest first, so it leaves no
-such gap: this takes a release by hand. v61 can still be read by its number.
+**Fix.** The older version could be served in that cut before the release, so refusing it protected nobody. The release now leaves a stub in the next record:
+the version before, and the position at which that was replaced, against which a cookie is tested. A deletion leaves none, and releasing the newest version records one,
+so nothing resurfaces. A table of stubs was the rival; in the record a stub needs no collection, and no second look-up. A box that is answering by loans still stops at a release.
 
-**Test.** `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` shows it, and is expected to fail.
-`TestAReleasedVersionIsNotSteppedOver` in `internal/read/delivery` holds the refusal. The case still fails, and prints the 503.
+**Test.** `TestAnOldVersionIsServedInACutThoughTheNextWasReleased`, and `TestAVersionFallsBackOverWhateverWasReleasedButNeverOverADeletion`.
 
-**Cost.** None.
+**Cost.** A release from the middle takes a few dozen seeks. Rules release the oldest, which takes none.

@@ -116,7 +116,7 @@ func (s *sim) checkVisible(got reading) {
 }
 
 // ownCopy is a version that a box can serve to a client with no bounds, whatever is cut: one that is on its own
-// floor, and is the newest that it has heard of or only a few behind, with no deletion or release between.
+// floor, and is the newest that it has heard of or only a few behind, with no deletion between.
 func (s *sim) ownCopy(r *run, q api.Query) object.Version {
 	const few = 8
 	rec, ok := r.ledger.Newest(q.Name)
@@ -124,7 +124,8 @@ func (s *sim) ownCopy(r *run, q api.Query) object.Version {
 		if v := s.history.versions[rec.Version]; v != nil && v.intactOn(r.disk) {
 			return rec.Version
 		}
-		rec, ok = r.ledger.Lookup(rec.Previous)
+		previous, _ := rec.Fallback()
+		rec, ok = r.ledger.Lookup(previous)
 	}
 	return 0
 }

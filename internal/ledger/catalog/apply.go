@@ -222,6 +222,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	r.Version = s.Mark.Position
 	r.Previous = previous.Version
 	r.ElapsedMs = s.Time.ElapsedMs
+	r.Stub = nil
 	r.Dating = nil
 	if s.Format >= Format4 && !r.Staged {
 		r = r.DatedAfter(previous)
@@ -244,6 +245,7 @@ func (s *step) release(which object.Record) object.Reason {
 		// Otherwise an older version would resurface.
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
 	}
+	s.leaveStub(r)
 	s.remove(r)
 	return 0
 }

@@ -339,6 +339,9 @@ func (r *rig) Before(name object.Name, below object.Version) (newest object.Reco
 func (r *rig) release(v object.Version) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for i, rec := range r.records {
+		r.records[i] = rec.Over(r.records[v-1])
+	}
 	r.records[v-1] = object.Record{}
 }
 

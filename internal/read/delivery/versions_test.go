@@ -39,7 +39,7 @@ func TestACutOffSiteWithPartOfTheNewVersionServesTheOld(t *testing.T) {
 	})
 }
 
-func TestAReleasedVersionIsNotSteppedOver(t *testing.T) {
+func TestAReleasedVersionIsNotSteppedOverForAClientThatMayHaveSeenIt(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		first := r.publish("b/menu", kb, "b0")
 		seen := r.publish("b/menu", kb, "a0")
@@ -52,8 +52,7 @@ func TestAReleasedVersionIsNotSteppedOver(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/release-hides-old-version.md.
-func TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing.T) {
+func TestAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		first := r.publish("b/menu", kb, "b0")
 		second := r.publish("b/menu", kb, "a0")
@@ -61,8 +60,8 @@ func TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing
 		r.publish("b/menu", kb, "a0")
 		r.release(second.Version)
 		o := r.try("b0", api.Query{Name: first.Name})
-		if o.err != nil {
-			r.t.Skipf("known bug: release-hides-old-version: %v", o.err)
+		if o.err != nil || o.Record.Version != first.Version || !o.Stale {
+			t.Errorf("got version %d, stale: %t, %v", o.Record.Version, o.Stale, o.err)
 		}
 	})
 }

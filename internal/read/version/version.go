@@ -401,7 +401,7 @@ func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
-// records' own links and stops at a gap, since the client may have seen the version that was released from it.
+// records' own links, which lead over a released version and never over a deletion.
 func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
 		rec := rec
@@ -413,11 +413,14 @@ func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 
 // Older is the version before rec, if the client may be given it.
 func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
-	previous := rec.Previous
-	if lent, ok := c.(*withLoans); ok {
+	previous, replacedAt := rec.Fallback()
+	if lent, ok := c.(*withLoans); ok && rec.Version > lent.Catalog.Position() {
 		previous = lent.before(q, rec)
+		replacedAt = rec.Version
+	} else if ok && lent.followsRelease(rec) {
+		previous = 0
 	}
-	if q.Version != 0 || previous == 0 || previous < q.MinVersion || rec.Version <= q.MinPosition {
+	if q.Version != 0 || previous == 0 || previous < q.MinVersion || replacedAt <= q.MinPosition {
 		return object.Record{}, false
 	}
 	older, ok := c.At(rec.Name, previous)

@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// leaveStub links the versions on either side of one that is being released. The oldest needs none, and rules release that first.
+func (s *step) leaveStub(released object.Record) {
+	previous, _ := released.Fallback()
+	if s.Format < Format4 || s.Get(names, nameKey(released.Name, previous)) == nil {
+		return
+	}
+	successor := s.successorOf(released).Over(released)
+	key := nameKey(successor.Name, successor.Version)
+	if string(s.Get(names, key)) == present {
+		s.Put(records, numberKey(successor.Version), wire.Encode(successor))
+	} else {
+		s.Put(names, key, wire.Encode(successor))
+	}
+	s.newest.forget(successor.Name)
+	s.versions.forget(successor.Version)
+}
+
+// successorOf finds a name's next record after one that is not its newest. Rows lead only to older ones, so it halves the positions between.
+func (s *step) successorOf(r object.Record) object.Record {
+	successor, _ := before(&s.View, r.Name, anyVersion)
+	for noneUpTo := r.Version; noneUpTo+1 < successor.Version; {
+		middle := noneUpTo + (successor.Version-noneUpTo)/2
+		if found, _ := before(&s.View, r.Name, middle+1); found.Version > r.Version {
+			successor = found
+		} else {
+			noneUpTo = middle
+		}
+	}
+	return successor
+}
