@@ -3,15 +3,15 @@ package api
 import (
 	"context"
 	"time"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 // A Client is the sender of one request, as its port knows it. A port that is short of room evicts
 // the connections that hold most and do least, so handlers need no limits of their own against slow clients.
 type Client interface {
-	Parker
-	// Arrived is when the request began to arrive. For a connection's first, that is when it was accepted.
-	Arrived() time.Time
-	// Hold says that the handler keeps this much more memory until the request ends.
+	Peer
+	// Hold says that the handler keeps this much more memory, or less, until the request ends.
 	Hold(bytes int)
 	// Vouch says that the request has shown a token that allows what it asks, and must not be evicted.
 	Vouch()
@@ -19,22 +19,6 @@ type Client interface {
 	Unvouch()
 	// Kept ends when the box evicts or closes the connection, which may be long after the client has left.
 	Kept() context.Context
-	// Peer is the other end of the connection. Unlike the Client, it may be kept while the request is parked.
-	Peer() Peer
-	// IsStream reports whether the connection's requests are handled at once, as in HTTP/2, so that none lies behind another.
-	IsStream() bool
-	// IsFirst reports whether no request has been begun on the connection before this one.
-	IsFirst() bool
-	// IdleSince is when the connection's previous request ended, if this is not its first.
-	IdleSince() time.Time
-}
-
-// A Peer is a client's connection. Requests that share one have equal Peers.
-type Peer interface {
-	// HungUp shows a client's leaving while its body is unread, which the request's context does not.
-	HungUp() bool
-	// SinceData is how long ago the client's last bytes came, whether or not they have been read.
-	SinceData() time.Duration
 }
 
 type clientKey struct{}
@@ -49,22 +33,16 @@ func ClientOf(ctx context.Context) Client {
 	if c, ok := ctx.Value(clientKey{}).(Client); ok {
 		return c
 	}
-	return unknownClient{}
+	return unknownClient{request: ctx}
 }
 
-type unknownClient struct{}
+// An unknownClient has a connection of its own, which shows its leaving only by the request's context.
+type unknownClient struct{ request context.Context }
 
-func (unknownClient) Arrived() time.Time                   { return time.Now() }
-func (unknownClient) Hold(int)                             {}
-func (unknownClient) Vouch()                               {}
-func (unknownClient) Unvouch()                             {}
-func (unknownClient) Kept() context.Context                { return context.Background() }
-func (c unknownClient) Peer() Peer                         { return c }
-func (unknownClient) IsStream() bool                       { return false }
-func (unknownClient) IsFirst() bool                        { return true }
-func (unknownClient) IdleSince() time.Time                 { return time.Now() }
-func (unknownClient) HungUp() bool                         { return false }
-func (unknownClient) SinceData() time.Duration             { return 0 }
-func (unknownClient) ParkedBytes() int                     { return 0 }
-func (unknownClient) Park(func(), ...Belonging)            { panic("this request can't be parked") }
-func (unknownClient) Parked() ([]Belonging, time.Duration) { return nil, 0 }
+func (unknownClient) Hold(int)                          {}
+func (unknownClient) Vouch()                            {}
+func (unknownClient) Unvouch()                          {}
+func (unknownClient) Kept() context.Context             { return context.Background() }
+func (unknownClient) Place() Place                      { return Place{Opened: time.Now(), Arrived: time.Now()} }
+func (unknownClient) Fence() object.Version             { return 0 }
+func (c unknownClient) IsWaitingAt(object.Version) bool { return c.request.Err() == nil }

@@ -68,7 +68,8 @@ func (b *box) wireFrontends() error {
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	}))
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
-	order := new(writes.Queue)
+	order := writes.New(b.ledger)
+	b.add("connections' fences", server.NewFences(b.ledger, b.ports.web, b.ports.s3).Run)
 	reader := b.gate.Guard(b.origins, b.services.IsModule)
 	publisher := b.origins.Conditions(b.compressor, b.ledger.CatchUp)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{

@@ -23,7 +23,7 @@ Our own Go client never repeats a write, so beyond the line its imports did not 
 failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, some hundreds at a time, and the rest wait in the client.
 
 **Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
-`TestAnImportOfThousandsWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
+`TestAWideImportOfSmallFilesWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
 `internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in
 `internal/custody/publish`, which each fail with their part taken out. The tests of parking itself are in `internal/httpd/server`.
 The case prints "the box bore it" for 300 of 4 MB. With 2,000 small ones at once, all 22,096 tries were saved, at 142 MB. With

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -42,12 +41,16 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 	if err != nil {
 		return done, err
 	}
+	if version != 0 { // a release names its version, so it can undo no other
+		turn = nil
+	}
 	if err := c.permitIn(turn); err != nil {
 		return done, err
 	}
 	began := time.Now()
 	var marker object.Record
 	if version == 0 {
+		condition.Sender = turn
 		marker, err = c.Publisher.Delete(c.ctx, name, condition)
 	} else {
 		marker, _ = c.Catalog.At(name, version)
@@ -56,9 +59,6 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 	c.Tally.Write(err, time.Since(began))
 	if err != nil && object.AsRefusal(err).Reason != object.NotFound {
 		return done, err
-	}
-	if version == 0 {
-		turn.Committed()
 	}
 	if marker.Deleted {
 		done.DeleteMarker = true
@@ -84,8 +84,6 @@ func (c *call) deleteObject() error {
 }
 
 func (c *call) deleteObjects() error {
-	_, away := api.ClientOf(c.ctx).Parked()
-	begun := c.began.Add(-away)
 	var order struct {
 		Quiet  bool
 		Object []struct {
@@ -107,11 +105,6 @@ func (c *call) deleteObjects() error {
 	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
 	}
-	// All take their places at once, or a write that came after the request could stand before its last keys.
-	turns := make([]*writes.Turn, len(order.Object))
-	for i, o := range order.Object {
-		turns[i] = c.Writes.JoinWhole(c.r.Context(), object.Name(c.bucket+"/"+o.Key), c.grant.ID, begun)
-	}
 	removals := make([]removal, len(order.Object))
 	errs := make([]error, len(order.Object))
 	slots := make(chan struct{}, maxRemoving)
@@ -119,8 +112,9 @@ func (c *call) deleteObjects() error {
 	for i, o := range order.Object {
 		slots <- struct{}{}
 		removing.Go(func() {
-			removals[i], errs[i] = c.remove(turns[i], o.Key, o.VersionID, o.ETag)
-			turns[i].Done()
+			turn := c.Writes.Join(c.r.Context(), object.Name(c.bucket+"/"+o.Key))
+			removals[i], errs[i] = c.remove(turn, o.Key, o.VersionID, o.ETag)
+			turn.Done()
 			<-slots
 		})
 	}

@@ -48,7 +48,7 @@ type Frontend struct {
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
-	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
+	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
 	return &Frontend{cfg: cfg}
 }
 
@@ -216,9 +216,8 @@ func (c *call) authenticate(public bool) error {
 		}
 		return err
 	}
-	_, away := api.ClientOf(c.ctx).Parked() // a signature doesn't run out while the box keeps its request waiting
-	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now().Add(-away))
-	if err == nil && claim.HasExpired(c.Catalog.Latest().Add(-away)) {
+	c.chain, err = claim.Verify(c.r, c.query, secretKey, c.Catalog.Now())
+	if err == nil && claim.HasExpired(c.Catalog.Latest()) {
 		return api.ErrUndated
 	}
 	if err == nil {
@@ -252,9 +251,6 @@ func (c *call) admit(u intake.Upload) (err error) {
 	keyring := c.Keyring
 	grant := c.grant
 	u.Recheck = func() error { return keyring.Recheck(grant) }
-	if c.turn != nil {
-		u.Turn = c.turn
-	}
 	c.pass, err = c.Uploads.Admit(c.w, c.r, u)
 	return err
 }

@@ -90,7 +90,6 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 		return rec, reply.TooLarge()
 	}
 	upload.Name = c.name
-	upload.Body = c.turn.Body(upload.Body)
 	upload.Permit = c.permit
 	upload.BeganUnixMs = cmp.Or(upload.BeganUnixMs, c.unixMsAt(c.began))
 	own := upload.Condition.OneOf
@@ -110,11 +109,11 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 	default:
 		return rec, fault.NotImplemented("If-None-Match on a write, other than *")
 	}
+	upload.Condition.Sender = c.turn
 	began := time.Now()
 	rec, err = c.Publisher.Publish(c.ctx, upload)
 	c.Tally.Write(err, time.Since(began))
 	if err == nil {
-		c.turn.Committed()
 		c.tellVersion(rec.Version)
 	}
 	return rec, err

@@ -137,11 +137,9 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 	if err != nil {
 		return done, err
 	}
-	names := make([]object.Name, len(files))
 	candidates := make([][]object.Record, len(files))
 	for i, file := range files {
-		names[i] = object.Name(bucket + "/" + file.Key)
-		candidates[i] = fe.stagedAs(names[i], file)
+		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
 	}
 	chosen := fe.chooseSaved(ctx, candidates)
 	for i, file := range files {
@@ -154,24 +152,9 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.inTurn(client, grant, bucket, names, func() (object.Version, error) {
-			return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
-		})
+		done.Release, err = fe.cfg.Releaser.Deploy(fe.whileAwaited(ctx, client, grant), bucket, chosen, site, request, 0)
 	}
 	return done, err
-}
-
-// inTurn commits a release of some names, in its order among the writes of each.
-// client is the request's own context, which ends when its client leaves.
-func (fe *Frontend) inTurn(client context.Context, grant access.Grant, bucket string, names []object.Name, commit func() (object.Version, error)) (release object.Version, err error) {
-	err = fe.cfg.Writes.CommitAll(client, bucket, names, grant.ID, func() (err error) {
-		if err := fe.cfg.Keyring.Recheck(grant); err != nil {
-			return err
-		}
-		release, err = commit()
-		return err
-	})
-	return release, err
 }
 
 // chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, or else zero.

@@ -48,10 +48,8 @@ func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.
 // deployAgain is held to the floor as a deploy is. But a rollback is wanted most when other things are
 // failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
 func (fe *Frontend) deployAgain(ctx, client context.Context, grant access.Grant, bucket string, release object.Release, request string) (object.Version, error) {
-	names := make([]object.Name, len(release.Files))
 	candidates := make([][]object.Record, len(release.Files))
 	for i, file := range release.Files {
-		names[i] = file.Name
 		candidates[i] = append(candidates[i], file)
 		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
 			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
@@ -76,9 +74,7 @@ func (fe *Frontend) deployAgain(ctx, client context.Context, grant access.Grant,
 	if err := restaging.Wait(); err != nil {
 		return 0, err
 	}
-	return fe.inTurn(client, grant, bucket, names, func() (object.Version, error) {
-		return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
-	})
+	return fe.cfg.Releaser.Deploy(fe.whileAwaited(ctx, client, grant), bucket, chosen, release.Rules, request, release.Replaces)
 }
 
 // restage saves a staged file's bytes as a new staged version, from whatever copy can be read.

@@ -69,7 +69,7 @@ type Frontend struct {
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
-	cfg.Writes = cmp.Or(cfg.Writes, new(writes.Queue))
+	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
 	return &Frontend{cfg: cfg, shed: reply.Prepare(admission.ErrShed)}
 }
 

@@ -1,16 +1,17 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -18,8 +19,6 @@ import (
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	turn := fe.cfg.Writes.Join(r.Context(), object.Name(fe.siteAt(r.Host).name(path)))
-	defer turn.Done()
 	grant, err := fe.authenticate(ctx, r)
 	if err != nil {
 		return err
@@ -44,8 +43,15 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		return err
 	}
 
+	await := func() error { return nil }
+	if !staged && version == 0 { // staging changes no name, and a release names its version
+		turn := fe.cfg.Writes.Join(r.Context(), name)
+		defer turn.Done()
+		condition.Sender = turn
+		await = turn.Await
+	}
 	permit := func() error {
-		if err := turn.Await(); err != nil {
+		if err := await(); err != nil {
 			return err
 		}
 		fe.cfg.Catalog.Fresh(ctx)
@@ -61,18 +67,15 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, grant, turn, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
+		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
 	} else {
-		rec, err = fe.remove(ctx, w, r, grant, turn, removal{name: name, version: version, condition: condition, permit: permit})
+		rec, err = fe.remove(ctx, w, r, grant, removal{name: name, version: version, condition: condition, permit: permit})
 	}
 	fe.cfg.Tally.Write(err, time.Since(began))
 	if err != nil {
 		return err
 	}
 
-	if !staged && version == 0 {
-		turn.Committed()
-	}
 	if rec.Version != 0 {
 		// So that a publisher reads its own writes.
 		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
@@ -93,6 +96,12 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	w.Header().Set("Etag", tagOf(fe.cfg.Network, &rec).String())
 	reply.JSON(w, http.StatusCreated, fe.entryOf(rec))
 	return nil
+}
+
+// whileAwaited has the ledger make a release only while its client is waiting, and its token is good.
+// client is the request's own context, which ends when its client leaves.
+func (fe *Frontend) whileAwaited(ctx, client context.Context, grant access.Grant) context.Context {
+	return proviso.With(ctx, func() error { return cmp.Or(fe.cfg.Keyring.Recheck(grant), api.CheckAwaited(client)) })
 }
 
 // checkWrite refuses a write whose method, version and condition don't go together.
@@ -120,8 +129,8 @@ type removal struct {
 	permit    func() error
 }
 
-func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, turn *writes.Turn, order removal) (object.Record, error) {
-	pass, err := fe.admit(w, r, grant, intake.Upload{Turn: turn})
+func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, order removal) (object.Record, error) {
+	pass, err := fe.admit(w, r, grant, intake.Upload{})
 	if err != nil {
 		return object.Record{}, err
 	}
@@ -135,7 +144,7 @@ func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.R
 	return fe.cfg.Publisher.Release(ctx, order.name, order.version)
 }
 
-func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, turn *writes.Turn, u api.Upload) (_ object.Record, err error) {
+func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -146,13 +155,13 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	if err != nil {
 		return object.Record{}, err
 	}
-	pass, err := fe.admit(w, r, grant, intake.Upload{Bucket: u.Name.Bucket(), Turn: turn})
+	pass, err := fe.admit(w, r, grant, intake.Upload{Bucket: u.Name.Bucket()})
 	if err != nil {
 		return object.Record{}, err
 	}
 	defer pass.Leave()
 	u.Size = r.ContentLength
-	u.Body = turn.Body(pass.Body(reply.Upload(w, r, object.MaxBytes)))
+	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ type Delivery func() (bytes int64, ago time.Duration, more bool)
 // A Slot is one connection's account.
 type Slot struct {
 	Accepted time.Time
+	// Fence is the port's own: a position in the ledger at which the client had yet to leave.
+	Fence atomic.Uint64
 	// Kept ends when the connection is evicted or closed.
 	Kept    context.Context
 	Backlog Backlog
@@ -26,8 +29,6 @@ type Slot struct {
 	mu sync.Mutex // taken after the limiter's
 	// since is how far, on the limiter's clock, the connection's progress has paid for its stay.
 	since time.Duration
-	// lastEnded is when, on that clock, it last came to have no request in progress.
-	lastEnded time.Duration
 	// excusedUntil is how long the wait is the box's doing, and not the client's.
 	excusedUntil time.Duration
 	// paced is how long it has waited for turns since it last finished a request.
@@ -156,18 +157,10 @@ func (s *Slot) End() {
 	s.requests--
 	if s.requests == 0 {
 		s.since = s.limiter.now()
-		s.lastEnded = s.since
 	}
 	s.served = true
 	s.paced = 0
 	s.excusedUntil = 0
-}
-
-// SinceLastRequest is how long ago the connection last came to have no request in progress.
-func (s *Slot) SinceLastRequest() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.limiter.now() - s.lastEnded
 }
 
 // Busy reports whether a request is in progress.

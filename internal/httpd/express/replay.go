@@ -39,22 +39,6 @@ func (r *replay) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Park takes a connection that net/http has given up in mid-request, and puts back what was read of that. Until resume
-// is called, the connection counts for no more than heldBytes, and its TLS.
-func Park(conn net.Conn, unread []byte, heldBytes int) (resume func()) {
-	r := conn.(interface{ asReplay() *replay }).asReplay()
-	r.unread = slices.Concat(unread, r.unread)
-	freed := ConnectionBytes + netHTTPBytes - heldBytes
-	r.socket.Slot.Hold(-freed)
-	return func() {
-		r.lines = lineCounter{}
-		r.socket.ExpectHeader()
-		r.socket.Slot.Hold(freed)
-	}
-}
-
-func (r *replay) asReplay() *replay { return r }
-
 // trailerField begins a list of names, each of which costs net/http as much as a line does.
 const trailerField = "trailer:"
 

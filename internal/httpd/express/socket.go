@@ -34,8 +34,6 @@ type Socket struct {
 	Slot *connlimit.Slot
 	// HiddenTLS is set in HTTP/2, where net/http takes the connection for a plain one.
 	HiddenTLS *tls.ConnectionState
-	// Returning is the port's own note about a request that has been put back, until that reaches its handler.
-	Returning any
 	// Burst is what the connection remembers of the cookies that it has set.
 	Burst session.Burst
 
@@ -45,6 +43,9 @@ type Socket struct {
 	gathered *[]byte
 	// reads counts the calls of Read, which are never concurrent.
 	reads uint64
+	// readBytes is what they have given, and handled is how much that was when the last began.
+	readBytes int64
+	handled   atomic.Int64
 	// passedOn is set when the connection has become net/http's.
 	passedOn bool
 	// unparsed is what is held for a header that net/http is still reading.
@@ -73,7 +74,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if s.reads == 2 { // the first read's bytes have been dealt with
 		s.Slot.FirstBytesRead()
 	}
+	s.handled.Store(s.readBytes)
 	n, err := s.Conn.Read(p)
+	s.readBytes += int64(n)
 	if s.passedOn && n > 0 {
 		if s.Slot.Busy() {
 			s.Slot.Moved(n)
@@ -85,6 +88,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// Handled is how many of the client's bytes have been dealt with. In HTTP/2, no more are asked for until each whole frame has taken effect.
+func (s *Socket) Handled() int64 { return s.handled.Load() }
 
 func (s *Socket) holdUnparsed(bytes int) {
 	s.unparsed.Add(int64(bytes))

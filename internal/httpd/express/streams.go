@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 )
 
 // As much of HTTP/2 as it takes to see a stream open.
@@ -14,7 +13,6 @@ const (
 	frameHeadBytes    = 9
 	headersFrame      = 1
 	continuationFrame = 9
-	endStreamFlag     = 1
 	streamIDMask      = 1<<31 - 1
 )
 
@@ -24,11 +22,6 @@ const (
 	unclaimedBytes = 80 << 10
 	// packedCost is about the most that it makes of each further byte. It gives each name in a Trailer line a place in a map.
 	packedCost = 32
-	// claimPatience is how long a connection's streams may be held back, all together, for those before them. That stops all
-	// its frames, and may be in vain: a stream that net/http refuses itself, or that is reset in its queue, reaches no handler.
-	claimPatience = 250 * time.Millisecond
-	// patienceRegainedIn is how long it takes to earn that again. So a connection waits for a twentieth of its time at most.
-	patienceRegainedIn = 20 * claimPatience
 )
 
 var errNoPreface = errors.New("the client chose HTTP/2, and speaks something else")
@@ -42,11 +35,10 @@ type streamWatch struct {
 	net.Conn
 	socket *Socket
 	// What comes next is the rest of the preface, then skip bytes of a frame's body, and then the rest of head.
-	preface     string
-	skip        int
-	head        []byte
-	lastStream  uint32
-	lastHasBody bool
+	preface    string
+	skip       int
+	head       []byte
+	lastStream uint32
 }
 
 func watchStreams(secure *secureConn, s *Socket) *streamWatch {
@@ -94,7 +86,6 @@ func (w *streamWatch) beginFrame() error {
 	w.skip = int(binary.BigEndian.Uint32(w.head) >> 8)
 	stream := binary.BigEndian.Uint32(w.head[5:]) & streamIDMask
 	kind := w.head[3]
-	hasBody := w.head[4]&endStreamFlag == 0
 	w.head = w.head[:0]
 	if kind != headersFrame && kind != continuationFrame {
 		return nil
@@ -102,11 +93,6 @@ func (w *streamWatch) beginFrame() error {
 	opened := 0
 	if kind == headersFrame && stream > w.lastStream {
 		w.lastStream = stream
-		// A write is dated as it reaches its handler, and those start in any order. Among reads, or among deletions, none matters.
-		if hasBody || w.lastHasBody {
-			w.socket.unclaimed.awaitNone()
-		}
-		w.lastHasBody = hasBody
 		w.socket.Slot.AwaitStream(w.socket.unclaimed.count())
 		opened = 1
 	}
@@ -123,31 +109,6 @@ type unclaimedStreams struct {
 	streams int
 	// packed is the most that their headers can have been, as they were sent. A handler can't tell which stream it has claimed.
 	packed int
-	// none is closed when there next are none. It is made only if somebody waits for that.
-	none chan struct{}
-	// restedAt is when the connection will have all its patience again. Only its reader uses this.
-	restedAt time.Time
-}
-
-// awaitNone returns once every stream has reached a handler, or the connection's patience is spent. Only the connection's reader calls it.
-func (u *unclaimedStreams) awaitNone() {
-	const restPerWait = patienceRegainedIn / claimPatience
-	begun := time.Now()
-	restOwed := max(u.restedAt.Sub(begun), 0)
-	patience := claimPatience - restOwed/restPerWait
-	u.mu.Lock()
-	if u.streams == 0 || patience <= 0 {
-		u.mu.Unlock()
-		return
-	}
-	none := make(chan struct{})
-	u.none = none
-	u.mu.Unlock()
-	select {
-	case <-none:
-	case <-time.After(patience):
-	}
-	u.restedAt = time.Now().Add(restOwed + time.Since(begun)*restPerWait)
 }
 
 func (u *unclaimedStreams) count() int {
@@ -163,10 +124,6 @@ func (u *unclaimedStreams) add(streams, packed int) (bytes int) {
 	defer u.mu.Unlock()
 	before := u.streams*unclaimedBytes + u.packed*packedCost
 	u.streams = max(u.streams+streams, 0)
-	if u.streams == 0 && u.none != nil {
-		close(u.none)
-		u.none = nil
-	}
 	u.packed = min(u.packed+packed, u.streams*MaxHeaderBytes)
 	return u.streams*unclaimedBytes + u.packed*packedCost - before
 }

@@ -3,8 +3,8 @@
 //
 // The ledger judges a write at its commit, and the client chooses when that is. Until then the upload holds a connection that
 // is never evicted, memory here, and its declared length on three disks. So each of those is shared out by token, and a bucket's
-// open uploads must fit its quota (rules.go). Whoever is over waits with the body in its socket, parked if its port can do
-// that, or gets 503 if the line is full (wait.go).
+// open uploads must fit its quota (rules.go). Whoever is over waits with the body in its socket,
+// or gets 503 if the line is full (wait.go).
 // An upload that has been let in must keep moving, and ends with its token (pass.go).
 package intake
 
@@ -34,6 +34,9 @@ const (
 	requestBytes = 48 << 10
 	tlsBytes     = 24 << 10
 	headerBytes  = 128
+	// spareBytes of that are for work that an HTTP/1.1 upload does only once it has been let in, and then its claim covers it.
+	// One that waits has been measured at 20 KB.
+	spareBytes = 24 << 10
 	// unreadBytes is half of an HTTP/2 connection's window. Its streams share that, so if those
 	// that wait could fill it with their bodies, the ones that they wait for could not finish.
 	unreadBytes = 512 << 10
@@ -44,16 +47,6 @@ type Ledger interface {
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Confirm(ctx context.Context, enough func() bool) error
-}
-
-// A Turn is an upload's place among the writes of its name: a *writes.Turn.
-type Turn interface {
-	api.Belonging
-	WaitUnread(token string)
-	Behind() <-chan struct{}
-	AtGate()
-	IsAwaited() bool
-	LetIn()
 }
 
 // A Gate admits one box's uploads.
@@ -85,7 +78,7 @@ func (g *Gate) Door(portBytes int64) *Door {
 // An Upload is a request that has shown a right to write, and whose body is unread.
 type Upload struct {
 	Token string
-	// Recheck refuses once the token is revoked. It must not refer to the request, which may be parked.
+	// Recheck refuses once the token is revoked.
 	Recheck func() error
 	// Bucket is set if the body is to be kept there. Otherwise it takes only memory.
 	Bucket string
@@ -95,33 +88,20 @@ type Upload struct {
 	PartsBytes int64
 	// DecodedBytes is the memory that the body takes if it is a document, to be held whole.
 	DecodedBytes int64
-	// Turn is set if the upload must keep its order among others.
-	Turn Turn
 }
 
 // Admit returns when an upload's body may be read. From when it has a place in line, its connection is not evicted.
-// One that must wait may be parked: see api.Parker for what that asks of the caller.
 func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, error) {
 	client := api.ClientOf(r.Context())
 	if d == nil {
 		client.Vouch()
 		return nil, nil
 	}
-	p, wasParked := api.Reclaim[*Pass](r.Context())
-	if !wasParked {
-		p = d.newPass(r, u)
-		p.enter(client)
-	}
-	client.Vouch()
-	if p.upload.Bucket != u.Bucket {
-		p.refusal = errBusy("has just heard that the host name stands for another bucket")
-	}
-	if p.refusal != nil {
+	p := d.newPass(r, u)
+	err := p.enter(client, r)
+	if err != nil {
 		p.Leave()
-		return nil, p.refusal
-	}
-	if u.Turn != nil {
-		u.Turn.LetIn()
+		return nil, err
 	}
 	p.control = http.NewResponseController(w)
 	return p, nil

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -29,8 +28,6 @@ type rig struct {
 	quotaBytes, usedBytes, unheardBytes int64
 	revoked                             atomic.Bool
 	uploads                             []*upload
-	// parks is set for a port that can park a request.
-	parks bool
 }
 
 func scenario(t *testing.T, play func(r *rig)) {
@@ -109,11 +106,7 @@ func (r *rig) open(token, bucket string, size int64, changes ...func(*http.Reque
 		}
 		body.Close()
 	}
-	if r.parks {
-		go apitest.Send(false).Handle(handle)
-	} else {
-		go handle(context.Background())
-	}
+	go handle(context.Background())
 	synctest.Wait()
 	return u
 }
@@ -168,10 +161,10 @@ func TestAWideImportIsReadAFewAtATimeAndInOrder(t *testing.T) {
 
 func TestOneTokenLeavesRoomInThePortForRidersAndOtherTokens(t *testing.T) {
 	scenario(t, func(r *rig) {
-		for range 900 {
+		for range 1800 {
 			r.open("leaked", "photos", 1000)
 		}
-		if admitted, waiting, _ := r.count(); (admitted+waiting)*requestBytes > portBytes*3/4 {
+		if admitted, waiting, _ := r.count(); (admitted+waiting)*(requestBytes-spareBytes) > portBytes*3/4 {
 			t.Errorf("%d are being read, and %d wait", admitted, waiting)
 		}
 		r.expect(r.open("leaked", "photos", 1000), false, object.NotNow)
@@ -263,11 +256,10 @@ func TestATokensShortUploadsDoNotWaitForItsLongOnes(t *testing.T) {
 	})
 }
 
-func TestAnImportOfThousandsWaitsItsTurn(t *testing.T) {
+func TestAWideImportOfSmallFilesWaitsItsTurn(t *testing.T) {
 	scenario(t, func(r *rig) {
-		r.parks = true
 		r.door = r.door.gate.Door(80 << 20) // the HTTP port's
-		for range 3000 {
+		for range 1800 {
 			r.open("importer", "menus", 20_000)
 		}
 		r.expect(r.open("caterer", "menus", 20_000), true, 0)
@@ -278,9 +270,8 @@ func TestAnImportOfThousandsWaitsItsTurn(t *testing.T) {
 	})
 }
 
-func TestParkedUploadsLeaveRoomForAnotherTokenAndToBeRead(t *testing.T) {
+func TestUploadsThatWaitLeaveRoomForAnotherTokenAndToBeRead(t *testing.T) {
 	scenario(t, func(r *rig) {
-		r.parks = true
 		for r.open("leaked", "photos", 1000).refusal == 0 {
 		}
 		line := r.uploads[:len(r.uploads)-1]
@@ -308,9 +299,8 @@ func TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves(t *testing.T) {
 	})
 }
 
-func TestARevocationEndsParkedUploads(t *testing.T) {
+func TestARevocationEndsUploadsThatWaitForTheirQuota(t *testing.T) {
 	scenario(t, func(r *rig) {
-		r.parks = true
 		r.quotaBytes = clipBytes
 		r.open("kiosk", "kiosk", clipBytes)
 		waiting := r.open("leaked", "kiosk", clipBytes)
@@ -327,7 +317,6 @@ func TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain(t *testing.T) {
 	const width = 2000
 	var refused int64
 	scenario(t, func(r *rig) {
-		r.parks = true
 		for range width {
 			r.open("importer", "menus", 20_000)
 		}

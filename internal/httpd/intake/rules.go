@@ -47,31 +47,9 @@ func addTo(sums map[string]int64, key string, more int64) {
 	}
 }
 
-// A place is some of a port's memory, out of one share of that. The zero place takes none.
-type place struct {
-	pool  *pool
-	share string
-	bytes int64
-}
-
-func (p place) isFree() bool { return p.bytes == 0 || p.pool.allows(p.share, p.bytes) }
-
-func (p place) take() {
-	if p.bytes > 0 {
-		p.pool.add(p.share, p.bytes)
-	}
-}
-
-func (p place) give() {
-	if p.bytes > 0 {
-		p.pool.add(p.share, -p.bytes)
-	}
-}
-
 // A claim is what one upload needs while it is being read.
 type claim struct {
 	token, bucket          string
-	place                  place
 	memoryBytes, diskBytes int64
 	// quotaBytes is what was left of the bucket's quota when the upload came.
 	quotaBytes int64
@@ -84,7 +62,7 @@ type claim struct {
 // waitsBehind reports whether c must wait for whatever an earlier claim does.
 func (c *claim) waitsBehind(earlier *claim) bool {
 	sameDisk := c.bucket == earlier.bucket && (c.diskBytes > 0) == (earlier.diskBytes > 0)
-	return sameDisk && c.token == earlier.token && c.isShort() == earlier.isShort() && c.place.pool == earlier.place.pool
+	return sameDisk && c.token == earlier.token && c.isShort() == earlier.isShort()
 }
 
 func (c *claim) isShort() bool { return c.memoryBytes < memoryFor(-1) }
@@ -118,13 +96,12 @@ func memoryFor(size int64) int64 {
 // books say who is being read, and who is next. They have no lock or clock.
 type books struct {
 	memory, disk pool
-	byBucket     map[string]int64  // disk
-	waiting      []*claim          // in order of arrival
-	overdrawn    map[string]*claim // by token
+	byBucket     map[string]int64 // disk
+	waiting      []*claim         // in order of arrival
 }
 
 func newBooks(diskBytes int64) books {
-	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}, overdrawn: map[string]*claim{}}
+	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}}
 }
 
 // join admits a claim, or puts it in line.
@@ -133,36 +110,19 @@ func (b *books) join(c *claim) {
 	b.advance()
 }
 
-// overdraw meets a claim whatever is left, since uploads that wait for it to commit may hold the very thing that it lacks.
-// A token has one such at a time. That is enough to keep its writes moving, and bounds what it can take this way.
-func (b *books) overdraw(c *claim) {
-	i := slices.Index(b.waiting, c)
-	if i < 0 || b.overdrawn[c.token] != nil {
-		return
-	}
-	b.overdrawn[c.token] = c
-	b.waiting = slices.Delete(b.waiting, i, i+1)
-	b.meet(c)
-}
-
 func (b *books) meet(c *claim) {
 	b.memory.add(c.memoryShare(), c.memoryBytes)
 	b.addDisk(c, c.diskBytes)
-	c.place.take()
 	close(c.admitted)
 }
 
 // leave ends a claim, whether it was met or not. Call advance next.
 func (b *books) leave(c *claim) {
-	if b.overdrawn[c.token] == c {
-		delete(b.overdrawn, c.token)
-	}
 	if i := slices.Index(b.waiting, c); i >= 0 {
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	} else {
 		b.memory.add(c.memoryShare(), -c.memoryBytes)
 		b.addDisk(c, -c.diskBytes)
-		c.place.give()
 	}
 }
 
@@ -202,12 +162,11 @@ func (b *books) advance() {
 type shortages map[shortage]bool
 
 type shortage struct {
-	of    any
-	whose string
+	of, whose string
 }
 
 // lacks notes a shortage unless there is enough, and reports whether there is one.
-func (s shortages) lacks(of any, whose string, enough bool) bool {
+func (s shortages) lacks(of, whose string, enough bool) bool {
 	if !enough {
 		s[shortage{of, whose}] = true
 	}
@@ -224,8 +183,5 @@ func (b *books) canMeet(c *claim, short shortages) bool {
 			return false
 		}
 	}
-	if short.lacks("memory", c.memoryShare(), b.memory.allows(c.memoryShare(), c.memoryBytes)) {
-		return false
-	}
-	return !short.lacks(c.place.pool, c.place.share, c.place.isFree())
+	return !short.lacks("memory", c.memoryShare(), b.memory.allows(c.memoryShare(), c.memoryBytes))
 }

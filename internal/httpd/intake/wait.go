@@ -9,18 +9,13 @@ import (
 
 // An entry is what an upload holds and knows on its way in.
 type entry struct {
-	// waiting is its place in the port, and reading is what it needs there instead once it is let in. Those are
-	// shared out apart, or a token's long line would leave it no room to be read. One that can't be parked has only the first.
-	waiting, reading place
+	// placeBytes is its share of the port's memory.
+	placeBytes int64
 	// connection is set in HTTP/2, where a body of bodyBytes lies in that connection's window while it waits.
 	connection string
 	bodyBytes  int64
-	// claim is set once it is near enough to its turn to stand at the gate.
+	// claim is set once it stands at the gate.
 	claim *claim
-	// moved is when it came to the gate, or last saw its line there move.
-	moved time.Time
-	// refusal is why it will not be let in.
-	refusal error
 
 	// Under the gate's lock.
 	unreadBytes int64 // of its connection's window
@@ -29,11 +24,6 @@ type entry struct {
 
 func (d *Door) newPass(r *http.Request, u Upload) *Pass {
 	p := &Pass{door: d, upload: u}
-	p.waiting = place{pool: &d.places, share: u.Token, bytes: placeFor(r)}
-	if parked := api.ClientOf(r.Context()).ParkedBytes(); parked > 0 {
-		p.reading = place{pool: &d.places, share: u.Token + " reading", bytes: p.waiting.bytes}
-		p.waiting.bytes = int64(parked)
-	}
 	if r.ProtoMajor > 1 && r.ContentLength != 0 {
 		p.connection = r.RemoteAddr
 		p.bodyBytes = r.ContentLength
@@ -41,74 +31,55 @@ func (d *Door) newPass(r *http.Request, u Upload) *Pass {
 	return p
 }
 
-// enter returns when the upload has been let in or refused, unless it parks the request meanwhile.
-func (p *Pass) enter(client api.Client) {
-	if !p.takePlace() {
-		p.refusal = errBusy("has too many uploads open")
-		return
+// enter returns when the upload has been let in or refused. It doesn't end with the request's context: a client may send a whole request, and leave.
+func (p *Pass) enter(client api.Client, r *http.Request) error {
+	spare := 0
+	if r.ProtoMajor == 1 {
+		spare = spareBytes
 	}
-	keep := []api.Belonging{p}
-	if turn := p.upload.Turn; turn != nil {
-		turn.WaitUnread(p.upload.Token)
-		keep = append(keep, turn)
+	if !p.takePlace(placeFor(r) - int64(spare)) {
+		return errBusy("has too many uploads open")
 	}
-	switch {
-	case p.step() == nil:
-	case p.reading.bytes > 0:
-		client.Park(p.await, keep...)
-	default:
-		client.Vouch()
-		p.await()
+	client.Hold(-spare)
+	client.Vouch()
+	if err := p.goToGate(); err != nil {
+		return err
 	}
-}
-
-func (p *Pass) takePlace() bool {
-	p.door.gate.mu.Lock()
-	defer p.door.gate.mu.Unlock()
-	if !p.waiting.isFree() {
-		p.waiting = place{}
-		return false
-	}
-	p.waiting.take()
-	return true
-}
-
-// await doesn't end with the request's context: a client may send a whole request, and leave.
-func (p *Pass) await() {
-	recheck := time.NewTicker(recheckEvery)
-	defer recheck.Stop()
-	for change := p.step(); change != nil; change = p.step() {
-		select {
-		case <-change:
-		case <-recheck.C:
-			p.refusal = p.upload.Recheck()
+	moved := time.Now()
+	for {
+		isAdmitted, hasMovedUp := p.lookAtGate()
+		switch {
+		case isAdmitted:
+			return nil
+		case hasMovedUp:
+			moved = time.Now()
+		case time.Since(moved) >= maxWait:
+			return errBusy("has too many uploads ahead of this one")
 		}
-	}
-}
-
-// step takes the upload as far as it can go now. It gives something to wait for, or nil once it has been let in or refused.
-func (p *Pass) step() (change <-chan struct{}) {
-	if p.refusal == nil && p.claim == nil {
-		// An HTTP/2 stream that waited here would keep its connection's window from those ahead of it.
-		if turn := p.upload.Turn; turn != nil && p.connection == "" {
-			if change := turn.Behind(); change != nil {
-				return change
+		select {
+		case <-p.claim.admitted:
+		case <-time.After(recheckEvery):
+			if err := p.upload.Recheck(); err != nil {
+				return err
 			}
 		}
-		p.refusal = p.goToGate()
-		if turn := p.upload.Turn; turn != nil && p.refusal == nil {
-			turn.AtGate()
-		}
 	}
-	if p.refusal != nil {
-		return nil
+}
+
+func (p *Pass) takePlace(bytes int64) bool {
+	p.door.gate.mu.Lock()
+	defer p.door.gate.mu.Unlock()
+	if !p.door.places.allows(p.upload.Token, bytes) {
+		return false
 	}
-	return p.lookAtGate()
+	p.placeBytes = bytes
+	p.door.places.add(p.upload.Token, bytes)
+	return true
 }
 
 func (p *Pass) goToGate() (err error) {
 	u := p.upload
-	c := &claim{token: u.Token, bucket: u.Bucket, place: p.reading, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
+	c := &claim{token: u.Token, bucket: u.Bucket, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
 	if u.Bucket != "" && u.Size >= 0 && u.Size+u.PartsBytes > smallBytes {
 		c.diskBytes = u.Size
 		c.quotaBytes, err = p.door.gate.quotaFor(u, u.Size)
@@ -120,7 +91,6 @@ func (p *Pass) goToGate() (err error) {
 	d.gate.mu.Lock()
 	defer d.gate.mu.Unlock()
 	p.claim = c
-	p.moved = time.Now()
 	d.gate.books.join(c)
 	if c.isAdmitted() || p.connection == "" {
 		return nil
@@ -133,34 +103,21 @@ func (p *Pass) goToGate() (err error) {
 	return nil
 }
 
-func (p *Pass) lookAtGate() (change <-chan struct{}) {
-	isAwaited := !p.claim.isAdmitted() && p.upload.Turn != nil && p.upload.Turn.IsAwaited()
+// lookAtGate reports whether the upload has been let in, and whether its line has moved since it last looked.
+func (p *Pass) lookAtGate() (isAdmitted, hasMovedUp bool) {
 	p.door.gate.mu.Lock()
 	defer p.door.gate.mu.Unlock()
-	if isAwaited {
-		p.door.gate.books.overdraw(p.claim)
-	}
-	switch {
-	case p.claim.isAdmitted():
+	if p.claim.isAdmitted() {
 		p.stopWaitingLocked()
-		return nil
-	case p.claim.hasMovedUp:
-		p.claim.hasMovedUp = false
-		p.moved = time.Now()
-	case time.Since(p.moved) >= maxWait:
-		p.refusal = errBusy("has too many uploads ahead of this one")
-		return nil
 	}
-	return p.claim.admitted
+	hasMovedUp = p.claim.hasMovedUp
+	p.claim.hasMovedUp = false
+	return p.claim.isAdmitted(), hasMovedUp
 }
 
 func (p *Pass) stopWaitingLocked() {
 	addTo(p.door.unread, p.connection, -p.unreadBytes)
 	p.unreadBytes = 0
-	if p.reading.bytes > 0 {
-		p.waiting.give()
-		p.waiting = place{}
-	}
 }
 
 // leaveGate may be called again.
@@ -173,15 +130,9 @@ func (p *Pass) leaveGate() {
 	}
 	p.hasLeft = true
 	p.stopWaitingLocked()
-	p.waiting.give()
+	p.door.places.add(p.upload.Token, -p.placeBytes)
 	if p.claim != nil {
 		g.books.leave(p.claim)
 	}
 	g.books.advance()
 }
-
-// Stow implements api.Belonging. The handler has yet to be given the Pass, so it can't give that up.
-func (*Pass) Stow() {}
-
-// Abandon implements api.Belonging.
-func (p *Pass) Abandon() { p.leaveGate() }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/tls"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/express"
 )
@@ -172,29 +170,4 @@ func TestTheBodiesOfAConnectionAreChargedForTheOneWindowThatTheyShare(t *testing
 		t.Errorf("%d requests with one window between them were charged %d bytes", streams, held)
 	}
 	c.conn.Close()
-}
-
-func TestUploadsThatComeTogetherAreDatedInTheOrderOfTheirStreams(t *testing.T) {
-	const streams = 20
-	dates := make([]time.Time, streams)
-	var begun sync.WaitGroup
-	begun.Add(streams)
-	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) {
-		dates[r.Header.Get("N")[0]-'a'] = api.ClientOf(r.Context()).Arrived()
-		begun.Done()
-		begun.Wait()
-	})
-	var frames []byte
-	for i := range byte(streams) {
-		header := fmt.Sprintf("%s\x00\x01n\x01%c", postRoot, 'a'+i)
-		frames = append(frames, 0, 0, byte(len(header)), headersFrame, openRequest, 0, 0, 0, 2*i+1)
-		frames = append(frames, header...)
-	}
-	c.conn.Write(frames)
-	begun.Wait()
-	for i := range streams - 1 {
-		if !dates[i].Before(dates[i+1]) {
-			t.Fatalf("upload %d is not dated before the next", i)
-		}
-	}
 }

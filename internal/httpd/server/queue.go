@@ -57,6 +57,7 @@ func (q *queue) arrival() (n pendingConn, open bool) {
 	case n, open = <-q.newcomers:
 		if open {
 			n.slot = q.limiter.Admit(n.tcp, n.accepted, silentBytes)
+			n.slot.Fence.Store(uint64(n.fence))
 		}
 		return n, open
 	}

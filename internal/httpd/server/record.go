@@ -48,9 +48,6 @@ func (rec Record) fastPath(ctx context.Context, s *express.Socket, w *express.Re
 
 // netHTTP records one of net/http's. r is the request as it came.
 func (rec Record) netHTTP(h http.Handler, x *exchange, r *http.Request) {
-	if x.parking != nil { // it has yet to be answered
-		return
-	}
 	status := blame(r.Context(), cmp.Or(x.status, http.StatusOK))
 	bucket := ""
 	if finder, ok := h.(bucketFinder); ok {

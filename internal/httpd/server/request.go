@@ -40,18 +40,16 @@ func betweenRequests(conn net.Conn, state http.ConnState) {
 // accounted charges each of net/http's requests to its connection's slot, and records its answer.
 func (s *Server) accounted(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{ResponseWriter: w, socket: r.Context().Value(socketKey{}).(*express.Socket), arrived: time.Now()}
+		x := &exchange{ResponseWriter: w}
+		x.peer = peer{socket: r.Context().Value(socketKey{}).(*express.Socket), fences: s.fences, request: r.Context(), arrived: time.Now(), isStream: r.ProtoMajor > 1}
 		x.stallTimeout = s.answerTimeout
 		x.stopWaiting() // net/http's own limit would count the handler's time too
 		x.takesInterims = r.ProtoAtLeast(1, 1)
-		x.isFirst = x.socket.Slot.Begin()
-		if x.isFirst {
+		isFirst := x.socket.Slot.Begin()
+		if isFirst {
 			x.arrived = x.socket.Slot.Accepted
 		}
-		x.port = s
-		x.request = r
 		defer x.end()
-		x.takeBack()
 		bytes := requestBytes + headerBytes(r)
 		if r.ProtoMajor == 2 {
 			r.TLS = x.socket.HiddenTLS
@@ -82,6 +80,9 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 		r.Body = body{ReadCloser: r.Body, x: x, original: original}
 		if r.Method != http.MethodOptions || r.RequestURI != "*" { // which asks only whether the server is there
 			next.ServeHTTP(x, r)
+		}
+		if x.vouched > 0 {
+			x.beforeAnswer()
 		}
 		x.sendRest(r)
 	})
@@ -120,27 +121,16 @@ func (b body) Read(p []byte) (int, error) {
 // An exchange is one request's api.Client and http.ResponseWriter. Only the handler's own goroutine may change it.
 type exchange struct {
 	http.ResponseWriter
-	port          *Server
-	request       *http.Request // as it came
-	socket        *express.Socket
-	arrived       time.Time
-	isFirst       bool
+	peer
 	stallTimeout  time.Duration
 	held, vouched int
 	window        int // how much of its body may come unasked
 	status        int
 	bodyBytes     int64
 	takesInterims bool // HTTP/1.0 has none
-	// parking is set if the handler has parked the request, and returned if an earlier one had.
-	parking, returned *parked
 }
 
-func (x *exchange) Arrived() time.Time    { return x.arrived }
 func (x *exchange) Kept() context.Context { return x.socket.Slot.Kept }
-func (x *exchange) Peer() api.Peer        { return x.socket }
-func (x *exchange) IsFirst() bool         { return x.isFirst }
-func (x *exchange) IdleSince() time.Time  { return time.Now().Add(-x.socket.Slot.SinceLastRequest()) }
-func (x *exchange) IsStream() bool        { return x.request.ProtoMajor > 1 }
 
 func (x *exchange) Hold(bytes int) {
 	x.held += bytes
@@ -213,12 +203,6 @@ func (x *exchange) end() {
 	x.socket.Slot.Hold(-x.held)
 	x.Unvouch()
 	x.socket.Slot.End()
-	if x.returned != nil {
-		x.returned.abandon()
-	}
-	if x.parking != nil {
-		go x.port.keep(x.parking)
-	}
 }
 
 // Write holds p for as long as the client takes over it, and goes in pieces so that its progress shows.

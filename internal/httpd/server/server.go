@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/express"
 	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -49,16 +49,16 @@ type Server struct {
 	// Record may be set before Serve.
 	Record Record
 
-	listener net.Listener
-	secure   *tls.Config
-	log      *slog.Logger
-	http     http.Server
-	limiter  *connlimit.Limiter
+	listener *fencedListener
+	// fences is nil if the port takes no writes.
+	fences  *Fences
+	secure  *tls.Config
+	log     *slog.Logger
+	http    http.Server
+	limiter *connlimit.Limiter
 	// answerTimeout is how long a client may take over each piece of an answer.
 	answerTimeout time.Duration
 	toHTTP        *handoffListener
-	// parked counts the requests that are.
-	parked atomic.Int32
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
@@ -74,7 +74,7 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		secure.NextProtos = []string{"h2", "http/1.1"}
 		secure.GetConfigForClient = withoutLateTickets(secure)
 	}
-	s := &Server{listener: listener, secure: secure, log: log, limiter: connlimit.New(limits), answerTimeout: reply.StallTimeout}
+	s := &Server{listener: &fencedListener{TCPListener: listener.(*net.TCPListener)}, secure: secure, log: log, limiter: connlimit.New(limits), answerTimeout: reply.StallTimeout}
 	s.toHTTP = newHandoffListener(listener)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -155,6 +155,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 type pendingConn struct {
 	tcp      *net.TCPConn
 	accepted time.Time
+	fence    object.Version
 	// slot is nil until then.
 	slot *connlimit.Slot
 }
@@ -166,7 +167,7 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
 			time.Sleep(floodPause)
 		}
-		tcp, err := s.listener.Accept()
+		tcp, fence, err := s.listener.accept()
 		if errors.Is(err, net.ErrClosed) {
 			return err
 		}
@@ -175,7 +176,7 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		newcomers <- pendingConn{tcp: tcp.(*net.TCPConn), accepted: time.Now()}
+		newcomers <- pendingConn{tcp: tcp, accepted: time.Now(), fence: fence}
 	}
 }
 

@@ -150,6 +150,15 @@ func (c *calls) Delivered() (bytes int64, ago time.Duration, more bool) {
 	return int64(info.Bytes_acked), time.Duration(info.Last_data_sent) * time.Millisecond, info.Notsent_bytes > 0
 }
 
+// Received is how many bytes have come from the other end, whether or not they have been read. It is zero if the kernel won't say.
+func (c *calls) Received() int64 { return int64(c.tcpInfo().Bytes_received) }
+
+// Unread is how many bytes wait to be read.
+func (c *calls) Unread() (bytes int) {
+	_ = c.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return bytes
+}
+
 // tcpInfo is zero if the kernel won't say.
 func (c *calls) tcpInfo() (info unix.TCPInfo) {
 	_ = c.raw.Control(func(fd uintptr) {

@@ -19,6 +19,10 @@ func (calls) SinceData() time.Duration { return time.Hour } // as if none had co
 
 func (calls) Delivered() (int64, time.Duration, bool) { return 0, 0, false }
 
+func (calls) Received() int64 { return 0 }
+
+func (calls) Unread() int { return 0 }
+
 func (calls) HungUp() bool { return false }
 
 func (calls) AskForBBR() Settings { return Settings{} }

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Ledger is what Fences needs of *ledger.Ledger.
+type Ledger interface {
+	Position() object.Version
+	Changed() <-chan struct{}
+}
+
+// Fences gives each connection to some ports its first fence (api.Peer): a position that the ledger had reached before it was opened.
+// The position at which it is accepted won't do. A box that has been paused may catch up first, long after the client has left.
+type Fences struct {
+	ledger    Ledger
+	listeners []*fencedListener
+}
+
+// NewFences must be called before the ports serve. Any of them may be nil.
+func NewFences(ledger Ledger, ports ...*Server) *Fences {
+	f := &Fences{ledger: ledger}
+	for _, port := range ports {
+		if port != nil {
+			port.fences = f
+			f.listeners = append(f.listeners, port.listener)
+		}
+	}
+	return f
+}
+
+// Run keeps the fences up with the ledger until ctx ends.
+func (f *Fences) Run(ctx context.Context) error {
+	for {
+		changed := f.ledger.Changed()
+		f.advance()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// position is zero for a nil Fences.
+func (f *Fences) position() object.Version {
+	if f == nil {
+		return 0
+	}
+	return f.ledger.Position()
+}
+
+// advance gives the present position to the connections that have yet to be opened. A nil Fences does nothing.
+func (f *Fences) advance() {
+	if f == nil {
+		return
+	}
+	for _, listener := range f.listeners {
+		listener.advance(f.ledger.Position())
+	}
+}
+
+// A fencedListener knows a position that was read before its queue was last seen empty.
+type fencedListener struct {
+	*net.TCPListener
+	// offered is the latest position that advance was given.
+	offered atomic.Uint64
+
+	// advancing is held while accept is being interrupted.
+	advancing sync.Mutex
+	// accepting is held from before a connection leaves the queue until it has its fence. It guards emptyAt.
+	accepting sync.Mutex
+	emptyAt   object.Version
+}
+
+// accept waits for a connection, and gives its fence.
+func (l *fencedListener) accept() (tcp *net.TCPConn, fence object.Version, err error) {
+	for {
+		l.advancing.Lock()
+		l.accepting.Lock()
+		l.advancing.Unlock()
+		l.lookLocked()
+		tcp, err = l.AcceptTCP()
+		fence = l.emptyAt
+		l.accepting.Unlock()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return tcp, fence, err
+		}
+	}
+}
+
+// advance looks at the queue, given a position that has just been read. If that is not empty, accept looks again after each connection.
+func (l *fencedListener) advance(position object.Version) {
+	l.advancing.Lock()
+	defer l.advancing.Unlock()
+	if uint64(position) <= l.offered.Load() {
+		return
+	}
+	l.offered.Store(uint64(position))
+	_ = l.SetDeadline(time.Unix(1, 0)) // fails only once the port is closed
+	l.accepting.Lock()
+	defer l.accepting.Unlock()
+	_ = l.SetDeadline(time.Time{})
+	l.lookLocked()
+}
+
+func (l *fencedListener) lookLocked() {
+	offered := object.Version(l.offered.Load())
+	if offered > l.emptyAt && isQueueEmpty(l.TCPListener) {
+		l.emptyAt = offered
+	}
+}
