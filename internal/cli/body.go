@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -15,9 +14,6 @@ import (
 const (
 	// blockBytes is how much of a file each checksum covers. It is what net/http asks for at a time.
 	blockBytes = 32 << 10
-	// signalGrace is how long after a pipe's end a signal may yet be heard. It allows for a busy machine, and for a
-	// supervisor that signals its processes one at a time.
-	signalGrace = 100 * time.Millisecond
 	// leastStillness is how long a file must have gone unchanged. One can be read in less than its writer waits for a core.
 	leastStillness = 100 * time.Millisecond
 )
@@ -25,15 +21,15 @@ const (
 var errChanged = errors.New("the file changed while it was read, or its size is not its length")
 
 // openBody gives a body that can be sent again to another box. A pipe, or a file of no known length, is first copied to a temporary file.
-func openBody(ctx context.Context, source string, stdin io.Reader) (*io.SectionReader, func(), error) {
+func openBody(source string, stdin io.Reader, allowsPipe bool) (*io.SectionReader, func(), error) {
 	if source == "-" {
-		return bodyOf(ctx, stdin)
+		return bodyOf(stdin, allowsPipe)
 	}
 	file, err := os.Open(source)
 	if err != nil {
 		return nil, nil, err
 	}
-	body, discard, err := bodyOf(ctx, file)
+	body, discard, err := bodyOf(file, allowsPipe)
 	if err != nil {
 		file.Close()
 		return nil, nil, err
@@ -44,7 +40,7 @@ func openBody(ctx context.Context, source string, stdin io.Reader) (*io.SectionR
 	}, nil
 }
 
-func bodyOf(ctx context.Context, input io.Reader) (*io.SectionReader, func(), error) {
+func bodyOf(input io.Reader, allowsPipe bool) (*io.SectionReader, func(), error) {
 	if file, isFile := input.(*os.File); isFile {
 		opened, err := file.Stat()
 		switch {
@@ -54,9 +50,20 @@ func bodyOf(ctx context.Context, input io.Reader) (*io.SectionReader, func(), er
 			return nil, nil, fmt.Errorf("%s is a folder; put takes one file, and docs/reference/s3.md shows how to sync a tree", file.Name())
 		case opened.Mode().IsRegular():
 			return fileBody(file, opened)
+		case isNull(opened):
+			allowsPipe = true
 		}
 	}
-	return spool(input, func() error { return confirmEnd(ctx) })
+	if !allowsPipe {
+		return nil, nil, errUnverifiable
+	}
+	return spool(input, func() error { return nil })
+}
+
+// isNull reports whether a file is /dev/null, which is empty and has no writer.
+func isNull(file os.FileInfo) bool {
+	null, err := os.Stat(os.DevNull)
+	return err == nil && os.SameFile(file, null)
 }
 
 // fileBody is the rest of a regular file, so long as that stays as it was when it was opened.
@@ -90,7 +97,10 @@ func spool(input io.Reader, confirmWhole func() error) (*io.SectionReader, func(
 		copied.Close()
 		os.Remove(copied.Name())
 	}
-	n, err := io.Copy(copied, io.LimitReader(input, object.MaxBytes+1)) // one byte over, for the box to refuse
+	n, err := io.Copy(copied, io.LimitReader(input, object.MaxBytes+1))
+	if n > object.MaxBytes {
+		err = fmt.Errorf("an object may have at most %d bytes, and the input has more", object.MaxBytes)
+	}
 	if err == nil {
 		err = confirmWhole()
 	}
@@ -99,17 +109,6 @@ func spool(input io.Reader, confirmWhole func() error) (*io.SectionReader, func(
 		return nil, nil, err
 	}
 	return io.NewSectionReader(copied, 0, n), discard, nil
-}
-
-// confirmEnd fails if the end of a pipe may have been an interruption. A signal to a pipeline kills the producer,
-// and the end that this leaves can be read before the same signal has ended ctx.
-func confirmEnd(ctx context.Context) error {
-	select {
-	case <-time.After(signalGrace):
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("the input may have been cut short, so nothing was published: %w", context.Cause(ctx))
-	}
 }
 
 func confirmUnchanged(file *os.File, opened os.FileInfo) error {

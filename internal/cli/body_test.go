@@ -2,13 +2,11 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +20,7 @@ func opened(t *testing.T) (path string, content []byte, body *io.SectionReader) 
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	body, closeBody, err := openBody(t.Context(), path, nil)
+	body, closeBody, err := openBody(path, nil, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,33 +54,6 @@ func TestAChangeThatAltersNeitherSizeNorTimeIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, interrupt := context.WithCancel(t.Context())
-		time.AfterFunc(10*time.Millisecond, interrupt)
-		_, closeBody, err := openBody(ctx, "-", strings.NewReader("first half"))
-		if err == nil {
-			closeBody()
-			t.Error("what the producer had written so far was taken for all of it")
-		}
-	})
-}
-
-func TestAPipeWhoseProducerDiesAloneGivesNoBody(t *testing.T) {
-	output, producer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer output.Close()
-	producer.WriteString("first half")
-	producer.Close() // as the kernel does for one that is killed
-	_, closeBody, err := openBody(t.Context(), "-", output)
-	if err == nil {
-		closeBody()
-		t.Skip("known bug: interrupted-put-publishes-half-of-its-pipe: a pipe doesn't say why it ended")
-	}
-}
-
 func TestAFileThatGrowsJustAfterItIsMeasuredGivesNoBody(t *testing.T) {
 	_, path := folderWithFile(t)
 	file, err := os.Open(path)
@@ -110,7 +81,7 @@ func redirected(t *testing.T, path string, readBytes int) *io.SectionReader {
 	}
 	t.Cleanup(func() { file.Close() })
 	file.Read(make([]byte, readBytes))
-	body, closeBody, err := openBody(t.Context(), "-", file)
+	body, closeBody, err := openBody("-", file, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,7 +116,7 @@ func TestAFileWhoseWriterIsOnlyWaitingForACoreGivesNoBody(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.AfterFunc(10*time.Millisecond, func() { os.WriteFile(path, []byte("text, and more"), 0o600) })
-		_, closeBody, err := openBody(t.Context(), path, nil)
+		_, closeBody, err := openBody(path, nil, false)
 		if err == nil {
 			closeBody()
 		}
@@ -162,7 +133,7 @@ func TestAFileOnStandardInputIsNotLeftForTheNextCommandToReadAgain(t *testing.T)
 		t.Fatal(err)
 	}
 	defer file.Close()
-	_, closeBody, err := openBody(t.Context(), "-", file)
+	_, closeBody, err := openBody("-", file, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -199,7 +199,7 @@ func TestPutSendsAllOfAFileWhoseSizeIsNotItsLength(t *testing.T) {
 
 func TestAFileThatChangesWhileItIsReadIsNeverSentWhole(t *testing.T) {
 	_, file := folderWithFile(t)
-	body, closeBody, err := openBody(t.Context(), file, nil)
+	body, closeBody, err := openBody(file, nil, false)
 	if err != nil {
 		t.Fatal(err)
 	}

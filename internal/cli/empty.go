@@ -23,7 +23,7 @@ func AllowEmpty(cmd *cobra.Command, flags ...string) {
 // out means every bucket, no condition or any box, and one that was meant to narrow that must not pass for left out.
 func RefuseEmpty(cmd *cobra.Command, args []string) error {
 	var problems []error
-	if slices.Contains(args, "") {
+	if own, _ := splitCommand(cmd, args); slices.Contains(own, "") {
 		problems = append(problems, fmt.Errorf("an argument is empty; usage: %s", cmd.UseLine()))
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {

@@ -13,68 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/client"
-	"harborline.example/tidewater/internal/object"
 )
-
-func put(in *invocation) *cobra.Command {
-	var opts client.PutOptions
-	cmd := &cobra.Command{
-		Use:     "put BUCKET/KEY [FILE]",
-		Short:   "Publish a file, or standard input, as a new version",
-		Example: "  tidewater put maps/central.png central.png\n  echo hello | tidewater put demo/hello.txt",
-		Args:    arguments(1, 2),
-	}
-	cmd.Flags().StringVar(&opts.ContentType, "content-type", "", "the type that readers are told (default: from the key's extension)")
-	cmd.Flags().StringVar(&opts.IfMatch, "if-match", "", "publish only if the newest version has this ETag")
-	cmd.Flags().BoolVar(&opts.IfAbsent, "if-absent", false, "publish only if the name has no version")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		name := args[0]
-		source := "-"
-		if len(args) == 2 {
-			source = args[1]
-			if strings.HasSuffix(name, "/") {
-				name += filepath.Base(source)
-			}
-		}
-		if _, err := object.ParseName(name); err != nil {
-			return fmt.Errorf("%w; usage: %s", err, cmd.UseLine())
-		}
-		c, err := in.client()
-		if err != nil {
-			return err
-		}
-		body, closeBody, err := openBody(cmd.Context(), source, cmd.InOrStdin())
-		if errors.Is(err, errChanged) {
-			return changed(source)
-		}
-		if err != nil {
-			return err
-		}
-		defer closeBody()
-		if opts.IfMatch != "" && opts.IfMatch != "*" {
-			opts.IfMatch = `"` + strings.Trim(opts.IfMatch, `"`) + `"` // a shell eats the quotes
-		}
-		bar := in.newProgress("")
-		opts.Progress = bar.update
-		info, err := c.Put(cmd.Context(), name, body, body.Size(), opts)
-		bar.end()
-		if errors.Is(err, errChanged) {
-			return changed(source)
-		}
-		if err != nil {
-			return in.advise(err)
-		}
-		return in.say(info, "saved %s as version %d (%s)", name, info.Version, size(info.Bytes))
-	}
-	return cmd
-}
-
-func changed(source string) error {
-	if source == "-" {
-		source = "the file on standard input"
-	}
-	return fmt.Errorf("%s changed while it was read, so nothing was published; try again when it is finished", source)
-}
 
 func get(in *invocation) *cobra.Command {
 	var opts client.ReadOptions
