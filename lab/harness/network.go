@@ -79,6 +79,13 @@ func (n *Network) Stop() {
 	}
 }
 
+// StartAgainOf is StartAgain with another build of the program.
+func (n *Network) StartAgainOf(binary string) {
+	n.t.Helper()
+	n.argv[0] = binary
+	n.StartAgain()
+}
+
 // StartAgain runs the same `dev` command after a Stop. Boxes is then a new list.
 func (n *Network) StartAgain() {
 	n.t.Helper()

@@ -2,6 +2,7 @@
 package upgrade
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -11,15 +12,33 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
+// formatThree is the last commit that wrote disks of format 3, and the only one that can run beside this build.
+const formatThree = "1134512f"
+
 // buildRelease builds this checkout under a release's number.
-func buildRelease(t *testing.T, version string) string {
-	const module = "harborline.example/tidewater"
+func buildRelease(t *testing.T, version string) string { return buildIn(t, "../../..", version) }
+
+// buildCommit builds one of the repository's commits, as release 0.1.0.
+func buildCommit(t *testing.T, commit string) string {
+	harness.Binary(t) // which skips under -short
+	archive := filepath.Join(t.TempDir(), "source.tar")
+	out, err := exec.Command("git", "-C", "../../..", "archive", "-o", archive, commit).CombinedOutput()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("needs the repository's history: %s", out)
+	}
+	harness.Must(t, err)
+	source := t.TempDir()
+	harness.Must(t, exec.Command("tar", "-xf", archive, "-C", source).Run())
+	return buildIn(t, source, "0.1.0")
+}
+
+func buildIn(t *testing.T, source, version string) string {
 	harness.Binary(t) // which skips under -short
 	path := filepath.Join(t.TempDir(), "tidewater")
-	stamp := "-ldflags=-X " + module + "/internal/sys/build.release=" + version
-	out, err := exec.Command("go", "build", stamp, "-o", path, module+"/cmd/tidewater").CombinedOutput()
+	stamp := "-ldflags=-X harborline.example/tidewater/internal/sys/build.release=" + version
+	out, err := exec.Command("go", "build", "-C", source, stamp, "-o", path, "./cmd/tidewater").CombinedOutput()
 	if err != nil {
-		t.Fatalf("building release %s: %v\n%s", version, err, out)
+		t.Fatalf("building release %s in %s: %v\n%s", version, source, err, out)
 	}
 	return path
 }

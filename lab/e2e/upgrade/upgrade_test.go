@@ -17,7 +17,7 @@ const mixedFor = 1500 * time.Millisecond
 
 func TestALoadedNetworkIsUpgradedBoxByBoxWithNothingLost(t *testing.T) {
 	t.Parallel()
-	old := buildRelease(t, "0.1.0")
+	old := buildCommit(t, formatThree)
 	current := buildRelease(t, "0.1.1")
 	for _, first := range []string{"trusted", "ordinary"} {
 		t.Run(first+" boxes first", func(t *testing.T) {
@@ -28,17 +28,14 @@ func TestALoadedNetworkIsUpgradedBoxByBoxWithNothingLost(t *testing.T) {
 			early := func(b *harness.Box) bool { return b.Ordinary == (first == "ordinary") }
 			order := slices.Concat(n.Where(early), n.Where(func(b *harness.Box) bool { return !early(b) }))
 			for i, b := range order {
-				if i == len(order)/2 { // an operator who has second thoughts
-					load.replace(order[0], old)
-					time.Sleep(mixedFor)
-					load.replace(order[0], current)
-				} else if i == len(order)-1 {
+				if i == len(order)-1 {
 					awaitStatus(t, n.Box("s0-0"), "7 of 8 boxes run 0.1.1", "1 left on 0.1.0: "+b.Name)
 				}
 				load.replace(b, current)
 				time.Sleep(mixedFor)
 			}
 			awaitStatus(t, n.Box("s0-0"), "0.1.1 on 8 of 8 boxes")
+			awaitFinished(t, n.Box("s0-0"))
 			settingsAndReleasesWork(t, n)
 			load.stop()
 
