@@ -56,10 +56,19 @@ type Query struct {
 	RefreshBy time.Time
 	// ForCondition, with Peek, says that a write will go by the answer. In a bucket with an origin, it is refused rather than stale.
 	ForCondition bool
+	// Asked is how the client spelt the name. Only a bucket's origin is told.
+	Asked Spelling
 	// Interim, if set, is how a patient client is told that its read is in hand.
 	Interim Interim
 	// Proof matters only in a private bucket.
 	Proof Proof
+}
+
+// A Spelling is a request for a name, as its client wrote it. It has no bearing on a read of any other name, such as a fallback.
+type Spelling struct {
+	Name object.Name
+	// Path is escaped, and begins after the bucket. Query has none of the box's own parameters.
+	Path, Query string
 }
 
 // ErrPublished refuses a read whose StandsFor has been published since the box last heard. That name can be read in its place.
@@ -93,6 +102,8 @@ type Answer struct {
 	Source   Source
 	// Stale is set when the box knows of a newer version that it can't reach, or can't tell.
 	Stale bool
+	// Age is how much of its lifetime an origin's answer has used.
+	Age time.Duration
 	// Private is set when no shared cache may keep the answer.
 	Private bool
 	// First is the start of the span: all of it, for a small object. It is empty for a Peek.
@@ -182,6 +193,8 @@ type Upload struct {
 	BeganUnixMs     int64
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
+	// Compressible is set if the origin would have compressed the bytes, whatever their type.
+	Compressible bool
 	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed variant.
 	Staged, IsEncoded bool
 	// Encoded names the version's own compressed variants.

@@ -40,6 +40,9 @@ func bucket(in *invocation) *cobra.Command {
 	// Serves an existing server's files with no import. Off, since any rider can then make the network fetch and keep a file. Turn it
 	// on while content still lives on that server. The gain was not measured: journal/origins.md.
 	origin := flags.String("origin", "", "fetch keys that were never published from this URL")
+	// Has a file fetched and kept once, whatever queries its links carry. Off, since an origin that answers by the query would have one
+	// answer given for all. Turn it on for an origin of plain files. The gain was not measured: journal/origin-queries.md.
+	ignoreQuery := flags.Bool("ignore-query", false, "send the origin no query, and give every query the same answer; undo it with --ignore-query=false")
 	// Keeps a stream's disk flat: at most 37 MB were held of 150 MB published. Off, since it deletes what was acknowledged. Turn it on
 	// for live video, and for other names that nobody wants later: journal/live-video.md.
 	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
@@ -69,6 +72,7 @@ func bucket(in *invocation) *cobra.Command {
 			Hosts:         given(cmd, "host", *hosts),
 			Fallback:      given(cmd, "fallback", *fallback),
 			Origin:        given(cmd, "origin", *origin),
+			IgnoreQuery:   given(cmd, "ignore-query", *ignoreQuery),
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
@@ -121,6 +125,9 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		}
 		if b.NoCookie {
 			access += ",no-cookie"
+		}
+		if b.IgnoreQuery {
+			access += ",ignore-query"
 		}
 		if b.PinnedRanges {
 			access += ",pinned-ranges"

@@ -87,11 +87,26 @@ func (l *Ledger) newOpinions() *consult.Service {
 func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	newest, _ := l.Newest(name)
 	bucket := l.Bucket(name.Bucket())
+	newest.Version = max(newest.Version, l.coveredBy(&bucket, name))
 	bucket.Rules = nil       // they are long, and Release stands for them
 	bucket.FallbackSince = 0 // not every box has it
 	bucket.IndexSince = 0
 	bucket.HostsSince = nil
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
+}
+
+// coveredBy is the latest write by a publisher that overrules an origin's answer for a name, or zero.
+func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) (latest object.Version) {
+	if bucket.Origin == "" {
+		return 0
+	}
+	for _, other := range []object.Name{name.WithoutQuery(), bucket.Canonical(name)} {
+		rec, _ := l.Newest(other)
+		if other != name && rec.Origin == nil {
+			latest = max(latest, rec.Version)
+		}
+	}
+	return latest
 }
 
 // tokensOf lists the settings that say who may read a bucket, each key before its value.
@@ -142,7 +157,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	}
 	loan.Unbroken, loan.AfterRelease = l.traceBack(loan.Newest, borrower.Position)
 	bucket := l.Bucket(name.Bucket()) // last, so that a secret never goes with the setting from before it
-	if loan.Newest.Deleted && bucket.Origin != "" {
+	if loan.Newest.Deleted && bucket.Origin != "" || l.coveredBy(&bucket, name) != 0 {
 		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
 	}
 	loan.Private = bucket.Private

@@ -172,6 +172,13 @@ func (l *Ledger) RoomForFetched(bucket string) int64 {
 	return cmp.Or(quota, math.MaxInt64) - (own.Bytes - own.PulledBytes)
 }
 
+// RoomForQueries is the part of RoomForFetched that answers to queries may have, before the oldest of them make way.
+func (l *Ledger) RoomForQueries(bucket string) int64 {
+	room := l.RoomForFetched(bucket)
+	own := l.catalog.Usage(bucket)
+	return max(room-(own.PulledBytes-own.Queries.Bytes), room/catalog.QuotaToQueries)
+}
+
 // MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.
 func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
 	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket(), nil))
@@ -183,9 +190,9 @@ func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
 func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
 	began := l.Position()
 	for entries := 1; ; entries = min(2*entries, maxShrinkEntries) {
-		evicted := l.catalog.Usage(bucket).Evicted
+		before := l.catalog.Usage(bucket)
 		used, quota := l.Usage(bucket)
-		if l.Bucket(bucket).Origin == "" || quota == 0 || used <= quota || evicted >= began {
+		if l.Bucket(bucket).Origin == "" || quota == 0 || used <= quota || max(before.Evicted, before.Queries.Evicted) >= began {
 			return nil
 		}
 		var round errgroup.Group
@@ -193,7 +200,8 @@ func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
 			round.Go(func() error { return l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket}) })
 		}
 		err := round.Wait()
-		if err != nil || l.catalog.Usage(bucket).Evicted == evicted {
+		after := l.catalog.Usage(bucket)
+		if err != nil || after.Evicted == before.Evicted && after.Queries.Evicted == before.Queries.Evicted {
 			return err
 		}
 	}

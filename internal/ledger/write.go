@@ -76,7 +76,7 @@ func (l *Ledger) SetIf(ctx context.Context, key string, value []byte, other stri
 
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
 func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
-	if change.PinnedRanges != nil && l.Format() < catalog.Format4 {
+	if (change.PinnedRanges != nil || change.IgnoreQuery != nil) && l.Format() < catalog.Format4 {
 		return errUpgrading
 	}
 	err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})

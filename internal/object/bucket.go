@@ -20,6 +20,8 @@ type Bucket struct {
 	Private bool `cbor:"3,keyasint,omitempty" json:"private,omitempty"`
 	// Origin is the URL from which a key that was never published is fetched. It has no final slash.
 	Origin string `cbor:"4,keyasint,omitempty" json:"origin,omitempty"`
+	// IgnoreQuery keeps readers' queries from the origin, so that all get one answer.
+	IgnoreQuery bool `cbor:"92,keyasint,omitempty" json:"ignore_query,omitempty"`
 	// ExpireAfterMs is how long a name lasts after its last publish, or zero for ever.
 	ExpireAfterMs int64 `cbor:"5,keyasint,omitempty" json:"expire_after_ms,omitempty"`
 	// Release is the position of the last deploy or rollback, or zero. Only they change it.
@@ -95,6 +97,7 @@ type BucketChange struct {
 	Fallback      *string   `cbor:"2,keyasint,omitzero" json:"fallback,omitempty"`
 	Private       *bool     `cbor:"3,keyasint,omitzero" json:"private,omitempty"`
 	Origin        *string   `cbor:"4,keyasint,omitzero" json:"origin,omitempty"`
+	IgnoreQuery   *bool     `cbor:"92,keyasint,omitzero" json:"ignore_query,omitempty"`
 	ExpireAfterMs *int64    `cbor:"5,keyasint,omitzero" json:"expire_after_ms,omitempty"`
 	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
 	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
@@ -113,6 +116,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	set(&b.Fallback, c.Fallback)
 	set(&b.Private, c.Private)
 	set(&b.Origin, c.Origin)
+	set(&b.IgnoreQuery, c.IgnoreQuery)
 	if c.ExpireAfterMs != nil {
 		b.ExpireAfterMs = *c.ExpireAfterMs
 		b.ExpiryName = ""

@@ -109,12 +109,13 @@ func worthTrying(u api.Upload) bool {
 	}
 	rec := object.Record{Name: u.Name, ContentType: u.ContentType}
 	kind, _, _ := strings.Cut(strings.ToLower(rec.Type()), ";")
-	for _, ending := range []string{"json", "xml", "javascript", "yaml", "mpegurl", "wasm", "/ttf", "/otf", "icon"} {
+	for _, ending := range []string{"json", "xml", "javascript", "yaml", "mpegurl", "wasm", "/ttf", "/otf", "icon", "vector-tile", "protobuf", "fontobject", "/bmp"} {
 		if strings.HasSuffix(strings.TrimSpace(kind), ending) {
 			return true
 		}
 	}
-	return strings.HasPrefix(kind, "text/")
+	isMedia := strings.HasPrefix(kind, "image/") || strings.HasPrefix(kind, "video/") || strings.HasPrefix(kind, "audio/")
+	return strings.HasPrefix(kind, "text/") || u.Compressible && !isMedia
 }
 
 // stageVariants makes both variants or neither. A version that is refused room for them goes without.

@@ -141,8 +141,7 @@ func (c Command) Check(from roster.Member) error {
 	case max(len(c.Key), len(c.Admission.Token), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
 	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
-		_, err := object.ParseName(string(c.Record.Name))
-		return err
+		return object.CheckStoredName(c.Record.Name)
 	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
 	case c.Op == OpPurge:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -36,7 +35,8 @@ type Usage struct {
 	// Links counts the links to releases' files, but for those that an earlier build made. Only Vet goes by it.
 	Links int64 `cbor:"5,keyasint,omitempty"`
 	// VariantBytes is what publishers' compressed variants take, but for those that an earlier build counted nowhere. No entry goes by it.
-	VariantBytes int64 `cbor:"6,keyasint,omitempty"`
+	VariantBytes int64      `cbor:"6,keyasint,omitempty"`
+	Queries      QueryUsage `cbor:"92,keyasint,omitzero"`
 }
 
 // Usage returns a bucket's.
@@ -82,7 +82,7 @@ func evictionMayLeaveDeletion(v *tables.View, name object.Name) bool {
 		return of == name && len(versions) <= MaxEvictions
 	})
 	return slices.ContainsFunc(versions, func(version object.Version) bool {
-		return v.Get(pulled, pulledPrefix(name.Bucket())+numberKey(version)) == nil
+		return v.Get(pulled, pulledKey(name, version)) == nil
 	})
 }
 
@@ -98,9 +98,8 @@ func (s *step) count(r object.Record, sign int64) {
 		u.VariantBytes = max(0, u.VariantBytes+sign*r.Size)
 	}
 	if r.Origin != nil {
-		u.PulledBytes += sign * cost(r)
-		u.PulledRecords += sign
-		s.setRow(pulled, pulledPrefix(bucket)+numberKey(r.Version), []byte(present), sign > 0)
+		u.countPulled(&r, sign)
+		s.setRow(pulled, pulledKey(r.Name, r.Version), []byte(present), sign > 0)
 	}
 	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0 || u.VariantBytes > 0)
 }
@@ -120,8 +119,6 @@ func (s *step) setRow(t tables.Table, key string, value []byte, exists bool) {
 		s.Delete(t, key)
 	}
 }
-
-func pulledPrefix(bucket string) string { return bucket + "\x00" }
 
 // quotaOf is the most that a bucket may use, as of a command.
 func (s *step) quotaOf(bucket string, c Command) int64 {
@@ -166,34 +163,15 @@ func (s *step) makeWay(bucket string, quotaBytes int64) {
 		return
 	}
 	u, _ := get[Usage](&s.View, usages, bucket)
-	u.Evicted = victims[len(victims)-1].Version
+	for i := range victims {
+		u.noteEvicted(&victims[i])
+	}
 	s.Put(usages, bucket, wire.Encode(u))
 	// A search steps over every deleted row that follows its key and is not yet flushed. In order of name, none of ours does.
 	slices.SortStableFunc(victims, byName)
 	for _, r := range victims {
 		s.evict(r)
 	}
-}
-
-// victims lists the pulled records that must go, oldest first, up to MaxEvictions. It spares the entry's own.
-func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record) {
-	u, _ := get[Usage](&s.View, usages, bucket)
-	isOver := func() bool { return u.Bytes > quotaBytes || u.PulledRecords > maxPulledRecords }
-	if !isOver() || !s.mayEvict(bucket) {
-		return nil
-	}
-	s.Ascend(pulled, pulledPrefix(bucket)+numberKey(u.Evicted+1), func(key string, _ []byte) bool {
-		number, ofBucket := strings.CutPrefix(key, pulledPrefix(bucket))
-		if !ofBucket || number == numberKey(s.Mark.Position) {
-			return false
-		}
-		r, _ := get[object.Record](&s.View, records, number)
-		victims = append(victims, r)
-		u.Bytes -= cost(r)
-		u.PulledRecords--
-		return isOver() && len(victims) < MaxEvictions
-	})
-	return victims
 }
 
 // evict releases a pulled record. If that was its name's newest, the next read asks the origin again.

@@ -15,6 +15,8 @@ const (
 	anyVersion object.Version = math.MaxUint64
 	// rowsPerView bounds how long a long listing keeps Apply, and the readers behind it, waiting.
 	rowsPerView = 256
+	// pastQueries is the character after object.QueryMark.
+	pastQueries = " "
 )
 
 // Summary returns the small part of the catalogue.
@@ -181,11 +183,11 @@ func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *objec
 }
 
 // List returns the newest record, deletions included, of up to limit names
-// that begin with prefix and come after the name after.
+// that begin with prefix and come after the name after. It leaves out the answers to queries.
 func (c *Catalog) List(prefix, after string, limit int) []object.Record {
-	pastName := func(name object.Name, _ object.Version) string { return string(name) + "\x01" }
+	pastName := func(name object.Name, _ object.Version) string { return string(name.WithoutQuery()) + pastQueries }
 	after, _, _ = strings.Cut(after, "\x00") // no name has a zero, and the rows of the name before it do
-	return c.list(prefix, pastName(object.Name(after), 0), limit, pastName)
+	return c.list(prefix, pastName(object.Name(after), 0), limit, false, pastName)
 }
 
 // Names returns up to limit of the names that come after one, deleted ones included. It reads no record, and so costs far less than List.
@@ -216,10 +218,10 @@ func (c *Catalog) Versions(prefix string, afterName object.Name, afterVersion ob
 		afterName = object.Name(name)
 		afterVersion = 0
 	}
-	return c.list(prefix, pastVersion(afterName, afterVersion), limit, pastVersion)
+	return c.list(prefix, pastVersion(afterName, afterVersion), limit, true, pastVersion)
 }
 
-func (c *Catalog) list(prefix, from string, limit int, past func(object.Name, object.Version) string) []object.Record {
+func (c *Catalog) list(prefix, from string, limit int, withQueries bool, past func(object.Name, object.Version) string) []object.Record {
 	var found []object.Record
 	from = max(from, prefix)
 	for more := true; more && len(found) < limit; {
@@ -230,8 +232,10 @@ func (c *Catalog) list(prefix, from string, limit int, past func(object.Name, ob
 				if !more {
 					return
 				}
-				r, _ := recordOf(v, version, row)
-				found = append(found, r)
+				if withQueries || !name.HasQuery() {
+					r, _ := recordOf(v, version, row)
+					found = append(found, r)
+				}
 				from = past(name, version)
 			}
 		})

@@ -203,7 +203,7 @@ func (s *Service) askParent(ctx context.Context, q question) (answer, error) {
 }
 
 func (s *Service) answer(ctx context.Context, _ roster.Member, q question) (answer, error) {
-	if _, err := object.ParseName(string(q.Name)); err != nil {
+	if err := object.CheckStoredName(q.Name); err != nil {
 		return answer{}, err
 	}
 	if s.IsCurrent() {

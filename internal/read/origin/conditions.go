@@ -82,8 +82,7 @@ func (p conditional) fetch(ctx context.Context, name object.Name) (bool, error) 
 		discard(&answer)
 		return answer.Record.Origin != nil, nil
 	}
-	refusal := object.AsRefusal(err)
-	if refusal.Reason == object.NotFound || refusal.Redirect != nil {
+	if isAbsence(object.AsRefusal(err)) {
 		return false, nil
 	}
 	return false, object.Refuse(object.NotNow, "the condition on %s can't be tested without the bucket's origin, so nothing changed: %v", name, err)

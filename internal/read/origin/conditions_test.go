@@ -36,7 +36,7 @@ func TestAConditionIsNotTestedOnACopyThatTheOriginHasNotConfirmed(t *testing.T) 
 			l.menu = fetchedAgo(7, time.Minute)
 			purge(l)
 			p := r.Conditions(willingPublisher{}, func(context.Context) error { return nil })
-			refresh := r.asked.about(r.questionOf(menu), 7, func(context.Context, question) (verdict, error) {
+			refresh := r.asked.about(r.questionFor(&api.Query{Name: menu}), 7, func(context.Context, question) (verdict, error) {
 				time.Sleep(c.takes)
 				return verdict{Version: 7, For: time.Hour}, c.err
 			})

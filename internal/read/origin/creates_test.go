@@ -36,12 +36,12 @@ func TestReadersDoNotPayForAPublishersCreates(t *testing.T) {
 	for i := range 2 * missBurst {
 		name := object.Name(fmt.Sprint("old/new-", i))
 		_, err = p.Publish(t.Context(), api.Upload{Name: name, Condition: object.Condition{Absent: true}})
-		if i == 0 && err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	_, err = r.Open(t.Context(), api.Query{Name: menu})
 	if err != nil && object.AsRefusal(err).Reason == object.NotNow {
-		t.Skip("known bug: origin-creates-use-up-the-allowance: ", err)
+		t.Error(err)
 	}
 }

@@ -23,7 +23,7 @@ type boundless struct{ frozen }
 func (boundless) Usage(string) (usedBytes, quotaBytes int64) { return 0, 0 }
 
 // pullerOf fetches for bucket "old".
-func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, key string, asker roster.Box) error {
+func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, key string, box roster.Box) error {
 	server := httptest.NewServer(origin)
 	t.Cleanup(server.Close)
 	box := apitest.New()
@@ -34,8 +34,8 @@ func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, k
 		cfg:    Config{Ledger: boundless{frozen{Box: box}}, Publisher: box, Log: slog.New(slog.DiscardHandler)},
 		limits: map[string]*limits{},
 	}
-	return func(ctx context.Context, key string, asker roster.Box) error {
-		_, err := r.limited(ctx, question{name: object.Name("old/" + key)}, asker)
+	return func(ctx context.Context, key string, box roster.Box) error {
+		_, err := r.limited(ctx, question{name: object.Name("old/" + key)}, asker{box: box})
 		return err
 	}
 }
@@ -86,13 +86,13 @@ func TestABoxThatHasOverdrawnItsShareIsNotTakenForQuiet(t *testing.T) {
 	l := newLimits()
 	now := time.Now()
 	for range quietBurst + 1 {
-		l.chargeMiss("quay-1", now)
+		l.misses.charge("quay-1", now)
 	}
-	now = now.Add((1/quietMissesPerSecond - 1) * time.Second)
+	now = now.Add((1/quietPerSecond - 1) * time.Second)
 	for range missBurst/2 + maxRequests {
-		l.chargeMiss("quay-1", now)
+		l.misses.charge("quay-1", now)
 	}
-	if l.mayGuess("quay-1", now.Add(2*time.Second)) {
+	if l.misses.allows("quay-1", now.Add(2*time.Second)) {
 		t.Error("its scan goes on")
 	}
 }
@@ -100,12 +100,26 @@ func TestABoxThatHasOverdrawnItsShareIsNotTakenForQuiet(t *testing.T) {
 func TestOneMissOfItsOwnDoesNotMakeABoxPayForScansElsewhere(t *testing.T) {
 	l := newLimits()
 	now := time.Now()
-	l.chargeMiss("quay-1", now)
+	l.misses.charge("quay-1", now)
 	for range missBurst {
-		l.chargeMiss("scanned-1", now)
-		l.chargeMiss("scanned-2", now)
+		l.misses.charge("scanned-1", now)
+		l.misses.charge("scanned-2", now)
 	}
-	if !l.mayGuess("quay-1", now) {
+	if !l.misses.allows("quay-1", now) {
 		t.Error("its new keys are refused")
+	}
+}
+
+func TestAMapThatIsMostlyEmptyIsNotTakenForAScan(t *testing.T) {
+	pull := pullerOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "0") {
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	for tile := range 5 * missBurst {
+		err := pull(t.Context(), strconv.Itoa(tile), "quay-1")
+		if err != nil {
+			t.Fatalf("tile %d: %v", tile, err)
+		}
 	}
 }

@@ -53,7 +53,7 @@ func TestBytesThatAnOriginSendsAgainNeedNoRoom(t *testing.T) {
 	r := New(Config{Net: world.Add(roster.Member{Box: "depot-0", Site: "depot"}), Ledger: frozen{Box: apitest.New()}, Publisher: fullNetwork{}})
 	for had, wantSame := range map[string]bool{"fares": true, "older fares": false} {
 		old := object.Record{Name: "old/fares", Version: 7, ContentType: "text/plain", MD5: md5.Sum([]byte(had)), Origin: &object.Origin{}}
-		answer, err := getKey(t.Context(), server.URL, "fares", http.Header{})
+		answer, err := getTarget(t.Context(), server.URL, "fares", http.Header{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -113,7 +113,7 @@ func TestA304ThatEndsAnObjectsSharingIsActedOnAtOnce(t *testing.T) {
 	p := attempt{conditions: http.Header{"If-None-Match": {`"1"`}}}
 	for control, asksAgain := range map[string]bool{"private": false, "no-store": false, "no-cache": true} {
 		answer := &response{Response: &http.Response{StatusCode: http.StatusNotModified, Header: http.Header{"Cache-Control": {control}}}}
-		if p.changesHeaders(answer) != asksAgain {
+		if p.changesHeaders(answer, time.Now()) != asksAgain {
 			t.Errorf("after a 304 with %s, asking again is %v", control, !asksAgain)
 		}
 	}

@@ -41,13 +41,13 @@ type response struct {
 	waited   time.Duration
 }
 
-// getKey asks an origin for a key.
-func getKey(ctx context.Context, origin, key string, header http.Header) (*response, error) {
+// getTarget asks an origin for a target.
+func getTarget(ctx context.Context, origin, target string, header http.Header) (*response, error) {
 	top, err := locate(origin, "")
 	if err != nil {
 		return nil, failure("has no valid URL", err)
 	}
-	asked, _ := locate(origin, key) // only the origin can be at fault
+	asked, _ := locate(origin, target) // only the origin can be at fault
 	r, err := get(ctx, asked, header, true)
 	if err == nil && r.isUnframed() {
 		r.conn.Close()
@@ -71,7 +71,19 @@ func getKey(ctx context.Context, origin, key string, header http.Header) (*respo
 
 // isObject reports whether the answer's body is one to publish.
 func (r *response) isObject() bool {
-	return r.StatusCode == http.StatusOK && whyNotShared(r.StatusCode, r.Header) == ""
+	return hasObject(r.StatusCode) && whyNotShared(r.StatusCode, r.Header) == ""
+}
+
+// hasObject reports whether a status is that of a whole object. A 204 is an empty one, as tile servers mean it.
+func hasObject(status int) bool {
+	return status == http.StatusOK || status == http.StatusNonAuthoritativeInfo || status == http.StatusNoContent
+}
+
+func isMissing(status int) bool { return status == http.StatusNotFound || status == http.StatusGone }
+
+// isDenied reports whether a status says that a file is not for everyone. S3 gives 403 for one that is missing, too.
+func isDenied(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusUnavailableForLegalReasons
 }
 
 // isUnframed reports whether the answer is an object that ends only with its connection, as it would if the origin died.

@@ -10,12 +10,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A question is about a name since its latest purge. So nothing that was asked before a purge answers for it afterwards.
-type question struct {
-	name   object.Name
-	purged object.Version
-}
-
 // A revalidation is one attempt to get a verdict, which everyone who wants it shares until it lapses.
 type revalidation struct {
 	// patientUntil is when readers who have a copy stop waiting for it.
@@ -27,12 +21,17 @@ type revalidation struct {
 	err     error
 }
 
+// outcome is for a revalidation that is done.
+func (in *revalidation) outcome() (verdict, error) {
+	v := in.verdict
+	v.For = time.Until(in.until)
+	return v, in.err
+}
+
 func (in *revalidation) await(ctx context.Context) (verdict, error) {
 	select {
 	case <-in.done:
-		v := in.verdict
-		v.For = time.Until(in.until)
-		return v, in.err
+		return in.outcome()
 	case <-ctx.Done():
 		return verdict{}, object.Refuse(object.NotNow, "the read was called off")
 	}
@@ -40,13 +39,13 @@ func (in *revalidation) await(ctx context.Context) (verdict, error) {
 
 // awaitBriefly is await for a reader who has a copy to fall back on, and may have a deadline of its own.
 func (in *revalidation) awaitBriefly(ctx context.Context, deadline time.Time) (verdict, error) {
-	select {
-	case <-in.done:
-		return in.verdict, in.err
-	default:
-	}
 	if deadline.IsZero() || in.patientUntil.Before(deadline) {
 		deadline = in.patientUntil
+	}
+	select {
+	case <-in.done:
+		return in.outcome()
+	default:
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -55,15 +54,21 @@ func (in *revalidation) awaitBriefly(ctx context.Context, deadline time.Time) (v
 
 // revalidations merges the questions about each name, and remembers their answers.
 type revalidations struct {
-	mu       sync.Mutex
-	open     map[question]*revalidation
-	byBucket map[string]int // how many are open
-	closed   *lru.Cache[question, *revalidation]
+	mu      sync.Mutex
+	open    map[question]*revalidation
+	byGroup map[group]int // how many are open
+	closed  *lru.Cache[question, *revalidation]
+}
+
+// A group is the questions that share maxQuestions.
+type group struct {
+	bucket   string
+	hasQuery bool
 }
 
 func newInquiries() *revalidations {
 	closed, _ := lru.New[question, *revalidation](rememberedNames) // fails only for a size below one
-	return &revalidations{open: map[question]*revalidation{}, byBucket: map[string]int{}, closed: closed}
+	return &revalidations{open: map[question]*revalidation{}, byGroup: map[group]int{}, closed: closed}
 }
 
 // about finds the revalidation that is under way or still stands, or begins one. It outlives the reader who began it.
@@ -81,13 +86,14 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 	if !asked || last.err == nil { // an origin that is down, or beyond a cut, holds reads up once
 		in.patientUntil = time.Now().Add(refreshWait)
 	}
-	if s.byBucket[q.name.Bucket()] >= maxQuestions {
+	of := group{bucket: q.name.Bucket(), hasQuery: q.name.HasQuery()}
+	if s.byGroup[of] >= maxQuestions {
 		in.err = errBusy(q.name)
 		close(in.done)
 		return in
 	}
 	s.open[q] = in
-	s.byBucket[q.name.Bucket()]++
+	s.byGroup[of]++
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pullTime)
 		defer cancel()
@@ -102,7 +108,7 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		in.err = err
 		close(in.done)
 		delete(s.open, q)
-		s.byBucket[q.name.Bucket()]--
+		s.byGroup[of]--
 		if v.For > 0 {
 			s.closed.Add(q, in)
 		}

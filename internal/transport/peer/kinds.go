@@ -57,6 +57,9 @@ const (
 	KindCensus
 )
 
+// A pull that says more than a name.
+const KindPullRequest Kind = 170
+
 // Reads and placement.
 const (
 	KindHave Kind = 80 + iota

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+func queryOf(key string, i int) string { return string(object.Name(key).WithQuery(fmt.Sprint(i))) }
+
+func TestAFloodOfQueriesPushesOutOnlyQueries(t *testing.T) {
+	s := newSite(t, "https://old.example", 16*megabyte)
+	for i := range 12 {
+		s.answers(s.pull(fmt.Sprint("map", i), megabyte), 0)
+	}
+	for i := range 40 {
+		s.answers(s.pull(queryOf("times", i), megabyte), 0)
+	}
+	s.answers(s.pull("new", megabyte), 0)
+	s.fetchesAgain("map0", false)
+	s.fetchesAgain(queryOf("times", 36), true)
+	s.fetchesAgain(queryOf("times", 37), false)
+}
+
+func TestAFullBucketStillKeepsAFewQueries(t *testing.T) {
+	s := newSite(t, "https://old.example", 16*megabyte)
+	for i := range 16 {
+		s.answers(s.pull(fmt.Sprint("map", i), megabyte), 0)
+	}
+	for i := range 100 {
+		s.answers(s.pull(queryOf("app.js", i), megabyte/10), 0)
+	}
+	s.fetchesAgain(queryOf("app.js", 91), false)
+	s.fetchesAgain(queryOf("app.js", 0), true)
+	s.fetchesAgain("map2", false)
+	s.answers(s.put("all", 16*megabyte), 0)
+}
+
+func TestAListingLeavesOutTheAnswersToQueries(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	for _, key := range []string{"a", queryOf("a", 1), "a b", queryOf("b", 1), queryOf("b", 2), "c"} {
+		s.answers(s.pull(key, 1), 0)
+	}
+	var listed []object.Name
+	for page := s.List("app/", "", 1); len(page) > 0; page = s.List("app/", string(page[0].Name), 1) {
+		listed = append(listed, page[0].Name)
+	}
+	if fmt.Sprintf("%q", listed) != `["app/a" "app/a b" "app/c"]` {
+		t.Errorf("it has %q", listed)
+	}
+}
+
+func TestTheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.pull("a", leastPulledBytes)
+	s.pull(queryOf("a", 1), leastPulledBytes)
+	s.configure(object.BucketChange{Origin: new("")})
+	if got := s.Usage("app").Bytes; got != leastPulledBytes {
+		t.Errorf("the bucket counts %d bytes", got)
+	}
+}

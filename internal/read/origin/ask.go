@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"context"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.
+// It asks again while the answer dates from before a purge that this box knows of.
+func (r *Reader) ask(ctx context.Context, q question, forWrite bool) (verdict, error) {
+	request := q.request()
+	request.ForWrite = forWrite && r.cfg.Ledger.Format() >= catalog.Format4
+	for range arrivalWait / askAgainPause {
+		v, err := r.askPullers(ctx, request)
+		if err != nil {
+			return v, err
+		}
+		if v.Purged >= q.purged {
+			return v, r.awaitArrival(ctx, v.Version)
+		}
+		if !sleep.For(ctx, askAgainPause) {
+			break
+		}
+	}
+	return verdict{}, object.Refuse(object.NotNow, "the box that fetches %s from its origin has yet to hear of a purge; try again", request.Name)
+}
+
+func (r *Reader) awaitArrival(ctx context.Context, v object.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, arrivalWait)
+	defer cancel()
+	if r.cfg.Ledger.Await(ctx, v) != nil {
+		return object.Refuse(object.NotNow, "this box is behind the one that asks the bucket's origin; try again, or try another box")
+	}
+	return nil
+}
+
+// askPullers tries the bucket's pullers in turn.
+func (r *Reader) askPullers(ctx context.Context, request pullRequest) (verdict, error) {
+	kind := peer.KindPullRequest
+	var message any = request
+	if request == (pullRequest{Name: request.Name}) {
+		kind = peer.KindPull
+		message = request.Name
+	}
+	trusted := slices.DeleteFunc(slices.Clone(r.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
+	for _, puller := range roster.Pick(trusted, roster.Score(request.Name.Bucket(), 0), pullers) {
+		alive, cancel := peer.WhileAlive(ctx, r.cfg.Net, puller.Box)
+		reply, err := wire.Ask[pullReply](alive, r.cfg.Net, puller.Box, kind, peer.Urgent, message)
+		cancel()
+		if err != nil {
+			continue
+		}
+		err = r.awaitArrival(ctx, reply.AsOf)
+		if err != nil {
+			return verdict{}, err
+		}
+		if reply.Reason != 0 {
+			return verdict{}, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
+		}
+		return reply.Verdict, nil
+	}
+	return verdict{}, errNoPuller
+}

@@ -1,0 +1,178 @@
+package origin
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// These are RFC 9111's rules for a shared cache.
+
+const (
+	// defaultLifetime is for an object whose origin says nothing about caching.
+	defaultLifetime = time.Hour
+	// missingFor is the same for a 404: as long as a publish may take to be seen.
+	missingFor = 10 * time.Second
+	// minLifetime keeps a popular name that may not be cached from passing all its reads on to the origin.
+	minLifetime = time.Second
+)
+
+// directives is a Cache-Control. Commas should part them, but some origins use semicolons or spaces.
+type directives string
+
+func directivesOf(h http.Header) directives {
+	return directives(strings.Join(h.Values("Cache-Control"), ","))
+}
+
+// get gives a directive's value: the shorter, if there are two ages. It is on the way of every hit, and allocates nothing.
+func (d directives) get(name string) (value string, found bool) {
+	const separators = " \t,;"
+	for rest := string(d); rest != ""; {
+		var word, argument string
+		word, rest = cutAtAny(strings.TrimLeft(rest, separators+`="`), separators+`="`)
+		afterSign, hasArgument := strings.CutPrefix(strings.TrimLeft(rest, " \t"), "=")
+		afterSign = strings.TrimLeft(afterSign, " \t")
+		switch {
+		case !hasArgument:
+		case strings.HasPrefix(afterSign, `"`) && strings.Contains(afterSign[1:], `"`):
+			argument, rest, _ = strings.Cut(afterSign[1:], `"`)
+		default:
+			argument, rest = cutAtAny(afterSign, separators)
+		}
+		if strings.EqualFold(word, name) && (!found || seconds(argument) < seconds(value)) {
+			value = argument
+			found = true
+		}
+	}
+	return value, found
+}
+
+// cutAtAny leaves the character that it cuts at with the rest.
+func cutAtAny(text, characters string) (before, rest string) {
+	i := strings.IndexAny(text, characters)
+	if i < 0 {
+		return text, ""
+	}
+	return text[:i], text[i:]
+}
+
+func (d directives) has(name string) bool {
+	_, found := d.get(name)
+	return found
+}
+
+// maxAge is how long a shared cache may keep an answer, if the directives say.
+func (d directives) maxAge() (time.Duration, bool) {
+	value, found := d.get("s-maxage")
+	if !found {
+		value, found = d.get("max-age")
+	}
+	return seconds(value), found
+}
+
+// forbidsStale reports whether an answer may not be served past its lifetime, even if the origin is out of reach (4.2.4).
+func (d directives) forbidsStale() bool {
+	if d.has("must-revalidate") || d.has("proxy-revalidate") {
+		return true
+	}
+	allows := d.has("stale-if-error") || d.has("stale-while-revalidate")
+	return (d.has("no-cache") || d.has("s-maxage")) && !allows
+}
+
+func directivesIn(rec *object.Record) directives {
+	return directives(rec.Meta[object.MetaCacheControl])
+}
+
+// whyNotShared says what marks an answer as meant for one reader alone, or gives "".
+// An answer that sets a cookie may hold that session's secrets too, unless its origin says that it can be cached.
+func whyNotShared(status int, h http.Header) string {
+	d := directivesOf(h)
+	toCDNs := directives(h.Get("Cdn-Cache-Control") + "," + h.Get("Surrogate-Control"))
+	_, hasMaxAge := d.maxAge()
+	switch {
+	case d.has("private") || toCDNs.has("private"):
+		return "marks it private"
+	case d.has("no-store") || toCDNs.has("no-store"):
+		return "marks it no-store"
+	case len(h["Set-Cookie"]) > 0 && !d.has("public") && !hasMaxAge && status != http.StatusNotModified: // a 304 has nothing of its own to share
+		return "sets a cookie with it, and neither marks it public nor gives it a max-age"
+	}
+	return ""
+}
+
+// lifetime is how long an answer may be served without asking again. received stands in for a missing Date,
+// and unsaid for a missing lifetime.
+func lifetime(h http.Header, received time.Time, unsaid time.Duration) time.Duration {
+	d := directivesOf(h)
+	allowed, hasMaxAge := d.maxAge()
+	switch {
+	case d.has("no-cache") || d.has("no-store") || d.has("private") || h.Get("Vary") == "*":
+		allowed = 0
+	case hasMaxAge:
+	case h.Get("Expires") != "":
+		allowed = untilExpires(h, received)
+	default:
+		allowed = unsaid
+	}
+	age, _, _ := strings.Cut(h.Get("Age"), ",")
+	return max(allowed-seconds(age), minLifetime)
+}
+
+// untilExpires is zero for a date that has passed, or is none.
+func untilExpires(h http.Header, received time.Time) time.Duration {
+	date, err := http.ParseTime(h.Get("Date"))
+	if err == nil {
+		received = date
+	}
+	expires, err := http.ParseTime(h.Get("Expires"))
+	if err != nil || expires.Before(received) {
+		return 0
+	}
+	return expires.Sub(received)
+}
+
+// seconds is zero for what isn't a number, and at most about 68 years.
+func seconds(text string) time.Duration {
+	if text == "" {
+		return 0
+	}
+	n, _ := strconv.ParseUint(strings.TrimSpace(text), 10, 31)
+	return time.Duration(n) * time.Second
+}
+
+// ageOf is the Age to send with a record that has some time left, so that no cache beyond keeps it for longer than the origin allowed.
+func ageOf(rec *object.Record, left time.Duration) time.Duration {
+	allowed, _ := directivesIn(rec).maxAge()
+	return max(allowed-max(left, 0), 0)
+}
+
+// keptHeaders are those that go with an answer's bytes. Expires is kept as a max-age, which needs no clock.
+func keptHeaders(h http.Header, received time.Time) (contentType string, meta map[string]string, err error) {
+	contentType, meta, err = reply.Meta(h)
+	if err != nil {
+		return "", nil, err
+	}
+	keep := func(name, value string) {
+		if meta == nil {
+			meta = map[string]string{}
+		}
+		meta[name] = value
+	}
+	d := directivesOf(h)
+	_, hasMaxAge := d.maxAge()
+	allowed := untilExpires(h, received)
+	if !hasMaxAge && allowed >= time.Second {
+		keep(object.MetaCacheControl, strings.TrimPrefix(fmt.Sprintf("%s, max-age=%d", d, allowed/time.Second), ", "))
+	}
+	robots := strings.Join(h.Values("X-Robots-Tag"), ",")
+	if robots != "" {
+		keep("x-robots-tag", cmp.Or(keepable(robots), "none"))
+	}
+	return contentType, meta, nil
+}

@@ -1,0 +1,86 @@
+package origin
+
+import (
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A question is about a name since its latest purge. So nothing that was asked before a purge answers for it afterwards.
+type question struct {
+	name object.Name
+	// target is what the origin is asked for, if the name is a query name.
+	target string
+	purged object.Version
+	// hiddenBy is a publisher's write or deletion of the name's canonical form, if there is one. The origin then has no say.
+	hiddenBy object.Version
+}
+
+// questionFor is about the name that answers a read. A publisher's record of a key answers for all its queries.
+func (r *Reader) questionFor(read *api.Query) question {
+	bucket := r.cfg.Ledger.Bucket(read.Name.Bucket())
+	asked := read.Asked
+	if asked.Name != read.Name || bucket.Origin == "" {
+		return r.questionIn(&bucket, read.Name, "")
+	}
+	if bucket.IgnoreQuery {
+		asked.Query = ""
+	}
+	target := targetOf(&bucket, read.Name.Key(), asked.Path, asked.Query)
+	if target == ownTarget(&bucket, read.Name.Key()) || r.cfg.Ledger.Format() < catalog.Format4 || r.publishersVersion(read.Name) != 0 {
+		return r.questionIn(&bucket, read.Name, "")
+	}
+	return r.questionIn(&bucket, read.Name.WithQuery(target), target)
+}
+
+// questionOf is the puller's own view of another box's request. It takes no target but a spelling of the key, so a stolen box can ask for no more than a reader.
+func (r *Reader) questionOf(request pullRequest) (question, error) {
+	name, err := object.ParseName(string(request.Name))
+	if err != nil {
+		return question{}, err
+	}
+	bucket := r.cfg.Ledger.Bucket(name.Bucket())
+	if request.Target == nil {
+		return r.questionIn(&bucket, name, ""), nil
+	}
+	target := *request.Target
+	path, query, _ := strings.Cut(target, "?")
+	if len(target) > maxTargetBytes || target != targetOf(&bucket, name.Key(), path, query) || r.cfg.Ledger.Format() < catalog.Format4 {
+		return question{}, object.Refuse(object.Malformed, "%.100q is no way to ask for %s", target, name)
+	}
+	return r.questionIn(&bucket, name.WithQuery(target), target), nil
+}
+
+func (r *Reader) questionIn(bucket *object.Bucket, name object.Name, target string) question {
+	q := question{name: name, target: target, purged: bucket.Purges.Latest(name.Key())}
+	canonical := bucket.Canonical(name)
+	if canonical != name {
+		q.purged = max(q.purged, bucket.Purges.Latest(canonical.Key()))
+		q.hiddenBy = r.publishersVersion(canonical)
+	}
+	_, query := cutAtAny(target, "?")
+	if query != "" {
+		q.purged = max(q.purged, bucket.Purges.Latest(name.WithoutQuery().Key()+query))
+	}
+	return q
+}
+
+// publishersVersion is a name's newest, if a publisher wrote or deleted it, and otherwise zero.
+func (r *Reader) publishersVersion(name object.Name) object.Version {
+	rec, _ := r.cfg.Ledger.Newest(name)
+	if rec.Origin != nil {
+		return 0
+	}
+	return rec.Version
+}
+
+// request is the question as another box is asked it.
+func (q question) request() pullRequest {
+	request := pullRequest{Name: q.name.WithoutQuery()}
+	if q.name.HasQuery() {
+		request.Target = new(q.target)
+	}
+	return request
+}
