@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T) {
@@ -19,7 +20,7 @@ func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T)
 	for _, stop := range n.stops {
 		stop()
 	}
-	must(Recover(n.configs["depot-1"], 0, true))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
 	n.launch("depot-1")
 	n.eventually("it leads", func() bool { return n.shows("depot-1", "ledger_leader 1") })
 	n.stops["depot-1"]()
@@ -37,7 +38,7 @@ func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {
 	}
 	path := filepath.Join(cfg.DataDir, labelFile)
 	before := must(os.ReadFile(path))
-	must(Recover(cfg, 0, false))
+	must(Recover(t.Context(), cfg, RecoveryOrder{}))
 	if after := must(os.ReadFile(path)); !bytes.Equal(before, after) {
 		t.Errorf("its label has become %s", after)
 	}
@@ -56,7 +57,11 @@ func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
 	n.stops["depot-1"]()
 	n.stops["mall-1"]()
 
-	must(Recover(n.configs["quay-1"], 0, true))
+	deadEnd := must(mesh.Listen(t.Context(), "127.0.0.1:0")) // so that the boxes which know of the drain are out of reach
+	defer deadEnd.Close()
+	cutOff := n.configs["quay-1"]
+	cutOff.Proxy = deadEnd.Addr().String()
+	must(Recover(t.Context(), cutOff, RecoveryOrder{Force: true}))
 	n.start("quay-1")
 
 	n.publish("quay-1", "maps/a", []byte("only three boxes are left, so each must take a copy"))
@@ -140,7 +145,7 @@ func TestARecoveryMakesNoDataDirectory(t *testing.T) {
 	cfg := n.configs["depot-1"]
 	cfg.DataDir = filepath.Join(t.TempDir(), "mistyped")
 	for _, force := range []bool{false, true} {
-		if _, err := Recover(cfg, 0, force); err == nil {
+		if _, err := Recover(t.Context(), cfg, RecoveryOrder{Force: force}); err == nil {
 			t.Error("it found a ledger")
 		}
 		if _, err := os.Stat(cfg.DataDir); err == nil {

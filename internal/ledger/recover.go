@@ -3,43 +3,54 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A Recovery is the ledger that a forced recovery starts from, and the epoch that it opens.
-type Recovery struct {
-	Position object.Version
-	Records  int64
-	Voters   []roster.Box
-	Epoch    uint64
-}
+// A Recovery is the epoch that a forced recovery opens.
+type Recovery struct{ Epoch uint64 }
 
-// Recover makes a stopped, trusted box the only voter of a new epoch: the next, if epoch is zero.
-// It is for when most voters are gone for good (docs/guides/recovery.md). Without force it only looks.
+// Recover has a stopped, trusted box open a new epoch after the history on its disk: the next, if epoch is zero.
+// Package recovery brings the longest history there first. Without force it only checks that it could.
 func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
 	r, err := replica.Open(c.Dir, c.Progress, c.Signer, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
-	self, enrolled := r.Catalog.Roster().Lookup(c.Self.Box)
-	if !enrolled || !self.Trusted {
-		return Recovery{}, errors.New("this disk has no ledger in which the box is a trusted member; recover on one that has")
+	if r.Position() == 0 {
+		return Recovery{}, errors.New("this disk has no ledger")
 	}
-	s := r.Catalog.Summary()
-	recovery := Recovery{
-		Position: s.Mark.Position,
-		Records:  s.Records,
-		Voters:   s.VoterSet.Voters(),
-		Epoch:    cmp.Or(epoch, object.Epoch(max(s.Mark.Position, r.Reached()))+1),
+	self, err := Recoverer(r.Catalog, c.Self)
+	if err != nil {
+		return Recovery{}, err
 	}
+	recovery := Recovery{Epoch: cmp.Or(epoch, object.Epoch(max(r.Position(), r.Reached()))+1)}
 	if !force {
 		return recovery, nil
 	}
 	return recovery, voting.Found(c.Dir, r, self, recovery.Epoch)
+}
+
+// Recoverer is a box as it will be in the roster once it has recovered from a catalogue, which need not have heard of it.
+func Recoverer(c *catalog.Catalog, self roster.Member) (roster.Member, error) {
+	listed, enrolled := c.Roster().Lookup(self.Box)
+	switch {
+	case !self.Trusted:
+		return self, fmt.Errorf("%s is an ordinary box; recover on a trusted one", self.Box)
+	case c.Revoked(self.Box):
+		return self, fmt.Errorf("that history has revoked %s; recover on another trusted box", self.Box)
+	case !enrolled:
+		return self, nil
+	case listed.Key != self.Key:
+		return self, fmt.Errorf("in that history, %s is a box with another key; recover on another trusted box", self.Box)
+	}
+	listed.Draining = false // or it would get no seat
+	return listed, nil
 }

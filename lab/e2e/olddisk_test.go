@@ -138,32 +138,16 @@ func revokeLostVoters(t *testing.T, n *harness.Network) (lost, rest []*harness.B
 	return lost, rest, late
 }
 
-// This is expected to fail: see journal/bugs/revoked-voters-cannot-be-recovered-to.md.
-func TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked(t *testing.T) {
-	t.Parallel()
-	n := harness.Start(t, 6, 1)
-	lost, rest, late := revokeLostVoters(t, n)
-	recoverOn(t, lost[0], "--epoch", "2")
-	for _, b := range lost {
-		b.Start()
-	}
-	time.Sleep(harness.VisibleIn)
-	if rest[0].Get(late.Name).Has(http.StatusOK) != nil {
-		t.Skip("known bug: revoked-voters-cannot-be-recovered-to: the others have not followed")
-	}
-}
-
-// No box follows one that it knows to be revoked, which may have been stolen. So the guide has its ledger copied to another.
+// No box follows one that it knows to be revoked, which may have been stolen. So another box takes the history from its disk.
 func TestAnOperatorGoesBackToTheLedgerOfAVoterThatWasRevoked(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 6, 1)
 	lost, rest, late := revokeLostVoters(t, n)
 	survivor := rest[0]
 	survivor.Stop()
-	ledger := filepath.Join(survivor.DataDir, "ledger")
-	harness.Must(t, os.Rename(ledger, ledger+".given-up"))
-	harness.Must(t, os.CopyFS(ledger, os.DirFS(filepath.Join(lost[0].DataDir, "ledger"))))
-	recoverOn(t, survivor, "--epoch", "2")
+	if said := recoverOn(t, survivor, "--from", lost[0].DataDir); !strings.Contains(said, "another history") || !strings.Contains(said, "Epoch 2") {
+		t.Errorf("it must name the history that it gives up, and pass its epoch: %s", said)
+	}
 	survivor.Start()
 	harness.AwaitVisible(t, rest, publishSoon(t, survivor, "maps/next"), time.Now())
 	for _, b := range lost {

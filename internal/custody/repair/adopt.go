@@ -246,6 +246,14 @@ func (rp *Repairer) needFor(rec object.Record, from []roster.Box) need {
 // fetchCopy fetches a version into the floor, over a rotten copy if there is one. The caller has the claim.
 // ctx bounds only the wait to begin.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int) error {
+	return rp.makeCopy(ctx, rec, from, fillPercent, rp.cfg.Pull)
+}
+
+// A pullFunc is as Config.Pull.
+type pullFunc func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error
+
+// makeCopy is fetchCopy, with any source of the bytes.
+func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int, pull pullFunc) error {
 	label := store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
@@ -272,7 +280,7 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, from []ros
 	if rec.Size > 0 {
 		urgent := fillPercent == custody.WholeDiskPercent
 		pulling, w, end := rp.beginTransfer(rec.Version, io.NewOffsetWriter(stage, 0))
-		err = rp.cfg.Pull(pulling, rec, from, urgent, w)
+		err = pull(pulling, rec, from, urgent, w)
 		end()
 	}
 	if err == nil {

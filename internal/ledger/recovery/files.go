@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+const (
+	// scratchDir, in the box's own ledger directory, has a folder for each other history that is looked at.
+	scratchDir = "recovering"
+	logDir     = "log"
+)
+
+// A candidate is one history, open in a directory.
+type candidate struct {
+	*replica.Replica
+	dir string
+}
+
+func catalogIn(dir string) string { return filepath.Join(dir, replica.CatalogFile) }
+
+func (s *Search) open(dir string, progress replica.Progress) (*candidate, error) {
+	r, err := replica.Open(dir, progress, s.cfg.Signer, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, fmt.Errorf("open the ledger in %s: %w", dir, err)
+	}
+	c := &candidate{Replica: r, dir: dir}
+	s.opened = append(s.opened, c)
+	return c, nil
+}
+
+// openScratch opens what fill puts in a new folder.
+func (s *Search) openScratch(fill func(dir string) error) (*candidate, error) {
+	parent := filepath.Join(s.cfg.Dir, scratchDir)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp(parent, "")
+	if err == nil {
+		err = fill(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.open(dir, replica.Progress{})
+}
+
+func (s *Search) closeCandidates() (err error) {
+	for _, c := range s.opened {
+		err = errors.Join(err, c.Close())
+	}
+	s.opened = nil
+	return err
+}
+
+func (s *Search) clearScratch() error { return os.RemoveAll(filepath.Join(s.cfg.Dir, scratchDir)) }
+
+// replaceLedger moves a flushed catalogue into dir. The old log goes second, and a start would drop it anyway, since it doesn't join up.
+func replaceLedger(dir, from string) error {
+	if err := durable.Rename(catalogIn(from), catalogIn(dir)); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dir, logDir))
+}
+
+// CopyLedger copies whatever a stopped box's ledger directory has of its history into an empty folder.
+func CopyLedger(to, from string) error {
+	err := copyFile(catalogIn(to), catalogIn(from))
+	if err == nil {
+		err = os.CopyFS(filepath.Join(to, logDir), os.DirFS(filepath.Join(from, logDir)))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("copy the ledger in %s: %w", from, err)
+	}
+	return nil
+}
+
+// CopyProgress gives a copy, in dir, of a record of progress.
+func CopyProgress(dir string, p replica.Progress) (replica.Progress, error) {
+	copied := replica.Progress{Path: filepath.Join(dir, "progress"), Boot: p.Boot}
+	if err := copyFile(copied.Path, p.Path); !errors.Is(err, fs.ErrNotExist) {
+		return copied, err
+	}
+	return copied, nil
+}
+
+func copyFile(to, from string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Sync(), out.Close())
+}

@@ -1,0 +1,1 @@
+# Recovery takes the longest signed history
