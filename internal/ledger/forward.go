@@ -74,6 +74,9 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
+	if needsFloor(c.Op) {
+		l.savers.askAhead(ctx)
+	}
 	receipt, err := l.proposeInOrder(ctx, c)
 	if err != nil {
 		return catalog.Result{}, err
@@ -83,19 +86,14 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")
 	}
 	if result.Refused == 0 && needsFloor(c.Op) {
-		return result, l.saveToFloor(ctx, receipt, c.Record.Holders)
+		return result, l.savers.await(ctx, result.Position, receipt.Leader, c.Record.Holders)
 	}
 	return result, explain(c, result.Refused)
 }
 
 // needsFloor reports whether a kind of entry must be on three boxes in two sites before it is acknowledged.
-func needsFloor(op catalog.Op) bool {
-	switch op {
-	case catalog.OpPublish, catalog.OpRelease, catalog.OpStage, catalog.OpDeploy, catalog.OpPurge:
-		return true
-	}
-	return false
-}
+// Those that need not are how a network gets its first three, and a box makes them again if they are lost.
+func needsFloor(op catalog.Op) bool { return op != catalog.OpEnrol && op != catalog.OpAnnounce }
 
 func check(c catalog.Command, from roster.Member) error {
 	limit := maxCommandBytes
@@ -149,7 +147,9 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 			replies = nil
 			// Any refusal counts as NotNow here: an earlier attempt may still be committed.
 			if r.err == nil {
-				_ = l.replica.Extend(r.Run) // only a short cut: following brings the same entries
+				// Only a short cut: following brings the same entries. It runs apart, since the disk may hang.
+				go l.replica.Extend(r.Run)
+				r.Receipt.Leader = asked
 				return r.Receipt, l.awaitOwn(ctx, r.Receipt.Position)
 			}
 		case <-reorganised:

@@ -118,6 +118,7 @@ type Ledger struct {
 	orders      openOrders
 	claims      claims
 	writers     writers
+	savers      *savers
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -143,6 +144,7 @@ func Open(c Config) (*Ledger, error) {
 	for i := range l.vetting {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
+	l.savers = newSavers(c.Net, l.catalog)
 	l.court = witness.New(c.Net, r)
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
 	if err == nil && c.Found && !restarted {

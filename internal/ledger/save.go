@@ -1,124 +1,184 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
+// A write is acknowledged once three boxes in two sites have synced a signed head that covers it. An entry in a seat's
+// log won't do: nothing there shows that it was committed, so no recovery can use it.
+//
+// The leader and the writer's own box are two of them, unless they are one box. The rest are asked to say when they have got
+// so far. Voters come first, since Raft tells them of a commit as soon as the leader knows. The writes that a box hears of
+// together share their questions. See journal/signed-acknowledgement.md.
+
 const (
-	// saveTime is allowed for another box to hear of an entry and fsync it.
+	// saveTime is allowed for other boxes to hear of an entry and sync it.
 	saveTime = 3 * time.Second
-	// saveAskers boxes are asked to save a record at once. Each that fails makes way for another, and as many again
-	// are asked every saveRoundTime, up to maxSavers in all.
-	saveAskers    = 8
-	saveRoundTime = time.Second
-	maxSavers     = 3 * saveAskers
-	// saversPerSite is as many as a floor may need of one site.
-	saversPerSite = 2
-	// saverSites are looked at for them, which finds some in reach unless nearly all of the network is not.
-	saverSites = 32
+	// The first boxes get firstSaversTime, which is three far round trips. Then moreSavers are asked at a time, every saveRoundTime.
+	firstSaversTime = 250 * time.Millisecond
+	saveRoundTime   = time.Second
+	moreSavers      = 8
+	// questionsPerSaver may be open at once. That is one for each 10 ms of the longest round trip, and all that a hung box is sent.
+	questionsPerSaver = 8
 )
 
-// saveToFloor has more boxes save a record, when the voters that did are too few or all in one site.
-func (l *Ledger) saveToFloor(ctx context.Context, receipt voting.Receipt, holders []roster.Box) error {
-	members := l.Roster()
-	if receipt.Safe(members) {
-		return nil
+// ErrUnsaved ends a write that has taken effect, but is on too few disks to be acknowledged.
+var ErrUnsaved = object.Refuse(object.NotNow, "it has taken effect, but is not yet on three boxes in two sites, so a lost disk could undo it; see `tidewater status`, and repeat it once more boxes are up")
+
+// A saver is another box, as far as this one has asked it to sync the log.
+type saver struct {
+	// synced is its latest answer.
+	synced catalog.Place
+	// asked is the furthest position in a question that is open, and open counts those.
+	asked object.Version
+	open  int
+	// failed is when it last refused, or gave no answer.
+	failed time.Time
+}
+
+// savers has one for each box that has been asked.
+type savers struct {
+	net      peer.Network
+	catalog  *catalog.Catalog
+	answered replica.Signal
+
+	mu sync.Mutex
+	of map[roster.Box]saver
+}
+
+func newSavers(net peer.Network, c *catalog.Catalog) *savers {
+	return &savers{net: net, catalog: c, of: map[roster.Box]saver{}}
+}
+
+// askAhead asks about the next entry before it exists. In a quiet ledger that is the write's own, and the answer comes with the receipt.
+func (s *savers) askAhead(ctx context.Context) {
+	summary := s.catalog.Summary()
+	boxes := s.first(summary.VoterSet.Leader, nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, box := range boxes {
+		if s.of[box].open == 0 {
+			s.askLocked(ctx, box, summary.Mark.Position+1)
+		}
 	}
+}
+
+// await returns once an entry that this box and the leader have is on three boxes in two sites. A version's holders are a hint.
+func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, holders []roster.Box) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTime)
 	defer cancel()
-	unasked := l.savers(members, holders, receipt.SavedBy)
-	answers := make(chan roster.Box, len(unasked)) // empty for a failure
-	unanswered := len(unasked)
-	ask := func(count int) {
-		count = min(count, len(unasked))
-		for _, box := range unasked[:count] {
-			go func() { answers <- l.askToSave(ctx, box, receipt.Position) }()
-		}
-		unasked = unasked[count:]
+	asked := s.first(leader, holders)
+	candidates := sync.OnceValue(func() []roster.Box { return s.candidates(leader, holders) })
+	askMore := func() bool {
+		unasked := slices.DeleteFunc(slices.Clone(candidates()), func(box roster.Box) bool { return slices.Contains(asked, box) })
+		asked = append(asked, unasked[:min(moreSavers, len(unasked))]...)
+		return len(unasked) > 0
 	}
-	// A version's holders have just answered, so they are nearly always enough.
-	ask(cmp.Or(len(holders), saveAskers))
-	rounds := time.NewTicker(saveRoundTime)
-	defer rounds.Stop()
-	for unanswered > 0 {
+	roundBegan := time.Now()
+	for roundOver := time.After(firstSaversTime); ; {
+		answered := s.answered.Next()
+		saved, awaited := s.review(ctx, position, asked, roundBegan)
+		saved = append(saved, leader, s.net.Self().Box)
+		members := s.catalog.Roster()
+		if isFloor(members, saved) {
+			return nil
+		}
+		if !isFloor(members, append(saved, awaited...)) && askMore() {
+			continue
+		}
+		if len(members.Members()) < floorBoxes || len(members.Sites()) < floorSites {
+			return ErrUnsaved
+		}
 		select {
-		case <-rounds.C:
-			ask(saveAskers)
-		case box := <-answers:
-			unanswered--
-			if box == "" {
-				ask(1)
-				continue
-			}
-			receipt.SavedBy = append(receipt.SavedBy, box)
-			if receipt.Safe(members) {
-				return nil
-			}
+		case <-answered:
+		case <-roundOver:
+			askMore()
+			roundBegan = time.Now() // those that failed are asked again
+			roundOver = time.After(saveRoundTime)
+		case <-ctx.Done():
+			return ErrUnsaved
 		}
 	}
-	return object.Refuse(object.NotNow, "the record is not yet on three boxes in two sites; it may stand all the same")
 }
 
-// savers lists the boxes to ask, best first. Any will do, so after the holders and this box they are drawn from sites at random,
-// and those that are probably out of reach come last.
-func (l *Ledger) savers(members *roster.Roster, holders, saved []roster.Box) []roster.Box {
-	likely := append(slices.Clone(holders), l.config.Self.Box)
-	var suspects []roster.Box
-	for _, site := range sample(members.Sites(), saverSites) {
-		taken := 0
-		for _, m := range sample(members.In(site), saveAskers) {
-			if l.config.Net.Link(m.Box).Suspect {
-				suspects = append(suspects, m.Box)
-			} else if taken < saversPerSite && !slices.Contains(saved, m.Box) {
-				likely = append(likely, m.Box)
-				taken++
+// review sorts boxes into those that have synced a position and those that still may, and asks any that has yet to be asked about it.
+// It leaves out those that have failed since a moment.
+func (s *savers) review(ctx context.Context, position object.Version, boxes []roster.Box, since time.Time) (saved, awaited []roster.Box) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, box := range boxes {
+		b := s.of[box]
+		switch {
+		case b.synced.Position >= position && s.isOfThisHistory(b.synced):
+			saved = append(saved, box)
+		case b.failed.After(since):
+		default:
+			awaited = append(awaited, box)
+			if b.asked < position && b.open < questionsPerSaver {
+				s.askLocked(ctx, box, max(position, s.catalog.Position())) // which serves the rest of the batch too
 			}
 		}
 	}
-	var savers []roster.Box
-	for _, box := range append(likely, suspects...) {
-		if len(savers) < maxSavers && !slices.Contains(saved, box) && !slices.Contains(savers, box) {
-			savers = append(savers, box)
+	return saved, awaited
+}
+
+// isOfThisHistory reports whether a place is in this box's log, or further on in its last leader's. A box that has got as far by
+// another way, as after a forced recovery, does not have these entries.
+func (s *savers) isOfThisHistory(p catalog.Place) bool {
+	return s.catalog.TenureOf(p.Position).ID == p.Tenure
+}
+
+// askLocked puts a question that outlasts the write that it is for, since others may come to rely on it.
+func (s *savers) askLocked(ctx context.Context, box roster.Box, position object.Version) {
+	b := s.of[box]
+	b.asked = position
+	b.open++
+	s.of[box] = b
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveTime)
+		defer cancel()
+		place, err := wire.Ask[catalog.Place](ctx, s.net, box, peer.KindLedgerSave, peer.Urgent, position)
+		if err == nil && place == (catalog.Place{}) { // the last release says only yes
+			place = catalog.Place{Position: position, Tenure: s.catalog.TenureOf(position).ID}
 		}
-	}
-	return savers
+		s.note(box, position, place)
+	}()
 }
 
-// sample draws up to so many elements, in random order.
-func sample[T any](from []T, count int) []T {
-	var drawn []T
-	for _, i := range rand.Perm(len(from))[:min(count, len(from))] {
-		drawn = append(drawn, from[i])
+// note records the end of a question. The place is zero if there was no answer.
+func (s *savers) note(box roster.Box, asked object.Version, place catalog.Place) {
+	defer s.answered.Raise()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.of[box]
+	b.open--
+	if b.asked == asked {
+		b.asked = 0
 	}
-	return drawn
+	if place.Position < asked || !s.isOfThisHistory(place) {
+		b.failed = time.Now()
+	} else if place.Position > b.synced.Position || !s.isOfThisHistory(b.synced) {
+		b.synced = place
+	}
+	s.of[box] = b
 }
 
-// askToSave returns the box if it has saved an entry, and otherwise nothing.
-func (l *Ledger) askToSave(ctx context.Context, box roster.Box, position object.Version) roster.Box {
-	if _, err := wire.Ask[struct{}](ctx, l.config.Net, box, peer.KindLedgerSave, peer.Urgent, position); err != nil {
-		return ""
-	}
-	return box
-}
-
-func (l *Ledger) answerSave(ctx context.Context, from roster.Member, position object.Version) (struct{}, error) {
-	if !from.Trusted {
-		return struct{}{}, object.Refuse(object.Forbidden, "only trusted boxes publish")
-	}
+// answerSave says how far this box has synced its log, once that is as far as a position.
+func (l *Ledger) answerSave(ctx context.Context, _ roster.Member, position object.Version) (catalog.Place, error) {
 	ctx, cancel := context.WithTimeout(ctx, saveTime)
 	defer cancel()
 	if err := l.awaitOwn(ctx, position); err != nil {
-		return struct{}{}, err
+		return catalog.Place{}, err
 	}
-	return struct{}{}, l.replica.Save(position)
+	return l.catalog.Summary().Here(), nil
 }

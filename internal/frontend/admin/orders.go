@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -71,6 +72,9 @@ func (fe *Frontend) retain(r *http.Request) (any, error) {
 func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 	box := roster.Box(r.PathValue("box"))
 	force := r.URL.Query().Get("force") == "true"
+	if fe.cfg.Ledger.Revoked(box) { // the earlier order may have got 503, and be on too few disks
+		return nil, fe.cfg.Ledger.Revoke(r.Context(), box)
+	}
 	if !fe.isLetIn(box) {
 		return nil, fe.revokeUnknown(r.Context(), box, force)
 	}
@@ -86,8 +90,8 @@ func (fe *Frontend) revokeBox(r *http.Request) (any, error) {
 		_, refusal := fe.admit(access.Grant.MayAdminister, r) // again, since that may have taken minutes
 		return cmp.Or(refusal, err)
 	})
-	if err != nil && !fe.isLetIn(box) {
-		return nil, nil // another order has revoked it meanwhile
+	if err != nil && !errors.Is(err, ledger.ErrUnsaved) && !fe.isLetIn(box) {
+		return nil, fe.cfg.Ledger.Revoke(r.Context(), box) // another order has revoked it meanwhile
 	}
 	return nil, err
 }

@@ -32,6 +32,7 @@ type Ledger interface {
 	Await(context.Context, object.Version) error
 	Status() ledger.Status
 	Roster() *roster.Roster
+	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	FinishUpgrade(context.Context) error
 	CutShort() bool

@@ -160,22 +160,3 @@ func TestALogThatASnapshotHasEmptiedBeginsNoSegmentWhileItsVolumeIsAway(t *testi
 		t.Error("a run was taken that the volume's return would hide")
 	}
 }
-
-func TestASyncThatFailedAheadIsReportedToWhoeverReliesOnTheNext(t *testing.T) {
-	runs, _ := history(1, 10)
-	dir, l := written(t, runs)
-	end := runs[0].Head.Position
-	if err := os.Rename(dir, dir+".away"); err != nil {
-		t.Fatal(err)
-	}
-	l.SyncAhead(end)
-	if err := os.Rename(dir+".away", dir); err != nil {
-		t.Fatal(err)
-	}
-	if l.Sync(end) == nil {
-		t.Error("the failure was lost")
-	}
-	if err := l.Sync(end); err != nil {
-		t.Errorf("the disk has recovered, and it says %v", err)
-	}
-}

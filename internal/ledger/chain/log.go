@@ -29,17 +29,13 @@ const spareSegments = 4
 // ErrForgotten means that the log no longer reaches back to a position.
 var ErrForgotten = errors.New("the log does not reach back that far")
 
-// A Log is the recent end of the chain, on disk. Appending costs one write and no fsync.
+// A Log is the recent end of the chain, on disk. All that can be read from it is durable.
 type Log struct {
 	dir  string
 	home durable.Home
 
-	// syncing is taken before mu. It keeps segments open while they are synced, without holding up appends.
-	syncing sync.Mutex
-	synced  object.Version // guarded by syncing; the segments' names may not be durable if it is zero
-	// unreported is what SyncAhead met, guarded by syncing. The kernel tells of a failed write only once.
-	unreported error
-
+	// writing is taken before mu, and held for any change. So a disk that is slow to write holds up no reader.
+	writing  sync.Mutex
 	mu       sync.RWMutex
 	segments []*segment // oldest first; each begins where the one before ends
 	end      object.Version
@@ -94,7 +90,13 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	if l.end != from.Position {
 		err = l.Restart(from.Position)
 	}
-	return l, err
+	for _, s := range l.segments { // the last process may have died between a write and its sync
+		err = errors.Join(err, s.file.Sync())
+	}
+	if err := errors.Join(err, durable.SyncDir(dir)); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
 }
 
 // load opens one segment, replays what it has beyond from, and returns how far that leads.
@@ -126,10 +128,10 @@ func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, err
 	return from, err
 }
 
-// Append adds a run that begins just after the log's end.
+// Append adds a run that begins just after the log's end, and syncs it. After an error the log is as it was.
 func (l *Log) Append(run Run) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	if len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Size() >= segmentBytes {
 		if err := l.beginSegment(); err != nil {
 			return err
@@ -140,6 +142,12 @@ func (l *Log) Append(run Run) error {
 	if err != nil {
 		return err
 	}
+	if err := s.file.Sync(); err != nil {
+		// The kernel reports a failed write once, and a second sync would pass without it. So the run must be written again.
+		return errors.Join(err, s.file.Truncate(place))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.end = run.Head.Position
 	s.runs = append(s.runs, storedRun{l.end, place})
 	return nil
@@ -159,6 +167,11 @@ func (l *Log) beginSegment() error {
 	if err != nil {
 		return err
 	}
+	if err := durable.SyncDir(l.dir); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.segments = append(l.segments, &segment{after: l.end, file: file})
 	return nil
 }
@@ -197,51 +210,6 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 	return all, nil
 }
 
-// Sync makes the log durable at least as far as a position that it holds. Concurrent callers share one fsync.
-func (l *Log) Sync(position object.Version) error {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
-	err := l.unreported
-	l.unreported = nil
-	if err != nil {
-		return err
-	}
-	return l.syncLocked(position)
-}
-
-// SyncAhead is Sync for a caller that goes on even if it fails. The error is left for the next Sync, whose caller relies on the answer.
-func (l *Log) SyncAhead(position object.Version) {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
-	err := l.syncLocked(position)
-	if err != nil {
-		l.unreported = err
-	}
-}
-
-func (l *Log) syncLocked(position object.Version) error {
-	if position <= l.synced {
-		return nil
-	}
-	l.mu.RLock()
-	segments := slices.Clone(l.segments)
-	end := l.end
-	l.mu.RUnlock()
-	for _, s := range slices.Backward(segments) {
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
-		if s.after < l.synced {
-			break
-		}
-		if err := durable.SyncDir(l.dir); err != nil {
-			return err
-		}
-	}
-	l.synced = end
-	return nil
-}
-
 // Overgrown reports whether the log is overdue for a Trim.
 func (l *Log) Overgrown() bool {
 	l.mu.RLock()
@@ -251,8 +219,8 @@ func (l *Log) Overgrown() bool {
 
 // Trim lets go of old segments, but of nothing beyond saved, which is how far the catalogue is durable.
 func (l *Log) Trim(saved object.Version) error {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := 0
@@ -264,12 +232,11 @@ func (l *Log) Trim(saved object.Version) error {
 
 // Restart empties the log, so that it continues from a snapshot's position.
 func (l *Log) Restart(position object.Version) error {
-	l.syncing.Lock()
-	defer l.syncing.Unlock()
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.end = position
-	l.synced = 0
 	return l.drop(len(l.segments))
 }
 

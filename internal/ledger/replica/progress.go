@@ -7,9 +7,9 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,8 +47,8 @@ type progressFile struct {
 	err    error // the latest write's
 	// writtenUnixNs is the date in the latest write, and syncedUnixNs that in the latest which is durable.
 	writtenUnixNs, syncedUnixNs int64
-	// syncer is for the syncs that a write calls for. Entries wait behind those, so a hung disk must not hold them.
-	syncer *syncer
+	// syncing is set during a sync that a write has called for.
+	syncing atomic.Bool
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -75,10 +75,6 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
-	f.syncer = &syncer{
-		sync: func(object.Version) { _ = file.Sync() }, // saveProgress writes and syncs it again, and reports a failure
-		log:  slog.New(slog.DiscardHandler),            // this file's delay puts no entry at risk
-	}
 	return f, errors.Join(err, unwritable)
 }
 
@@ -138,9 +134,11 @@ func (f *progressFile) writeLocked() {
 	data := appendChecked(appendChecked(nil, f.record), f.trail)
 	data = appendChecked(appendChecked(data, f.writtenUnixNs), f.loan)
 	_, f.err = f.file.WriteAt(data, 0)
-	if time.Duration(f.writtenUnixNs-f.syncedUnixNs) > maxUnsynced {
-		f.syncer.await(f.record.Written)
-		f.syncedUnixNs = f.writtenUnixNs // even if that failed or hangs, or a sick disk would hold up every entry
+	if time.Duration(f.writtenUnixNs-f.syncedUnixNs) > maxUnsynced && !f.syncing.Swap(true) {
+		go func() { // apart, or a sick disk would hold up every entry
+			defer f.syncing.Store(false)
+			_ = f.sync() // saveProgress writes and syncs it again, and reports a failure
+		}()
 	}
 }
 
@@ -173,15 +171,12 @@ func (f *progressFile) close() error {
 	return f.file.Close()
 }
 
-// saveProgress syncs the log, and then records that it has.
+// saveProgress makes the record of the position durable.
 func (r *Replica) saveProgress() error {
 	position := r.Position()
 	f := r.progress
 	if f.file == nil || position <= f.read().Synced {
 		return nil
-	}
-	if err := r.Save(position); err != nil {
-		return err
 	}
 	f.advance(r.Origin(), position, position)
 	return f.sync()

@@ -4,12 +4,9 @@ import (
 	"encoding/hex"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 func TestProgressThatAnEarlierBuildRecordedWithNoTrailStillCounts(t *testing.T) {
@@ -85,6 +82,10 @@ func TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot(t *testing.T) {
 }
 
 func TestAWriteAfterALongSilenceIsSyncedAtOnce(t *testing.T) {
+	synctest.Test(t, writeAfterALongSilence)
+}
+
+func writeAfterALongSilence(t *testing.T) {
 	f, err := openProgress(Progress{Path: filepath.Join(t.TempDir(), "progress")}, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -92,31 +93,8 @@ func TestAWriteAfterALongSilenceIsSyncedAtOnce(t *testing.T) {
 	defer f.close()
 	f.syncedUnixNs = kernelUnixNs() - int64(time.Hour)
 	f.advance(1, 7, 0)
+	synctest.Wait()
 	if f.syncedUnixNs != f.writtenUnixNs {
 		t.Error("a power cut would leave the file an hour newer than its content")
 	}
-}
-
-func TestASyncOfTheRecordThatHangsHoldsUpNoEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, err := openProgress(Progress{Path: filepath.Join(t.TempDir(), "progress")}, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer f.close()
-		mended := make(chan struct{})
-		defer close(mended)
-		var begun atomic.Int32
-		f.syncer.sync = func(object.Version) {
-			begun.Add(1)
-			<-mended
-		}
-		for position := object.Version(1); position <= 3; position++ {
-			f.syncedUnixNs = kernelUnixNs() - int64(time.Hour)
-			f.advance(1, position, 0)
-		}
-		if begun.Load() != 1 || f.read().Written != 3 {
-			t.Errorf("%d syncs were left hanging, and the record is at %d; want 1 and 3", begun.Load(), f.read().Written)
-		}
-	})
 }

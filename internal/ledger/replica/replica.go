@@ -25,7 +25,7 @@ const CatalogFile = "catalog.db"
 const (
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
-	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs two fsyncs.
+	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs an fsync.
 	progressEvery = 5 * time.Second
 	// extendWait is how long a run from another box waits for its turn. More keep coming while a write hangs, and any can be had again.
 	extendWait = 10 * time.Second
@@ -40,10 +40,13 @@ type Replica struct {
 	Moved, Reorganised *Signal
 
 	log         *chain.Log
-	syncer      *syncer
 	slog        *slog.Logger
 	flushWanted chan struct{} // asks for a flush
 	missed      atomic.Pointer[miss]
+	// writingSince is when the write of entries that is under way began, if one is.
+	writingSince atomic.Pointer[time.Time]
+	// Write puts entries in the log, and syncs them. It is a field so that a test can stand a slow disk in.
+	Write func(chain.Run) error
 
 	clock      clock
 	progress   *progressFile
@@ -80,8 +83,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
 	}
-	r.syncer = &syncer{sync: r.log.SyncAhead, log: log}
-	r.syncer.await(r.Position()) // the last process may have died before it had synced them
+	r.Write = r.log.Append
 	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
 	if err != nil {
@@ -92,7 +94,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
 		r.noteBreak(r.Reached(), cat.TenureOf)
 	}
-	if r.Position() > r.Reached() { // entries that outlived a cut of power, unsynced, will be answered from too
+	if r.Position() > r.Reached() { // entries that were written and never shown will be answered from too
 		r.progress.advance(r.Origin(), r.Position(), 0)
 	}
 	r.extendTrail()
@@ -106,7 +108,7 @@ func (r *Replica) Watch(changed func(catalog.Change)) {
 	r.watchers = append(r.watchers, changed)
 }
 
-// Position is the last entry that the replica has.
+// Position is the last entry that the replica has. It is on the disk, under a signed head.
 func (r *Replica) Position() object.Version { return r.Catalog.Position() }
 
 // Extend takes a run from another box, who need not be honest.
@@ -164,15 +166,18 @@ func (r *Replica) Commit(entries []chain.Entry) error {
 	return nil
 }
 
+// appendLocked shows entries only once they are synced, so that no cut of power takes back an answer or a deed.
 func (r *Replica) appendLocked(run chain.Run) error {
 	if err := r.admitFormatLocked(catalog.FormatBegunBy(run.Entries)); err != nil {
 		return err
 	}
-	if err := r.log.Append(run); err != nil {
+	r.writingSince.Store(new(time.Now()))
+	err := r.Write(run)
+	r.writingSince.Store(nil)
+	if err != nil {
 		return r.Missed(run.Head.Position, err)
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
-	r.syncer.await(run.Head.Position)
 	r.apply(run.Entries)
 	r.extendTrail()
 	r.progress.write()
@@ -236,8 +241,8 @@ func (r *Replica) Since(position object.Version, maxBytes int) (chain.Run, error
 	return r.log.Since(position, maxBytes)
 }
 
-// Save makes the replica durable as far as a position that it has reached.
-func (r *Replica) Save(position object.Version) error { return r.log.Sync(position) }
+// Save does nothing, since all that a replica has reached is durable.
+func (r *Replica) Save(object.Version) error { return nil }
 
 // Await returns once the replica has reached a position.
 func (r *Replica) Await(ctx context.Context, position object.Version) error {

@@ -21,12 +21,6 @@ const (
 	// After a batch of proposals, the next gathers for gatherTime. That caps the leader's messages at any load.
 	gatherTime     = 4 * time.Millisecond
 	batchProposals = 1024
-	// spreadTime is how long an answer waits, after the commit, for voters in a second site to have the entry.
-	spreadTime = 150 * time.Millisecond
-
-	// An acknowledged record is on floorBoxes boxes in floorSites sites, like its bytes.
-	floorBoxes = 3
-	floorSites = 2
 )
 
 // A leaderState is what a node keeps only while it leads, for one term.
@@ -48,31 +42,18 @@ type probe struct {
 }
 
 type proposal struct {
-	command   []byte
-	term      uint64 // unless zero, the only one in which it may be appended
-	index     uint64
-	committed time.Time
-	outcome   chan Receipt // closed without a receipt if its fate is unknown
+	command []byte
+	term    uint64 // unless zero, the only one in which it may be appended
+	index   uint64
+	outcome chan Receipt // closed without a receipt if its fate is unknown
 }
 
-// A Receipt says that a command is committed at or before Position.
+// A Receipt says that a command is committed at or before Position, and that the leader has synced a signed head there.
 type Receipt struct {
 	Position object.Version `cbor:"1,keyasint"`
-	// SavedBy are the boxes that are known to have fsynced it.
-	SavedBy []roster.Box `cbor:"2,keyasint"`
-	// Term is the leader's. It is not sent.
-	Term uint64 `cbor:"-"`
-}
-
-// Safe reports whether the boxes that saved it are three, in two sites.
-func (r Receipt) Safe(members *roster.Roster) bool {
-	sites := map[roster.Site]bool{}
-	for _, box := range r.SavedBy {
-		if m, ok := members.Lookup(box); ok {
-			sites[m.Site] = true
-		}
-	}
-	return len(r.SavedBy) >= floorBoxes && len(sites) >= floorSites
+	// Leader and Term are the giver's. They are not sent. Number 2 was the seats that had the entry.
+	Leader roster.Box `cbor:"-"`
+	Term   uint64     `cbor:"-"`
 }
 
 // Propose puts a command in the log, if this box leads. After an error it may still be committed.
@@ -252,35 +233,11 @@ func (n *node) settle() {
 		}
 		return confirmed
 	})
-	if len(lead.accepted) == 0 || lead.accepted[0].index > applied {
-		return
+	for len(lead.accepted) > 0 && lead.accepted[0].index <= applied {
+		p := lead.accepted[0]
+		p.outcome <- Receipt{Position: object.Version(p.index), Term: lead.term}
+		lead.accepted = lead.accepted[1:]
 	}
-	seats := r.Catalog.Summary().VoterSet.Seats
-	matched := n.matched()
-	answered := 0
-	for i, p := range lead.accepted {
-		if p.index > applied {
-			break
-		}
-		if p.committed.IsZero() {
-			p.committed = time.Now()
-		}
-		if i > answered {
-			continue
-		}
-		receipt := Receipt{Position: object.Version(p.index), Term: lead.term}
-		for _, seat := range seats {
-			if matched[seat.ID] >= p.index {
-				receipt.SavedBy = append(receipt.SavedBy, seat.Box)
-			}
-		}
-		savedByAll := len(receipt.SavedBy) == len(seats)
-		if receipt.Safe(r.Catalog.Roster()) || savedByAll || time.Since(p.committed) >= spreadTime {
-			p.outcome <- receipt
-			answered++
-		}
-	}
-	lead.accepted = slices.Delete(lead.accepted, 0, answered)
 }
 
 // matched is how far each seat has fsynced the leader's log.

@@ -49,17 +49,19 @@ type node struct {
 	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
 	lastDate  atomic.Pointer[dateReading]             // the last that it proposed, as a leader
 	saving    diskWork                                // the seat's file, on the disk's goroutine
-	applying  diskWork                                // the replica, on Raft's
+	applying  diskWork                                // the replica, on the applier's
 	heldStill atomic.Bool                             // see waitOutStall
 	inbox     chan inboundMessage
 	proposals chan *proposal
 	tasks     chan func()
-	writes    chan raftpb.Message // to the disk's goroutine, one batch at a time
-	elected   chan struct{}       // wakes dateTerms
+	writes    chan raftpb.Message   // to the disk's goroutine, one batch at a time
+	applies   chan []raftpb.Message // to the applier, all that has gathered
+	elected   chan struct{}         // wakes dateTerms
 	done      chan struct{}
 
 	raft        *raft.RawNode
 	unsaved     []raftpb.Message // waiting for writes to have room
+	committing  commitQueue
 	boxes       map[uint64]roster.Box
 	heard       map[uint64]time.Time
 	ledAt       time.Time // when it last heard from a leader
@@ -83,6 +85,7 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 		PreVote:                   true,
 		CheckQuorum:               true,
 		MaxSizePerMsg:             messageBytes,
+		MaxCommittedSizePerReady:  bytesInFlight,
 		MaxInflightMsgs:           messagesInFlight,
 		MaxInflightBytes:          bytesInFlight,
 		MaxUncommittedEntriesSize: uncommittedBytes,
@@ -104,6 +107,7 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 		proposals: make(chan *proposal, batchProposals),
 		tasks:     make(chan func()),
 		writes:    make(chan raftpb.Message, inboxMessages),
+		applies:   make(chan []raftpb.Message),
 		elected:   make(chan struct{}, 1),
 		done:      make(chan struct{}),
 		boxes:     map[uint64]roster.Box{},
@@ -126,6 +130,7 @@ func (n *node) run(ctx context.Context) error {
 	defer stop(nil)
 	defer close(n.done)
 	wg.Go(func() { stop(n.write(ctx)) })
+	wg.Go(func() { stop(n.apply(ctx)) })
 	wg.Go(func() { n.reconfigurer(ctx) })
 	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
@@ -139,14 +144,16 @@ func (n *node) run(ctx context.Context) error {
 	proposals := n.proposals
 	var gathered <-chan time.Time
 	for !n.voter.unseated(n.disk) {
-		if err := n.drain(); err != nil {
-			return err
-		}
+		n.drain()
 		var writes chan raftpb.Message
 		var write raftpb.Message
 		if len(n.unsaved) > 0 {
 			writes = n.writes
 			write = n.unsaved[0]
+		}
+		var applies chan []raftpb.Message
+		if len(n.committing.waiting) > 0 {
+			applies = n.applies
 		}
 		offered := proposals
 		if n.leaderState != nil && n.leaderState.dating == dateUnread {
@@ -167,6 +174,8 @@ func (n *node) run(ctx context.Context) error {
 			}
 		case writes <- write:
 			n.unsaved = n.unsaved[1:]
+		case applies <- n.committing.waiting:
+			n.committing.waiting = nil
 		case task := <-n.tasks:
 			task()
 		case p := <-offered:
@@ -272,6 +281,7 @@ func (n *node) step(in inboundMessage) {
 		return // the answer would leave with the vote that is being saved, and depose whoever that elects
 	}
 	n.noteLateVote(in.message)
+	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
 
@@ -284,13 +294,16 @@ func (n *node) send(m raftpb.Message) {
 	if m.Type == raftpb.MsgSnap {
 		n.raft.ReportSnapshot(m.To, raft.SnapshotFailure) // so it is offered again after each heartbeat, until taken
 	}
+	if m.Type == raftpb.MsgHeartbeatResp {
+		m.Commit = n.promptPosition()
+	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
 		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Body: body})
 	}
 }
 
 // drain carries out everything that Raft has decided.
-func (n *node) drain() error {
+func (n *node) drain() {
 	for n.raft.HasReady() {
 		ready := n.raft.Ready()
 		if ready.SoftState != nil {
@@ -298,14 +311,13 @@ func (n *node) drain() error {
 			n.candidacy.note(*ready.SoftState)
 		}
 		n.trackLeadership()
+		n.committing.snapshot = max(n.committing.snapshot, ready.Snapshot.Metadata.Index)
 		for _, m := range ready.Messages {
 			switch m.To {
 			case raft.LocalAppendThread:
 				n.unsaved = append(n.unsaved, m)
 			case raft.LocalApplyThread:
-				if err := n.apply(m); err != nil {
-					return err
-				}
+				n.committing.add(m)
 			default:
 				n.send(m)
 			}
@@ -318,40 +330,4 @@ func (n *node) drain() error {
 	if n.leaderState != nil {
 		n.settle()
 	}
-	return nil
-}
-
-func (n *node) apply(m raftpb.Message) error {
-	entries, err := chained(m.Entries)
-	if err != nil {
-		return err
-	}
-	n.applying.begin()
-	err = n.voter.Replica.Commit(entries)
-	n.applying.end()
-	if err != nil {
-		return err
-	}
-	for _, e := range m.Entries {
-		var change raftpb.ConfChange
-		if e.Type == raftpb.EntryConfChange && change.Unmarshal(e.Data) == nil {
-			n.raft.ApplyConfChange(change)
-			if change.Type == raftpb.ConfChangeRemoveNode {
-				delete(n.boxes, change.NodeID)
-				delete(n.heard, change.NodeID)
-			}
-		}
-	}
-	for _, response := range m.Responses {
-		n.step(inboundMessage{message: response})
-	}
-	base := baseOf(n.voter.Replica.Catalog.Summary())
-	status := n.raft.BasicStatus()
-	if base.Index <= status.Applied {
-		n.applied.Store(&base)
-	}
-	if base.Term == status.Term {
-		n.voter.isCold = false
-	}
-	return nil
 }

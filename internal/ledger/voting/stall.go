@@ -30,26 +30,31 @@ func (w *diskWork) hasTaken(d time.Duration) bool {
 }
 
 // isStalled reports whether Raft stands still, waiting for the disk.
-func (n *node) isStalled() bool { return n.heldStill.Load() || n.applying.hasTaken(stalledAfter) }
+func (n *node) isStalled() bool { return n.heldStill.Load() }
 
 // waitOutStall holds Raft still for as long as the disk does not answer. Heartbeats need no disk, so they would keep a
 // leader in office that can apply nothing, and a follower in a seat where it is of no use.
 // To the others it is a pause: they elect another leader, and fill the seat. Nothing is forgotten, so it may just carry on.
 //
-// Raft applies only what this disk has saved, so a committed entry that waits was saved by a majority of other disks.
-// Until there is one, the seat is needed. So disks that are only slow never hold a majority still.
+// A seat is held still early only if a majority of other disks have done what this one has not. Until then it is needed.
+// So disks that are only slow never hold a majority still.
 func (n *node) waitOutStall(ctx context.Context) {
-	patience := hungAfter
-	if status := n.raft.BasicStatus(); status.Commit > status.Applied {
-		patience = stalledAfter
+	toSave := hungAfter
+	if status := n.raft.BasicStatus(); status.Commit > max(status.Applied, n.committing.last) { // Raft applies only what this disk has saved
+		toSave = stalledAfter
 	}
-	if !n.saving.hasTaken(patience) {
+	toApply := hungAfter
+	if n.isOutpaced() {
+		toApply = stalledAfter
+	}
+	isStuck := func() bool { return n.saving.hasTaken(toSave) || n.applying.hasTaken(toApply) }
+	if !isStuck() {
 		return
 	}
 	n.voter.Log.Error("this box's disk does not answer, so it takes no part in voting until it does")
 	n.heldStill.Store(true)
 	defer n.heldStill.Store(false)
-	for n.saving.hasTaken(patience) && sleep.For(ctx, tickEvery) {
+	for isStuck() && sleep.For(ctx, tickEvery) {
 	}
 }
 

@@ -212,7 +212,7 @@ func TestACandidateThatGotAVoteTooLateWaitsThatLongForTheNext(t *testing.T) {
 		state := func() raft.StateType { return n.raft.BasicStatus().RaftState }
 		hear := func(from uint64, kind raftpb.MessageType, term uint64) {
 			n.step(inboundMessage{message: raftpb.Message{Type: kind, From: from, To: n.disk.id, Term: term}})
-			must(n.drain())
+			n.drain()
 		}
 		stand := func() (term uint64) {
 			must(n.raft.Campaign())
@@ -228,7 +228,7 @@ func TestACandidateThatGotAVoteTooLateWaitsThatLongForTheNext(t *testing.T) {
 			for range d / tickEvery {
 				time.Sleep(tickEvery)
 				must(n.tick())
-				must(n.drain())
+				n.drain()
 			}
 		}
 

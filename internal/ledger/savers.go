@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// An acknowledged entry is on floorBoxes boxes in floorSites sites, like a version's bytes.
+	floorBoxes = 3
+	floorSites = 2
+	// maxSavers is as many boxes as are asked about one write.
+	maxSavers = 3 * moreSavers
+	// saversPerSite is as many as a floor may need of one site.
+	saversPerSite = 2
+	// saverSites are looked at for them, which finds some in reach unless nearly all of the network is not.
+	saverSites = 32
+)
+
+// isFloor reports whether some boxes, which may repeat, are three members in two sites.
+func isFloor(members *roster.Roster, boxes []roster.Box) bool {
+	var sites []roster.Site
+	count := 0
+	for i, box := range boxes {
+		m, isMember := members.Lookup(box)
+		if !isMember || slices.Contains(boxes[:i], box) {
+			continue
+		}
+		count++
+		if !slices.Contains(sites, m.Site) {
+			sites = append(sites, m.Site)
+		}
+	}
+	return count >= floorBoxes && len(sites) >= floorSites
+}
+
+// first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one
+// to spare. If the voters are too few, the holders follow, which have just answered.
+func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
+	members := s.catalog.Roster()
+	have := []roster.Box{s.net.Self().Box, leader}
+	known := len(have)
+	for _, box := range s.nearestVoters() {
+		if slices.Contains(have, box) {
+			continue
+		}
+		wasEnough := isFloor(members, have)
+		have = append(have, box)
+		if wasEnough {
+			break
+		}
+	}
+	if !isFloor(members, have) {
+		have = append(have, slices.DeleteFunc(slices.Clone(holders), func(box roster.Box) bool { return slices.Contains(have, box) })...)
+	}
+	return have[known:]
+}
+
+// nearestVoters leaves out those that are probably out of reach.
+func (s *savers) nearestVoters() []roster.Box {
+	members := s.catalog.Roster()
+	distance := func(box roster.Box) time.Duration {
+		m, _ := members.Lookup(box)
+		rtt, measured := s.net.RTT(m.Site)
+		if !measured {
+			return peer.UnmeasuredRTT
+		}
+		return rtt
+	}
+	voters := slices.DeleteFunc(s.catalog.Summary().VoterSet.Voters(), func(box roster.Box) bool { return s.net.Link(box).Suspect })
+	slices.SortStableFunc(voters, func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
+	return voters
+}
+
+// candidates lists all the boxes that may be asked, best first. Any will do, so after the voters and the holders they are drawn
+// from sites at random, and those that are probably out of reach come last.
+func (s *savers) candidates(leader roster.Box, holders []roster.Box) []roster.Box {
+	members := s.catalog.Roster()
+	known := []roster.Box{s.net.Self().Box, leader}
+	likely := append(s.nearestVoters(), holders...)
+	var suspects []roster.Box
+	for _, site := range sample(members.Sites(), saverSites) {
+		taken := 0
+		for _, m := range sample(members.In(site), moreSavers) {
+			if s.net.Link(m.Box).Suspect {
+				suspects = append(suspects, m.Box)
+			} else if taken < saversPerSite && !slices.Contains(known, m.Box) {
+				likely = append(likely, m.Box)
+				taken++
+			}
+		}
+	}
+	var boxes []roster.Box
+	for _, box := range append(likely, suspects...) {
+		if len(boxes) < maxSavers && !slices.Contains(known, box) && !slices.Contains(boxes, box) {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
+}
+
+// sample draws up to so many elements, in random order.
+func sample[T any](from []T, count int) []T {
+	var drawn []T
+	for _, i := range rand.Perm(len(from))[:min(count, len(from))] {
+		drawn = append(drawn, from[i])
+	}
+	return drawn
+}
