@@ -13,7 +13,7 @@ import (
 
 // revoke shuts a box out as soon as the order returns, as the mesh would.
 func (n *network) revoke(at, box roster.Box) {
-	if err := n.at(at).Revoke(n.Context(), box); err != nil {
+	if err := n.at(at).Revoke(n.Context(), box); n.unlessTooFew(err) != nil {
 		n.Errorf("revoking %s: %v", box, err)
 		return
 	}
@@ -22,7 +22,7 @@ func (n *network) revoke(at, box roster.Box) {
 
 // retire removes a box at its own request, and switches it off if it is told that it has left.
 func (n *network) retire(box roster.Box) error {
-	err := n.at(box).Remove(n.Context(), box)
+	err := n.unlessTooFew(n.at(box).Remove(n.Context(), box))
 	if err == nil {
 		n.kill(box)
 	}
@@ -31,7 +31,9 @@ func (n *network) retire(box roster.Box) error {
 
 func (n *network) commits(box roster.Box) {
 	n.Helper()
-	n.within(10*time.Second, "the ledger commits", func() bool { return n.at(box).Set(n.Context(), "sign", []byte("of life")) == nil })
+	n.within(10*time.Second, "the ledger commits", func() bool {
+		return n.unlessTooFew(n.at(box).Set(n.Context(), "sign", []byte("of life"))) == nil
+	})
 }
 
 func TestVotersThatAreRevokedOneAfterAnotherLeaveAMajority(t *testing.T) {

@@ -107,7 +107,7 @@ func TestTakingASeatDoesNotMakeAnOldDiskGood(t *testing.T) {
 					}
 					return m.Kind == peer.KindRaft && (from == holder || !told.Load())
 				})
-				rec := n.losingProgress(old, func() object.Record { return n.publish(leader, "maps/precious") })
+				rec := n.losingProgress(old, func() object.Record { return n.commitUnsaved(leader, "maps/precious") })
 				n.restore(old[0])
 				n.restore(old[1])
 				n.SetFilter(func(from, _ roster.Box, m peer.Message) bool { return from != holder || m.Kind != peer.KindRaft })
@@ -124,7 +124,7 @@ func TestTakingASeatDoesNotMakeAnOldDiskGood(t *testing.T) {
 
 				time.Sleep(20 * time.Second)
 				if _, err := n.at(old[0]).publish("maps/usurper", object.Condition{}); err == nil {
-					n.Fatal("four voters that lack an acknowledged record committed another")
+					n.Fatal("four voters that lack a committed record committed another")
 				}
 				n.SetFilter(nil)
 				if dies {

@@ -120,7 +120,7 @@ func TestAnOrderWhoseProvisoHasFailedIsNotProposedToTheNextLeader(t *testing.T) 
 		if err := <-answer; err == nil || object.AsRefusal(err).Reason != object.NotNow {
 			n.Errorf("it got %v, want NotNow", err)
 		}
-		n.must(l.Set(n.Context(), "shape", []byte("round")))
+		n.must(n.unlessTooFew(l.Set(n.Context(), "shape", []byte("round"))))
 		if colour, _ := l.Setting("colour"); string(colour) == "blue" {
 			n.Error("the revoked order was carried out")
 		}

@@ -121,7 +121,7 @@ func (s *savers) review(ctx context.Context, position object.Version, boxes []ro
 		switch {
 		case b.synced.Position >= position && s.isOfThisHistory(b.synced):
 			saved = append(saved, box)
-		case b.failed.After(since):
+		case !b.failed.Before(since):
 		default:
 			awaited = append(awaited, box)
 			if b.asked < position && b.open < questionsPerSaver {

@@ -298,7 +298,7 @@ func TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad(t *testing.T) 
 		const onlyHolder = "s2-1"
 		behind := without(n.all, voter, onlyHolder)
 		n.kill(behind...)
-		if err := n.at(voter).Set(n.Context(), "precious", []byte("yes")); err != nil {
+		if err := n.at(voter).Set(n.Context(), "precious", []byte("yes")); n.unlessTooFew(err) != nil {
 			n.Fatal(err)
 		}
 		last := n.at(voter).Position()

@@ -20,6 +20,8 @@ type oneBoxLedger struct {
 
 func (l *oneBoxLedger) CutShort() bool { return l.cutShort }
 
+func (l *oneBoxLedger) Revoked(roster.Box) bool { return l.revoked }
+
 func (l *oneBoxLedger) Unrevoked() []roster.Box { return nil }
 
 func (l *oneBoxLedger) Roster() *roster.Roster {
