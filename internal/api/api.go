@@ -40,8 +40,8 @@ type Query struct {
 	Span func(object.Record) object.Span
 	// Encoding, if set, is the variant that the client prefers. Span must then be of all the bytes, or none.
 	Encoding object.Encoding
-	// StandsFor, if set, is a name that the box lacks, and that this one is read in place of. News of either bears on the read.
-	StandsFor object.Name
+	// StandsFor are names that the box lacks, and that this one is read in place of. News of any bears on the read.
+	StandsFor []object.Name
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
 	// are of one version. An older version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool
@@ -71,8 +71,12 @@ type Spelling struct {
 	Path, Query string
 }
 
-// ErrPublished refuses a read whose StandsFor has been published since the box last heard. That name can be read in its place.
-var ErrPublished = object.Refuse(object.NotNow, "the name has just been published; try again")
+// A PublishedError refuses a read, one of whose StandsFor has been published since the box last heard. That name can be read in its place.
+type PublishedError struct{ Name object.Name }
+
+func (e *PublishedError) Error() string {
+	return string(e.Name) + " has just been published; try again"
+}
 
 // An Interim sends a client a sign of life ahead of its answer. It is called on another goroutine, but only while Open is running.
 type Interim interface{ Processing() }

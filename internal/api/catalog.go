@@ -30,8 +30,10 @@ type Catalog interface {
 	Bucket(name string) object.Bucket
 	// HostFreed is a position since which a host name that is no bucket's has been so, or zero if it never was one's.
 	HostFreed(host string) object.Version
-	// RedirectsOf gives a bucket's present _redirects and then, newest first and with no gap, the earlier ones that are still known.
-	RedirectsOf(bucket string) []object.Redirects
+	// RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
+	RulesSince(bucket string) object.Version
+	// FilesOf gives the staged versions of a bucket's present release, in order.
+	FilesOf(bucket string) []object.Version
 	// HeadersOf is the text of the _headers that one of a bucket's releases had, if that is still known.
 	HeadersOf(bucket string, release object.Version) (text string, known bool)
 	// Newest is a name's newest record, which may be a deletion.

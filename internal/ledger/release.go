@@ -53,8 +53,11 @@ func (l *Ledger) Repeat(ctx context.Context, bucket, request string) (object.Ver
 // Earlier describes the last of a bucket's releases that differs from its present one.
 func (l *Ledger) Earlier(bucket string) (object.Release, error) { return l.catalog.Earlier(bucket) }
 
-// RedirectsOf gives a bucket's present _redirects and then, newest first, the earlier ones that are still known.
-func (l *Ledger) RedirectsOf(bucket string) []object.Redirects { return l.catalog.RedirectsOf(bucket) }
+// RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
+func (l *Ledger) RulesSince(bucket string) object.Version { return l.catalog.RulesSince(bucket) }
+
+// FilesOf gives the staged versions of a bucket's present release, in order.
+func (l *Ledger) FilesOf(bucket string) []object.Version { return l.catalog.FilesOf(bucket) }
 
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.
 func (l *Ledger) HeadersOf(bucket string, release object.Version) (text string, known bool) {

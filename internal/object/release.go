@@ -77,12 +77,6 @@ type RuleFiles struct {
 	Redirects string `cbor:"2,keyasint,omitempty" json:"redirects,omitempty"`
 }
 
-// Redirects are the text that a bucket's RedirectsFile had from a position on.
-type Redirects struct {
-	Since Version
-	Text  string
-}
-
 // SiteRules are how a release is served at its bucket's host names.
 type SiteRules struct {
 	RuleFiles

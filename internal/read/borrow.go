@@ -51,24 +51,24 @@ func (s *seeker) serveLent(ctx context.Context, q *api.Query, a *api.Answer, loa
 	return s.serve(ctx, q, a, &c, false, step.Within)
 }
 
-// loanFor is the loan of a read's name, or nil. A fallback's is good only as far as the name that it stands for is known to be missing still.
+// loanFor is the loan of a read's name, or nil. A stand-in's is good only as far as the names that it stands for are known to be missing still.
 func (s *seeker) loanFor(q *api.Query) (*object.Loan, error) {
 	loan := s.Catalog.Loan(q.Name)
-	if q.StandsFor == "" {
-		return loan, nil
-	}
-	missing := s.Catalog.Loan(q.StandsFor)
-	if missing == nil || missing.AsOf <= s.Catalog.Position() {
-		return nil, nil
-	}
-	if exists(&missing.Newest) {
-		return nil, api.ErrPublished
-	}
-	// The client is shown the name's deletion: the box's own, or else, if the box has the name as published, the lent one.
-	own, _ := s.Catalog.Newest(q.StandsFor)
-	isShown := missing.Newest.Version == own.Version || exists(&own)
-	if !isShown || missing.AsOf < q.MinPosition || loan == nil || s.Catalog.Keep(q.StandsFor, missing) != nil {
-		return nil, nil
+	for _, name := range q.StandsFor {
+		missing := s.Catalog.Loan(name)
+		if missing == nil || missing.AsOf <= s.Catalog.Position() {
+			loan = nil
+			continue
+		}
+		if exists(&missing.Newest) {
+			return nil, &api.PublishedError{Name: name}
+		}
+		// The client is shown the name's deletion: the box's own, or else, if the box has the name as published, the lent one.
+		own, _ := s.Catalog.Newest(name)
+		isShown := missing.Newest.Version == own.Version || exists(&own)
+		if !isShown || missing.AsOf < q.MinPosition || loan == nil || s.Catalog.Keep(name, missing) != nil {
+			loan = nil
+		}
 	}
 	return loan, nil
 }
@@ -90,15 +90,15 @@ func (s *seeker) recall(q *api.Query, fresh bool) error {
 	if len(kept) > 0 {
 		asOf = kept[0].AsOf
 	}
-	if q.StandsFor != "" {
-		missing, err := s.Catalog.Kept(q.StandsFor)
+	for _, name := range q.StandsFor {
+		missing, err := s.Catalog.Kept(name)
 		switch {
 		case err != nil:
 			return err
 		case len(missing) == 0:
 			asOf = 0 // no more is known of that name than the catalogue says
 		case exists(&missing[0].Newest):
-			return api.ErrPublished
+			return &api.PublishedError{Name: name}
 		default:
 			asOf = min(asOf, missing[0].AsOf)
 		}

@@ -84,7 +84,8 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 }
 
 func mayPass(err error) bool {
-	return err != nil && object.AsRefusal(err).Reason == object.NotNow && !errors.Is(err, api.ErrPublished)
+	_, isPublished := errors.AsType[*api.PublishedError](err)
+	return err != nil && object.AsRefusal(err).Reason == object.NotNow && !isPublished
 }
 
 // queueShed takes a turn for a read that the gate has shed, unless too many are waiting for one.

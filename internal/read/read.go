@@ -281,11 +281,10 @@ func (r *Reader) lagSigns(q *api.Query, d version.LagSigns) version.LagSigns {
 // opinion is a trusted box's on all the names that bear on a read.
 func (r *Reader) opinion(q *api.Query) object.Opinion {
 	opinion := r.Catalog.Opinion(q.Name)
-	if q.StandsFor == "" {
-		return opinion
-	}
-	if other := r.Catalog.Opinion(q.StandsFor); opinion == object.Unchanged || other == object.Changed {
-		return other
+	for _, name := range q.StandsFor {
+		if other := r.Catalog.Opinion(name); opinion == object.Unchanged || other == object.Changed {
+			opinion = other
+		}
 	}
 	return opinion
 }

@@ -67,9 +67,6 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	}
 	answer, err := f.read(ctx, name, q)
 	if err == nil {
-		if q.Op != guest.Read {
-			f.noteFolders(string(name), object.Version(answer.Version))
-		}
 		return answer
 	}
 	refusal := object.AsRefusal(err)
@@ -94,34 +91,16 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
 }
 
-// mayBeAFolder reports whether the box has anything below a name, or the client may have been shown a folder there that the box lacks.
-// If not, a file that is opened is missing with no need of a listing, which a box refuses to any client that is ahead of it on any name.
+// mayBeAFolder reports whether the box has anything below a name, or the client may have read something there that the box lacks.
+// A cookie doesn't tell what is below a name, so that is any client that is ahead of the box, and the listing refuses it.
 func (f *files) mayBeAFolder(name object.Name) bool {
 	prefix := string(name) + "/"
 	catalog := f.services.Catalog
-	isAhead := f.seen.Position(session.Subfolder(prefix)) > catalog.Position()
+	isAhead := f.seen.Highest() > catalog.Position()
 	return isAhead || f.lost.MayHideEntries() || len(catalog.List(prefix, "", 1)) > 0
 }
 
-// isAFolder has the client remember that it is, as a listing of the folder above would.
-func (f *files) isAFolder(name object.Name) bool {
-	prefix := string(name) + "/"
-	if !f.list(prefix, 1).Dir {
-		return false
-	}
-	f.noteFolders(prefix, f.newest)
-	return true
-}
-
-// noteFolders has the client remember the folders on a path, which a version below them shows to exist.
-// It passes over those whose name is not known as a file's, since a box that is cut off can seldom say that they are missing.
-func (f *files) noteFolders(path string, version object.Version) {
-	for name := range session.Folders(path) {
-		if f.hasRecord(name) {
-			f.noteRecord(&object.Record{Name: session.Subfolder(string(name) + "/"), Version: version})
-		}
-	}
-}
+func (f *files) isAFolder(name object.Name) bool { return f.list(string(name)+"/", 1).Dir }
 
 // hasRecord reports whether the box knows of an object with a name, or of its deletion.
 func (f *files) hasRecord(name object.Name) bool {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
@@ -313,7 +312,7 @@ func TestABoxThatIsCutOffListsTheFoldersThatItHas(t *testing.T) {
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/stops", "Cookie", cookie), 503, "")
 }
 
-func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSeen(t *testing.T) {
+func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingOnlyToAClientThatIsNotAheadOfIt(t *testing.T) {
 	n := probing(t)
 	n.publish("app/notice", []byte("withdrawn"))
 	n.publish("app/notice", nil)
@@ -325,9 +324,10 @@ func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingWhateverElseItsClientHasSe
 		return cookie
 	}
 
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookieFrom("cat?/objects/notice")), 200, "No such file")
 	n.publish("app/fares", []byte("new"))
 	sawFares := cookieFrom("cat?/objects/fares")
-	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", sawFares), 200, "No such file")
+	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", sawFares), 503, "")
 
 	n.publish("app/notice/today", []byte("now a folder"))
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookieFrom("ls?/objects/notice")), 503, "")
@@ -356,12 +356,11 @@ func TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead(
 	}
 }
 
-func TestNorOneBelowWhichTheClientHasReadWithNoService(t *testing.T) {
+func TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAPlainReadWas(t *testing.T) {
 	n, below := beyondACut(t)
 	cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm").header.Get("Set-Cookie"), ";")
 	jar := n.boxes["south-0"].Network.ParseCookies(cookie)
-	jar.Shown.Note("app/notice/today", below) // as a GET of it does, with the next line
-	jar.Shown.Note(session.Subfolder("app/notice/"), below)
+	jar.Shown.Note("app/notice/today", below) // as a GET of it does
 	cookie, _, _ = strings.Cut(jar.SetCookies()[0], ";")
 	if a := n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookie); a.status != 503 {
 		t.Errorf("got %d %s", a.status, a.body)

@@ -33,14 +33,13 @@ type Box struct {
 	// Horizon is what Forgotten gives for every name.
 	Horizon object.Version
 
-	mu        sync.Mutex
-	position  object.Version
-	records   []object.Record // by version
-	bytes     map[object.Version][]byte
-	settings  map[string][]byte
-	buckets   map[string]object.Bucket
-	freed     map[string]object.Version
-	redirects []deployedRedirects
+	mu       sync.Mutex
+	position object.Version
+	records  []object.Record // by version
+	bytes    map[object.Version][]byte
+	settings map[string][]byte
+	buckets  map[string]object.Bucket
+	freed    map[string]object.Version
 }
 
 // New makes an empty Box.
@@ -53,14 +52,13 @@ func (b *Box) CutOff() *Box {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return &Box{
-		cutOff:    true,
-		position:  b.position,
-		records:   slices.Clone(b.records),
-		bytes:     maps.Clone(b.bytes),
-		settings:  maps.Clone(b.settings),
-		redirects: slices.Clone(b.redirects),
-		buckets:   maps.Clone(b.buckets),
-		freed:     maps.Clone(b.freed),
+		cutOff:   true,
+		position: b.position,
+		records:  slices.Clone(b.records),
+		bytes:    maps.Clone(b.bytes),
+		settings: maps.Clone(b.settings),
+		buckets:  maps.Clone(b.buckets),
+		freed:    maps.Clone(b.freed),
 	}
 }
 

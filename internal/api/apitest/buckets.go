@@ -69,25 +69,19 @@ func (b *Box) SetRules(bucket string, rules object.SiteRules) {
 	settings.Rules = &rules
 	settings.Release = b.position
 	b.buckets[bucket] = settings
-	b.redirects = append(b.redirects, deployedRedirects{bucket: bucket, Redirects: object.Redirects{Since: b.position, Text: rules.Redirects}})
 }
 
-type deployedRedirects struct {
-	bucket string
-	object.Redirects
-}
-
-// RedirectsOf implements api.Catalog.
-func (b *Box) RedirectsOf(bucket string) (history []object.Redirects) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, deployed := range slices.Backward(b.redirects) {
-		if deployed.bucket == bucket {
-			history = append(history, deployed.Redirects)
-		}
+// RulesSince implements api.Catalog.
+func (b *Box) RulesSince(bucket string) object.Version {
+	rules := b.Bucket(bucket).Rules
+	if rules == nil {
+		return 0
 	}
-	return append(history, object.Redirects{})
+	return rules.Since
 }
+
+// FilesOf implements api.Catalog. No file here is a release's.
+func (*Box) FilesOf(string) []object.Version { return nil }
 
 // HeadersOf implements api.Catalog. It knows only the present rules.
 func (b *Box) HeadersOf(bucket string, release object.Version) (string, bool) {

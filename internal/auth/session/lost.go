@@ -1,7 +1,6 @@
 package session
 
 import (
-	"iter"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -92,17 +91,6 @@ func (l Lost) After(rec *object.Record) Lost {
 // as in the folder above, so that the entry is missed if all the names below it are given up. No object has it, since names are UTF-8.
 func Subfolder(folder string) object.Name {
 	return object.Name(strings.TrimSuffix(folder, "/") + "\xff")
-}
-
-// Folders yields the folders on a path below its bucket, each by the name that a file in its place would have.
-func Folders(path string) iter.Seq[object.Name] {
-	return func(yield func(object.Name) bool) {
-		for end := strings.IndexByte(path, '/') + 1; end < len(path); end++ {
-			if path[end] == '/' && !yield(object.Name(path[:end])) {
-				return
-			}
-		}
-	}
 }
 
 // AfterSubfolder is what is still lost once a record has been found in a subfolder. Any that is not deleted keeps that in the listing.

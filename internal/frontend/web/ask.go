@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/byterange"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -26,21 +27,11 @@ type ask struct {
 	// namesBucket is set if the path begins with its bucket at any host name, as under /-/signed/.
 	namesBucket bool
 	// site is what the host name stands for, unless namesBucket.
-	site site
-	// page is the name that the path stands for.
-	page object.Name
-	// isFolder is set if that is an index document. The other two say whether a rule chose the fallback, and as a folder's.
-	isFolder, isRewritten, isRewrittenToFolder bool
-	// fallback, if set, answers when the name doesn't exist.
-	fallback object.Name
-	// fellBack is set once it has.
-	fellBack bool
-	// deletion is the name's, if the fallback answers for one that was deleted.
-	deletion object.Version
+	site hosted
+	// target is where the path leads there.
+	target site.Target
 	// least is minVersion as a number, or zero if that only bounds the ledger's position.
 	least object.Version
-	// redirect, if set, is the answer whether or not the name exists.
-	redirect *rules.Route
 	// headers are what the site's rules add to the answer.
 	headers []rules.Header
 	// presentMark stands for the host name's _headers, which hold under /-/signed/ too.
@@ -70,7 +61,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	if err != nil {
 		return q, err
 	}
-	if a.site.bucket == "" { // sites use ?version= for their own ends, such as getting past caches
+	if a.site.Bucket == "" { // sites use ?version= for their own ends, such as getting past caches
 		q.Version, err = queryVersion(a.rawQuery)
 	}
 	if err != nil {
@@ -83,7 +74,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	a.least = q.MinVersion
 	if q.Version == 0 {
 		tagged := a.tagged()
-		if a.site.bucket == "" && tagged >= a.site.hostSince {
+		if a.site.Bucket == "" && tagged >= a.site.Since {
 			q.MinVersion = max(q.MinVersion, tagged)
 		} else {
 			// The address may have stood for another name, as before its host name moved to this bucket, or was freed.

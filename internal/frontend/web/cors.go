@@ -12,7 +12,7 @@ func (fe *Frontend) corsRules(host, path string) []object.CORSRule {
 	if signed, ok := strings.CutPrefix(path, signedPrefix); ok {
 		_, path, _ = strings.Cut(signed, "/")
 	} else if !strings.HasPrefix(path, "-/") {
-		path = fe.siteAt(host).name(path)
+		path = fe.siteAt(host).Name(path)
 	}
 	bucket, _, _ := strings.Cut(path, "/")
 	return fe.cfg.Catalog.Bucket(bucket).CORS

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -21,7 +22,7 @@ const fallbackSuffix = "-f"
 // that came with other rules is sent again.
 const headersPrefix = "-h"
 
-// routedPrefix begins the part of a tag that says since when its path has led to that answer, if that is later than its number.
+// routedPrefix begins the part of a tag that has its site's number, if that is later than its own.
 // An earlier build takes it for part of what comes before, so it matches nothing there, and the number still counts.
 const routedPrefix = "-r"
 
@@ -60,14 +61,17 @@ func tagOf(n session.Network, rec *object.Record) tag {
 // that is behind would take the client back to the deleted page. At a host name the number is only a position.
 func (a *ask) tagOf(rec *object.Record) tag {
 	t := tagOf(a.network, rec)
-	t.version = max(t.version, a.deletion)
+	t.version = max(t.version, a.target.Absence)
 	t.headersMark = a.headersMark
-	return t.routedSince(a.routingOf(rec))
+	if rec.Stored != 0 && rec.Version < a.target.Version && a.target.Kind == site.Own {
+		return t.routedSince(a.site.settingsSince) // an earlier release's file is served with that release's rules
+	}
+	return t.routedSince(a.target.Since)
 }
 
-func (t tag) routedSince(r routing) tag {
-	if r.since() > t.version {
-		t.routed = r.since()
+func (t tag) routedSince(since object.Version) tag {
+	if since > t.version {
+		t.routed = since
 	}
 	return t
 }

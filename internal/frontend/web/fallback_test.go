@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +74,7 @@ type laggingBox struct {
 }
 
 func (b laggingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if q.Name == b.changed || q.StandsFor == b.changed {
+	if q.Name == b.changed || slices.Contains(q.StandsFor, b.changed) {
 		return api.Answer{}, object.Refuse(object.NotNow, "too far behind")
 	}
 	return b.Box.Open(ctx, q)
@@ -104,8 +105,8 @@ func (b borrowingBox) Newest(name object.Name) (object.Record, bool) {
 }
 
 func (b borrowingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if q.StandsFor == b.lent {
-		return api.Answer{}, api.ErrPublished
+	if slices.Contains(q.StandsFor, b.lent) {
+		return api.Answer{}, &api.PublishedError{Name: b.lent}
 	}
 	return b.Box.Open(ctx, q)
 }
@@ -294,23 +295,6 @@ func TestAWatchOfAMissingNameIsNotToldOfEveryRelease(t *testing.T) {
 		r.get("/offer.html", atSite, next, "Prefer: wait=4").want(503)
 		if got := r.get("/never", atSite, "Tidewater-Min-Version: 1", "Prefer: wait=4"); got.version() != "" {
 			t.Errorf("a name that was never published has version %s", got.version())
-		}
-	}
-}
-
-func TestInACutAClientMayAskAgainForTheStandInThatItLastRead(t *testing.T) {
-	r := newRuledSite(t, "", everyRoute)
-	rule := r.position()
-	old := r.box.CutOff()
-	r.publish("/app/index.html", "out of reach")
-	frontend := frontendOf(r.box, func(cfg *web.Config) { cfg.Reader = old })
-	for least, want := range map[string]int{rule: 503, "": 200} {
-		request := httptest.NewRequest("GET", "http://app.example/cart", nil)
-		request.Header.Set("Tidewater-Min-Version", least)
-		got := httptest.NewRecorder()
-		frontend.ServeHTTP(got, request)
-		if got.Code != want || got.Header().Get("Tidewater-Rerouted") != rule {
-			t.Errorf("a least version of %q got %d, with %v", least, got.Code, got.Header())
 		}
 	}
 }

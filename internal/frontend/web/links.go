@@ -48,7 +48,7 @@ func (fe *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path str
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.
 func (fe *Frontend) passLinkOn(w http.ResponseWriter, a *ask, rec *object.Record) {
-	atHost := a.site.bucket != ""
+	atHost := a.site.Bucket != ""
 	isSitePage := atHost && strings.HasPrefix(rec.Type(), "text/html")
 	if !rec.Name.IsPlaylist() && !isSitePage {
 		return

@@ -75,7 +75,7 @@ func (a *ask) placeInBucket(bucket, below string) string {
 	switch {
 	case a.namesBucket:
 		return "/" + signedPrefix + url.PathEscape(cmp.Or(link, private.Parameter+"=")) + "/" + bucket + "/" + below
-	case a.site.bucket == "":
+	case a.site.Bucket == "":
 		return "/" + bucket + "/" + withParameter(below, link)
 	case strings.HasPrefix(below, "/"):
 		return "/./" + withParameter(below, link) // two slashes would begin another host's name

@@ -93,12 +93,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		reply.JSON(w, http.StatusOK, done)
 		return nil
 	}
-	if !fe.cfg.Catalog.Bucket(bucket).NoCookie {
-		jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
-		jar.SentBy(r.UserAgent())
-		jar.Shown.NoteRelease(object.Name(bucket+"/"), done.Release)
-		w.Header()["Set-Cookie"] = jar.SetCookies()
-	}
+	fe.noteWrite(w, r, object.Name(bucket+"/"), done.Release)
 	w.Header().Set(reply.HeaderVersion, reply.Decimal(done.Release))
 	reply.JSON(w, http.StatusCreated, done)
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )
@@ -72,23 +73,32 @@ func TestABrowserIsNotLedBackToWhereAPathUsedToLead(t *testing.T) {
 			}
 			cookies := memories[0]
 			r.get(c.path, atSite, asBrowser, cookies).want(c.status)
-			behind.get("/same", atSite, asBrowser, cookies).want(200)
 			behind.get("/old.json", atSite, asBrowser, cookies).want(200)
 		})
 	}
 }
 
-func TestACutOffBoxStillServesThePathsThatNoChangeBoreOn(t *testing.T) {
+func TestACutOffBoxStillServesItsFilesToAClientThatHasSeenOtherRules(t *testing.T) {
 	r := newSiteByHand(t)
 	behind := newRig(t, r.box.CutOff())
-	r.rewrite(unchangedRule + "/new.json /old.json 200")
 	r.rewrite(unchangedRule + "/docs/* /old.json 200")
 	r.configure(object.BucketChange{Index: new("home.html")})
 
 	for _, path := range []string{"/same", "/cart", "/new.json", "/docs/index.html"} {
-		memories := r.get(path, atSite, asBrowser).want(200).memories()
-		behind.get(path, atSite, asBrowser, memories[0]).want(200)
-		behind.get(path, atSite, asBrowser, memories[1]).want(304)
+		cookies := r.get(path, atSite, asBrowser).want(200).memories()[0]
+		behind.get("/new.json", atSite, asBrowser, cookies).want(200)
+		behind.get("/docs/index.html", atSite, asBrowser, cookies).want(200)
+		behind.get("/cart", atSite, asBrowser, cookies).want(503)
+	}
+}
+
+func TestACookieOfAnEarlierBuildStillSaysWhereItsPathsLed(t *testing.T) {
+	r := newSiteByHand(t)
+	behind := newRig(t, r.box.CutOff())
+	for path, key := range map[string]object.Name{"/a/b/c": "app/a/b\xfec\xfe", "/cart": "app/\xfd", "/docs/": "app/\xfc"} {
+		var seen session.Versions
+		seen.Note(key, r.box.Position()+1)
+		behind.get(path, atSite, asBrowser, "Cookie: tidewater-"+session.NetworkOf("test").Mark()+"="+string(seen)).want(503)
 	}
 }
 
@@ -224,9 +234,8 @@ func TestDeadLinksBelowOneFolderDoNotHoldBackTheOthers(t *testing.T) {
 
 func TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles(t *testing.T) {
 	behind := afterDeadLinks(t, "/:year/post /old.json 301", "/%d/post", 1000)
-	if got := behind.get("/old.json", atSite); got.StatusCode != 200 {
-		t.Skipf("known bug: dead-links-fill-the-cookie: an unchanged file gets %d", got.StatusCode)
-	}
+	behind.get("/old.json", atSite).want(200)
+	behind.get("/2027/post", atSite).want(503)
 }
 
 func TestABusyFolderDoesNotHoldBackAWholeSite(t *testing.T) {
@@ -264,7 +273,7 @@ func TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway(t *testing.T) {
 	}
 }
 
-func TestNorAfterAnyOtherAnswerThatShowsTheSiteToBeGone(t *testing.T) {
+func TestABrowserIsNotLedBackToASiteAfterAnyAnswerThatShowsItToBeGone(t *testing.T) {
 	r := newSite(t)
 	r.publish("/app/docs/page", "the site's")
 	behind := newRig(t, r.box.CutOff())

@@ -57,12 +57,10 @@ type Config struct {
 // A Frontend serves the HTTP interface. It routes by hand, because http.ServeMux
 // would redirect a key with a doubled slash to another key.
 type Frontend struct {
-	cfg   Config
-	rules parsedRules
-	// formerRules are apart, so that an old page does not make the next read parse the present ones again.
-	formerRules parsedRules
-	routes      routeHistories
-	formerFiles formerFiles
+	cfg      Config
+	releases parsedReleases
+	// formerReleases are apart, so that an old page does not make the next read parse the present rules again.
+	formerReleases parsedReleases
 	// shed is nearly every answer of a flooded box, whose reads have only the CPU that it leaves.
 	shed reply.Prepared
 }
@@ -142,7 +140,8 @@ func (fe *Frontend) BucketOf(r *http.Request) string {
 	path := strings.TrimPrefix(r.URL.Path, "/")
 	own, isOwn := strings.CutPrefix(path, "-/")
 	if !isOwn {
-		return fe.siteAt(r.Host).bucketOf(path)
+		at := fe.siteAt(r.Host)
+		return at.bucketOf(path)
 	}
 	_, name, _ := strings.Cut(own, "/")
 	if strings.HasPrefix(path, signedPrefix) {

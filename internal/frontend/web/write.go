@@ -24,7 +24,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		return err
 	}
 	site := fe.siteAt(r.Host)
-	name, err := object.ParseName(site.name(path))
+	name, err := object.ParseName(site.Name(path))
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 			return err
 		}
 		fe.cfg.Catalog.Fresh(ctx)
-		if fe.siteAt(r.Host).bucket != site.bucket {
+		if fe.siteAt(r.Host).Bucket != site.Bucket {
 			return object.Refuse(object.NotNow, "this box has just heard that the host name stands for another bucket, so nothing was published; try again")
 		}
 		return fe.cfg.Keyring.Recheck(grant)
@@ -77,14 +77,8 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	}
 
 	if rec.Version != 0 {
-		// So that a publisher reads its own writes.
-		if !staged && !fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
-			jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
-			jar.SentBy(r.UserAgent())
-			jar.Shown.Note(name, rec.Version)
-			jar.Shown.NoteHost(site.hostSince)
-			fe.noteFolders(&jar.Shown, &rec) // a publisher may know every name in the bucket
-			w.Header()["Set-Cookie"] = jar.SetCookies()
+		if !staged {
+			fe.noteWrite(w, r, name, rec.Version)
 		}
 		w.Header().Set(reply.HeaderVersion, reply.Decimal(rec.Version))
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -12,7 +11,6 @@ import (
 )
 
 // A box that is cut off may have to serve a file of an earlier release, and that needs the headers that it was deployed with.
-// And a client is kept from such a box only on the paths whose redirects have changed.
 // So a release that changes the rules leaves the old ones in a row of the releases table, keyed by the bucket and its own number.
 // An earlier build wrote no such rows, so no entry's effect may depend on them.
 
@@ -23,8 +21,7 @@ const maxFormerRules = 32
 type formerRules struct {
 	Since   object.Version `cbor:"1,keyasint,omitempty"`
 	Headers string         `cbor:"2,keyasint,omitempty"`
-	// Redirects is nil in an earlier build's row.
-	Redirects *string `cbor:"3,keyasint,omitzero"`
+	// Key 3 had the redirects.
 }
 
 func formerRulesPrefix(bucket string) string { return bucket + "\x00" }
@@ -40,7 +37,7 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 		}
 		return isOurs
 	})
-	retired := formerRules{Since: old.Since, Headers: old.Headers, Redirects: &old.Redirects}
+	retired := formerRules{Since: old.Since, Headers: old.Headers}
 	if retired.Since == 0 && len(ends) > 0 {
 		retired.Since = ends[len(ends)-1] // a bucket with no rules has no note of when its last ones went
 	}
@@ -50,37 +47,33 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 	s.Put(releases, prefix+numberKey(s.Mark.Position), wire.Encode(retired))
 }
 
-// RedirectsOf gives a bucket's present _redirects and then, newest first and with no gap, the earlier ones that are still known.
-func (c *Catalog) RedirectsOf(bucket string) []object.Redirects {
-	var settings object.Bucket
-	var ends []object.Version
-	var former []formerRules
+// RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
+func (c *Catalog) RulesSince(bucket string) (since object.Version) {
+	settings := c.Bucket(bucket)
+	if settings.Rules != nil && settings.Rules.RuleFiles != (object.RuleFiles{}) {
+		return cmp.Or(settings.Rules.Since, settings.Release)
+	}
 	prefix := formerRulesPrefix(bucket)
 	c.store.View(func(v *tables.View) {
-		settings = c.Bucket(bucket)
-		v.Ascend(releases, prefix, func(key string, value []byte) bool {
+		v.Ascend(releases, prefix, func(key string, _ []byte) bool {
 			end, isOurs := strings.CutPrefix(key, prefix)
 			if isOurs {
-				ends = append(ends, object.Version(binary.BigEndian.Uint64([]byte(end))))
-				former = append(former, decode[formerRules](value))
+				since = object.Version(binary.BigEndian.Uint64([]byte(end)))
 			}
 			return isOurs
 		})
 	})
-	var present object.Redirects
-	if settings.Rules != nil && settings.Rules.RuleFiles != (object.RuleFiles{}) {
-		present = object.Redirects{Since: cmp.Or(settings.Rules.Since, settings.Release), Text: settings.Rules.Redirects}
-	} else if len(ends) > 0 {
-		present.Since = ends[len(ends)-1]
+	return since
+}
+
+// FilesOf gives the staged versions of a bucket's present release, in order.
+func (c *Catalog) FilesOf(bucket string) []object.Version {
+	var present history
+	c.store.View(func(v *tables.View) { present, _ = get[history](v, releases, bucket) })
+	for i := 1; i < len(present.Files); i++ {
+		present.Files[i] += present.Files[i-1]
 	}
-	history := []object.Redirects{present}
-	for i, rules := range slices.Backward(former) {
-		if ends[i] != history[len(history)-1].Since || rules.Redirects == nil {
-			break
-		}
-		history = append(history, object.Redirects{Since: rules.Since, Text: *rules.Redirects})
-	}
-	return history
+	return present.Files
 }
 
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.

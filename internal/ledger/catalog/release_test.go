@@ -322,24 +322,6 @@ func TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes(t 
 	check(bare)
 }
 
-func TestEarlierRedirectsAreKnownWithTheReleasesThatBroughtThem(t *testing.T) {
-	s := &site{Catalog: open(t), t: t}
-	page := s.stage("index.html", 1)
-	want := []object.Redirects{{}}
-	for _, text := range []string{"", "a", "a", "", "", "b", ""} {
-		rules := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: text}}
-		release := s.order(Command{Op: OpDeploy, Key: "app", Files: FilesOf([]object.Version{page}), Rules: rules}).Previous
-		if text != want[0].Text {
-			want = slices.Insert(want, 0, object.Redirects{Since: release, Text: text})
-		}
-		for _, c := range []*Catalog{s.Catalog, copyOf(t, s.Catalog)} {
-			if got := c.RedirectsOf("app"); !slices.Equal(got, want) {
-				t.Errorf("got %v, want %v", got, want)
-			}
-		}
-	}
-}
-
 func TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	s.deploy(s.stage("a", 1))

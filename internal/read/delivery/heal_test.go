@@ -119,10 +119,10 @@ func TestABoxThatIsBehindGivesNoFallbackForANameThatItIsToldHasChanged(t *testin
 		page := r.publish("b/new-page", kb, "a0")
 		late.advertised.Store(uint64(page.Version))
 		late.awake.Store(int64(time.Hour))
-		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: "b/route"}); o.err != nil || o.wait > 0 {
+		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: []object.Name{"b/route"}}); o.err != nil || o.wait > 0 {
 			t.Errorf("a route took %v: %v", o.wait, o.err)
 		}
-		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: page.Name}); !refusedFor(o, object.NotNow) {
+		if o := r.try("a0", api.Query{Name: index.Name, StandsFor: []object.Name{page.Name}}); !refusedFor(o, object.NotNow) {
 			t.Errorf("the new page was answered with version %d (%v)", o.Record.Version, o.err)
 		}
 	})

@@ -156,11 +156,11 @@ func TestALentFallbackStandsOnlyForANameThatIsStillMissing(t *testing.T) {
 	behindAt(t, func(r *rig, _ func()) {
 		index := r.publish("b/index.html", kb, "a0")
 		page := r.publish("b/new-page", kb, "a0")
-		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: "b/route"}); o.Record.Version != index.Version {
+		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: []object.Name{"b/route"}}); o.Record.Version != index.Version {
 			t.Errorf("a route got version %d (%v)", o.Record.Version, o.err)
 		}
-		o := r.try("c0", api.Query{Name: index.Name, StandsFor: page.Name, Patience: time.Minute})
-		if !errors.Is(o.err, api.ErrPublished) || o.wait > 0 {
+		o := r.try("c0", api.Query{Name: index.Name, StandsFor: []object.Name{page.Name}, Patience: time.Minute})
+		if !errors.As(o.err, new(*api.PublishedError)) || o.wait > 0 {
 			t.Errorf("the new page got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
 	})
@@ -186,7 +186,7 @@ func TestABoxThatIsCutOffAgainDoesNotGoBackFromWhatItWasLent(t *testing.T) {
 		r.cutOff("c")
 		isCutOff.Store(true)
 		readAll("in the cut")
-		if o := r.try("c0", api.Query{Name: changed.Name, StandsFor: text.Name}); !errors.Is(o.err, api.ErrPublished) {
+		if o := r.try("c0", api.Query{Name: changed.Name, StandsFor: []object.Name{text.Name}}); !errors.As(o.err, new(*api.PublishedError)) {
 			t.Errorf("a page that it has served got its fallback (%v)", o.err)
 		}
 	})
@@ -226,7 +226,7 @@ func TestALentDeletionIsEnoughForTheFallback(t *testing.T) {
 		index := r.publish("b/index.html", kb, "c0")
 		r.publish("b/map", kb, "c0")
 		r.publish("b/map", kb, "a0")
-		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: "b/map"}); o.Record.Version != index.Version {
+		if o := r.try("c0", api.Query{Name: index.Name, StandsFor: []object.Name{"b/map"}}); o.Record.Version != index.Version {
 			t.Errorf("the deleted page got version %d (%v)", o.Record.Version, o.err)
 		}
 	})
@@ -281,7 +281,7 @@ func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) 
 		r.get("c0", index.Name)
 		r.cutOff("c")
 		isCutOff.Store(true)
-		route := api.Query{Name: index.Name, StandsFor: "b/cart"}
+		route := api.Query{Name: index.Name, StandsFor: []object.Name{"b/cart"}}
 		if o := r.try("c0", route); o.err != nil || o.Record.Version != index.Version {
 			t.Errorf("the first visit got version %d (%v)", o.Record.Version, o.err)
 		}

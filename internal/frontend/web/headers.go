@@ -1,0 +1,160 @@
+package web
+
+import (
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/frontend/web/rules"
+	"harborline.example/tidewater/internal/frontend/web/site"
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// chooseHeaders finds what the site's _headers add to a read's answer, and returns the read's error, which may be a new one.
+func (fe *Frontend) chooseHeaders(a *ask, l *lookup, err error) error {
+	isPrivate := l.settings.Private || l.answer.Private
+	if l.settings.Rules != nil {
+		host := fe.hostOf(a)
+		a.headers = a.headersBy(host.Rules(), isPrivate)
+		if err == nil && a.namesBucket {
+			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
+		}
+	}
+	if err == nil {
+		err = fe.useOwnHeaders(a, &l.answer, isPrivate)
+	}
+	if err == nil && a.target.Kind == site.Fallback {
+		a.headers = without(a.headers, isEncoding)
+		if !isPrivate {
+			a.headers = fallbackHeaders(a, &l.answer.Record)
+		}
+	}
+	return err
+}
+
+// readmit checks a read's proof again, and closes its answer if that has ended.
+func (fe *Frontend) readmit(q *api.Query, answer *api.Answer) error {
+	err := fe.cfg.Gate.Admit(q.Name, q.Proof)
+	if err != nil && answer.Rest != nil {
+		answer.Rest.Close()
+	}
+	return err
+}
+
+// hostOf is the site whose _headers a read gets. A signed path gets its key's, or it would be a way round the site's policy.
+func (fe *Frontend) hostOf(a *ask) hosted {
+	if a.namesBucket {
+		return fe.siteAt(a.host)
+	}
+	return a.site
+}
+
+// headersBy gives what some rules, which may be nil, add to a read's answer.
+func (a *ask) headersBy(from *rules.Rules, isPrivate bool) []rules.Header {
+	if from == nil {
+		return nil
+	}
+	path := a.path
+	if a.namesBucket {
+		path = object.Name(path).Key()
+	}
+	host := api.HostIn(a.host)
+	headers := from.HeadersAt(host, "/"+path)
+	if a.target.Kind == site.Page { // its clean URL must be no way round a policy for its file
+		asked := slices.Clip(headers)
+		isAsked := func(name string) bool { return hasHeader(asked, name) }
+		headers = append(asked, without(from.HeadersAt(host, "/"+a.target.Name.Key()), isAsked)...)
+	}
+	if isPrivate {
+		return without(headers, private.SpeaksToCaches)
+	}
+	return headers
+}
+
+// useOwnHeaders is for a release's file that stands in for a later version. A policy that lists the later one's scripts would
+// break it, so it goes with the _headers of its own release. If those are forgotten, it is closed and refused.
+func (fe *Frontend) useOwnHeaders(a *ask, answer *api.Answer, isPrivate bool) error {
+	rec := &answer.Record
+	if !answer.Stale || rec.Stored == 0 {
+		return nil
+	}
+	bucket := fe.hostOf(a).Bucket
+	newest, _ := fe.cfg.Catalog.Newest(rec.Name)
+	if bucket == "" || newest.Version <= rec.Version {
+		return nil
+	}
+	text, known := fe.cfg.Catalog.HeadersOf(bucket, rec.Version)
+	if !known {
+		discard(answer)
+		return object.Refuse(object.NotNow, "only version %d of %s can be reached from this box, and the headers that went with it are no longer known; try again, or try another box", rec.Version, rec.Name)
+	}
+	then := object.Bucket{Rules: &object.SiteRules{RuleFiles: object.RuleFiles{Headers: text}}}
+	own := fe.formerReleases.of(fe.cfg.Catalog, bucket, &then)
+	a.headers = a.headersBy(own.Rules, isPrivate)
+	a.headersMark = own.headersMark
+	return nil
+}
+
+// fallbackHeaders has caches check a fallback at each use. A life that was meant for the file at the path would hide that
+// file when it came, and the fallback's own would outlast the rule that leads to it.
+// What the path's owner or the file's forbids them stays forbidden.
+func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
+	said := standIn.Meta[object.MetaCacheControl]
+	all := slices.Clip(a.headers)
+	if a.site.Rules() != nil {
+		all = append(all, a.site.Rules().HeadersAt(a.site.Host, "/"+standIn.Name.Key())...)
+	}
+	for _, h := range all {
+		if private.SpeaksToCaches(h.Name) {
+			said += "," + h.Value
+		}
+	}
+	said = strings.ToLower(said)
+	control := "no-cache"
+	if strings.Contains(said, "no-store") {
+		control = "no-store"
+	}
+	if strings.Contains(said, "private") {
+		control = "private, " + control
+	}
+	if strings.Contains(said, "no-transform") {
+		control += ", no-transform"
+	}
+	return append(without(a.headers, speaksOfLifetime), rules.Header{Name: "Cache-Control", Value: control})
+}
+
+// withoutFileHeaders is for an answer that is not the path's file. A 404 that was kept for a year would hide the file when it came.
+func withoutFileHeaders(headers []rules.Header) []rules.Header {
+	return without(headers, func(name string) bool {
+		return speaksOfLifetime(name) || isEncoding(name) || name == "Content-Type" || name == "Content-Disposition"
+	})
+}
+
+func isEncoding(name string) bool { return name == "Content-Encoding" }
+
+func speaksOfLifetime(name string) bool { return private.SpeaksToCaches(name) || name == "Expires" }
+
+func without(headers []rules.Header, unwanted func(name string) bool) []rules.Header {
+	return slices.DeleteFunc(slices.Clone(headers), func(h rules.Header) bool { return unwanted(h.Name) })
+}
+
+func addHeaders(add adder, headers []rules.Header) {
+	for _, h := range headers {
+		if h.Value == "" { // a rule has taken it off
+			continue
+		}
+		if h.Name == "Access-Control-Expose-Headers" {
+			h.Value += "," + reply.OwnHeaders
+		}
+		add(h.Name, h.Value)
+	}
+}
+
+// sets reports whether the site's rules give a header, in which case the box's own, or the publisher's, is left out.
+func (a *ask) sets(name string) bool { return hasHeader(a.headers, name) }
+
+func hasHeader(headers []rules.Header, name string) bool {
+	return slices.ContainsFunc(headers, func(h rules.Header) bool { return strings.EqualFold(h.Name, name) })
+}

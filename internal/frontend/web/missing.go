@@ -1,0 +1,87 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// sendMissing answers a failed read with the origin's redirect or the site's error page, if it has one. Otherwise it returns err.
+func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, l *lookup, err error) error {
+	a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
+	reply.CORS(add, l.settings.CORS, a.origin, a.method())
+	if errors.Is(err, session.ErrCutShort) {
+		l.setCookies(add)
+	}
+	refusal := object.AsRefusal(err)
+	if errors.Is(err, errOutranked) {
+		add(reply.HeaderRerouted, reply.Decimal(fe.rerouted(a)))
+	}
+	// Most of a site's paths are no names once it is gone.
+	isSiteGone := a.site.Bucket == "" && a.site.Since != 0 && refusal.Reason == object.Malformed
+	if refusal.Reason != object.NotFound && refusal.Redirect == nil && !isSiteGone {
+		return err
+	}
+	// A deletion has been seen too, and each kind of client needs something to remember it by.
+	// So has the end of a rule, or of a site.
+	l.jar.Shown.Note(l.query.Name, refusal.Version)
+	l.noteTarget(a)
+	if refusal.Version != 0 || a.target.Since != 0 {
+		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.routedSince(a.target.Since).String())
+	}
+	if refusal.Redirect != nil {
+		l.setCookies(add)
+		passRedirectOn(w, add, a, l.query.Name, refusal)
+		return nil
+	}
+	page, found := fe.openErrorPage(ctx, a, l)
+	if !found {
+		l.setCookies(add)
+		return err
+	}
+	l.noteAnswer(&page)
+	l.setCookies(add)
+	sendErrorPage(w, add, a, &page, refusal)
+	return nil
+}
+
+// openErrorPage opens the page that goes with a refusal, if there is one and it can be had.
+func (fe *Frontend) openErrorPage(ctx context.Context, a *ask, l *lookup) (api.Answer, bool) {
+	name, err := object.ParseName(string(a.target.ErrorPage))
+	if err != nil {
+		return api.Answer{}, false
+	}
+	q := api.Query{Name: name, MinPosition: l.query.MinPosition, Encoding: a.encoding, Peek: a.head, Proof: l.proof}
+	l.jar.Bound(&q)
+	page, err := fe.cfg.Reader.Open(ctx, q)
+	if err == nil {
+		err = fe.useOwnHeaders(a, &page, page.Private)
+		a.headers = without(a.headers, isCORSHeader)
+	}
+	return page, err == nil
+}
+
+// sendErrorPage is a refusal with another body. Its version is the deletion's, if any, and never the page's.
+func sendErrorPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, refusal *object.Refusal) {
+	if refusal.Version != 0 {
+		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
+	}
+	if refusal.Stale {
+		add(reply.HeaderStale, "1")
+	}
+	if page.Encoding != object.Plain {
+		add("Content-Encoding", string(page.Encoding))
+	}
+	add("Content-Type", page.Record.Type())
+	add("Content-Length", strconv.FormatInt(page.Span.Length, 10))
+	add("Cache-Control", "no-store")
+	addHeaders(add, withoutFileHeaders(a.headers))
+	w.WriteHeader(a.target.Status)
+	reply.Body(w, page)
+}

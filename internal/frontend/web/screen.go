@@ -1,0 +1,36 @@
+package web
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
+// It leaves alone whatever might be answered without passing the gate, or would give away that a private name exists.
+func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
+	a.site = fe.siteOf(a)
+	name := object.Name(a.site.Name(a.path))
+	if a.site.Route(a.path).Status != 0 {
+		return nil
+	}
+	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name.Bucket()) {
+		return nil
+	}
+	rec, _ := fe.cfg.Catalog.Newest(name)
+	compressed := a.encoding != object.Plain && rec.Variant(a.encoding) != 0
+	if rec.Size <= object.ChunkBytes || compressed {
+		return nil
+	}
+	_, span := a.decide(&rec)
+	if first, end := span.Chunks(); end-first <= 1 {
+		return nil
+	}
+	err := fe.cfg.Admission.Screen(ctx, span.Length)
+	if err != nil {
+		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, a.origin, a.method())
+		fe.cfg.Tally.Read(nil, err, 0)
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package web
+
+import (
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/web/site"
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+// An answer at a site shows the client more than a version: it shows where the path leads.
+// So cookies and tags also keep the site's number, and a box that has yet to reach that must refuse.
+
+// siteKey is the key under which a cookie keeps its site's number. No object has it, since names are UTF-8.
+const siteKey = "\xfd"
+
+// boundBySite holds a read back at a box that lacks a site's number that the client has seen. position is the box's.
+// At any other box it leaves the query alone, since that number says nothing of which versions the client has had.
+func (fe *Frontend) boundBySite(a *ask, l *lookup, position object.Version) {
+	if a.site.Bucket == "" {
+		return
+	}
+	bound := func(seen object.Version) {
+		if seen > position || fe.isSiteLost(&a.site, seen) {
+			l.query.MinPosition = max(l.query.MinPosition, seen)
+		}
+	}
+	bound(a.taggedRouting())
+	bound(l.jar.Host())
+	// A file is served at its own path whatever the number. What can take its place is noted by its name, its release or the host name.
+	isOwnFile := a.target.Kind == site.Own && !a.site.IsFolder(a.path)
+	if l.proof.Cookies != "" && !isOwnFile {
+		bound(notedNumber(a, &l.jar))
+	}
+}
+
+// notedNumber is the site's number in a client's cookies. Those of earlier builds have the path's rule, and the index, under keys of their own.
+func notedNumber(a *ask, jar *session.Jar) object.Version {
+	top := strings.IndexByte(a.path, '/') + 1
+	rule := a.path[:top] + strings.ReplaceAll(a.path[top:], "/", "\xfe") + "\xfe"
+	var q api.Query
+	for _, key := range [...]string{siteKey, rule, "\xfc"} {
+		q.Name = object.Name(a.site.Name(key))
+		jar.Bound(&q)
+	}
+	return max(q.MinPosition, q.MinVersion)
+}
+
+// errUnknownHost refuses a client that has read a site at a host name which stands for none at this box.
+var errUnknownHost = object.Refuse(object.NotNow, "this client has read a site at this host name, which this box has not heard of, or which was given up when the ledger was recovered; try again, or try another box")
+
+// mayBeAtUnknownSite reports whether a client knows better than the box, which takes its path to begin with a bucket.
+// If the path is no name, then whatever version the client has had there can only have been a site's.
+func (fe *Frontend) mayBeAtUnknownSite(a *ask, jar *session.Jar, position object.Version) bool {
+	if a.site.Bucket != "" || a.namesBucket {
+		return false
+	}
+	seen := max(jar.Host(), a.taggedRouting())
+	if seen > position || fe.isSiteLost(&a.site, seen) {
+		return true
+	}
+	least, _ := reply.MinVersion(a.minVersion)
+	if max(a.tagged(), least) <= position {
+		return false
+	}
+	_, err := object.ParseName(a.path)
+	return err != nil
+}
+
+// isSiteLost reports whether a forced recovery gave a position up, and the site has had no release or setting since.
+func (fe *Frontend) isSiteLost(s *hosted, seen object.Version) bool {
+	history := fe.cfg.Network.History
+	if seen <= s.Since || history == nil || !history.GivenUp(seen) {
+		return false
+	}
+	return s.Release == nil || s.Release.Number < seen
+}
+
+// noteTarget enters in the client's cookie how its path came by an answer: the site's number, and the names that were missing.
+func (l *lookup) noteTarget(a *ask) {
+	t := &a.target
+	hostSince := a.site.hostSince
+	if t.Route.Force {
+		hostSince = t.Since // it hides a file
+	}
+	l.jar.Shown.NoteHost(hostSince)
+	if t.Since > hostSince && t.Since > l.jar.Shown.Position(object.Name(a.site.Name(""))) {
+		l.jar.Shown.Note(object.Name(a.site.Name(siteKey)), t.Since)
+	}
+	if len(t.Passed) == 0 {
+		return
+	}
+	l.jar.Shown.Note(l.query.Name, t.Absence)
+	for _, passed := range t.Passed {
+		if passed.IsDeleted {
+			l.jar.Shown.Note(passed.Name, passed.Version)
+		}
+	}
+}
+
+// noteAnswer enters a version in the client's cookie.
+func (l *lookup) noteAnswer(answer *api.Answer) {
+	rec := &answer.Record
+	// A file that hasn't changed belongs to the present release too. A stale one is counted only as of its own,
+	// or a client that got an old page in a cut would be refused the rest of it.
+	l.jar.Shown.NoteRecord(rec)
+	if rec.Stored != 0 && !answer.Stale {
+		l.jar.Shown.NoteRelease(rec.Name, l.settings.Release)
+	}
+}
+
+// setCookies has the client remember what it has now seen, if that is anything new.
+func (l *lookup) setCookies(add adder) {
+	if l.settings.NoCookie {
+		return
+	}
+	for _, cookie := range l.jar.SetCookies() {
+		add("Set-Cookie", cookie)
+	}
+}
+
+// noteWrite has a publisher read its own writes. A name that is only a bucket and a slash stands for a release.
+func (fe *Frontend) noteWrite(w http.ResponseWriter, r *http.Request, name object.Name, version object.Version) {
+	if fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
+		return
+	}
+	jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+	jar.SentBy(r.UserAgent())
+	jar.Shown.Note(name, version)
+	jar.Shown.NoteHost(fe.siteAt(r.Host).hostSince)
+	w.Header()["Set-Cookie"] = jar.SetCookies()
+}
