@@ -74,13 +74,7 @@ func (b *box) leave(ctx context.Context) error {
 	if b.staying() {
 		return object.Refuse(object.NotNow, "the drain of %s was called off", b.self.Box)
 	}
-	if err := b.ledger.Remove(ctx, b.self.Box); err != nil {
-		return err
-	}
-	if !b.ledger.HasLeft(b.self.Box) { // a leader of an older release removes first, and unseats afterwards
-		return object.Refuse(object.NotNow, "%s still has its seat among the voters; keep it running, and ask again", b.self.Box)
-	}
-	return nil
+	return b.ledger.Remove(ctx, b.self.Box)
 }
 
 // emptyFloor goes on until the floor is shut, since a publish that chose this box earlier may yet leave a copy here.

@@ -91,9 +91,6 @@ func defaultQuotaOf(members []roster.Member) int64 {
 // defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
 func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
 	hasOrigin := l.Bucket(c.Record.Name.Bucket()).Origin != ""
-	if isFetch(c) { // for a leader of an earlier build, which does not work it out again
-		return l.defaultQuotaForFetch(c.Record.Name.Bucket(), nil)
-	}
 	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || addsRecord(c) && hasOrigin {
 		return l.defaultQuota()
 	}

@@ -12,7 +12,7 @@ import (
 // neither says which run is the later. The log does: a dead process has seen no entry that was made after its successor first proposed.
 // A live one that is refused catches up, and tries again.
 
-// A runID is drawn at random at each start. It is zero in the proposals of earlier builds.
+// A runID is drawn at random at each start.
 type runID uint64
 
 // A writer is the run whose writes the leader is taking for a box.
@@ -64,8 +64,8 @@ func (l *Ledger) beginWrite(box roster.Box, p proposal) error {
 	if !l.voter.LeadsIn(summary.Mark.Term) { // or the catalogue may lack the last change of leader
 		return object.Refuse(object.NotNow, "%s does not lead the ledger", l.config.Self.Box)
 	}
-	// The successor may have written through another leader. An earlier build keeps no order among its writes, so is not held to this.
-	predatesVoters := p.Run != 0 && p.Position < summary.VoterSet.Changed
+	// The successor may have written through another leader.
+	predatesVoters := p.Position < summary.VoterSet.Changed
 	if predatesVoters || !l.writers.begin(box, p, summary.Mark.Position) {
 		return object.Refuse(object.NotNow, "the proposal may be from before a restart of %s", box)
 	}

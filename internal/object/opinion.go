@@ -25,7 +25,7 @@ type Loan struct {
 	Unbroken Version `cbor:"6,keyasint,omitempty"`
 	// AfterRelease, if set, is a version of the name whose predecessor has been released. Nothing earlier may stand in for it.
 	AfterRelease Version `cbor:"7,keyasint,omitempty"`
-	// Tenure is the one in which Newest was written, as far as that version. An earlier build leaves it out.
+	// Tenure is the one in which Newest was written, as far as that version.
 	Tenure Tenure `cbor:"8,keyasint,omitzero"`
 }
 

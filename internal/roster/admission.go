@@ -11,7 +11,7 @@ type Admission struct {
 	// MadeUnix is when the token was made, in seconds.
 	MadeUnix int64 `cbor:"4,keyasint,omitempty"`
 	// AnyName says that the token is not for one name, which would admit nobody else once that was taken.
-	// A box of an earlier build doesn't say, so its joins pass for named ones. Field 5 said the opposite.
+	// Field 5 said the opposite.
 	AnyName bool `cbor:"6,keyasint,omitempty"`
 }
 

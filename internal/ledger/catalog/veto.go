@@ -8,9 +8,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// What an entry does can never change: boxes are upgraded one at a time, and replay entries that an earlier build applied,
-// so two rules would give two catalogues. A new reason to refuse a request is therefore the leader's to test. It takes
-// rival requests one at a time, and puts in the place of one that fails an entry which every build refuses.
+// What an entry does can change only with the ledger's format, since every box replays it. These reasons to refuse a request are
+// the leader's to test instead. It takes rival requests one at a time, and puts in the place of one that fails an entry which is always refused.
 
 // A Premise is what a request's proposer saw, and relies on. The zero Premise always holds.
 type Premise struct {

@@ -79,14 +79,14 @@ type question struct {
 	Name  object.Name `cbor:"1,keyasint"`
 	Nonce string      `cbor:"2,keyasint"`
 	Hops  uint        `cbor:"3,keyasint,omitempty"`
-	// From is the asker's place. An earlier build sends none, and passes none on.
+	// From is the asker's place.
 	From catalog.Place `cbor:"4,keyasint,omitzero"`
 }
 
 type answer struct {
 	Digest Digest `cbor:"1,keyasint"`
 	Seal   []byte `cbor:"2,keyasint"`
-	// Loan is an encoded object.Loan, if there is one. It is sealed apart, since an earlier build checks the digest alone.
+	// Loan is an encoded object.Loan, if there is one. It has a seal of its own.
 	Loan     []byte `cbor:"3,keyasint,omitempty"`
 	LoanSeal []byte `cbor:"4,keyasint,omitempty"`
 }

@@ -14,7 +14,10 @@ func TestAFinishedUpgradeShutsOutAnOldBoxUntilItIsUpgradedToo(t *testing.T) {
 	current := harness.Binary(t)
 	n := harness.StartDevOf(t, buildCommit(t, formatThree), "--empty", "--sites", "3", "--boxes", "2", "--trusted", "1")
 	laggard := n.Box("s2-1")
-	before := n.Boxes[0].Publish("boards/0.txt", []byte("before"))
+	var before harness.Object
+	for i := 0; before.Name == "" || laggard.FloorFile(before.Bytes) == ""; i++ { // once it is shut out, it can serve only what it holds
+		before = n.Boxes[0].Publish(fmt.Sprint("boards/", i), fmt.Append(nil, "before ", i))
+	}
 	harness.AwaitVisible(t, n.Boxes, before, time.Now())
 
 	for _, b := range n.Where(func(b *harness.Box) bool { return b != laggard }) {
