@@ -1,6 +1,9 @@
 package box
 
-import "harborline.example/tidewater/internal/observe/metrics"
+import (
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/metrics"
+)
 
 // measure fills one scrape of /metrics. docs/reference/metrics.md lists these names, and the alerts and the dashboard use them.
 func (b *box) measure(p *metrics.Page) {
@@ -55,8 +58,9 @@ func (b *box) measureCustody(p *metrics.Page) {
 	p.Gauge("floor_copies", "Floor copies on the box.", float64(floor.Copies))
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites, and the versions that should be here and are not.", float64(floor.BelowFloor+floor.Missing+floor.Lost))
 	p.Gauge("floor_versions_lost", "Versions that the box is named for, or on a trusted box that no box that answers is, with no floor copy to be found.", float64(floor.Lost))
-	p.Gauge("floor_set_aside", "Files kept in set-aside/, which may be all that is left of versions that a recovery gave up.", float64(floor.SetAside))
-	p.Gauge("floor_in_doubt", "Files kept in in-doubt/: uploads that an election cut short, and versions that a rule released soon after a recovery.", float64(floor.InDoubt))
+	p.Gauge("floor_orphans", "Files of unknown fate that have yet to be adopted into lost+found.", float64(floor.Orphans))
+	lostFound, _ := b.ledger.Usage(object.LostFound)
+	p.Gauge("lost_found_bytes", "The size of the versions in lost+found.", float64(lostFound))
 	p.Counter("floor_adopted_total", "Floor copies taken on, for a repair or a move.", uint64(floor.Adopted))
 	p.Counter("floor_let_go_total", "Floor copies given up after counting three others.", uint64(floor.LetGo))
 	p.Counter("floor_balanced_total", "Floor copies handed to emptier boxes.", uint64(floor.Balanced))

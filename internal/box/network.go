@@ -144,7 +144,6 @@ func (b *box) wireNetwork() error {
 	moves = moved.New(b.mesh, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
-	putBack := b.wasPutBack(files.Progress) // before the ledger writes to that
 	b.ledger, err = b.openLedger(ledger.Config{
 		Cramped:   b.diskFull.Load,
 		Dir:       files.Dir,
@@ -181,32 +180,6 @@ func (b *box) wireNetwork() error {
 	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
 	b.add("moves", moves.Run)
 	b.add("seeds", b.keepSeeds(notes))
-	if putBack {
-		b.add("restore", b.notePutBack)
-	}
-	return nil
-}
-
-// wasPutBack reports whether the box may have cost the ledger its last entries. Only one that can vote does.
-func (b *box) wasPutBack(progress ledger.Progress) bool {
-	if !b.self.Trusted {
-		return false
-	}
-	putBack, err := b.credentials.PutBack(progress.Path, progress.WrittenAt())
-	if err != nil {
-		b.log.Warn("a restore of this box from a backup may go unnoticed", "err", err)
-	}
-	return putBack
-}
-
-func (b *box) notePutBack(ctx context.Context) error {
-	b.log.Warn("these credentials have been copied or restored, so no box will delete an upload that was under way (see docs/guides/recovery.md)")
-	if err := b.ledger.NotePutBack(ctx); err != nil {
-		return err
-	}
-	if err := b.credentials.MarkInPlace(); err != nil {
-		b.log.Warn("the next start will look like another restore", "err", err)
-	}
 	return nil
 }
 

@@ -66,6 +66,7 @@ func (b *box) health() diagnosis.Health {
 	floor := b.repairer.Status()
 	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
+	lostFound, _ := b.ledger.Usage(object.LostFound)
 	return diagnosis.Health{
 		Version:       build.Version(),
 		UptimeS:       int64(b.history.Uptime() / time.Second),
@@ -88,9 +89,11 @@ func (b *box) health() diagnosis.Health {
 		HeldBack:      b.mesh.Stats().HeldBack,
 		DiskFault:     b.describeDiskFault(),
 		FloorCopies:   floor.Copies,
-		SetAside:      floor.SetAside,
+		Orphans:       floor.Orphans,
 		BelowFloor:    floor.BelowFloor + floor.Rotten + floor.Missing,
 		Lost:          floor.Lost,
+
+		LostFoundBytes: lostFound,
 	}
 }
 

@@ -20,6 +20,15 @@ type held struct {
 	record object.Record
 }
 
+var threeVoters = shape{sites: 3, boxes: 1}
+
+func (n *network) must(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
 // abandon gives a ticket to an upload that never commits.
 func (n *network) abandon(box roster.Box) held {
 	return held{upload: draft("maps/failed").Upload, ticket: n.at(box).Ticket(30 * time.Second)}
@@ -54,10 +63,9 @@ func (n *network) expectOutcome(box roster.Box, what string, h held, want ledger
 	if h.record.Version == 0 {
 		return
 	}
-	for _, known := range []ledger.Place{h.place, h.ticket.Place()} {
-		if got := n.at(box).VersionOutcome(h.upload, h.record.Version, known); got != want {
-			n.Errorf("%s, by its version and %v: %d, not %d", what, known, got, want)
-		}
+	repaired := ledger.Provenance{Upload: h.upload, Version: h.record.Version, Ticket: ledger.Ticket{Tenure: h.place.Tenure}}
+	if got := n.at(box).Outcomes([]ledger.Provenance{repaired})[0].Outcome; got != want {
+		n.Errorf("%s, by its version: %d, not %d", what, got, want)
 	}
 }
 
@@ -99,8 +107,8 @@ func TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs(t *testing.T) {
 			n.expectOutcome(box, "an upload that had failed", failed, ledger.Never)
 			n.expectOutcome(box, "a version that had been released", released, ledger.Never)
 			n.expectOutcome(box, "one that has been released since", releasedLater, ledger.Never)
-			n.expectOutcome(box, "one that was given up", lost, ledger.Foreign)
-			n.expectOutcome(box, "one that was given up, though its ticket was not", straddling, ledger.Foreign)
+			n.expectOutcome(box, "one that was given up", lost, ledger.Orphaned)
+			n.expectOutcome(box, "one that was given up, though its ticket was not", straddling, ledger.Orphaned)
 			if !n.at(box).GivenUp(lost.record.Version) || n.at(box).GivenUp(kept.record.Version) || n.at(box).GivenUp(n.at(box).Position()) {
 				n.Errorf("%s is wrong about which positions were given up", box)
 			}
@@ -108,7 +116,7 @@ func TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs(t *testing.T) {
 	})
 }
 
-func TestAnElectionMakesNothingForeign(t *testing.T) {
+func TestAnElectionOrphansOnlyTheUploadsThatGotNoAnswer(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
 		box := without(n.all, n.status().Voters...)[0]
 		before := n.at(box).Here()
@@ -119,16 +127,17 @@ func TestAnElectionMakesNothingForeign(t *testing.T) {
 		straddling := n.commit(box, "maps/straddling", early)
 		n.release(box, released)
 		n.release(box, straddling)
-		time.Sleep(ticketsEnd + doubtFor)
-
-		n.expectOutcome(box, "an upload that failed", failed, ledger.Never)
-		n.expectOutcome(box, "a version that was released", released, ledger.Never)
-		n.expectOutcome(box, "one that was published across the election", held{upload: straddling.upload, ticket: early}, ledger.Never)
-		for known, want := range map[ledger.Place]ledger.UploadOutcome{straddling.place: ledger.Never, early.Place(): ledger.InDoubt} {
-			if got := n.at(box).VersionOutcome(straddling.upload, straddling.record.Version, known); got != want {
-				n.Errorf("that one, by its version and %v: %d, not %d", known, got, want)
-			}
+		refused := held{upload: draft("maps/refused").Upload, ticket: early}
+		_, err := n.at(box).Commit(n.Context(), object.Record{Name: "maps/refused", Upload: refused.upload}, object.Never(), early)
+		if reason(err) != object.ConditionFailed {
+			n.Fatal(err)
 		}
+		time.Sleep(time.Hour)
+
+		n.expectOutcome(box, "an upload that its publisher never finished", failed, ledger.Orphaned)
+		n.expectOutcome(box, "one that it called off", refused, ledger.Never)
+		n.expectOutcome(box, "a version that was released", released, ledger.Never)
+		n.expectOutcome(box, "one that was published across the election, and released", straddling, ledger.Never)
 		if n.at(box).Here().Tenure == before.Tenure || !n.at(box).Shares(n.Context(), before) {
 			n.Errorf("it has gone from %v to %v", before, n.at(box).Here())
 		}
@@ -136,10 +145,10 @@ func TestAnElectionMakesNothingForeign(t *testing.T) {
 }
 
 // The disks go back with no trace, and the same numbers are given again: in the same epoch, or in two of the same number.
-func TestAHistoryThatWasWrittenOverIsForeign(t *testing.T) {
+func TestTheVersionsOfAHistoryThatWasWrittenOverAreOrphans(t *testing.T) {
 	for name, recovered := range map[string]bool{"after a restore": false, "after two recoveries": true} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+			simulate(t, threeVoters, func(n *network) {
 				box := n.all[0]
 				n.kill(n.all...)
 				for _, box := range n.all {
@@ -167,8 +176,8 @@ func TestAHistoryThatWasWrittenOverIsForeign(t *testing.T) {
 				n.history = nil // the fork is meant
 				begin()
 				time.Sleep(ticketsEnd)
-				n.expectOutcome(box, "a version whose number has been passed", near, ledger.Foreign)
-				n.expectOutcome(box, "one that is far ahead", far, ledger.Foreign)
+				n.expectOutcome(box, "a version whose number has been passed", near, ledger.Orphaned)
+				n.expectOutcome(box, "one that is far ahead", far, ledger.Orphaned)
 				if n.at(box).Shares(n.Context(), near.place) || n.at(box).Shares(n.Context(), theirs) {
 					n.Error("it takes the other history for its own")
 				}
@@ -179,7 +188,7 @@ func TestAHistoryThatWasWrittenOverIsForeign(t *testing.T) {
 
 // The backup has a publish's ticket and not its commit. The holders meet that history at the recovery that ends the fork.
 func TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+	simulate(t, threeVoters, func(n *network) {
 		box := n.all[0]
 		failed := n.abandon(box)
 		time.Sleep(ticketsEnd)
@@ -205,14 +214,14 @@ func TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed(t *testing.T) {
 		n.start(n.all...)
 		n.settle(3)
 
-		n.expectOutcome(box, "a version that only the other history has", acknowledged, ledger.Foreign)
+		n.expectOutcome(box, "a version that only the other history has", acknowledged, ledger.Orphaned)
 		n.expectOutcome(box, "an upload that had failed before the backup", failed, ledger.Never)
 	})
 }
 
 // A box that was upgraded after the last election gives tickets with no tenure.
 func TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+	simulate(t, threeVoters, func(n *network) {
 		box := n.all[0]
 		n.kill(n.all...)
 		for _, box := range n.all {
@@ -237,7 +246,7 @@ func TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows(t *testin
 			n.publish(box, "maps/filler")
 		}
 		time.Sleep(ticketsEnd)
-		if _, got := n.at(box).Outcome(acknowledged.upload, acknowledged.ticket); got != ledger.InDoubt && got != ledger.Foreign {
+		if _, got := n.at(box).Outcome(acknowledged.upload, acknowledged.ticket); got != ledger.Orphaned {
 			n.Errorf("its outcome is %d", got)
 		}
 	})

@@ -81,8 +81,6 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
-	// DoubtFor is how long after its ticket's end an upload may be InDoubt, by the ledger's ticks. Zero means usualDoubt.
-	DoubtFor time.Duration
 	// Cramped, if set, reports whether the file system has less than Headroom left.
 	Cramped func() bool
 	// ShutOutOlderBuilds, if set, is called before any other box can learn from this one that the newest format has begun.
@@ -119,6 +117,7 @@ type Ledger struct {
 	claims      claims
 	writers     writers
 	savers      *savers
+	adopting    chan struct{} // full while the leader answers a holder
 }
 
 // Open loads the ledger from disk, and registers its handlers with the network.
@@ -145,6 +144,7 @@ func Open(c Config) (*Ledger, error) {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.savers = newSavers(c.Net, l.catalog)
+	l.adopting = make(chan struct{}, 1)
 	l.court = witness.New(c.Net, r)
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
 	if err == nil && c.Found && !restarted {
@@ -184,6 +184,7 @@ func Open(c Config) (*Ledger, error) {
 	l.courier = l.newCourier()
 	l.opinions = l.newOpinions()
 	wire.Handle(c.Net, peer.KindLedgerFormat, answerFormat)
+	wire.Handle(c.Net, peer.KindLedgerAdopt, l.answerAdopt)
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil

@@ -112,12 +112,9 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 	scenario(n)
 }
 
-// doubtFor is longer than any test waits for a ticket to end.
-const doubtFor = 5 * time.Minute
-
 func (n *network) config(box roster.Box) ledger.Config {
 	self := n.members[box]
-	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Signer: signer{self.Trusted}, Self: self, DoubtFor: doubtFor}
+	c := ledger.Config{Dir: filepath.Join(n.dir, string(box)), Signer: signer{self.Trusted}, Self: self}
 	c.Cramped = func() bool {
 		_, cramped := n.cramped.Load(box)
 		return cramped

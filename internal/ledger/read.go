@@ -48,7 +48,7 @@ func (l *Ledger) At(name object.Name, v object.Version) (object.Record, bool) {
 	return l.catalog.At(name, v)
 }
 
-// Lookup returns a version's record. If there is none, VersionOutcome says why.
+// Lookup returns a version's record. If there is none, Outcomes says why.
 func (l *Ledger) Lookup(v object.Version) (object.Record, bool) { return l.catalog.Lookup(v) }
 
 // List returns the newest record, deletions included, of up to limit names

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -27,9 +26,6 @@ const (
 	// forgetAfter is how long a deletion is kept at least, if its bucket has no shorter expiry. Until then a box can say 404 for the name while it is cut off.
 	// The versions that a rule kept by count stay as long, so that a deletion can be undone.
 	forgetAfter = 24 * time.Hour
-	// recoveryGrace is how long after a catalog.ColdStart a rule or an expiry deletes no file from before it, but has that kept in doubt.
-	// A recovery or a restore may have given up the order that lifted it, and the operator needs time to give that again.
-	recoveryGrace = time.Hour
 )
 
 // RetentionKey is the setting that holds a bucket's Retention, as JSON.
@@ -52,9 +48,6 @@ type bucketPolicy struct {
 	hasOrigin bool
 	// carriedMs is as Catalog.CarriedMs.
 	carriedMs, elapsedMs int64
-	// lastSpared is the last version whose file is kept in doubt if it is released. A leader may begin a scan
-	// before it has applied its own election, so this is among what it looks at again before it proposes.
-	lastSpared object.Version
 }
 
 func (p bucketPolicy) ruled() bool { return p.KeepVersions > 0 || p.KeepDays > 0 }
@@ -186,7 +179,6 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy,
 		var commands []catalog.Command
 		for _, r := range page {
 			if command, due := s.next(p, r); due {
-				command.KeepBytes = r.Origin == nil && r.Version <= p.lastSpared
 				commands = append(commands, command)
 			}
 		}
@@ -209,7 +201,6 @@ func policyOf(c *catalog.Catalog, bucket string) (p bucketPolicy, limited bool) 
 	}
 	summary := c.Summary()
 	p.elapsedMs = summary.Time.ElapsedMs
-	p.lastSpared = summary.BeforeColdStart(uint64(recoveryGrace / voting.LedgerTick))
 	return p, p.ruled() || p.expiry > 0
 }
 

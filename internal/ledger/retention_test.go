@@ -300,45 +300,6 @@ func TestAnExpiryDoesNotEndTheDeletionOfAnOriginsObjectUntilItIsPurged(t *testin
 	s.remembers("b/the-origins", false)
 }
 
-func TestARuleThatARecoveryMayHaveBroughtBackDeletesNoFileForAWhile(t *testing.T) {
-	s := newShelf(t, Retention{KeepVersions: 1})
-	s.do(catalog.Command{Op: catalog.OpLead})
-	s.tickFor(2 * recoveryGrace)
-	early := s.publishUpload("b/early", 1)
-	late := s.publishUpload("b/late", 2)
-	s.do(catalog.Command{Op: catalog.OpFound})
-	since := s.publishUpload("b/since", 3)
-	expect := func(r object.Record, kept bool) {
-		s.publish(r.Name, 1)
-		s.wait(0)
-		_, spared := s.SparedAt(r.Upload)
-		if _, found := s.Lookup(r.Version); found || spared != kept || s.MayBeClaimed(r.Upload) {
-			t.Errorf("%s is released: %t; its file is kept: %t", r.Name, !found, spared)
-		}
-	}
-	s.tickFor(recoveryGrace - time.Minute)
-	expect(early, true)
-	expect(since, false)
-	s.tickFor(time.Minute)
-	expect(late, false)
-}
-
-// A box that has seen no election since its upgrade has no tenure to count from.
-func TestARecoveryKeepsFilesThoughNoTenureWasKnown(t *testing.T) {
-	s := newShelf(t, Retention{KeepVersions: 1})
-	s.tickFor(25 * time.Hour)
-	published := s.publishUpload("b/published", 1)
-	s.publish(published.Name, 1)
-	deployed := object.Record{Name: "b/deployed", Size: 1, Upload: object.UploadID{2}}
-	s.deploy(s.do(catalog.Command{Op: catalog.OpStage, Record: deployed}))
-	s.deploy(s.stage(deployed.Name))
-	s.do(catalog.Command{Op: catalog.OpFound})
-	s.wait(0)
-	if _, spared := s.SparedAt(published.Upload); !spared || !s.MayBeClaimed(deployed.Upload) {
-		t.Errorf("the published file is kept: %t; the deployed one: %t", spared, s.MayBeClaimed(deployed.Upload))
-	}
-}
-
 func (s shelf) publishUpload(name object.Name, id byte) object.Record {
 	r, _ := s.Lookup(s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Size: 1, Upload: object.UploadID{id}}}))
 	return r
@@ -347,18 +308,5 @@ func (s shelf) publishUpload(name object.Name, id byte) object.Record {
 func (s shelf) tickFor(d time.Duration) {
 	for range d / voting.LedgerTick {
 		s.do(catalog.Command{Op: catalog.OpTick})
-	}
-}
-
-func TestTheSignOfARestoreKeepsFilesThoughNoTermWasSkipped(t *testing.T) {
-	s := newShelf(t, Retention{KeepVersions: 1})
-	old := s.publishUpload("b/before", 1)
-	s.publish(old.Name, 1)
-	elected := s.do(catalog.Command{Op: catalog.OpLead})
-	s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.PutBackPrefix + "a", Value: fmt.Append(nil, elected)})
-	s.wait(0)
-	_, spared := s.SparedAt(old.Upload)
-	if _, kept := s.Lookup(old.Version); !kept && !spared && !s.MayBeClaimed(old.Upload) {
-		t.Error("after a restore from a backup, the rule has files deleted at once")
 	}
 }

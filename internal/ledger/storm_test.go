@@ -139,7 +139,7 @@ func (n *network) resolve(a attempt) attempt {
 	switch {
 	case a.refused == 0 && final.Version != a.got.Version:
 		n.Fatalf("acknowledged version %d was lost", a.got.Version)
-	case a.refused == object.ConditionFailed && fate != ledger.Never && fate != ledger.InDoubt:
+	case a.refused == object.ConditionFailed && fate != ledger.Never:
 		n.Fatalf("a refused publish became version %d", final.Version)
 	case a.refused == object.NotNow && fate == ledger.Committed:
 		a.got = final

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -65,7 +64,7 @@ func TestAHolderThatGoesOverToRestoredVotersKeepsAPublishThatWasUnderWayAtTheBac
 				for range 2 { // a restart must not make it forget
 					n.start(loneHolder)
 					n.seen(30*time.Second, n.publish(voters[0], "maps/next"), n.all)
-					n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Foreign)
+					n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Orphaned)
 					n.expectOutcome(loneHolder, "an upload that had failed before the backup", failed, ledger.Never)
 					n.kill(loneHolder)
 				}
@@ -74,93 +73,18 @@ func TestAHolderThatGoesOverToRestoredVotersKeepsAPublishThatWasUnderWayAtTheBac
 	}
 }
 
-func TestAHolderWaitsUntilRestoredVotersHaveGotAsFarAsItHad(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
-		const laterEntries = 100
-		voters := n.status().Voters
-		acknowledged := n.publishAcrossABackup(voters, func() {})
-		for range laterEntries {
-			n.seen(5*time.Second, n.publish(voters[0], "maps/later"), n.all)
-		}
-		n.kill(loneHolder)
-		n.wipe(loneHolder)
-		n.restoreWholeMachines(voters)
-		n.start(loneHolder)
-
-		time.Sleep(ticketsEnd)
-		if _, outcome := n.at(loneHolder).Outcome(acknowledged.upload, acknowledged.ticket); outcome != ledger.Pending {
-			n.Errorf("once the ticket has ended, the outcome is %d", outcome)
-		}
-		time.Sleep(laterEntries * voting.LedgerTick)
-		n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Foreign)
-	})
-}
-
-func TestAHolderThatLostItsLedgerStillFreesAnUploadThatAPowerCutEnded(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
-		failed := n.abandon(loneHolder)
-		n.seen(5*time.Second, n.publish(n.all[0], "maps/a"), n.all)
-		n.kill(n.all...)
-		n.wipe(loneHolder)
-		n.start(n.all...)
-		n.settle(3)
-		time.Sleep(ticketsEnd)
-		n.expectOutcome(loneHolder, "an upload that failed, at first", failed, ledger.InDoubt)
-		time.Sleep(doubtFor)
-		n.expectOutcome(loneHolder, "an upload that failed", failed, ledger.Never)
-	})
-}
-
-func TestOneVoterThatKnowsItWasPutBackSavesAPublishThatNoBoxHeardOf(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
-		voters := n.status().Voters
-		acknowledged := n.publishAcrossABackup(voters, func() { n.kill(loneHolder) })
-		n.restoreWholeMachines(voters)
-		if err := n.at(voters[1]).NotePutBack(n.Context()); err != nil {
-			n.Fatal(err)
-		}
-		n.start(loneHolder)
-		n.seen(30*time.Second, n.publish(voters[0], "maps/next"), n.all)
-		failed := n.abandon(loneHolder)
-		n.kill(n.all...)
-		n.start(n.all...)
-		n.settle(len(voters))
-
-		time.Sleep(ticketsEnd + doubtFor)
-		n.expectOutcome(loneHolder, "a version that only the other history has", acknowledged, ledger.Foreign)
-		n.expectOutcome(loneHolder, "an upload that a later power cut ended", failed, ledger.Never)
-	})
-}
-
 // The backups are images of whole disks, so every box is left just as a power cut would leave it.
-func TestAHolderThatNeverHeardOfTheOtherHistoryKeepsAPublishThatWasUnderWayAtTheBackup(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
-		voters := n.status().Voters
-		acknowledged := n.publishAcrossABackup(voters, func() { n.kill(loneHolder) })
-		n.restoreWholeMachines(voters)
-		n.start(loneHolder)
-		time.Sleep(ticketsEnd)
-		unheardOf := held{upload: acknowledged.upload, ticket: acknowledged.ticket}
-		n.expectOutcome(loneHolder, "with no sign of the restore", unheardOf, ledger.InDoubt)
-
-		if err := n.at(voters[0]).NotePutBack(n.Context()); err != nil {
-			n.Fatal(err)
-		}
-		time.Sleep(doubtFor)
-		n.expectOutcome(loneHolder, "after a sign that came late", unheardOf, ledger.Foreign)
-	})
-}
-
-// This is expected to fail: see journal/bugs/backup-takes-a-publish-for-failed.md.
 func TestAPublishThatARestoreLostWithNoSignIsKeptForGood(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
 		voters := n.status().Voters
 		acknowledged := n.publishAcrossABackup(voters, func() { n.kill(loneHolder) })
 		n.restoreWholeMachines(voters)
 		n.start(loneHolder)
-		time.Sleep(ticketsEnd + doubtFor)
-		if _, outcome := n.at(loneHolder).Outcome(acknowledged.upload, acknowledged.ticket); outcome == ledger.Never {
-			n.Skip("known bug: backup-takes-a-publish-for-failed: the holder deletes it when its doubt ends")
-		}
+		time.Sleep(time.Hour)
+		n.expectOutcome(loneHolder, "before its adoption", acknowledged, ledger.Orphaned)
+		draft := acknowledged.record
+		draft.Version = 0
+		n.offer(loneHolder, n.signed(voters[0], draft, acknowledged.ticket))
+		n.expectOutcome(loneHolder, "after its adoption", acknowledged, ledger.Committed)
 	})
 }

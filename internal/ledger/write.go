@@ -176,7 +176,7 @@ func explain(c catalog.Command, reason object.Reason) error {
 	case c.Op == catalog.OpDeploy:
 		return explainDeploy(c.Key, reason)
 	case reason == object.NotNow:
-		return object.Refuse(reason, "many of the origin's objects must make way for %s, so it is not yet published; try again", c.Record.Name)
+		return object.Refuse(reason, "%s is not yet published, since many of the origin's objects must make way, or the ledger was recovered meanwhile; try again", c.Record.Name)
 	case reason == object.NoRoom:
 		return errOverQuota(c.Record)
 	case c.Op == catalog.OpPurge:

@@ -26,7 +26,7 @@ func ParseName(s string) (Name, error) {
 	switch {
 	case key == "":
 		return "", Refuse(Malformed, "a name looks like bucket/key, and %q has no key", s)
-	case len(key) > MaxKeyBytes:
+	case len(key) > MaxKeyBytes && (bucket != LostFound || len(key) > lostFoundKeyBytes):
 		return "", Refuse(Malformed, "a key may have at most %d bytes", MaxKeyBytes)
 	case !utf8.ValidString(key) || strings.ContainsFunc(key, unicode.IsControl):
 		return "", Refuse(Malformed, "a key must be UTF-8 without control characters")
@@ -45,6 +45,9 @@ func ParseName(s string) (Name, error) {
 func CheckBucket(bucket string) error {
 	if bucket == "" || len(bucket) > MaxBucketBytes {
 		return Refuse(Malformed, "a bucket's name must have 1 to %d characters", MaxBucketBytes)
+	}
+	if bucket == LostFound {
+		return nil
 	}
 	for i := range len(bucket) {
 		c := bucket[i]

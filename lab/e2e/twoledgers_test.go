@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,25 +32,16 @@ func recoverOn(t *testing.T, b *harness.Box, flags ...string) string {
 	return harness.MustRun(t, append([]string{"recover", "--force", "--credentials", b.Credentials(), "--data", b.DataDir}, flags...)...)
 }
 
-// setAside checks that each of some boxes keeps an object's bytes in set-aside/, with its name beside them if named, and says so.
-func setAside(boxes []*harness.Box, o harness.Object, named bool) error {
-	for _, b := range boxes {
-		paths, _ := filepath.Glob(filepath.Join(b.DataDir, "set-aside", "*"))
-		at := slices.IndexFunc(paths, func(path string) bool {
-			content, _ := os.ReadFile(path)
-			return bytes.Equal(content, o.Bytes)
-		})
-		if at < 0 {
-			return fmt.Errorf("%s has not set %s aside", b, o.Name)
-		}
-		if note, _ := os.ReadFile(paths[at] + ".name"); named && string(note) != fmt.Sprintln(o.Version, o.Name) {
-			return fmt.Errorf("%s calls version %d of %s %q", b, o.Version, o.Name, note)
-		}
-		if !bytes.Contains(harness.Do("GET", b.AdminURL+"/metrics", nil).Body, []byte("tidewater_floor_set_aside 1\n")) {
-			return fmt.Errorf("%s has no gauge of 1 for what it has set aside", b)
-		}
+// adopted checks that lost+found has an object's bytes, under its name, and nothing else, and that they have their floor.
+func adopted(boxes []*harness.Box, o harness.Object) error {
+	found, err := boxes[0].LostAndFound()
+	if err != nil {
+		return err
 	}
-	return nil
+	if len(found) != 1 || found[0].MeantFor != o.Name || !bytes.Equal(found[0].Bytes, o.Bytes) {
+		return fmt.Errorf("lost+found has %d files, and not just %s", len(found), o.Name)
+	}
+	return harness.OnFloor(boxes, o)
 }
 
 func TestTheGuidesCureForTwoLedgersKeepsWhatBothHad(t *testing.T) {
@@ -109,12 +98,9 @@ func giveALedgerUp(t *testing.T, byRecovery bool) {
 			b.Start()
 		}
 	}
-	harness.Within(t, harness.RepairedIn, "what was given up is set aside", func() error { return setAside(givenUp, theirs, byRecovery) })
+	harness.Within(t, harness.RepairedIn, "what was given up is adopted", func() error { return adopted(n.Boxes, theirs) })
 	next := publishSoon(t, kept[0], "maps/next")
 	harness.AwaitVisible(t, n.Boxes, next, time.Now())
 	harness.AwaitVisible(t, n.Boxes, old, time.Now())
 	harness.Must(t, harness.OnFloor(n.Boxes, old))
-	if said, _ := harness.Run(t, "status", "--admin-url", kept[0].AdminURL, "--token", n.Token); !strings.Contains(said, "set files aside") {
-		t.Errorf("status says nothing of them: %s", said)
-	}
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,7 @@ func (tr *trial) awaitFloor(limit time.Duration, what string) {
 }
 
 // finish ends the faults, and then the load. The floor must be whole, every box must have every
-// version that was acknowledged, and the disks must end with three copies of each and nothing else.
+// version that was acknowledged, and the disks must end with three copies of each, and of each adopted upload, and nothing else.
 func (tr *trial) finish() {
 	tr.t.Helper()
 	tr.mend()
@@ -63,8 +64,13 @@ func (tr *trial) finish() {
 				return fmt.Errorf("%s has staged %v", b, staged)
 			}
 		}
+		kept, err := tr.adopted(catalogue)
+		if err != nil {
+			return err
+		}
+		maps.Copy(kept, catalogue)
 		holders := tr.audit.holders()
-		for id := range catalogue {
+		for id := range kept {
 			if len(holders[id]) != judge.FloorBoxes || !judge.Whole(holders[id]) {
 				return fmt.Errorf("%v is on %v", &tr.record.Writes[id-1], holders[id])
 			}

@@ -148,7 +148,7 @@ func (s *sim) wire(r *run) error {
 			Uptime: func() time.Duration { return time.Since(booted) },
 		},
 		Dir: r.ledgerDir, Net: net, Signer: signer{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
-		Self: r.Member, Seeds: s.trusted(), DoubtFor: doubtFor, Log: log,
+		Self: r.Member, Seeds: s.trusted(), Log: log,
 	})
 	if err != nil {
 		return err

@@ -130,6 +130,10 @@ func (s *sim) note(r *run, rec object.Record) *version {
 	number, _ := strconv.Atoi(rec.ContentType)
 	v.publication = s.history.publications[number]
 	s.tell("%s is first to hear that publish %d is version %d of %s", r.Box, number, rec.Version, rec.Name)
+	if rec.Name.Bucket() == object.LostFound {
+		s.checkAdoption(r, v)
+		return v
+	}
 	if v.became != 0 || v.refused || v.name != rec.Name {
 		s.broken(exact, "publish %d became version %d of %s: refused %v, already version %d", number, rec.Version, rec.Name, v.refused, v.became)
 	}
@@ -143,6 +147,19 @@ func (s *sim) note(r *run, rec object.Record) *version {
 	}
 	s.checkSaved(v, "committed")
 	return v
+}
+
+// checkAdoption allows into lost+found only an upload that never became a version, once, under its own name, and after an election.
+func (s *sim) checkAdoption(r *run, v *version) {
+	s.counts["uploads adopted into lost+found"]++
+	var since object.Version
+	place, isOwnName := strings.CutPrefix(string(v.Name), fmt.Sprintf("%s/%s@", object.LostFound, v.name))
+	_, err := fmt.Sscanf(place, "%d-", &since)
+	elected, _ := r.ledger.Tenure(v.Version)
+	if v.became != 0 || !isOwnName || err != nil || elected <= since {
+		s.broken(exact, "version %d is %s: its upload was for %s, and became version %d, and the last election was at %d", v.Version, v.Name, v.name, v.became, elected)
+	}
+	v.became = v.Version
 }
 
 func (s *sim) checkSaved(v *version, when string) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/store"
 )
 
 const (
@@ -96,6 +97,9 @@ func (s *sim) floorComplaint(enough func([]*box) bool) string {
 func (s *sim) diskComplaint() string {
 	for _, b := range s.boxes {
 		for _, path := range b.disk.Paths() {
+			if strings.HasPrefix(path, store.SidecarDir) {
+				continue
+			}
 			if !slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && v.intactOn(b.disk) }) {
 				return fmt.Sprintf("%s still has %s", b.Box, path)
 			}

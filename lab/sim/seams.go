@@ -154,16 +154,9 @@ func (m *medium) SyncDir(dir string) error {
 	return m.Disk.SyncDir(dir)
 }
 
-func (m *medium) Rename(from, to string) (err error) {
+func (m *medium) Rename(from, to string) error {
 	m.change(to, stepWrite)
-	if !strings.HasPrefix(to, "in-doubt/") {
-		return m.Disk.Rename(from, to)
-	}
-	m.sim.locked(func() { // it will be deleted, so it is judged as if it had been
-		m.sim.counts["floor files kept in doubt"]++
-		err = m.sim.checkRemoval(m.run, from, func() error { return m.Disk.Rename(from, to) })
-	})
-	return err
+	return m.Disk.Rename(from, to)
 }
 
 func (m *medium) Remove(path string) (err error) {

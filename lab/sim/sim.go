@@ -34,8 +34,6 @@ const (
 	storms = 2
 	// idleAfter shrinks placement's time scales, so that copies clone, migrate and dissolve within a run.
 	idleAfter = 10 * time.Second
-	// doubtFor does the same for uploads that an election cut short, so that a run sees them kept and then freed.
-	doubtFor = 20 * time.Second
 	// A tight disk is full after a few large versions, and a roomy one never is.
 	tightBytes = 250_000
 	roomyBytes = 64 << 20

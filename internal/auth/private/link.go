@@ -1,6 +1,7 @@
 package private
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strconv"
 	"strings"
@@ -69,7 +70,7 @@ func checkPrefix(prefix string) (string, error) {
 	if len(key) > object.MaxKeyBytes {
 		return "", object.Refuse(object.Malformed, "a key may have at most %d bytes", object.MaxKeyBytes)
 	}
-	return bucket + "/" + key, object.CheckBucket(bucket)
+	return bucket + "/" + key, cmp.Or(object.CheckBucket(bucket), object.CheckOwnBucket(bucket))
 }
 
 // inQuery finds the signature in a query.

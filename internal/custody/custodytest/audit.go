@@ -19,7 +19,7 @@ func (n *Network) Holding(rec object.Record) (boxes []roster.Box) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for name, b := range n.boxes {
-		if content, ok := b.Disk.Durable(Path(rec)); ok && bytes.Equal(content, n.contents[rec.Name]) {
+		if content, ok := b.Disk.Durable(Path(rec)); ok && bytes.Equal(content, n.contents[object.Name(strings.TrimPrefix(string(rec.Name), object.LostFound+"/"))]) {
 			boxes = append(boxes, name)
 		}
 	}

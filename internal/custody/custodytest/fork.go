@@ -42,19 +42,6 @@ func (n *Network) Follow(log *Log, names ...roster.Box) {
 	}
 }
 
-// ReleaseUnclaimed releases a version as the ledger does a staged file whose deploy may have been given up.
-func (l *Log) ReleaseUnclaimed(rec object.Record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.changes = append(l.changes, ledger.Change{Record: rec, Released: true, MayBeClaimed: true})
-}
-
-func (l *Log) mayBeClaimed(upload object.UploadID) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.changes, func(c ledger.Change) bool { return c.MayBeClaimed && c.Record.Upload == upload })
-}
-
 // Elect begins a new tenure. A log may have one election.
 func (l *Log) Elect() {
 	l.mu.Lock()
@@ -85,23 +72,4 @@ func (v *view) Here() ledger.Place { return v.PlaceOf(v.Position()) }
 // Shares doesn't wait, since a view knows its log's tenures from the start.
 func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
-}
-
-// Doubts is always false, so a doubt ends with the ticket.
-func (v *view) Doubts(object.UploadID, ledger.Ticket) bool { return false }
-
-func (v *view) DoubtsWithNoSign(object.UploadID, ledger.Place) bool { return false }
-
-func (v *view) VersionOutcome(upload object.UploadID, version object.Version, known ledger.Place) ledger.UploadOutcome {
-	reached := v.Position() >= version
-	rec, found := v.Lookup(version)
-	switch {
-	case found && rec.Upload == upload:
-		return ledger.Committed
-	case !reached:
-		return ledger.Pending
-	case found || !v.Shares(context.Background(), known) || v.log.mayBeClaimed(upload):
-		return ledger.Foreign
-	}
-	return ledger.Never
 }

@@ -143,17 +143,6 @@ func (v *view) Scan(after object.Version, limit int) (records []object.Record) {
 	return records
 }
 
-func (v *view) FindUploads(uploads []object.UploadID, after object.Version) (records []object.Record) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for at := after + 1; at <= v.position; at++ {
-		if rec, ok := v.records[at]; ok && slices.Contains(uploads, rec.Upload) {
-			records = append(records, rec)
-		}
-	}
-	return records
-}
-
 func (v *view) Await(ctx context.Context, version object.Version) error {
 	for v.Position() < version {
 		if !sleep.For(ctx, followInterval) {
@@ -181,23 +170,6 @@ func (v *view) AwaitFresh(context.Context) bool { return true }
 func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
 	here := v.Here()
 	return ledger.Ticket{Since: here.Position, Tenure: here.Tenure, Until: ledgerTime() + uint64(lifetime.Seconds())}
-}
-
-func (v *view) Outcome(upload object.UploadID, t ledger.Ticket) (object.Record, ledger.UploadOutcome) {
-	claimed := v.log.mayBeClaimed(upload)
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, rec := range v.records {
-		if rec.Upload == upload {
-			return rec, ledger.Committed
-		}
-	}
-	if v.heardAt > t.Until && (claimed || v.PlaceOf(t.Since) != t.Place()) {
-		return object.Record{}, ledger.Foreign
-	} else if v.heardAt > t.Until {
-		return object.Record{}, ledger.Never
-	}
-	return object.Record{}, ledger.Pending
 }
 
 func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition, t ledger.Ticket) (object.Record, error) {

@@ -80,8 +80,7 @@ func TestAnUnansweredCommitIsResolvedAsSoonAsTheLedgerAnswersAgain(t *testing.T)
 	})
 }
 
-// The leader that was deposed may have the commit in its log, and a forced recovery there salvages it.
-func TestAPublishThatALaterLeaderCalledOffIsKeptInDoubt(t *testing.T) {
+func TestAPublishThatItsPublisherCallsOffUnderALaterLeaderIsFreed(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		n.Log.Refuse(func() (bool, error) { return false, errors.New("the leader was cut off") })
 		if _, err := n.Try("s0-0", n.Upload(1000)); err == nil {
@@ -92,9 +91,8 @@ func TestAPublishThatALaterLeaderCalledOffIsKeptInDoubt(t *testing.T) {
 		n.Log.Refuse(nil)
 		time.Sleep(freedIn)
 		for _, box := range []roster.Box{"s0-0", "s1-0", "s2-0"} {
-			floor := n.Box(box).Floor
-			if floor.Count() != 0 || len(floor.InDoubt()) != 1 {
-				t.Errorf("%s has %d floor copies, and %d files in doubt", box, floor.Count(), len(floor.InDoubt()))
+			if count := n.Box(box).Floor.Count(); count != 0 {
+				t.Errorf("%s has %d floor copies", box, count)
 			}
 		}
 	})

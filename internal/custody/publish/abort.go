@@ -35,9 +35,7 @@ func (u *upload) abortCommit(ctx context.Context) {
 			return
 		}
 		if object.AsRefusal(err).Reason == object.ConditionFailed {
-			// Its client was told that it may stand, so it would be no wrong answer to serve it.
-			leaderChanged := u.cfg.Ledger.Ticket(0).Tenure != u.ticket.Tenure
-			u.unstageAll(ctx, unstage{Never: true, UnlessRecovered: leaderChanged})
+			u.withdraw(ctx)
 			return
 		}
 	}

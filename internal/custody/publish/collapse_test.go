@@ -98,6 +98,10 @@ func (l willingLedger) Watch(func(ledger.Change))                 {}
 func (l willingLedger) Ticket(time.Duration) ledger.Ticket        { return ledger.Ticket{} }
 func (l willingLedger) Shares(context.Context, ledger.Place) bool { return true }
 
+func (l willingLedger) SignIntent(object.Record, ledger.Ticket) ([]byte, error) {
+	return []byte("signed"), nil
+}
+
 func (l willingLedger) Commit(_ context.Context, draft object.Record, _ object.Condition, _ ledger.Ticket) (object.Record, error) {
 	return draft, nil
 }

@@ -21,6 +21,7 @@ type Ledger interface {
 	AwaitFresh(context.Context) bool
 	Watch(func(ledger.Change))
 	Ticket(lifetime time.Duration) ledger.Ticket
+	SignIntent(object.Record, ledger.Ticket) ([]byte, error)
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
 	Delete(context.Context, object.Name, object.Condition) (object.Record, error)
@@ -62,6 +63,9 @@ func New(cfg Config) *Publisher {
 func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, error) {
 	if in.Size > object.MaxBytes {
 		return object.Record{}, errTooLarge()
+	}
+	if err := object.CheckOwnBucket(in.Name.Bucket()); err != nil {
+		return object.Record{}, err
 	}
 	if err := p.awaitLeader(ctx); err != nil {
 		return object.Record{}, err

@@ -126,15 +126,13 @@ func (r *receiver) seal(ctx context.Context, upload object.UploadID, stage *stor
 		return object.Refuse(object.NotNow, "this box follows another ledger than the publisher's, or is too far behind to tell")
 	}
 	label := store.Label{Upload: upload, Since: s.Ticket.Since, Until: s.Ticket.Until, Tenure: s.Ticket.Tenure}
+	stage.Attach(s.Intent)
 	return stage.Seal(label, s.Size, s.Root)
 }
 
 func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byte, error) {
 	if a, err := r.arrive(u.Upload, from); err == nil {
 		r.end(a, errWithdrawn)
-	}
-	if u.Never && u.UnlessRecovered {
-		return nil, r.floor.Doubt(object.Record{Upload: u.Upload})
 	}
 	if u.Never {
 		return nil, r.floor.Remove(u.Upload)

@@ -36,7 +36,9 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 	}
 	holders = u.surviving(holders)
 	if len(holders) > 0 {
-		u.completeDraft()
+		if err := u.completeDraft(); err != nil {
+			return nil, err
+		}
 		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealPiece(nil)) })
 	}
 	if len(holders) > 0 {

@@ -41,6 +41,7 @@ type upload struct {
 	body   *body
 	draft  object.Record
 	ticket ledger.Ticket
+	intent []byte // signed
 
 	mu       sync.Mutex
 	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed
@@ -83,13 +84,13 @@ func (u *upload) save(ctx context.Context) error {
 	var holders []roster.Member
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
-		u.completeDraft()
+		err = u.completeDraft()
 	} else {
 		holders, err = u.stream(ctx, head)
-		if err != nil {
-			return err
-		}
 		source = u.readBackFrom(holders)
+	}
+	if err != nil {
+		return err
 	}
 	holders, err = u.gather(ctx, holders, u.draft.Size, hedged, func(ctx context.Context, to roster.Member) error {
 		return u.copyTo(ctx, to, source)
@@ -98,14 +99,16 @@ func (u *upload) save(ctx context.Context) error {
 	return err
 }
 
-// completeDraft completes the draft once the body has ended, and takes the ticket.
-func (u *upload) completeDraft() {
+// completeDraft completes the draft once the body has ended, takes the ticket, and signs the two.
+func (u *upload) completeDraft() (err error) {
 	u.draft.Size = u.body.read
 	u.draft.Root = u.body.hashes.Root()
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [md5.Size]byte(u.body.md5.Sum(nil))
 	}
 	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
+	u.intent, err = u.cfg.Ledger.SignIntent(u.draft, u.ticket)
+	return err
 }
 
 func (u *upload) sealPiece(lastBytes []byte) piece {
@@ -113,6 +116,7 @@ func (u *upload) sealPiece(lastBytes []byte) piece {
 		Size:   u.draft.Size,
 		Root:   u.draft.Root,
 		Ticket: u.ticket,
+		Intent: u.intent,
 	}}
 }
 
@@ -186,10 +190,8 @@ func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
 
 // withdraw frees the bytes of an upload that is certain never to commit.
 // A box that misses the message finds out from the ledger, when the ticket ends.
-func (u *upload) withdraw(ctx context.Context) { u.unstageAll(ctx, unstage{Never: true}) }
-
-// unstageAll tells every box that may have some of the bytes.
-func (u *upload) unstageAll(ctx context.Context, order unstage) {
+func (u *upload) withdraw(ctx context.Context) {
+	order := unstage{Never: true}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
 	var calls sync.WaitGroup

@@ -38,6 +38,8 @@ type seal struct {
 	Size   int64         `cbor:"1,keyasint"`
 	Root   object.Hash   `cbor:"2,keyasint"`
 	Ticket ledger.Ticket `cbor:"3,keyasint"`
+	// Intent is signed. A publisher of an earlier release sends none.
+	Intent []byte `cbor:"76,keyasint,omitempty"`
 }
 
 // A receipt answers a piece.
@@ -57,8 +59,6 @@ type unstage struct {
 	// Never says that the upload is certain never to commit. Without it a sealed copy
 	// stays, since it may be a floor copy by now, and only custody may remove one of those.
 	Never bool `cbor:"2,keyasint,omitempty"`
-	// UnlessRecovered, with Never, says that a deposed leader's log may have the commit, and that a forced recovery there would make it a version.
-	UnlessRecovered bool `cbor:"3,keyasint,omitempty"`
 }
 
 // A readBack is a KindReadBack request, for a chunk of a sealed upload. The reply is the chunk.

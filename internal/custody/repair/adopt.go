@@ -9,7 +9,6 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
-	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -150,6 +149,7 @@ func errNoRecruit(h *holding) error {
 // askToAdopt returns once a box has made a floor copy.
 func (rp *Repairer) askToAdopt(ctx context.Context, h *holding, box roster.Box, from []roster.Member, fillPercent int, limit time.Duration) error {
 	request := adoption{Version: h.version, From: custody.Boxes(from), FillPercent: fillPercent, Unheard: rp.unheard(h), Short: rp.shortFor(h)}
+	request.Intent = rp.intentOf(h.record())
 	began := time.Now()
 	_, err := call[nothing](ctx, rp, box, peer.KindAdopt, request, limit)
 	rp.timeAnswer(box, began, h.size)
@@ -210,7 +210,7 @@ func (rp *Repairer) adopt(ctx context.Context, asker roster.Box, request adoptio
 	}
 	rp.mu.Unlock()
 	from := slices.DeleteFunc(request.From[:min(len(request.From), maxHolders)], rp.isGone)
-	err = rp.fetchCopy(ctx, rec, from, request.FillPercent)
+	err = rp.copyWithIntent(ctx, rec, from, request.FillPercent, rp.cfg.Pull, request.Intent)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if h := rp.copies[rec.Version]; h != nil {
@@ -254,7 +254,18 @@ type pullFunc func(ctx context.Context, rec object.Record, from []roster.Box, ur
 
 // makeCopy is fetchCopy, with any source of the bytes.
 func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int, pull pullFunc) error {
-	label := store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
+	return rp.copyWithIntent(ctx, rec, from, fillPercent, pull, nil)
+}
+
+// copyWithIntent also saves a signed intent with the copy, if it is the version's.
+func (rp *Repairer) copyWithIntent(ctx context.Context, rec object.Record, from []roster.Box, fillPercent int, pull pullFunc, intent []byte) error {
+	label, err := rp.labelFor(rec)
+	if err != nil {
+		return err
+	}
+	if !rp.isIntentOf(rec, intent) {
+		intent = rp.intentOf(rec) // before a corrupt copy makes way, and takes its own with it
+	}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTime(rec.Size))
 	defer cancel()
 	leave, err := rp.fetching.acquire(ctx, rp.needFor(rec, from), rec.Size)
@@ -277,27 +288,43 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, from []rost
 	if rp.wouldOverfill(fillPercent, 0) { // others reserved at the same moment
 		return errSpareRoom
 	}
-	if rec.Size > 0 {
+	if rec.Size > 0 && (len(from) > 0 || !rp.salvage(rec, stage)) {
 		urgent := fillPercent == custody.WholeDiskPercent
 		pulling, w, end := rp.beginTransfer(rec.Version, io.NewOffsetWriter(stage, 0))
 		err = pull(pulling, rec, from, urgent, w)
 		end()
 	}
 	if err == nil {
+		stage.Attach(intent)
 		err = stage.Seal(label, rec.Size, rec.Root)
 	}
 	if err != nil {
 		return err
 	}
 	h := rp.bindAdopted(rec, from)
-	if outcome := rp.outcome(label); h == nil || outcome != ledger.Committed { // the record went while the bytes were on their way
-		return errors.Join(object.Refuse(object.NotFound, "version %d was released, or given up", rec.Version), rp.dispose(rec, outcome))
+	if now, found, _ := rp.lookup(rec.Version); h == nil || !found || now.Upload != rec.Upload { // the record went while the bytes were on their way
+		rp.unbind(rec, rec.Name)
+		rp.resolve([]store.Label{label})
+		return errGone(rec)
 	}
 	rp.refreshNames(h)
 	rp.counts.adopted.Add(1)
 	rp.cfg.Log.Debug("made a floor copy", "name", rec.Name, "version", rec.Version)
 	rp.tell(rp.others(h), rp.copyReport(h))
 	return nil
+}
+
+func errGone(rec object.Record) error {
+	return object.Refuse(object.NotFound, "version %d was released, or given up", rec.Version)
+}
+
+// labelFor names a new file of a version. The label of a history that lacks the record would pass for proof of its release.
+func (rp *Repairer) labelFor(rec object.Record) (store.Label, error) {
+	tenure := rp.cfg.Ledger.PlaceOf(rec.Version).Tenure
+	if now, _ := rp.cfg.Ledger.Lookup(rec.Version); now.Upload != rec.Upload {
+		return store.Label{}, errGone(rec)
+	}
+	return store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: tenure}, nil
 }
 
 // freeRoomOfBadCopy reports whether this box's own copy has made room for its replacement.

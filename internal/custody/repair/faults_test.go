@@ -87,8 +87,8 @@ func TestCopiesOnADiskThatCanBeNeitherReadNorWrittenAreMadeElsewhere(t *testing.
 		disk.RefuseChanges(nil)
 		time.Sleep(3 * deadline)
 		n.ExpectSettled()
-		if left := disk.Paths(); len(left) > 0 {
-			t.Errorf("the spoiled files are still there: %v", left)
+		if left := disk.Files("floor/"); len(left) > 0 {
+			t.Errorf("%d spoiled files are still there", len(left))
 		}
 	})
 }

@@ -18,7 +18,7 @@ type holding struct {
 	size    int64
 	root    object.Hash
 	upload  object.UploadID
-	name    object.Name // for the operator, should the record be given up
+	name    object.Name // for lost+found, should the record be given up and the file have no intent
 
 	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
 	// It needn't survive a restart: that also ends the asking that might have led to a delete.
@@ -60,7 +60,7 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 	if h != nil && h.upload == rec.Upload {
 		return h
 	} else if h != nil {
-		return nil // it is of the history that this box has just left, and is about to be set aside
+		return nil // it is of the history that this box has just left, and is about to be reviewed
 	}
 	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
 	if !hasFile || rec.Deleted {
@@ -76,6 +76,7 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 		chosenAmong: len(rp.cfg.Ledger.Roster().Members()),
 	}
 	rp.copies[rec.Version] = h
+	delete(rp.orphans, rec.Upload)
 	rp.cfg.Floor.Weigh(rec)
 	rp.setNamesLocked(h, rec)
 	for _, box := range rec.Holders {
@@ -110,10 +111,11 @@ func (rp *Repairer) remove(rec object.Record) error {
 	return nil
 }
 
-// forget drops the holding of a file that has left the floor.
+// forget drops the holding of a file that has left the floor, or has lost its record.
 func (rp *Repairer) forget(rec object.Record) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
+	delete(rp.orphans, rec.Upload)
 	h := rp.copies[rec.Version]
 	if h == nil || h.upload != rec.Upload { // another history's file may have the same number
 		return

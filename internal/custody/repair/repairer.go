@@ -25,20 +25,19 @@ import (
 // idleWait is how long a loop with nothing to do sleeps. Any long time would do, since whatever brings it work wakes it.
 const idleWait = time.Hour
 
-// Ledger is what a Repairer needs of *ledger.Ledger. Only Sponsor and Resign need a leader.
+// Ledger is what a Repairer needs of *ledger.Ledger. Only Sponsor, Resign and Adopt need a leader.
 type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
-	FindUploads(uploads []object.UploadID, after object.Version) []object.Record
 	Await(context.Context, object.Version) error
 	CatchUp(context.Context) error
 	Watch(func(ledger.Change))
-	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
-	Doubts(object.UploadID, ledger.Ticket) bool
-	DoubtsWithNoSign(object.UploadID, ledger.Place) bool
-	VersionOutcome(object.UploadID, object.Version, ledger.Place) ledger.UploadOutcome
+	Outcomes([]ledger.Provenance) []ledger.Fate
+	SignIntent(object.Record, ledger.Ticket) ([]byte, error)
+	ReadIntent([]byte) (ledger.Intent, bool)
+	Adopt(context.Context, []ledger.Orphan) error
 	Here() ledger.Place
 	PlaceOf(object.Version) ledger.Place
 	Shares(context.Context, ledger.Place) bool
@@ -81,7 +80,7 @@ type Repairer struct {
 	stop context.CancelFunc
 
 	reconcileWake, collectWake, drainWake, announceWake chan struct{}
-	turnEnded                                           chan struct{}
+	orphanWake, turnEnded                               chan struct{}
 	verifying                                           chan struct{} // slots for work that other boxes ask of this one
 	drainPass                                           chan struct{} // one slot
 	fetching                                            *copySlots
@@ -114,6 +113,7 @@ type Repairer struct {
 	sponsoring map[roster.Box]bool
 	claims     map[object.Version]chan struct{}
 	debts      map[object.Version]debt
+	orphans    map[object.UploadID]*orphan
 	released   []object.Record // whose files are still to be removed
 	turns      int             // under way
 	shares     shares
@@ -155,6 +155,8 @@ func New(cfg Config) *Repairer {
 		unnamed:       map[object.Version]time.Time{},
 		sponsoring:    map[roster.Box]bool{},
 		losses:        newLosses(),
+		orphans:       map[object.UploadID]*orphan{},
+		orphanWake:    make(chan struct{}, 1),
 		debts:         map[object.Version]debt{},
 		claims:        map[object.Version]chan struct{}{},
 	}
@@ -166,6 +168,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindConsent, rp.consent)
 	handle(rp, peer.KindSponsor, rp.sponsorOrphan)
 	handle(rp, peer.KindInventory, rp.answerInventory)
+	handle(rp, peer.KindSalvage, rp.answerSalvage)
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Ledger.Watch(rp.observeMissing)
 	cfg.Floor.OnRot(rp.noteRot)
@@ -175,11 +178,12 @@ func New(cfg Config) *Repairer {
 // Run keeps the floor until ctx ends.
 func (rp *Repairer) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, rp.stop)
-	rp.bindFiles(rp.unboundFiles())
+	rp.resolve(rp.unboundFiles())
 	rp.bound.Store(true)
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		rp.collectGarbage,
+		rp.offerOrphans,
 		rp.watch,
 		rp.reconcileAll,
 		rp.scrub,

@@ -1,12 +1,12 @@
 package repair_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -62,7 +62,7 @@ func TestWhatARivalReleasesIsMadeAgainOnThisSide(t *testing.T) {
 	})
 }
 
-func TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt(t *testing.T) {
+func TestAnotherHistorysFilesAreAdoptedAndRepairedAndComeBackWithIt(t *testing.T) {
 	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
 		kept := n.Publish(5, 1000)
 		recovered := n.Fork()
@@ -75,17 +75,23 @@ func TestAnotherHistorysFilesAreSetAsideAndComeBackWithIt(t *testing.T) {
 
 		n.Follow(recovered, n.Names()...)
 		time.Sleep(3 * time.Minute)
-		for _, rec := range givenUp {
-			keeping := slices.DeleteFunc(n.Names(), func(box roster.Box) bool {
-				return len(n.Box(box).Disk.Files(fmt.Sprintf("set-aside/%x", rec.Upload))) == 0
-			})
-			if len(keeping) < 3 || len(n.Holding(rec)) > 0 {
-				t.Fatalf("version %d is set aside on %v, and in the floor of %v", rec.Version, keeping, n.Holding(rec))
+		adopted := slices.DeleteFunc(recovered.Records(), func(r object.Record) bool { return r.Name.Bucket() != object.LostFound })
+		if len(adopted) != len(givenUp) {
+			t.Fatalf("of %d versions that were given up, %d were adopted", len(givenUp), len(adopted))
+		}
+		wiped := n.Holding(adopted[0])[0]
+		n.Box(wiped).Disk.Delete("")
+		n.Follow(recovered, wiped)
+		time.Sleep(3 * time.Minute)
+		for _, rec := range adopted {
+			holders := n.Holding(rec)
+			if len(holders) != 3 || slices.ContainsFunc(holders, func(box roster.Box) bool { return n.Box(box).Floor.Intent(rec.Upload) == nil }) {
+				t.Fatalf("%s is on %v, or one of those has no intent", rec.Name, holders)
 			}
 		}
 
 		n.Follow(n.Log, n.Names()...)
-		time.Sleep(deadline)
+		time.Sleep(3 * time.Minute)
 		for _, rec := range slices.Concat(kept, givenUp) {
 			n.ExpectFloor(rec)
 		}
@@ -105,25 +111,9 @@ func TestACopyThatWasMovedIsFoundUnderTheNumberThatARecoveryGaveIt(t *testing.T)
 		for _, box := range rec.Holders {
 			n.Wipe(box) // or the restart would bring back the files that they let go of
 		}
-		n.Follow(recovered, n.Names()...)
-		time.Sleep(time.Minute) // they are set aside
-
 		salvaged := recovered.Salvage(rec)
+		n.Follow(recovered, n.Names()...)
 		time.Sleep(3 * time.Minute)
 		n.ExpectFloor(salvaged)
-	})
-}
-
-func TestAStagedFileWhoseDeployMayHaveBeenGivenUpIsSetAside(t *testing.T) {
-	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
-		rec := n.Publish(1, 1000)[0]
-		time.Sleep(deadline)
-		n.Log.ReleaseUnclaimed(rec)
-		time.Sleep(3 * time.Minute)
-		for _, box := range rec.Holders {
-			if len(n.Box(box).Disk.Files(fmt.Sprintf("set-aside/%x", rec.Upload))) == 0 {
-				t.Errorf("%s has not set it aside", box)
-			}
-		}
 	})
 }

@@ -25,10 +25,8 @@ type Status struct {
 	// Of the versions that it answers for, and lacks, Lost have no floor copy to be found anywhere.
 	// Missing are the others that it doesn't know to be whole without it.
 	Lost, Missing int
-	// SetAside is how many files it keeps that the ledger has neither a record of, nor a reason to delete.
-	SetAside int
-	// InDoubt is how many uploads it keeps for a while, since an election cut them short.
-	InDoubt int
+	// Orphans is how many files of unknown fate it keeps that have yet to be adopted into lost+found.
+	Orphans int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
 	SilentCoHolders int
 	// Since the start: copies made for repairs and moves, let go, and found corrupt.
@@ -53,8 +51,7 @@ func (rp *Repairer) Status() Status {
 		Copies:   len(rp.copies),
 		Lost:     lost,
 		Missing:  missing,
-		SetAside: rp.cfg.Floor.CountAside(),
-		InDoubt:  len(rp.cfg.Floor.InDoubt()),
+		Orphans:  len(rp.orphans),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
 		Rotted:   rp.counts.rotted.Load(),

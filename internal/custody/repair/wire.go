@@ -51,6 +51,8 @@ type adoption struct {
 	Unheard []roster.Box `cbor:"4,keyasint,omitempty"`
 	// Short is how long the asker has seen the repair to be due.
 	Short time.Duration `cbor:"5,keyasint,omitempty"`
+	// Intent is the signed one of the asker's copy, if it has one.
+	Intent []byte `cbor:"76,keyasint,omitempty"`
 	// Subject is filled in as it is sent.
 	Subject subject `cbor:"20,keyasint,omitzero"`
 }
@@ -110,8 +112,8 @@ func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
 
 func (rp *Repairer) message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
-	if kind == peer.KindSharedList || kind == peer.KindInventory {
-		class = peer.Bulk // lists can be long
+	if kind == peer.KindSharedList || kind == peer.KindInventory || kind == peer.KindSalvage {
+		class = peer.Bulk // lists and chunks can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(rp.withSubject(request))}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"sync"
 
 	"harborline.example/tidewater/internal/object"
@@ -14,7 +13,7 @@ const reclaimTries = 8
 
 // A Budget shares a box's room for object bytes between floor copies and demand copies.
 // Bytes are reserved before they are written and released after they are removed, so it
-// holds at peak. Floor copies come first: files in doubt have what the floor leaves, and demand copies the rest.
+// holds at peak. Floor copies come first, and demand copies have the rest.
 type Budget struct {
 	allowed, blockBytes int64
 
@@ -22,15 +21,8 @@ type Budget struct {
 	usage Usage
 	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
 	unwritten int64
-	// possible is what the file system could provide at the last Fit.
-	possible int64
-	reclaim  func(needBytes int64)
-	kept     keptShare
-	// inDoubt is the bytes of the files in doubt, and dropInDoubt deletes those that are in the floor's way.
-	inDoubt     int64
-	dropInDoubt func()
-	// isCrowded says that a demand copy has been refused while files in doubt had more than their share.
-	isCrowded bool
+	reclaim   func(needBytes int64)
+	kept      keptShare
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -43,12 +35,10 @@ func NewBudget(limitBytes int64) *Budget { return NewBlockBudget(limitBytes, 1) 
 // NewBlockBudget is NewBudget for a disk that gives files room in whole blocks.
 func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
 	return &Budget{
-		allowed:     limitBytes,
-		blockBytes:  blockBytes,
-		usage:       Usage{Limit: limitBytes},
-		possible:    math.MaxInt64,
-		reclaim:     func(int64) {},
-		dropInDoubt: func() {},
+		allowed:    limitBytes,
+		blockBytes: blockBytes,
+		usage:      Usage{Limit: limitBytes},
+		reclaim:    func(int64) {},
 	}
 }
 
@@ -62,11 +52,9 @@ func (b *Budget) Footprint(n int64) int64 {
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	possible := b.usage.Floor + b.inDoubt + b.usage.Kept + b.usage.Demand + spare - b.unwritten
-	b.possible = possible
+	possible := b.usage.Floor + b.usage.Kept + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
 	b.clearKeptLocked()
-	b.clearDoubtLocked()
 	reclaim := b.reclaim
 	need := min(-b.freeLocked(), b.usage.Demand)
 	if need > 0 {
@@ -97,7 +85,6 @@ func (b *Budget) ReserveFloor(n int64) error {
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
 	b.clearKeptLocked()
-	b.clearDoubtLocked()
 	for try := 0; b.freeLocked() < 0; try++ {
 		if try == reclaimTries {
 			b.usage.Floor -= n
@@ -125,7 +112,6 @@ func (b *Budget) ReserveDemand(n int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if n > b.freeLocked() {
-		b.isCrowded = b.inDoubt > b.doubtShareLocked()
 		return false
 	}
 	b.usage.Demand += n
@@ -177,55 +163,8 @@ func (b *Budget) addFloor(n int64) {
 	b.usage.Floor += n
 }
 
-func (b *Budget) addInDoubt(n int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.inDoubt += n
-}
-
-func (b *Budget) onDoubtInTheWay(drop func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.dropInDoubt = drop
-}
-
-// doubtIsInTheWay reports whether the limit would be passed even with no demand copy, and without so many of the
-// floor's bytes as are only presumed. What the file system can provide is measured, and presumes nothing.
-func (b *Budget) doubtIsInTheWay(presumed int64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.doubtIsInTheWayLocked(presumed)
-}
-
-func (b *Budget) doubtIsInTheWayLocked(presumed int64) bool {
-	taken := b.usage.Floor + b.inDoubt
-	return b.inDoubt > 0 && (taken-presumed > b.allowed || taken > b.possible)
-}
-
-// clearDoubtLocked has files in doubt make way, if they must. It lets go of the lock meanwhile.
-func (b *Budget) clearDoubtLocked() {
-	if b.doubtIsInTheWayLocked(0) {
-		drop := b.dropInDoubt
-		b.mu.Unlock()
-		drop()
-		b.mu.Lock()
-	}
-}
-
-// doubtShareLocked is the room that no demand copy can take from files in doubt: half of what the floor leaves.
-func (b *Budget) doubtShareLocked() int64 { return max(0, b.usage.Limit-b.usage.Floor) / 2 }
-
-// takeCrowding reports whether files in doubt have crowded a demand copy out since the last call, and what their share is.
-func (b *Budget) takeCrowding() (shareBytes int64, isCrowded bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	isCrowded = b.isCrowded
-	b.isCrowded = false
-	return b.doubtShareLocked(), isCrowded
-}
-
 func (b *Budget) freeLocked() int64 {
-	return b.usage.Limit - b.usage.Floor - b.inDoubt - b.usage.Kept - b.usage.Demand
+	return b.usage.Limit - b.usage.Floor - b.usage.Kept - b.usage.Demand
 }
 
 // ErrBudgetFull means that the budget has no room for a demand copy. Drop another and try again.

@@ -48,12 +48,12 @@ func TestAFolderThatStandsInForTheVolumeIsNotBelieved(t *testing.T) {
 		t.Errorf("a read gave %q and %v", read, err)
 	}
 	for asked, err := range map[string]error{
-		"a listing":    second(dir.List("in-doubt")),
+		"a listing":    second(dir.List("intents")),
 		"a look":       second(dir.Stat("released")),
 		"an opening":   second(dir.Open("released")),
 		"the room":     second(dir.Available()),
 		"a new file":   second(dir.Create("staging/1")),
-		"a new folder": dir.MakeDir("in-doubt"),
+		"a new folder": dir.MakeDir("intents"),
 		"a rename":     dir.Rename("released", "kept"),
 		"a sync":       dir.SyncDir("floor"),
 	} {

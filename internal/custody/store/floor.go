@@ -1,7 +1,7 @@
 // Package store is a box's disk: its floor copies, and the budget that all object bytes share.
 //
-// A floor copy is one plain file under floor/, and has no other state on the disk. Bytes on
-// their way in lie under staging/, and reach floor/ only whole, verified and synced.
+// A floor copy is one plain file under floor/, and a sidecar in a log: its publisher's intent and its chunk hashes.
+// Bytes on their way in lie under staging/, and reach floor/ only whole, verified and synced.
 // The store decides nothing: package repair says what to keep.
 package store
 
@@ -42,17 +42,14 @@ type Floor struct {
 	disk   *Watchdog
 	budget *Budget
 	// stripes order the changes to any one upload's file. They are held across syncs, and no read takes them.
-	stripes [lockStripes]chan struct{}
-	staged  atomic.Uint64 // numbers the files under staging/
-	faults  faults
-	// asideListed is set once set-aside/ has been read, and doubtListed once in-doubt/ has.
-	asideListed, doubtListed atomic.Bool
+	stripes  [lockStripes]chan struct{}
+	staged   atomic.Uint64 // numbers the files under staging/
+	faults   faults
+	sidecars *sidecarLog
 
-	mu      sync.RWMutex // never held across I/O
-	files   map[object.UploadID]*file
-	aside   map[Label]int64       // the bytes that each file under set-aside/ is charged
-	inDoubt map[Label]doubtedFile // and each under in-doubt/
-	onRot   func(object.Record, error)
+	mu    sync.RWMutex // never held across I/O
+	files map[object.UploadID]*file
+	onRot func(object.Record, error)
 	// stages counts those that have not ended. None begins while the floor is shut.
 	stages int
 	shut   bool
@@ -70,10 +67,11 @@ type file struct {
 	rotten, unreadable atomic.Bool
 	// verified is the file's stamp when it was last hashed, or first found.
 	verified atomic.Pointer[Stamp]
-	// hashes is set once a file of several chunks has been hashed. The hashes are kept only
-	// in memory: 32 bytes for each 64 KB, and no second file to sync or to rot.
+	// hashes is set once those of a file of several chunks have been worked out, or read from its sidecar.
 	hashes  atomic.Pointer[checkedHashes]
 	hashing sync.Mutex // merges the readers who all find hashes unset
+	// twin is another file of the same upload, as when an old disk was copied over a new one. Only the record can tell which is good.
+	twin atomic.Pointer[file]
 }
 
 type checkedHashes struct {
@@ -106,8 +104,6 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		disk:      Watch(disk),
 		budget:    budget,
 		files:     map[object.UploadID]*file{},
-		aside:     map[Label]int64{},
-		inDoubt:   map[Label]doubtedFile{},
 		leftovers: map[string]int64{},
 		onRot:     func(object.Record, error) {},
 	}
@@ -115,12 +111,13 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		f.stripes[i] = make(chan struct{}, 1)
 	}
 	f.clearStaging()
-	f.recountAside()
-	f.recountInDoubt()
-	budget.onDoubtInTheWay(f.makeWayInDoubt)
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
+	var err error
+	f.sidecars, err = openSidecars(f.disk, func(upload object.UploadID) bool { return f.files[upload] != nil })
+	f.faults.note(err)
+	f.faults.note(f.takeInFormerFolders())
 	return f, nil
 }
 
@@ -150,22 +147,22 @@ func (f *Floor) load(dir string) error {
 	for _, name := range names {
 		label, ok := parseLabel(name)
 		c := &file{label: label}
-		if !ok || c.dir() != dir {
-			continue // somebody else's file
-		}
-		stamp, err := f.disk.Stat(c.path())
-		c.bytes.Store(f.footprintOf(stamp, err))
-		c.verified.Store(&stamp)
-		c.unreadable.Store(f.faults.note(err) != nil || unsynced)
-		f.budget.addFloor(c.bytes.Load())
-		if f.files[label.Upload] == nil {
-			f.files[label.Upload] = c
-		} else if f.faults.note(f.moveAside(c)) == nil {
-			// An old disk was copied over a new one. Only the record can tell which of the two is good: see Reinstate.
-			f.faults.note(f.disk.SyncDir(asideDir))
+		if ok && c.dir() == dir { // or it is somebody else's file
+			f.admit(c, unsynced)
 		}
 	}
 	return nil
+}
+
+// admit takes in a file that was found at the start.
+func (f *Floor) admit(c *file, unsynced bool) {
+	stamp, err := f.disk.Stat(c.path())
+	c.bytes.Store(f.footprintOf(stamp, err))
+	c.verified.Store(&stamp)
+	c.unreadable.Store(f.faults.note(err) != nil || unsynced)
+	f.budget.addFloor(c.bytes.Load())
+	c.twin.Store(f.files[c.label.Upload])
+	f.files[c.label.Upload] = c
 }
 
 // footprintOf is what a file that was found at the start is charged. One whose size can't be read may be as large as any, until Weigh.
@@ -272,13 +269,28 @@ func (f *Floor) Remove(upload object.UploadID) error {
 	}
 	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
 	f.set(upload, nil)
-	if err := f.disk.Remove(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		f.set(upload, c)
-		return f.faults.note(err)
+	err := f.removeTwins(c)
+	if err == nil {
+		err = f.unlink(c)
 	}
-	f.budget.ReleaseFloor(c.bytes.Swap(goneBytes))
+	if err != nil {
+		f.set(upload, c)
+		return err
+	}
+	f.sidecars.drop(upload)
 	return nil
 }
+
+// unlink removes a file, and gives its room back.
+func (f *Floor) unlink(c *file) error {
+	if err := f.disk.Remove(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return f.faults.note(err)
+	}
+	f.uncharge(c)
+	return nil
+}
+
+func (f *Floor) uncharge(c *file) { f.budget.ReleaseFloor(max(0, c.bytes.Swap(goneBytes))) }
 
 func (f *Floor) find(upload object.UploadID) *file {
 	f.mu.RLock()

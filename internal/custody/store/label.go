@@ -8,9 +8,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Label is a floor copy's file name, and all that the disk knows about it. It is enough
-// to find the copy's record in the ledger, or to learn that there will never be one.
-// A file keeps its name for life, so that whoever is counting files never sees one vanish.
+// A Label is a floor copy's file name, which says where in the ledger to look for its record,
+// or for the proof that there will never be one.
+// A version's file keeps its name for life, so that whoever is counting files never sees one vanish.
 type Label struct {
 	Upload object.UploadID
 	// Version is set if the copy was made after its publish had committed.
@@ -18,7 +18,7 @@ type Label struct {
 	// Since and Until are set otherwise. They are the ledger's ticket, outside which the publish can't commit.
 	Since object.Version
 	Until uint64
-	// Tenure says which history Version or Since is a position in. It is zero in a file from before data format 3.
+	// Tenure says which history Version or Since is a position in. Where it is zero, as before data format 3, a position proves nothing.
 	Tenure uint64
 }
 

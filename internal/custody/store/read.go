@@ -11,7 +11,7 @@ import (
 )
 
 // Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
-// A rotten copy still yields the chunks that are right, if its ChunkHashes were known before it rotted.
+// A rotten copy still yields the chunks that are right, if its ChunkHashes are known.
 func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
 	chunk, err := f.BufferedChunk(rec, index)
 	return chunk.Data, err
@@ -41,8 +41,19 @@ func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error
 	return chunk, nil
 }
 
+// UnverifiedChunk reads a chunk of a copy that may be corrupt, and may have no ChunkHashes to tell.
+func (f *Floor) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
+	c := f.find(rec.Upload)
+	if c == nil || index < 0 || index >= rec.Chunks() {
+		return nil, ErrAbsent
+	}
+	span := rec.ChunkSpan(index)
+	chunk := make([]byte, span.Length)
+	return chunk, ReadFull(f.disk, c.path(), chunk, span.Offset)
+}
+
 // ChunkHashes returns the version's ChunkHashes, checked against its record. Do not modify them.
-// The first call after a start reads the whole copy, unless the scrub got there first.
+// If its sidecar lacks them, the first call reads the whole copy.
 func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	c := f.find(rec.Upload)
 	if c == nil {
@@ -59,7 +70,13 @@ func (f *Floor) Verify(rec object.Record) error {
 		return ErrAbsent
 	}
 	f.disk.uncache(c.path()) // or a file that is read often would be hashed from memory for as long as the machine ran
-	_, err := f.verify(rec, c)
+	hashes, err := f.verify(rec, c)
+	if c.twin.Load() != nil && f.chooseAmongTwins(c, err == nil) {
+		return f.Verify(rec)
+	}
+	if err == nil {
+		f.keepHashes(rec, hashes)
+	}
 	return err
 }
 
@@ -71,7 +88,7 @@ func (f *Floor) Touched(rec object.Record) bool {
 		return false
 	}
 	stamp, err := f.disk.Stat(c.path())
-	return err != nil || c.unreadable.Load() || stamp != *c.verified.Load()
+	return err != nil || c.unreadable.Load() || c.twin.Load() != nil || stamp != *c.verified.Load()
 }
 
 func (f *Floor) hashes(rec object.Record, c *file) (object.ChunkHashes, error) {
@@ -85,6 +102,10 @@ func (f *Floor) hashes(rec object.Record, c *file) (object.ChunkHashes, error) {
 	defer c.hashing.Unlock()
 	if known := c.hashes.Load(); known != nil && known.root == rec.Root {
 		return known.hashes, nil
+	}
+	if kept := f.sidecars.get(rec.Upload).Hashes; rec.Matches(kept) {
+		c.hashes.Store(&checkedHashes{hashes: kept, root: rec.Root})
+		return kept, nil
 	}
 	return f.verify(rec, c)
 }

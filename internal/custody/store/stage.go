@@ -23,6 +23,7 @@ type Stage struct {
 	reserved int64
 	// unwritten is what the budget has been told is still to come.
 	unwritten int64
+	intent    []byte
 }
 
 var errStageEnded = errors.New("the staged copy was already sealed or discarded")
@@ -130,6 +131,13 @@ func (s *Stage) ReadAt(p []byte, offset int64) (int, error) {
 	return s.out.ReadAt(p, offset)
 }
 
+// Attach has the publisher's signed intent saved with the copy. With none, a copy keeps that of the one that it replaces.
+func (s *Stage) Attach(intent []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.intent = intent
+}
+
 // Seal makes the stage a floor copy, durably, if what is on the disk is exactly the bytes
 // with this size and root. It replaces any copy of the same upload. On an error the stage is discarded.
 func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
@@ -159,17 +167,37 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	return s.floor.writeFailed(s.installLocked(c))
 }
 
+// syncLocked makes the staged file and its sidecar durable. The two syncs overlap, so a file system can serve both with one commit.
+func (s *Stage) syncLocked(c *file) error {
+	side := s.floor.sidecars.get(c.label.Upload)
+	if s.intent != nil {
+		side.Intent = s.intent
+	}
+	if checked := c.hashes.Load(); checked != nil {
+		side.Hashes = checked.hashes
+	}
+	if side.Intent == nil && side.Hashes == nil {
+		return s.out.Sync()
+	}
+	saved := make(chan error, 1)
+	go func() { saved <- s.floor.sidecars.put(side) }()
+	return errors.Join(s.out.Sync(), <-saved)
+}
+
 // installLocked syncs the staged file, moves it among the floor copies, and syncs their folder.
 func (s *Stage) installLocked(c *file) error {
 	f := s.floor
 	defer f.lockStripe(c.label.Upload)()
-	if err := s.out.Sync(); err != nil {
+	defer func() {
+		if f.find(c.label.Upload) == nil {
+			f.sidecars.drop(c.label.Upload)
+		}
+	}()
+	if err := s.syncLocked(c); err != nil {
 		return err
 	}
 	old := f.find(c.label.Upload)
-	if old != nil {
-		c.label = old.label
-	}
+	c.succeed(old)
 	err := f.moveIn(s.path, c)
 	badCopyInTheWay := durable.Damaged(err) && old != nil && old.condemned()
 	if badCopyInTheWay && f.disk.Remove(c.path()) == nil {
@@ -185,7 +213,7 @@ func (s *Stage) installLocked(c *file) error {
 	s.path = ""
 	s.reserved -= c.bytes.Load()
 	if old != nil {
-		f.budget.ReleaseFloor(old.bytes.Swap(goneBytes))
+		f.uncharge(old)
 	}
 	return err
 }
@@ -232,10 +260,13 @@ func (f *Floor) unstage(path string, reserved int64) {
 	}
 }
 
-// Tidy tries again to remove the staged files that the disk would not, and counts set-aside/ and in-doubt/ again.
+// Tidy tries again to remove the staged files that the disk would not, and frees the sidecars of copies that have gone.
 func (f *Floor) Tidy() {
-	f.recountAside()
-	f.recountInDoubt()
+	// A file that a loss of power brought back would otherwise have lost its sidecar.
+	syncRemovals := func() error { return errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir)) }
+	if !f.Stalled() {
+		f.faults.note(f.sidecars.compact(syncRemovals))
+	}
 	f.mu.Lock()
 	leftovers := f.leftovers
 	f.leftovers = map[string]int64{}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -64,6 +65,7 @@ func TestACopyIsOnePlainFileAndOutlastsARestart(t *testing.T) {
 		dir := t.TempDir()
 		rec, content := mustSave(t, open(t, storetest.Dir(t, dir), 1<<20), 1, size)
 		files, _ := filepath.Glob(dir + "/*/*")
+		files = slices.DeleteFunc(files, func(path string) bool { return filepath.Base(filepath.Dir(path)) == store.SidecarDir })
 		if len(files) != 1 || filepath.Base(filepath.Dir(files[0])) != "floor" {
 			t.Fatalf("the files are %v", files)
 		}
@@ -174,7 +176,7 @@ func TestReadsGoOnWhileASyncHangs(t *testing.T) {
 			}
 		})
 		go func() { _ = save(floor, rec, content) }()
-		for range 2 {
+		for range 3 { // the file, its sidecar and its folder
 			synctest.Wait()
 			if _, err := floor.Chunk(rec, 1); err != nil || !floor.Has(rec) {
 				t.Error(err)

@@ -18,7 +18,7 @@ type oneBoxLedger struct {
 	cutShort bool
 }
 
-func (l *oneBoxLedger) CutShort() bool { return l.cutShort }
+func (l *oneBoxLedger) Recovered() bool { return l.cutShort }
 
 func (l *oneBoxLedger) Revoked(roster.Box) bool { return l.revoked }
 

@@ -105,7 +105,7 @@ func (fe *Frontend) isLetIn(box roster.Box) bool {
 // revokeUnknown shuts out a box whose join the ledger may have lost, and which would enrol itself again. It still refuses,
 // since the name may as well be a slip, and the box that was meant be in.
 func (fe *Frontend) revokeUnknown(ctx context.Context, box roster.Box, force bool) error {
-	if !force || identity.CheckLabel("name", string(box)) != nil || !fe.cfg.Ledger.CutShort() {
+	if !force || identity.CheckLabel("name", string(box)) != nil || !fe.cfg.Ledger.Recovered() {
 		return object.Refuse(object.NotFound, "there is no box %q; see: tidewater status", box)
 	}
 	if err := fe.cfg.Ledger.Revoke(ctx, box); err != nil {

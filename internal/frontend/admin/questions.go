@@ -35,7 +35,7 @@ type Ledger interface {
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	FinishUpgrade(context.Context) error
-	CutShort() bool
+	Recovered() bool
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Buckets() map[string]object.Bucket

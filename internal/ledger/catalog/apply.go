@@ -98,6 +98,7 @@ func (s *step) apply(c Command) {
 	}
 	switch c.Op {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
+		s.Upgraded = s.Upgraded || s.Format == 0 && s.Tick > 0
 		s.Format = max(s.Format, c.Format)
 	case OpFound, OpLead:
 		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
@@ -105,6 +106,8 @@ func (s *step) apply(c Command) {
 		if c.Op == OpFound && s.Origin == 0 { // a recovery founds a new epoch of the same ledger
 			s.Origin = c.Seat.ID
 		}
+	case OpAdopt:
+		s.adopt(c)
 	case OpName:
 		s.name(c)
 	case OpSeat, OpUnseat:
@@ -113,7 +116,6 @@ func (s *step) apply(c Command) {
 		s.tick()
 		s.advanceTime(c.Time)
 		s.endGrace()
-		s.forgetSpared()
 		s.dateReleases()
 	case OpDate:
 		s.advanceTime(c.Time)
@@ -132,6 +134,9 @@ func (s *step) advanceTime(t Time) {
 
 // request carries out a box's request, the first time that it is seen.
 func (s *step) request(c Command) Result {
+	if s.isAdopted(c) {
+		return Result{Refused: object.NotNow}
+	}
 	switch c.Op {
 	case OpPublish:
 		newest, _ := before(&s.View, c.Record.Name, anyVersion)
@@ -156,12 +161,7 @@ func (s *step) request(c Command) Result {
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
 	case OpRelease:
-		first := len(s.changes)
-		refused := s.release(c.Record)
-		if c.KeepBytes {
-			s.keepReleased(first, sparedKey, wire.Encode(s.Tick))
-		}
-		return Result{Refused: refused}
+		return Result{Refused: s.release(c.Record)}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
@@ -182,7 +182,6 @@ func (s *step) request(c Command) Result {
 			c.Value = nil
 		}
 		s.Put(settings, c.Key, c.Value)
-		s.heedSign(c.Key)
 		return Result{}
 	case OpFormat:
 		return Result{}
@@ -278,7 +277,7 @@ func (s *step) remove(r object.Record) {
 		s.countLinks(r.Name.Bucket(), -1)
 	}
 	if isLink {
-		s.unlink(r)
+		s.unrefer(r.Name, r.Stored)
 	} else {
 		s.unstore(r)
 	}
@@ -309,6 +308,7 @@ func (s *step) tick() {
 		}
 		return key < live
 	})
+	s.keepVerdicts(expired)
 	// A leader of an earlier release took any Until. None will take a repeat of such a request now.
 	s.Ascend(results, numberKey(s.Tick+MaxTicksAhead+1), func(key string, _ []byte) bool {
 		expired = append(expired, key)

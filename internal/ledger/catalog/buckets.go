@@ -29,7 +29,12 @@ func indexBuckets(v *tables.View) *bucketIndex {
 }
 
 // Bucket returns a bucket's settings. It takes no lock.
-func (c *Catalog) Bucket(name string) object.Bucket { return c.buckets.Load().byName[name] }
+func (c *Catalog) Bucket(name string) object.Bucket {
+	if name == object.LostFound {
+		return object.Bucket{Private: true}
+	}
+	return c.buckets.Load().byName[name]
+}
 
 // BucketAt finds the bucket that has a host name, which must be in lower case and without a port. It takes no lock.
 func (c *Catalog) BucketAt(host string) (name string, ok bool) {

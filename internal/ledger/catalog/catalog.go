@@ -31,8 +31,10 @@ const (
 	withheld   tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
 	tenures    tables.Table = 't' // its last position → Tenure, for each but the present one
 	joinTokens tables.Table = 'j' // a join token's ID → tokenUse
+	adoptions  tables.Table = 'a' // upload → the version that it became in object.LostFound
+	verdicts   tables.Table = 'v' // as results, for expired requests that an election may have interrupted
 
-	allTables = "Rbdfghjklnpqstuw"
+	allTables = "Rabdfghjklnpqstuvw"
 	present   = "\x01"
 )
 
@@ -58,8 +60,11 @@ type Summary struct {
 	Gaps   []Gap  `cbor:"21,keyasint,omitempty"`
 	// RecoveredUnixMs is a date by which the last recovery had been made, or zero. An earlier build kept none, so only Vet goes by it.
 	RecoveredUnixMs int64 `cbor:"23,keyasint,omitempty"`
-	// ColdStart is the latest.
-	ColdStart ColdStart `cbor:"22,keyasint,omitzero"`
+	// TenureTick is the tick at which the present tenure began, if that was in Format4. Verdicts counts that table's rows.
+	TenureTick uint64 `cbor:"76,keyasint,omitempty"`
+	Verdicts   int    `cbor:"77,keyasint,omitempty"`
+	// Upgraded says that the network ran before Format4, and so may have files with no intent.
+	Upgraded bool `cbor:"78,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

@@ -47,6 +47,9 @@ const (
 	OpName                  // Namings change versions' holders, unless Until has passed
 )
 
+// OpAdopt is the leader's too: Record becomes a version in object.LostFound, unless Until has passed.
+const OpAdopt Op = 45
+
 // isRequest reports whether boxes ask for this kind of command, and not the voters themselves.
 func (op Op) isRequest() bool { return op >= OpPublish && op < OpFound }
 
@@ -101,8 +104,8 @@ type Command struct {
 	Fence *object.Fence `cbor:"84,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
-	// KeepBytes has an OpRelease's files kept in doubt, and not deleted.
-	KeepBytes bool `cbor:"50,keyasint,omitempty"`
+	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.
+	TicketUntil uint64 `cbor:"76,keyasint,omitempty"`
 
 	Format Format `cbor:"60,keyasint,omitempty"`
 }
@@ -140,6 +143,8 @@ func (c Command) Check(from roster.Member) error {
 		return object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", from.Box)
 	case max(len(c.Key), len(c.Admission.Token), len(m.Box), len(m.Site), len(m.Addr)) > object.MaxKeyBytes:
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
+	case c.checkOwnBucket() != nil:
+		return c.checkOwnBucket()
 	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
 		return object.CheckStoredName(c.Record.Name)
 	case c.isRelease():
@@ -232,8 +237,6 @@ type Change struct {
 	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
 	Released bool
-	// MayBeClaimed is set with Released if the bytes must be kept, as Catalog.MayBeClaimed, DoubtOf or SparedAt says.
-	MayBeClaimed bool
 	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
 	ByRule bool
 	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.

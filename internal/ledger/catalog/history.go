@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -42,23 +40,6 @@ type Gap struct {
 	Tick uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// A ColdStart is a place where the log went on with a voter that no leader had caught up. Only there can acknowledged
-// entries have been lost, by a forced recovery or a restore from a backup. An image of a disk leaves no other sign,
-// so a power cut counts too. An earlier build noted none, so no record may depend on it.
-type ColdStart struct {
-	// After is the last position before it, and Tick the ledger's then.
-	After object.Version `cbor:"1,keyasint"`
-	Tick  uint64         `cbor:"2,keyasint"`
-}
-
-// BeforeColdStart is the last position before the latest cold start, if that was fewer than so many ticks ago, and otherwise zero.
-func (s Summary) BeforeColdStart(ticks uint64) object.Version {
-	if s.Tick >= s.ColdStart.Tick+ticks {
-		return 0
-	}
-	return s.ColdStart.After
-}
-
 // A Relation is how a Place stands to the catalogue's history.
 type Relation uint8
 
@@ -75,9 +56,6 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 		s.Gaps = append(slices.Clip(s.Gaps), Gap{After: previous.Position, Before: s.Mark.Position, Tick: s.Tick})
 		s.RecoveredUnixMs = math.MaxInt64 // until dateRecovery
 	}
-	if isRecovery || previous.SkipsTo(s.Mark.Term) {
-		s.ColdStart = ColdStart{After: previous.Position, Tick: s.Tick}
-	}
 	// Raft's own first entry of a term comes before the leader's, and must not pass for the last leader's.
 	if op != OpFound && op != OpLead && s.Mark.Term == previous.Term {
 		return
@@ -87,6 +65,9 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 		s.Put(tenures, numberKey(previous.Position), wire.Encode(s.Tenure))
 	}
 	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
+	if s.Format >= Format4 {
+		s.TenureTick = s.Tick
+	}
 }
 
 // dateRecovery takes the earliest date that any leader has given since the last recovery, so a clock that was fast then does harm only until it is mended.
@@ -112,71 +93,6 @@ func (c *Catalog) RecoveredSince(position object.Version) bool {
 
 func (s *Summary) recoveredSince(position object.Version) bool {
 	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return position < g.Before })
-}
-
-// recoveredWithin reports whether the last forced recovery came after a position, and fewer than so many ticks ago.
-func (s *Summary) recoveredWithin(v *tables.View, position object.Version, ticks uint64) bool {
-	if !s.recoveredSince(position) {
-		return false
-	}
-	return s.Tick < s.Gaps[len(s.Gaps)-1].tick(v)+ticks
-}
-
-// tick is when the recovery was. An earlier build noted that only in the tenure that the recovery ended.
-func (g Gap) tick(v *tables.View) uint64 {
-	ended, _ := get[Tenure](v, tenures, numberKey(g.After))
-	return max(g.Tick, ended.LastTick)
-}
-
-// PutBackPrefix and a trusted box's name are the setting that holds a position from after its last restore.
-const PutBackPrefix = "put-back/"
-
-// signTicks is at least ten minutes, in which every voter of a cold start has given its sign.
-const signTicks = 10 * 6
-
-// heedSign takes the sign of a restore for a ColdStart, unless it follows one, in case the voters' terms did not show it.
-func (s *step) heedSign(key string) {
-	if strings.HasPrefix(key, PutBackPrefix) && s.BeforeColdStart(signTicks) == 0 {
-		s.ColdStart = ColdStart{After: s.Mark.Position, Tick: s.Tick}
-	}
-}
-
-// RestoredKey is the setting that holds the tick at which a box that had been put back last took part in a cold start.
-// A box whose credentials were only copied gives the other sign too, but as a rule it comes back under a leader.
-const RestoredKey = "restored"
-
-// RestoredNear reports whether a restore may have given up what needed a file that was released at a tick.
-func (c *Catalog) RestoredNear(released uint64) bool {
-	value, _ := c.Setting(RestoredKey)
-	tick, err := strconv.ParseUint(string(value), 10, 64)
-	return err == nil && released < tick+reuseTicks
-}
-
-// RecoveredNear is RestoredNear for a forced recovery.
-func (c *Catalog) RecoveredNear(released uint64) (near bool) {
-	c.store.View(func(v *tables.View) {
-		near = slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return released < g.tick(v)+reuseTicks })
-	})
-	return near
-}
-
-// CutShortSince reports whether the history may have lost entries since a position, by a forced recovery or a restore from a backup.
-func (c *Catalog) CutShortSince(position object.Version) (cut bool) {
-	c.store.View(func(v *tables.View) { cut = c.summary.Load().cutShortSince(v, position) })
-	return cut
-}
-
-func (s *Summary) cutShortSince(v *tables.View, position object.Version) bool {
-	putBack := false
-	v.Ascend(settings, PutBackPrefix, func(key string, value []byte) bool {
-		if !strings.HasPrefix(key, PutBackPrefix) {
-			return false
-		}
-		noted, err := strconv.ParseUint(string(value), 10, 64)
-		putBack = err != nil || position < object.Version(noted)
-		return !putBack
-	})
-	return putBack || s.recoveredSince(position)
 }
 
 // Interrupted reports whether the tenure that has a position ended no later than a tick. Histories part only

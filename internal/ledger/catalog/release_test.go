@@ -278,16 +278,6 @@ func TestAReleaseThatAnEarlierBuildMadeAndGaveAnExpiryIsNoOlderThanTheUpgrade(t 
 	isAsOf(2 * time.Minute)
 }
 
-func TestHoldersAreToldToKeepAFileThatWaitedForItsDeployThroughARecovery(t *testing.T) {
-	s := &site{Catalog: open(t), t: t}
-	s.stage("index.html", 1)
-	s.order(Command{Op: OpFound})
-	s.wait(25 * time.Hour)
-	if len(s.changes) != 1 || !s.changes[0].Released || !s.changes[0].MayBeClaimed {
-		t.Errorf("they are told %+v", s.changes)
-	}
-}
-
 func TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	page := s.stage("index.html", 1)
@@ -336,53 +326,5 @@ func TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated(t *testing.T
 	s.deploy(s.stage("a", 3))
 	if earlier, err := s.Earlier("app"); err != nil || earlier.Files[0].Size != 2 {
 		t.Errorf("after the next deploy the earlier release is %+v: %v", earlier, err)
-	}
-}
-
-func TestHoldersAreToldToKeepAFileThatAGivenUpDeployMayHaveUsedAgain(t *testing.T) {
-	s := &site{Catalog: open(t), t: t}
-	s.order(Command{Op: OpLead})
-	first := s.deploy(s.stage("a", 1)).Position
-	second := s.deploy(s.stage("a", 2)).Position
-	s.order(Command{Op: OpFound})
-	since := s.deploy(s.stage("a", 3)).Position
-	s.deploy(s.stage("a", 4))
-	expect := func(what string, link object.Version, kept bool) {
-		t.Helper()
-		s.release("a", link)
-		if len(s.changes) != 1 || s.changes[0].MayBeClaimed != kept {
-			t.Errorf("of %s they are told %+v", what, s.changes)
-		}
-	}
-	expect("a file from before the recovery", first, true)
-	expect("one from after it", since, false)
-	for range reuseTicks {
-		s.wait(0)
-	}
-	expect("one from before it, a day later", second, false)
-}
-
-func TestTheRowsOfSparedFilesGoLongAfterTheirDoubt(t *testing.T) {
-	const files = 3 * duePerTick
-	s := &site{Catalog: open(t), t: t}
-	for range files {
-		r := object.Record{Name: "app/segment", Size: 1, Upload: object.UploadID(NewRequestID())}
-		r.Version = s.order(Command{Op: OpPublish, Record: r}).Position
-		s.order(Command{Op: OpRelease, Record: r, KeepBytes: true})
-	}
-	rowsAfter := func(ticks uint64) int {
-		summary := s.Summary()
-		summary.Tick = ticks
-		s.summary.Store(&summary)
-		for range files {
-			s.wait(0)
-		}
-		return len(s.Settings(sparedPrefix))
-	}
-	if rows := rowsAfter(sparedTicks - files); rows != files {
-		t.Errorf("%d of %d rows lasted their time", rows, files)
-	}
-	if rows := rowsAfter(sparedTicks); rows > files/10 {
-		t.Errorf("%d of %d rows are left", rows, files)
 	}
 }

@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"encoding/hex"
-	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -18,10 +16,6 @@ const (
 	// graceMs is how long a name outlives its release, and how long a staged version waits for its first reference.
 	// It is a day, and the most by which a stamp of the ledger's time can be early, rounded up.
 	graceMs = (24*60 + 1) * 60 * 1000
-	// reuseTicks is at least a day, which leaves an operator time to find that a recovery gave a deploy up.
-	reuseTicks = 24 * 60 * 6
-	// sparedTicks is at least 60 days, which is twice as long as a file is kept in doubt.
-	sparedTicks = 60 * 24 * 60 * 6
 	// duePerTick bounds how long a tick keeps readers waiting. The rest wait for the next.
 	duePerTick = 256
 	// maxStagedSearched bounds the search for a file's bytes to its last twenty or so changes.
@@ -56,30 +50,6 @@ func (s *step) unrefer(name object.Name, v object.Version) {
 	if references, ok := get[int](&s.View, staged, nameKey(name, v)); ok {
 		s.Put(staged, nameKey(name, v), wire.Encode(references-1))
 		s.discard(name, v)
-	}
-}
-
-// unlink is unrefer for a link. A deploy that a recovery or a restore has lately given up may have been another reference to
-// its file, so if this was the last, the bytes are to be kept. Most cold starts give nothing up, so those raise only a Doubt.
-func (s *step) unlink(link object.Record) {
-	first := len(s.changes)
-	s.unrefer(link.Name, link.Stored)
-	switch {
-	case s.recoveredWithin(&s.View, link.Stored, reuseTicks):
-		s.keepReleased(first, claimedKey, []byte(present))
-	case link.Stored <= s.BeforeColdStart(reuseTicks):
-		s.keepReleased(first, doubtedKey, wire.Encode(Doubt{Since: s.ColdStart.After, Tick: s.Tick, WasDeployed: true}))
-	}
-}
-
-// keepReleased has holders keep the files that the changes release, from one of those on. A setting for each says why.
-// Compressed variants are not needed.
-func (s *step) keepReleased(first int, key func(object.UploadID) string, value []byte) {
-	for i := first; i < len(s.changes); i++ {
-		if c := &s.changes[i]; c.Released && !c.Record.Deleted && !c.Record.Upload.IsEncoded() {
-			s.Put(settings, key(c.Record.Upload), value)
-			c.MayBeClaimed = true
-		}
 	}
 }
 
@@ -118,88 +88,9 @@ func (s *step) endGrace() {
 		if newest, _ := before(&s.View, name, anyVersion); newest.Version == v {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		} else {
-			s.discardUnclaimed(name, v)
+			s.discard(name, v)
 		}
 	}
-}
-
-// discardUnclaimed is discard for a version that has waited in vain. If the history was cut short meanwhile, it may have lost a deploy
-// that claimed the file and was acknowledged. Every build must release the record, so a setting says that the bytes are to be kept.
-// Any election may have been such a cut, if the voters were put back from images of their disks.
-func (s *step) discardUnclaimed(name object.Name, v object.Version) {
-	release := len(s.changes)
-	if !s.discard(name, v) {
-		return
-	}
-	upload := s.changes[release].Record.Upload
-	switch {
-	case upload.IsEncoded():
-	case s.cutShortSince(&s.View, v):
-		s.keepReleased(release, claimedKey, []byte(present))
-	case v < s.Tenure.From:
-		s.Put(settings, doubtedKey(upload), wire.Encode(Doubt{Since: v, Tick: s.Tick}))
-		s.changes[release].MayBeClaimed = true
-	}
-}
-
-// A Doubt is of a file that was released at a tick, and that a deploy may have claimed if entries have been lost since a position.
-type Doubt struct {
-	Since object.Version `cbor:"1,keyasint"`
-	Tick  uint64         `cbor:"2,keyasint"`
-	// WasDeployed says that this history deployed it, and released it soon after a ColdStart. That may be a whole site.
-	WasDeployed bool `cbor:"3,keyasint,omitempty"`
-}
-
-func doubtedKey(upload object.UploadID) string { return "doubted/" + hex.EncodeToString(upload[:]) }
-
-// DoubtOf reports whether an upload was such a file.
-func (c *Catalog) DoubtOf(upload object.UploadID) (Doubt, bool) {
-	value, noted := c.Setting(doubtedKey(upload))
-	if !noted {
-		return Doubt{}, false
-	}
-	return decode[Doubt](value), true
-}
-
-const sparedPrefix = "spared/"
-
-func sparedKey(upload object.UploadID) string { return sparedPrefix + hex.EncodeToString(upload[:]) }
-
-// forgetSpared drops the rows of files whose doubt is long over, or each cold start would add a stream's for good.
-// It looks at a few, from a place that is drawn by the entry's hash, and so is the same on every box.
-func (s *step) forgetSpared() {
-	var ended []string
-	looked := 0
-	s.Ascend(settings, sparedKey(object.UploadID(s.Mark.Hash[:len(object.UploadID{})])), func(key string, value []byte) bool {
-		if !strings.HasPrefix(key, sparedPrefix) {
-			return false
-		}
-		if decode[uint64](value)+sparedTicks < s.Tick {
-			ended = append(ended, key)
-		}
-		looked++
-		return looked < duePerTick
-	})
-	for _, key := range ended {
-		s.Delete(settings, key)
-	}
-}
-
-// SparedAt reports whether an upload was released with KeepBytes, and at which tick.
-func (c *Catalog) SparedAt(upload object.UploadID) (tick uint64, spared bool) {
-	value, noted := c.Setting(sparedKey(upload))
-	if !noted {
-		return 0, false
-	}
-	return decode[uint64](value), true
-}
-
-func claimedKey(upload object.UploadID) string { return "claimed/" + hex.EncodeToString(upload[:]) }
-
-// MayBeClaimed reports whether an upload was released, though another history may have a deploy of it.
-func (c *Catalog) MayBeClaimed(upload object.UploadID) bool {
-	_, noted := c.Setting(claimedKey(upload))
-	return noted
 }
 
 // Staged returns a name's latest staged versions, newest first.

@@ -21,10 +21,6 @@ const (
 // TermSkip is the fewest terms that a voter skips when it starts with no leader to catch it up. Every build has done so.
 const TermSkip = 256
 
-// SkipsTo reports whether a term is too far beyond a history's to have come by elections alone. The voter may have counted
-// from a few terms earlier, so half of a skip is enough.
-func (m Mark) SkipsTo(term uint64) bool { return m.Position != 0 && term >= m.Term+TermSkip/2 }
-
 // FirstTerm is the term that opens an epoch after a history: of a new lineage if that is empty, and otherwise of its own.
 func FirstTerm(after Mark) uint64 {
 	lineage := after.Term >> countBits

@@ -49,8 +49,8 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 		share := float64(h.FloorBytes) / float64(max(h.DiskBytes, h.FloorBytes))
 		note(full, share, "full", "Floor copies take %.0f%% of its disk, so it can keep little near its readers.", 100*share)
 	}
-	if h.SetAside > 0 {
-		note(setAside, float64(h.SetAside), "files set aside", "It keeps %s that the ledger has no record of.", count(h.SetAside, "floor copy", "floor copies"))
+	if h.Orphans > 0 {
+		note(orphans, float64(h.Orphans), "orphaned files", "It keeps %s that the ledger has no record of.", count(h.Orphans, "floor copy", "floor copies"))
 	}
 	if h.Corrupt > 0 {
 		note(corrupt, float64(h.Corrupt), "corrupt copies", "It has found %d in the last hour. They are never served, and are made again.", h.Corrupt)
@@ -113,10 +113,10 @@ func wordingOf(k kind) wording {
 			many:   "have sick disks",
 			advice: "Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty.",
 		},
-		setAside: {
-			one:    "has set files aside",
-			many:   "have set files aside",
-			advice: "They may be acknowledged versions that a recovery gave up. docs/guides/recovery.md says how to publish them again.",
+		orphans: {
+			one:    "has orphaned files",
+			many:   "have orphaned files",
+			advice: "They may be acknowledged versions that a recovery gave up. They should soon be in lost+found; if not, see docs/guides/lost-and-found.md.",
 		},
 		behind: {
 			one:    "is behind the ledger",

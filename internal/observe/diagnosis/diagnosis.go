@@ -77,7 +77,7 @@ const (
 	lost
 	belowFloor
 	unconfirmed
-	setAside
+	orphans
 	upstream
 	behind
 	full
@@ -89,14 +89,15 @@ const (
 	starting
 	draining
 	unbelieved
+	adopted
 	heldBack
 	kinds
 )
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "unconfirmed-recovery", "set-aside", "upstream", "behind",
-		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "held-back",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "lost-and-found", "held-back",
 	}[k]
 }
 
@@ -141,6 +142,7 @@ func Diagnose(v View) Diagnosis {
 	d.findUnconfirmedRecovery()
 	d.findUpstream()
 	d.findFillingUp()
+	d.findAdopted()
 	d.Findings = append(d.Findings, slices.Concat(d.found[:]...)...)
 	return d.Diagnosis
 }

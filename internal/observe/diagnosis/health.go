@@ -26,8 +26,10 @@ type Health struct {
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
 	// Lost is how many versions it answers for of which no floor copy can be found.
 	Lost int `cbor:"40,keyasint,omitempty" json:"lost,omitempty"`
-	// SetAside is how many files it keeps of versions that its ledger's history doesn't have.
-	SetAside int `cbor:"50,keyasint,omitempty" json:"set_aside,omitempty"`
+	// Orphans is how many files of unknown fate it keeps that have yet to be adopted into lost+found.
+	Orphans int `cbor:"50,keyasint,omitempty" json:"orphans,omitempty"`
+	// LostFoundBytes is the size of the versions in lost+found.
+	LostFoundBytes int64 `cbor:"76,keyasint,omitempty" json:"lost_found_bytes,omitempty"`
 	// VoteWithheld is whether it is a voter that has restarted, and may not vote yet.
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.

@@ -112,11 +112,19 @@ const (
 	KindFloorLost
 )
 
+// Lost and found.
+const (
+	KindLedgerAdopt Kind = 150 + iota
+	KindSalvage
+)
+
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage:
 		return "objects"
+	case k == KindLedgerAdopt:
+		return "ledger"
 	case k == KindForward:
 		return "relayed"
 	case k < KindRaft:

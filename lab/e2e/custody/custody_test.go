@@ -70,11 +70,16 @@ func (p *publishing) settled(boxes []*harness.Box) error {
 	for sum := range p.acknowledged.Range {
 		sites[sum.(digest)] = slices.Clip(sites[sum.(digest)]) // listed even if no disk has it
 	}
+	found, err := boxes[0].LostAndFound()
+	if err != nil {
+		return err
+	}
 	for sum, in := range sites {
 		name, known := p.acknowledged.Load(sum)
 		if !known {
 			name, known = p.inDoubt.Load(sum)
-			if known && boxes[0].Get(name.(string)).Status != http.StatusOK {
+			isAdopted := slices.ContainsFunc(found, func(f harness.Found) bool { return f.MeantFor == name })
+			if known && !isAdopted && boxes[0].Get(name.(string)).Status != http.StatusOK {
 				return fmt.Errorf("%s can't be read, and has files in %v", name, in)
 			}
 		}

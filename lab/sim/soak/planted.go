@@ -122,7 +122,7 @@ var bugs = []bug{
 		patch: patch{
 			file: "$INTERNAL/custody/repair/collect.go",
 			old:  "case ledger.Never:",
-			new:  "case ledger.InDoubt + 1:",
+			new:  "case ledger.Orphaned + 1:",
 		},
 	},
 	{

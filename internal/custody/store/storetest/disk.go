@@ -117,7 +117,7 @@ func (d *Disk) Durable(prefix string) ([]byte, bool) {
 	return nil, false
 }
 
-// Used is the size of all the files.
+// Used is the size of all the files that a budget is for, and so leaves out the sidecars.
 func (d *Disk) Used() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -125,8 +125,10 @@ func (d *Disk) Used() int64 {
 }
 
 func (d *Disk) usedLocked() (used int64) {
-	for _, n := range d.files {
-		used += int64(len(n.bytes))
+	for name, n := range d.files {
+		if path.Dir(name) != store.SidecarDir {
+			used += int64(len(n.bytes))
+		}
 	}
 	return used
 }
@@ -295,7 +297,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.mount.do("write", f.path, func() error {
 		more := max(0, int(offset)+len(p)-len(f.inode.bytes))
-		if f.mount.usedLocked()+int64(more) > f.mount.capacity {
+		if path.Dir(f.path) != store.SidecarDir && f.mount.usedLocked()+int64(more) > f.mount.capacity {
 			return syscall.ENOSPC
 		}
 		f.inode.bytes = append(f.inode.bytes, make([]byte, more)...)

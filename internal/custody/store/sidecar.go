@@ -1,0 +1,81 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// frameMagic begins each frame, so that those after a damaged one can be found. A length and a checksum follow.
+	frameMagic       = "\xf1\x00\x72\x5c"
+	frameHeaderBytes = len(frameMagic) + 4 + crc32.Size
+)
+
+// A sidecar is what the disk knows of a copy besides its label and its bytes. Any part may be missing.
+type sidecar struct {
+	Upload object.UploadID `cbor:"1,keyasint"`
+	// Intent is the publisher's signed description. The store does not read it.
+	Intent []byte `cbor:"2,keyasint,omitempty"`
+	// Hashes is empty for a copy of one chunk, whose record has its hash.
+	Hashes object.ChunkHashes `cbor:"3,keyasint,omitempty"`
+	// Name is what a copy with no intent was published as.
+	Name object.Name `cbor:"4,keyasint,omitempty"`
+}
+
+func encodeFrame(s sidecar) []byte {
+	payload := wire.Encode(s)
+	frame := binary.BigEndian.AppendUint32([]byte(frameMagic), uint32(len(payload)))
+	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))
+	return append(frame, payload...)
+}
+
+// decodeFrame reads the frame at the start of data. Its length is zero if it is torn or damaged.
+func decodeFrame(data []byte) (s sidecar, length int) {
+	if len(data) < frameHeaderBytes {
+		return sidecar{}, 0
+	}
+	payloadBytes := binary.BigEndian.Uint32(data[len(frameMagic):])
+	checksum := binary.BigEndian.Uint32(data[frameHeaderBytes-crc32.Size:])
+	payload := data[frameHeaderBytes:]
+	if int64(payloadBytes) > int64(len(payload)) || crc32.ChecksumIEEE(payload[:payloadBytes]) != checksum {
+		return sidecar{}, 0
+	}
+	s, err := wire.DecodeRow[sidecar](payload[:payloadBytes])
+	if err != nil {
+		return sidecar{}, 0
+	}
+	return s, frameHeaderBytes + int(payloadBytes)
+}
+
+// Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its signature.
+func (f *Floor) Intent(upload object.UploadID) []byte { return f.sidecars.get(upload).Intent }
+
+// NoteName remembers what a file with no intent was published as.
+func (f *Floor) NoteName(upload object.UploadID, name object.Name) {
+	f.amendSidecar(upload, func(s *sidecar) bool {
+		s.Name = name
+		return s.Intent == nil
+	})
+}
+
+// amendSidecar saves a change to the sidecar of a file that is here, if amend reports one.
+func (f *Floor) amendSidecar(upload object.UploadID, amend func(*sidecar) bool) {
+	defer f.lockStripe(upload)()
+	s := f.sidecars.get(upload)
+	if f.find(upload) != nil && amend(&s) {
+		f.faults.note(f.sidecars.put(s))
+	}
+}
+
+// keepHashes gives a verified copy the chunk hashes that it lacks: an earlier format kept none, and a sidecar may rot.
+func (f *Floor) keepHashes(rec object.Record, hashes object.ChunkHashes) {
+	if rec.Chunks() > 1 && !rec.Matches(f.sidecars.get(rec.Upload).Hashes) {
+		f.amendSidecar(rec.Upload, func(s *sidecar) bool {
+			s.Hashes = hashes
+			return true
+		})
+	}
+}

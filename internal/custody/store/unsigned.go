@@ -1,0 +1,153 @@
+package store
+
+import (
+	"cmp"
+	"crypto/md5"
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A file from before data format 4 has no intent. If the ledger has no record of it either, only its bytes can say what it is.
+
+// Describe reads an upload's file, and gives it a record with what it has now, and with its name if that is known.
+func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
+	c := f.find(upload)
+	if c == nil {
+		return object.Record{}, ErrAbsent
+	}
+	stamp, err := f.disk.Stat(c.path())
+	if err != nil {
+		return object.Record{}, err
+	}
+	in := pathReader{disk: f.disk, path: c.path()}
+	hashes, err := hashFile(in, stamp.Bytes)
+	if err != nil {
+		return object.Record{}, err
+	}
+	digest := md5.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(in, 0, stamp.Bytes)); err != nil {
+		return object.Record{}, err
+	}
+	rec := object.Record{Name: f.sidecars.get(upload).Name, Upload: upload, Size: stamp.Bytes, Root: hashes.Root()}
+	rec.MD5 = [md5.Size]byte(digest.Sum(nil))
+	return rec, nil
+}
+
+// Forget gives up an upload whose file is not there. It removes nothing, so a file that was only out of sight is found at the next start.
+func (f *Floor) Forget(upload object.UploadID) {
+	defer f.lockStripe(upload)()
+	if c := f.find(upload); c != nil {
+		f.set(upload, c.twin.Load())
+		f.uncharge(c)
+	}
+}
+
+// Relabel makes an upload's file that of another upload, durably, if it has that one's bytes. It replaces any copy of that.
+func (f *Floor) Relabel(upload object.UploadID, as Label, rec object.Record) error {
+	defer f.lockStripe(upload)()
+	if upload[0]%lockStripes != as.Upload[0]%lockStripes {
+		defer f.lockStripe(as.Upload)() // nothing else takes two, and calls of this don't overlap
+	}
+	was := f.find(upload)
+	if was == nil {
+		return ErrAbsent
+	}
+	stamp, hashes, err := f.hashAt(was.path(), rec)
+	if err != nil {
+		return err
+	}
+	c := &file{label: as}
+	c.remember(stamp, hashes, rec.Root)
+	old := f.find(as.Upload)
+	c.succeed(old)
+	if err := f.moveIn(was.path(), c); err != nil {
+		return f.faults.note(err)
+	}
+	err = f.faults.note(f.disk.SyncDir(c.dir()))
+	c.unreadable.Store(err != nil) // until it is synced, it vouches for nothing
+	c.bytes.Store(f.budget.Footprint(rec.Size))
+	f.budget.addFloor(c.bytes.Load())
+	f.set(as.Upload, c)
+	f.set(upload, was.twin.Load())
+	f.sidecars.drop(upload)
+	f.uncharge(was)
+	if old != nil {
+		f.uncharge(old)
+	}
+	return err
+}
+
+// nameSuffix ends the name of the small file in which data format 3 noted "VERSION NAME" of the one beside it.
+const nameSuffix = ".name"
+
+// takeInFormerFolders moves into the floor the files that data format 3 kept apart for want of proof.
+// Their new labels have no tenure, so that no position in the ledger can pass for one.
+func (f *Floor) takeInFormerFolders() (err error) {
+	for i, dir := range []string{"set-aside", "in-doubt"} {
+		names, unlisted := f.disk.List(dir)
+		if unlisted == nil {
+			unlisted = f.takeIn(dir, names, uint64(i))
+		}
+		if !errors.Is(unlisted, fs.ErrNotExist) {
+			err = errors.Join(err, unlisted)
+		}
+	}
+	return err
+}
+
+// takeIn empties one such folder, and removes it. until keeps its files' labels apart from the other's.
+func (f *Floor) takeIn(dir string, names []string, until uint64) error {
+	if err := f.keepFormerNames(dir, names); err != nil {
+		return err
+	}
+	var moved []string
+	for _, name := range names {
+		was, isLabel := parseLabel(name)
+		c := &file{label: Label{Upload: was.Upload, Since: cmp.Or(was.Version, was.Since), Until: until}}
+		_, err := f.disk.Stat(c.path())
+		if isLabel && errors.Is(err, fs.ErrNotExist) && f.faults.note(f.moveIn(dir+"/"+name, c)) == nil {
+			f.admit(c, false)
+			moved = append(moved, name)
+		}
+	}
+	if err := errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir), f.disk.SyncDir(dir)); err != nil {
+		return err
+	}
+	for _, name := range moved {
+		_ = f.disk.Remove(dir + "/" + name + nameSuffix) // there may be none
+	}
+	left, err := f.disk.List(dir)
+	if err == nil && len(left) == 0 {
+		return f.disk.Remove(dir)
+	}
+	return err
+}
+
+// keepFormerNames copies the names that were noted in a folder to sidecars.
+func (f *Floor) keepFormerNames(dir string, names []string) error {
+	var sidecars []sidecar
+	for _, name := range names {
+		noted, isNote := strings.CutSuffix(name, nameSuffix)
+		label, isLabel := parseLabel(noted)
+		if !isNote || !isLabel {
+			continue
+		}
+		stamp, _ := f.disk.Stat(dir + "/" + name)
+		const longestNoteBytes = 2 * object.MaxKeyBytes
+		note := make([]byte, min(stamp.Bytes, longestNoteBytes))
+		if ReadFull(f.disk, dir+"/"+name, note, 0) == nil {
+			_, published, _ := strings.Cut(strings.TrimSuffix(string(note), "\n"), " ")
+			s := f.sidecars.get(label.Upload)
+			s.Name = object.Name(published)
+			sidecars = append(sidecars, s)
+		}
+	}
+	if len(sidecars) == 0 {
+		return nil
+	}
+	return f.sidecars.put(sidecars...)
+}

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A file may be deleted only on proof. Where an upload's ticket outlasted its tenure, having no record is none, so the
+// catalogue keeps the upload's result for longer. An upload of which it knows nothing is adopted into object.LostFound.
+
+const (
+	// LongestTicketTicks is the life of the largest upload's ticket.
+	LongestTicketTicks = 17
+	// maxVerdicts is about 6 MB. The oldest go first, which can only have a file adopted that might have been deleted.
+	maxVerdicts = 1 << 17
+)
+
+// adopt makes a command's record a version in object.LostFound, unless the upload has had an answer. Adoptions are remembered
+// for good, so that a holder which was away does not bring back what a publisher has released.
+func (s *step) adopt(c Command) {
+	upload := c.Record.Upload
+	_, isSettled := settlement(&s.View, upload, c.TicketUntil)
+	if s.Format < Format4 || c.Until < s.Tick || isSettled {
+		return
+	}
+	s.Put(adoptions, string(upload[:]), wire.Encode(s.Mark.Position))
+	newest, _ := before(&s.View, c.Record.Name, anyVersion)
+	s.publish(c.Record, newest)
+}
+
+// isAdopted reports whether a command would publish an upload that was adopted, as one from before a recovery may.
+func (s *step) isAdopted(c Command) bool {
+	return (c.Op == OpPublish || c.Op == OpStage) && s.Get(adoptions, string(c.Record.Upload[:])) != nil
+}
+
+// Settlement reports whether this history has given an upload its one answer, and the position of that. It
+// remembers every adoption, and a commit or a refusal while the ticket lasts, or longer if there was an election in that time.
+func (c *Catalog) Settlement(upload object.UploadID, ticketUntil uint64) (at object.Version, isSettled bool) {
+	c.store.View(func(v *tables.View) { at, isSettled = settlement(v, upload, ticketUntil) })
+	return at, isSettled
+}
+
+func settlement(v *tables.View, upload object.UploadID, ticketUntil uint64) (object.Version, bool) {
+	if at, isAdopted := get[object.Version](v, adoptions, string(upload[:])); isAdopted {
+		return at, true
+	}
+	key := resultKey(ticketUntil, RequestID(upload))
+	result, found := get[Result](v, results, key)
+	if !found {
+		result, found = get[Result](v, verdicts, key)
+	}
+	return result.Position, found
+}
+
+// keepVerdicts saves results that are about to be forgotten, if their tickets may have outlasted a tenure.
+func (s *step) keepVerdicts(expired []string) {
+	if s.Format < Format4 {
+		return
+	}
+	for _, key := range expired {
+		until := binary.BigEndian.Uint64([]byte(key))
+		if until <= s.TenureTick+LongestTicketTicks {
+			s.Put(verdicts, key, append([]byte(nil), s.Get(results, key)...))
+			s.Verdicts++
+		}
+	}
+	var oldest []string
+	s.Ascend(verdicts, "", func(key string, _ []byte) bool {
+		if s.Verdicts-len(oldest) <= maxVerdicts {
+			return false
+		}
+		oldest = append(oldest, key)
+		return true
+	})
+	for _, key := range oldest {
+		s.Delete(verdicts, key)
+		s.Verdicts--
+	}
+}
+
+// checkOwnBucket refuses a request that would add to object.LostFound, or change its settings.
+func (c Command) checkOwnBucket() error {
+	switch {
+	case c.Op == OpStage || c.Op == OpPublish && !c.Record.Deleted:
+		return object.CheckOwnBucket(c.Record.Name.Bucket())
+	case c.Op == OpConfigure || c.isRelease():
+		return object.CheckOwnBucket(c.Key)
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A holder shows the leader its Orphaned files, and the leader makes each a version in object.LostFound.
+
+const (
+	// MaxOrphans may be shown at once, with MaxOrphanBytes of intents. Each request has the leader read through its catalogue.
+	MaxOrphans     = 1024
+	MaxOrphanBytes = peer.MaxBodyBytes / 2
+	// An ordinary box's own word is taken for a quarter of its disk at a time, and for so many files in all.
+	unsignedDiskDivisor = 4
+	maxUnsignedFiles    = 1 << 14
+	// adoptedAtOnce is how many adoptions share a round of the voters.
+	adoptedAtOnce = 128
+)
+
+// An Orphan is a file that its holder offers for adoption.
+type Orphan struct {
+	// Intent is as SignIntent gave it.
+	Intent []byte `cbor:"1,keyasint,omitempty"`
+	// Unsigned is the holder's own description of a file that has none.
+	Unsigned *Unsigned `cbor:"2,keyasint,omitempty"`
+}
+
+// An Unsigned is what a holder says of a file with no intent, such as one from before data format 4.
+type Unsigned struct {
+	_      struct{} `cbor:",toarray"`
+	Upload object.UploadID
+	// Name is empty if it is not known. Position is where the file's label puts it.
+	Name     object.Name
+	Position object.Version
+	Size     int64
+	Root     object.Hash
+	MD5      [16]byte
+}
+
+// AdoptedAs is the id under which the file is adopted. It follows from the bytes, so that
+// neither a rotten copy nor a lie can stand in the place of another holder's file of the upload.
+func (u Unsigned) AdoptedAs() object.UploadID {
+	sum := object.Sum(fmt.Appendf(nil, "unsigned %x %x %d", u.Upload, u.Root, u.Size))
+	id := object.UploadID(sum[:len(u.Upload)])
+	if u.Upload.IsEncoded() {
+		return id.AsEncoded()
+	}
+	return id
+}
+
+// Adopt offers files to the leader, and returns once this box has those adoptions that were made. Outcomes says which.
+func (l *Ledger) Adopt(ctx context.Context, orphans []Orphan) error {
+	if l.Format() < catalog.Format4 || !l.HasLeader() {
+		return object.Refuse(object.NotNow, "nothing is adopted without a leader, or before an upgrade has finished")
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTime)
+	defer cancel()
+	leader := l.catalog.Summary().VoterSet.Leader
+	position, err := wire.Ask[object.Version](ctx, l.config.Net, leader, peer.KindLedgerAdopt, peer.Bulk, orphans)
+	if err != nil {
+		return fmt.Errorf("offer %d files to %s: %w", len(orphans), leader, err)
+	}
+	return l.Await(ctx, position)
+}
+
+// answerAdopt takes one request at a time, which bounds what stolen boxes can make it read, and keeps their allowances exact.
+func (l *Ledger) answerAdopt(ctx context.Context, from roster.Member, orphans []Orphan) (object.Version, error) {
+	holder, isEnrolled := l.Roster().Lookup(from.Box)
+	_, leading := l.voter.Role()
+	if !leading || !isEnrolled || len(orphans) > MaxOrphans || !from.Trusted && !l.allowances.spend(from.Box, time.Now()) {
+		return 0, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
+	}
+	holder.Trusted = from.Trusted
+	select {
+	case l.adopting <- struct{}{}:
+		defer func() { <-l.adopting }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	var proposals errgroup.Group
+	proposals.SetLimit(adoptedAtOnce)
+	for _, c := range l.vetOrphans(holder, orphans) {
+		l.config.Log.Warn("adopting a file of unknown fate (see docs/guides/lost-and-found.md)", "name", c.Record.Name, "holder", holder.Box)
+		proposals.Go(func() error {
+			_, err := l.voter.Propose(ctx, c)
+			return err
+		})
+	}
+	err := proposals.Wait()
+	return l.Position(), err
+}
+
+// vetOrphans gives an adoption for each file that the leader too finds Orphaned.
+func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions []catalog.Command) {
+	tick := l.catalog.Summary().Tick // first: any commit that the search misses then has its result until the adoption has expired
+	until := l.Ticket(requestLifetime).Until
+	var uploads []Provenance
+	var records []object.Record
+	mayTakeWord := l.allowUnsigned(holder)
+	for _, o := range orphans {
+		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
+			r := intent.Record
+			r.Name = lostFoundName("", r.Name, intent.Provenance())
+			uploads = append(uploads, intent.Provenance())
+			records = append(records, r)
+		} else if u := o.Unsigned; u != nil && mayTakeWord(*u) {
+			name := lostFoundName(unsignedFolder(holder), u.Name, Provenance{Upload: u.AdoptedAs(), Version: u.Position})
+			uploads = append(uploads, Provenance{Upload: u.Upload})
+			records = append(records, object.Record{Name: name, Upload: u.AdoptedAs(), Size: u.Size, Root: u.Root, MD5: u.MD5})
+		}
+	}
+	for i, fate := range l.Outcomes(uploads) {
+		c := catalog.Command{Op: catalog.OpAdopt, Record: records[i], Until: until, TicketUntil: uploads[i].Ticket.Until}
+		c.Record.Version = 0
+		c.Record.Holders = []roster.Box{holder.Box}
+		c.Record.PublishedUnixMs = l.Now().UnixMilli()
+		if c.TicketUntil >= tick {
+			c.Until = min(c.Until, c.TicketUntil)
+		}
+		if _, isSettled := l.catalog.Settlement(c.Record.Upload, 0); fate.Outcome == Orphaned && !isSettled {
+			adoptions = append(adoptions, c)
+		}
+	}
+	return adoptions
+}
+
+// allowUnsigned returns a function that says whether a holder's own word will do for one more file. An ordinary box may be
+// stolen. So its word counts only in a network that has had files from before intents, and only for so much.
+func (l *Ledger) allowUnsigned(holder roster.Member) func(Unsigned) bool {
+	isListed := false
+	bytesLeft := holder.DiskBytes / unsignedDiskDivisor
+	filesLeft := maxUnsignedFiles
+	return func(u Unsigned) bool {
+		isSound := u.Size >= 0 && u.Size <= object.MaxBytes
+		if !isSound || holder.Trusted || !l.catalog.Summary().Upgraded {
+			return isSound && holder.Trusted
+		}
+		if !isListed {
+			isListed = true
+			kept := l.Versions(object.LostFound+"/"+unsignedFolder(holder), "", 0, maxUnsignedFiles)
+			filesLeft -= len(kept)
+			for _, r := range kept {
+				bytesLeft -= r.Size
+			}
+		}
+		if filesLeft == 0 || u.Size > bytesLeft {
+			return false
+		}
+		filesLeft--
+		bytesLeft -= u.Size
+		return true
+	}
+}
+
+// unsignedFolder keeps apart what rests on an ordinary box's word. No bucket is called "-".
+func unsignedFolder(holder roster.Member) string {
+	if holder.Trusted {
+		return ""
+	}
+	return "-/" + string(holder.Box) + "/"
+}
+
+// lostFoundName is "lost+found/BUCKET/KEY@POSITION-ID": the name that an upload was meant for, where it was in its own history, and its id.
+func lostFoundName(folder string, meant object.Name, p Provenance) object.Name {
+	meant = object.Name(strings.TrimPrefix(string(meant), object.LostFound+"/"))
+	if _, err := object.ParseName(string(meant)); err != nil {
+		meant = ""
+	}
+	const idBytes = 4
+	name := fmt.Sprintf("%s/%s%s@%d-%x", object.LostFound, folder, cmp.Or(meant, "-/unnamed"), p.place().Position, p.Upload[len(p.Upload)-idBytes:])
+	if p.Upload.IsEncoded() {
+		name += ".compressed"
+	}
+	return object.Name(name)
+}

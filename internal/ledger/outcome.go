@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+// That the catalogue lacks a record shows nothing by itself: another history may have acknowledged the upload.
+// This file says when there is proof that it was released or refused. custody/rules/absence.pml has the same rules.
+
+// An UploadOutcome is what became of an upload.
+type UploadOutcome uint8
+
+const (
+	Pending   UploadOutcome = iota // it may yet commit, or this box has yet to hear
+	Committed                      // it is an unreleased version
+	Never                          // there is proof that it was released, or can't commit
+	Orphaned                       // this history has neither a record nor such proof, and never will unless it adopts the upload
+)
+
+// A Provenance says where in which history an upload's bytes were given out.
+type Provenance struct {
+	Upload object.UploadID
+	// Version is set if the upload had committed by then. Of the Ticket, only the Tenure is then set, which is the version's.
+	Version object.Version
+	Ticket  Ticket
+}
+
+func (p Provenance) place() Place {
+	return Place{Position: cmp.Or(p.Version, p.Ticket.Since), Tenure: p.Ticket.Tenure}
+}
+
+// A Fate is an outcome, with the record if that is Committed.
+type Fate struct {
+	Outcome UploadOutcome
+	Record  object.Record
+}
+
+// Outcome is Outcomes for one upload that was given a ticket.
+func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
+	fate := l.Outcomes([]Provenance{{Upload: upload, Ticket: t}})[0]
+	return fate.Record, fate.Outcome
+}
+
+// Outcomes says what became of some uploads, however long ago. It reads through the records since the
+// earliest ticket, at about 40 ms for 200,000, and through them all if any upload may be Orphaned.
+func (l *Ledger) Outcomes(uploads []Provenance) []Fate {
+	here := l.Here()
+	fates := make([]Fate, len(uploads))
+	l.findRecords(uploads, fates)
+	for i, p := range uploads {
+		if fates[i].Outcome != Committed {
+			fates[i] = l.judge(p)
+		}
+	}
+	// A record may have come meanwhile. Only one that is absent after the proof was read has gone.
+	if slices.ContainsFunc(fates, Fate.isWithoutRecord) {
+		l.findRecords(uploads, fates)
+	}
+	if l.catalog.Relate(here) != catalog.Ours { // the catalogue was replaced or closed, so the parts may not fit together
+		for i, fate := range fates {
+			if fate.isWithoutRecord() {
+				fates[i] = Fate{}
+			}
+		}
+	}
+	return fates
+}
+
+func (f Fate) isWithoutRecord() bool { return f.Outcome == Never || f.Outcome == Orphaned }
+
+// findRecords marks the uploads that have a record as Committed.
+func (l *Ledger) findRecords(uploads []Provenance, fates []Fate) {
+	after := l.Position()
+	sought := map[object.UploadID][]int{}
+	var ids []object.UploadID
+	for i, p := range uploads {
+		switch {
+		case fates[i].Outcome == Committed:
+			continue
+		case fates[i].Outcome == Orphaned: // its position means nothing here
+			after = 0
+		case p.Version != 0:
+			if rec, found := l.Lookup(p.Version); found && rec.Upload == p.Upload {
+				fates[i] = Fate{Outcome: Committed, Record: rec}
+			}
+			continue
+		case p.Ticket.Since == 0 && fates[i].Outcome == Pending:
+			continue
+		default:
+			after = min(after, p.Ticket.Since)
+		}
+		sought[p.Upload] = append(sought[p.Upload], i)
+		ids = append(ids, p.Upload)
+	}
+	if len(ids) == 0 {
+		return
+	}
+	for _, rec := range l.FindUploads(ids, after) {
+		for _, i := range sought[rec.Upload] {
+			fates[i] = Fate{Outcome: Committed, Record: rec}
+		}
+	}
+}
+
+// judge says what it means if the catalogue has no record of an upload.
+func (l *Ledger) judge(p Provenance) Fate {
+	isUpToDate := l.HasLeader() // first, so that the rest is read of a catalogue that is at least that new
+	now := l.catalog.Summary()
+	relation := l.catalog.Relate(p.place())
+	if at, isSettled := l.catalog.Settlement(p.Upload, p.Ticket.Until); isSettled {
+		if rec, found := l.Lookup(at); found && rec.Upload == p.Upload {
+			return Fate{Outcome: Committed, Record: rec}
+		}
+		return Fate{Outcome: Never}
+	}
+	hasEnded := p.Ticket.Until == 0 || now.Tick > p.Ticket.Until
+	isOurs := relation == catalog.Ours
+	switch {
+	case p.Ticket.Tenure == 0 || isOurs && l.PlaceOf(p.place().Position).Tenure == 0: // nothing says whose history it is of
+		return orphanedIf(isUpToDate && hasEnded)
+	case relation == catalog.Ahead:
+		// A box is given bytes only in a tenure that it has heard of. If it is up to date and has left that tenure short
+		// of the place, or never had it, there is no need to wait until its position passes a rival's, which could take days.
+		return orphanedIf(isUpToDate && now.Tenure.ID != p.Ticket.Tenure)
+	case !isOurs:
+		return Fate{Outcome: Orphaned}
+	case !hasEnded:
+		return Fate{Outcome: Pending}
+	case p.Version == 0 && l.catalog.Interrupted(p.Ticket.Since, p.Ticket.Until):
+		return Fate{Outcome: Orphaned}
+	}
+	return Fate{Outcome: Never}
+}
+
+func orphanedIf(isSure bool) Fate {
+	if isSure {
+		return Fate{Outcome: Orphaned}
+	}
+	return Fate{Outcome: Pending}
+}
