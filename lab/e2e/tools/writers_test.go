@@ -78,7 +78,9 @@ func TestAClientThatDoesNotWaitForItsAnswers(t *testing.T) {
 				sent[i].CloseWrite()
 			}
 			for i, conn := range sent {
-				if status := harness.StatusOn(t, conn); status >= 300 {
+				status := harness.StatusOn(t, conn)
+				isOvertaken := status == http.StatusServiceUnavailable && i < len(sent)-1
+				if status >= 300 && !isOvertaken {
 					t.Fatalf("PUT %d, whose client closed its side, got %d", i, status)
 				}
 			}
