@@ -36,6 +36,14 @@ groups:
           summary: A recovery or a restore has not been confirmed, so no rule, expiry or quota frees any disk.
           action: Give again any order that may have been lost, and then run `tidewater confirm-recovery`.
 
+      - alert: TidewaterTooFewVoters
+        expr: max(tidewater_ledger_voters) < 3
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The ledger has fewer than three voters. It takes no writes, or stops with the loss of any one of them.
+          action: Join trusted boxes, with `tidewater invite --trusted`, until three run in at least two sites.
+
       - alert: TidewaterVoteWithheld
         expr: tidewater_ledger_vote_withheld == 1
         for: 2m

@@ -61,7 +61,7 @@ These may publish and administer. Keep them secret:
   S3 secret key  %[6]s
   S3 region      %[7]s
 
-Start the box, and then invite others. Publishing needs three boxes in two sites.
+Start the box, and then invite others. The network serves once it has three trusted boxes, in at least two sites.
   tidewater serve --credentials %[3]s --data DIR%[8]s
   tidewater invite --credentials %[3]s --trusted
 `, credentials.NetworkID(), name, dir, keys.Token, keys.AccessKey, keys.SecretKey, keys.Region, stillNeeded)

@@ -123,14 +123,6 @@ func runOnDisk(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		return err
 	}
 	defer unlock()
-	err = run(ctx, cfg, heap)
-	if !errors.Is(err, ledger.ErrSecondLedger) {
-		return err
-	}
-	cfg.Log.Warn("giving up this box's own ledger, which is empty, for the network's", "err", err)
-	if err := ledger.Discard(cfg.ledgerFiles()); err != nil {
-		return err
-	}
 	return run(ctx, cfg, heap)
 }
 

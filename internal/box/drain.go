@@ -2,11 +2,9 @@ package box
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -28,8 +26,8 @@ func (b *box) drain(ctx context.Context) error {
 	if b.ledger.HasLeft(b.self.Box) && b.floor.Count() == 0 {
 		return nil
 	}
-	if b.isLastTrusted() {
-		return object.Refuse(object.ConditionFailed, "%s is the last trusted box, and the ledger would end with it; first join another, with `tidewater invite --trusted`", b.self.Box)
+	if b.ledger.IsNeededToVote(b.self.Box) {
+		return object.Refuse(object.ConditionFailed, "without %s the network would not have three trusted boxes in two sites; first join another, with `tidewater invite --trusted`", b.self.Box)
 	}
 	if err := b.ledger.SetDraining(ctx, b.self.Box, true); err != nil {
 		return err
@@ -60,11 +58,6 @@ func (b *box) awaitRepairOfLacking(ctx context.Context) error {
 			return object.Refuse(object.NotNow, "%s has not left, because it lacks %d versions that are below their floor; %s", b.self.Box, lacking, advice)
 		}
 	}
-}
-
-func (b *box) isLastTrusted() bool {
-	isAnother := func(m roster.Member) bool { return m.Trusted && m.Box != b.self.Box }
-	return b.self.Trusted && !slices.ContainsFunc(b.ledger.Roster().Members(), isAnother)
 }
 
 // leave takes an empty box off the roster. A voter may wait some seconds for that, and its floor must stay shut meanwhile.

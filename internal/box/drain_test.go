@@ -31,6 +31,7 @@ func (n *network) drainOrdinary(box string) {
 func TestABoxThatHasLeftIsListedUntilItIsRevoked(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
+	n.join("pier-1", "depot-1", true)
 	n.eventually("it has left", func() bool { return n.drain("mall-1").status == http.StatusNoContent })
 	n.eventually("it is listed", func() bool { return slices.Equal(n.status("depot-1").Unrevoked, []roster.Box{"mall-1"}) })
 	if got := n.ask("DELETE", n.configs["depot-1"].AdminListen+"/v1/boxes/mall-1", nil); got.status/100 != 2 {
@@ -41,15 +42,10 @@ func TestABoxThatHasLeftIsListedUntilItIsRevoked(t *testing.T) {
 	}
 }
 
-func TestTheLastTrustedBoxIsNotDrained(t *testing.T) {
+func TestOneOfOnlyThreeTrustedBoxesIsNotDrained(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.join("pier-1", "depot-1", false)
-	for _, box := range []string{"depot-1", "mall-1"} {
-		n.eventually(box+" has left", func() bool { return n.drain(box).status == http.StatusNoContent })
-		n.stops[box]()
-	}
-	n.eventually("the last has heard", func() bool { return n.shows("quay-1", "boxes 2") })
 	if got := n.drain("quay-1"); got.status != http.StatusPreconditionFailed {
 		t.Errorf("draining it gave %d %s", got.status, got.body)
 	}
@@ -79,6 +75,7 @@ func TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.publish("depot-1", "maps/north", []byte("platform 9"))
+	n.join("pier-1", "depot-1", true)
 	for _, stop := range n.stops {
 		stop()
 	}

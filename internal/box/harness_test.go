@@ -79,6 +79,9 @@ func newNetwork(t *testing.T) *network {
 	n.start("depot-1")
 	n.join("quay-1", "depot-1", true)
 	n.join("mall-1", "depot-1", true)
+	for _, box := range []string{"depot-1", "quay-1", "mall-1"} {
+		n.eventually(box+" has its seat", func() bool { return n.shows(box, "ledger_voters 3") && n.shows(box, "ledger_vote_withheld 0") })
+	}
 	return n
 }
 

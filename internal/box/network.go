@@ -114,12 +114,6 @@ func (b *box) wireNetwork() error {
 	if err != nil {
 		return err
 	}
-	if notes.MustFound {
-		notes.Copied = !b.credentials.Original()
-		if notes.Copied {
-			b.log.Warn("these credentials are a copy of what `tidewater init` wrote, so the network may exist already; this box is not ready until it meets another")
-		}
-	}
 	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
 	var moves *moved.Hints
 	b.mesh = mesh.New(mesh.Config{
@@ -152,7 +146,6 @@ func (b *box) wireNetwork() error {
 		Net:       b.mesh,
 		Signer:    b.credentials,
 		Found:     notes.MustFound,
-		Copied:    notes.Copied,
 		Recovered: recovered,
 		Self:      b.self,
 		Seeds:     notes.Seeds,

@@ -20,7 +20,7 @@ func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T)
 	n.eventually("it leads", func() bool { return n.shows("depot-1", "ledger_leader 1") })
 	n.stops["depot-1"]()
 	n.launch("depot-1")
-	n.eventually("it waits", func() bool { return n.status("depot-1").WaitingFor == "a box in another site to answer" })
+	n.eventually("it waits", func() bool { return n.status("depot-1").WaitingFor != "" })
 }
 
 func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {
@@ -58,8 +58,13 @@ func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
 	cutOff.Proxy = deadEnd.Addr().String()
 	must(Recover(t.Context(), cutOff, RecoveryOrder{Force: true}))
 	n.start("quay-1")
+	n.start("depot-1")
+	n.start("mall-1")
 
-	n.publish("quay-1", "maps/a", []byte("only three boxes are left, so each must take a copy"))
+	n.eventually("it takes a copy", func() bool {
+		n.publish("quay-1", "maps/a", []byte("three of the five take each"))
+		return n.shows("pier-1", "boxes 5") && !n.shows("pier-1", "floor_copies 0")
+	})
 }
 
 func TestARecoveryMakesNoDataDirectory(t *testing.T) {

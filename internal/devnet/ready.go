@@ -17,6 +17,8 @@ import (
 const (
 	// voters is how many the ledger seats, given enough boxes.
 	voters = 5
+	// fewestVoters, in two sites, are what a network needs before it takes a write.
+	fewestVoters = 3
 	// patience is how long one box may keep the start waiting.
 	patience     = 90 * time.Second
 	pollInterval = 25 * time.Millisecond
@@ -105,10 +107,27 @@ func (n *Net) votersSettled(body []byte) error {
 	couldSpread := slices.ContainsFunc(trusted, func(m *member) bool {
 		return !slices.Contains(status.Voters, m.Name) && seats[m.Site]+1 < most
 	})
-	if !status.Fresh || len(status.Voters) != min(voters, len(trusted)) || couldSpread {
+	isSettled := len(status.Voters) == min(voters, len(trusted)) && !couldSpread
+	if !n.CanForm() {
+		isSettled = isSettled || len(status.Voters) == 1 // unless an earlier build has seated them all
+	}
+	if !status.Fresh || !isSettled {
 		return fmt.Errorf("the voters have not settled: %v", status.Voters)
 	}
 	return nil
+}
+
+// CanForm reports whether enough boxes are trusted for the network to take writes.
+func (n *Net) CanForm() bool {
+	trusted := 0
+	sites := map[string]bool{}
+	for _, m := range n.boxes {
+		if !m.Ordinary {
+			trusted++
+			sites[m.Site] = true
+		}
+	}
+	return trusted >= fewestVoters && len(sites) > 1
 }
 
 // await polls a box's admin port until path gives a 200 whose body passes check, if there is one.

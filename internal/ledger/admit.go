@@ -29,7 +29,7 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 		return c, object.Refuse(object.NotNow, "a request of %s may last %d ticks at most", from.Box, ticksAhead)
 	}
 	if from.Trusted {
-		return c, nil
+		return c, l.checkVoters(c)
 	}
 	// A box that doesn't lead will refuse anyway, and must not hold those tries against the asker once it is elected.
 	_, leading := l.voter.Role()

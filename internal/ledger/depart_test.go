@@ -72,17 +72,19 @@ func TestAVoterCanBeRevokedThoughTheOthersHaveNoMajorityWithoutIt(t *testing.T) 
 				dead := others[1 : 1+voters/2]
 				n.kill(dead...)
 				n.revoke(leader, others[0])
-				n.commits(leader)
+				n.require(n.unlessTooFew(n.at(leader).Uninvite(n.Context(), "any"))) // which even one voter takes
 				n.start(dead...)
+				n.joinTrusted("spare", "s9")
 				time.Sleep(15 * time.Second) // for which a box that was found dead is passed over
-				n.settle(voters - 1)
+				n.settle(voters)
+				n.commits(leader)
 			})
 		})
 	}
 }
 
-func TestOfVotersThatAllLeaveAtOnceOneIsKept(t *testing.T) {
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+func TestOfVotersThatAllLeaveAtOnceThreeAreKept(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		var orders sync.WaitGroup
 		for _, box := range n.all {
 			orders.Go(func() {
@@ -92,7 +94,7 @@ func TestOfVotersThatAllLeaveAtOnceOneIsKept(t *testing.T) {
 			})
 		}
 		orders.Wait()
-		if len(n.alive()) != 1 {
+		if len(n.alive()) != 3 {
 			n.Fatalf("%v are left", n.alive())
 		}
 		n.commits(n.alive()[0])
@@ -100,7 +102,7 @@ func TestOfVotersThatAllLeaveAtOnceOneIsKept(t *testing.T) {
 }
 
 func TestALeaderHasHandedOverWhenItIsToldThatItHasLeft(t *testing.T) {
-	simulate(t, shape{sites: 2, boxes: 1}, func(n *network) {
+	simulate(t, shape{sites: 4, boxes: 1}, func(n *network) {
 		if err := n.retire(n.status().Leader); err != nil {
 			n.Fatal(err)
 		}

@@ -55,11 +55,8 @@ type acceptance struct {
 
 // write gets a command committed, and reads what became of it from this box's own catalogue.
 func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, error) {
-	if c.Op != catalog.OpEnrol && c.Op != catalog.OpAnnounce && l.mayBeSecondLedger() {
-		return catalog.Result{}, object.Refuse(object.NotNow, "this box started from a copy of the first box's credentials, and takes no writes until it has met another")
-	}
-	if c.Op == catalog.OpPublish && l.unjoined() { // even a deletion's record would keep a second ledger from giving way
-		return catalog.Result{}, object.Refuse(object.NotNow, "no other box has joined this one, and a write must reach three boxes in two sites")
+	if err := l.awaitVoters(ctx, c); err != nil {
+		return catalog.Result{}, err
 	}
 	if c.Request() == (catalog.RequestID{}) {
 		c.ID = catalog.NewRequestID()

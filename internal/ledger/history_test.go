@@ -69,13 +69,6 @@ func (n *network) expectOutcome(box roster.Box, what string, h held, want ledger
 	}
 }
 
-func (n *network) recoverOn(box roster.Box) {
-	n.Helper()
-	if _, err := ledger.Recover(n.config(box), 0, true); err != nil {
-		n.Fatal(err)
-	}
-}
-
 func TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 2}, func(n *network) {
 		voters := n.status().Voters

@@ -70,9 +70,6 @@ type Config struct {
 	// Found starts a new network's ledger, unless Dir has one. Set it only the
 	// first time ever: after a lost disk it would start a second history.
 	Found bool
-	// Copied says that the ledger was founded with a copy of the first box's credentials. Until another
-	// box joins it, the box is not ready, and records nothing but its members.
-	Copied bool
 	// Recovered says that this is the start that follows a forced recovery, and not that of a copy of its disk.
 	Recovered bool
 	// Self is this box as the roster should have it. Run sees to that.
@@ -157,7 +154,6 @@ func Open(c Config) (*Ledger, error) {
 			Replica:       r,
 			Seeds:         c.Seeds,
 			Court:         l.court,
-			HeadOf:        func(ctx context.Context, box roster.Box) (chain.Run, error) { return l.follower.HeadOf(ctx, box) },
 			Recovered:     c.Recovered,
 			Barrier:       l.announceOnce,
 			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
@@ -190,7 +186,7 @@ func Open(c Config) (*Ledger, error) {
 	return l, nil
 }
 
-// Run follows the ledger, and votes if it is asked to, until ctx ends or with ErrSecondLedger.
+// Run follows the ledger, and votes if it is asked to, until ctx ends.
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -200,7 +196,8 @@ func (l *Ledger) Run(ctx context.Context) error {
 		wg.Go(func() { part(ctx) })
 	}
 	wg.Go(func() { l.watchUpgrade(ctx) })
-	return l.review(ctx)
+	l.review(ctx)
+	return nil
 }
 
 // Close closes the files. Call it once Run has returned, and whatever reads the ledger has stopped.
@@ -267,7 +264,7 @@ func (l *Ledger) Await(ctx context.Context, v object.Version) error {
 // That is never less far than it had got before.
 func (l *Ledger) Ready() bool {
 	_, enrolled := l.Roster().Lookup(l.config.Self.Box)
-	if !enrolled || l.Position() < l.owed() || l.mayBeSecondLedger() {
+	if !enrolled || l.Position() < l.owed() {
 		return false
 	}
 	if l.replica.Lease.Within(replica.LeaseTime) || l.hasAllInReach() {

@@ -19,9 +19,12 @@ import (
 
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A signer stands in for the trusted boxes' key, at a fraction of the cost.
@@ -54,6 +57,8 @@ type network struct {
 	remembers bool
 	// cramped has the boxes whose file systems are full.
 	cramped sync.Map
+	// recovered has the boxes whose next start is the one that follows a forced recovery.
+	recovered sync.Map
 
 	mu      sync.Mutex
 	running map[roster.Box]*run
@@ -68,6 +73,7 @@ type run struct {
 }
 
 // A shape is a network's size. Every box is trusted, unless trusted says otherwise.
+// One that has too few trusted boxes to form is founded as it was before Format4, and then upgraded.
 type shape struct {
 	sites, boxes int
 	trusted      func(site, box int) bool
@@ -75,6 +81,8 @@ type shape struct {
 	diskBytes    int64
 	// remembers gives each box a record of its progress, which outlasts its disk.
 	remembers bool
+	// forming founds it as a new network all the same, so that it has one voter and takes only enrolments.
+	forming bool
 }
 
 // simulate runs a scenario on a network that has settled, in simulated time.
@@ -90,26 +98,73 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 	}
 	defer func() { n.kill(n.alive()...) }()
 	n.remembers = s.remembers
-	trusted := 0
+	var trusted []roster.Member
 	for site := range s.sites {
 		for i := range s.boxes {
 			m := roster.Member{Box: roster.Box(fmt.Sprintf("s%d-%d", site, i)), Site: roster.Site(fmt.Sprint("s", site))}
 			m.DiskBytes = s.diskBytes
 			m.Trusted = s.trusted == nil || s.trusted(site, i)
 			if m.Trusted {
-				trusted++
+				trusted = append(trusted, m)
 			}
 			n.members[m.Box] = m
 			n.all = append(n.all, m.Box)
 		}
 	}
+	if !voting.CanForm(trusted) && !s.forming {
+		n.foundBeforeFormat4(n.all[0])
+	}
 	n.launch(n.all[0], true)
 	n.start(n.all[1:]...)
 	n.within(20*time.Second, "every box is ready", func() bool {
-		return n.each(n.all, func(l *run) bool { return l.Ready() && len(l.Roster().Members()) == len(n.all) })
+		return n.each(n.all, func(l *run) bool {
+			return l.Ready() && len(l.Roster().Members()) == len(n.all) && l.Format() == catalog.NewestFormat
+		})
 	})
-	n.settle(min(trusted, 5))
+	if s.forming {
+		n.settle(1)
+	} else {
+		n.settle(min(len(trusted), voting.MaxVoters))
+	}
 	scenario(n)
+}
+
+// foundBeforeFormat4 leaves a box the ledger that an earlier build would have founded: a new one's, less what begins the format.
+func (n *network) foundBeforeFormat4(box roster.Box) {
+	open := func(dir string) *replica.Replica {
+		r, err := replica.Open(dir, replica.Progress{}, signer{true}, slog.New(slog.DiscardHandler))
+		n.require(err)
+		return r
+	}
+	founded := open(n.TempDir())
+	defer founded.Close()
+	earlier := open(n.config(box).Dir)
+	defer earlier.Close()
+	n.require(voting.Found(n.config(box).Dir, founded, n.members[box], 0))
+	run, err := founded.Since(0, 1<<20)
+	n.require(err)
+	for i, e := range run.Entries {
+		c, err := wire.DecodeOwn[catalog.Command](e.Command)
+		n.require(err)
+		c.Format = 0
+		run.Entries[i].Command = wire.Encode(c)
+	}
+	n.require(earlier.Commit(run.Entries))
+}
+
+func (n *network) require(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+// recoverOn forces a recovery on a box that is stopped.
+func (n *network) recoverOn(box roster.Box) {
+	n.Helper()
+	_, err := ledger.Recover(n.config(box), 0, true)
+	n.require(err)
+	n.recovered.Store(box, true)
 }
 
 func (n *network) config(box roster.Box) ledger.Config {
@@ -140,6 +195,7 @@ func (n *network) launch(box roster.Box, found bool) {
 	c := n.config(box)
 	c.Net = r.net
 	c.Found = found
+	_, c.Recovered = n.recovered.LoadAndDelete(box)
 	var err error
 	r.Ledger, err = ledger.Open(c)
 	if err != nil {
@@ -244,8 +300,8 @@ func (n *network) settle(voters int) time.Duration {
 	since := time.Now()
 	return n.within(30*time.Second+calm, "the voters settle", func() bool {
 		s := n.status()
-		voting := len(without(s.Voters, n.alive()...)) == 0 && n.each(s.Voters, func(r *run) bool { return r.Status().WaitingFor == "" })
-		if !voting || !s.Fresh || len(s.Voters) != voters || len(s.Learners) > 0 || !slices.Equal(last, s.Voters) {
+		allVote := len(without(s.Voters, n.alive()...)) == 0 && n.each(s.Voters, func(r *run) bool { return r.Status().WaitingFor == "" })
+		if !allVote || !s.Fresh || len(s.Voters) != voters || len(s.Learners) > 0 || !slices.Equal(last, s.Voters) {
 			last = s.Voters
 			since = time.Now()
 		}

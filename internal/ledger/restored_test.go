@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
@@ -76,9 +75,7 @@ func TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom(t *testin
 		if err := os.CopyFS(n.config(voters[0]).Dir, os.DirFS(n.config(ordinary[0]).Dir)); err != nil {
 			n.Fatal(err)
 		}
-		if _, err := ledger.Recover(n.config(voters[0]), 0, true); err != nil {
-			n.Fatal(err)
-		}
+		n.recoverOn(voters[0])
 		n.start(voters[0], ordinary[0])
 		n.seen(30*time.Second, rec, n.all)
 		n.settle(3)
@@ -171,9 +168,7 @@ func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		const box = "s0-0"
 		n.kill(box, "s1-0", "s2-0")
-		if _, err := ledger.Recover(n.config(box), 0, true); err != nil {
-			n.Fatal(err)
-		}
+		n.recoverOn(box)
 		n.backUp(box)
 		n.start(box, "s1-0", "s2-0")
 		n.settle(5)
@@ -188,116 +183,6 @@ func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
 		}
 		n.Heal()
 		n.seen(10*time.Second, rec, n.all)
-	})
-}
-
-const soleVoter = "s0-0"
-
-// recoveredAmongOldBuilds is a scenario in which the only trusted box has been through a forced recovery, and no box answers its court.
-func recoveredAmongOldBuilds(t *testing.T, scenario func(*network)) {
-	simulate(t, shape{sites: 3, boxes: 2, trusted: func(site, box int) bool { return site+box == 0 }}, func(n *network) {
-		n.kill(soleVoter)
-		if _, err := ledger.Recover(n.config(soleVoter), 0, true); err != nil {
-			n.Fatal(err)
-		}
-		n.start(soleVoter)
-		n.settle(1)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/first"), n.all)
-		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerHead })
-		scenario(n)
-	})
-}
-
-func TestARecoveredSoleVoterThatIsUpgradedFirstLeads(t *testing.T) {
-	recoveredAmongOldBuilds(t, func(n *network) {
-		n.kill(soleVoter)
-		n.IsolateSites("s0")
-		n.start(soleVoter)
-		time.Sleep(15 * time.Second)
-		if !n.waitsFor([]roster.Box{soleVoter}, "a box in another site") {
-			n.Fatal("a site-mate's head was enough")
-		}
-		n.Heal()
-		n.settle(1)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/next"), n.all)
-	})
-}
-
-func TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn(t *testing.T) {
-	recoveredAmongOldBuilds(t, func(n *network) {
-		n.backUp(soleVoter)
-		ordinary := without(n.all, soleVoter)
-		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ordinary)
-		n.trimLogs(ordinary)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ordinary)
-		n.kill(soleVoter)
-		n.restore(soleVoter)
-		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { // with a snapshot it would catch up, and rightly lead
-			return m.Kind != peer.KindLedgerHead && m.Kind != peer.KindLedgerSnapshot
-		})
-		n.start(soleVoter)
-		time.Sleep(30 * time.Second)
-		namesTheEntries := false
-		for range 10 { // after a round in which no far box answered, it gives that reason instead
-			if n.at(soleVoter).Status().WaitingFor == "" {
-				n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
-			}
-			namesTheEntries = namesTheEntries || n.waitsFor([]roster.Box{soleVoter}, "the entries up to")
-			time.Sleep(time.Second)
-		}
-		if !namesTheEntries {
-			n.Fatalf("it has not been shown the later head: %+v", n.at(soleVoter).Status())
-		}
-	})
-}
-
-// restoreSoleVoterAlongWith stops a box, lets the rest go far ahead, and leaves the voter stopped with its disk of that time.
-func (n *network) restoreSoleVoterAlongWith(behind roster.Box) (ahead []roster.Box) {
-	n.backUp(soleVoter)
-	n.kill(behind)
-	ahead = without(without(n.all, soleVoter), behind)
-	n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
-	n.trimLogs(ahead)
-	n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
-	n.kill(soleVoter)
-	n.restore(soleVoter)
-	return ahead
-}
-
-func TestNorWhileOneThatIsBehindHasBeenUpgraded(t *testing.T) {
-	recoveredAmongOldBuilds(t, func(n *network) {
-		const behind = "s2-0"
-		n.restoreSoleVoterAlongWith(behind)
-		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
-			isUpgraded := from == behind && to == soleVoter || from == soleVoter && to == behind
-			return (isUpgraded || m.Kind != peer.KindLedgerHead) && m.Kind != peer.KindLedgerSnapshot
-		})
-		n.start(behind)
-		n.start(soleVoter)
-		time.Sleep(30 * time.Second)
-		if n.at(soleVoter).Status().WaitingFor == "" {
-			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
-		}
-	})
-}
-
-func TestNorOnceThoseHaveGoneAndOneThatIsBehindAnswers(t *testing.T) {
-	recoveredAmongOldBuilds(t, func(n *network) {
-		const behind = "s2-0"
-		ahead := n.restoreSoleVoterAlongWith(behind)
-		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-			return m.Kind != peer.KindLedgerHead && m.Kind != peer.KindLedgerSnapshot
-		})
-		n.start(soleVoter)
-		time.Sleep(15 * time.Second)
-		for _, box := range ahead {
-			n.kill(box)
-		}
-		n.start(behind)
-		time.Sleep(30 * time.Second)
-		if n.at(soleVoter).Status().WaitingFor == "" { // for what depends on whom it last asked
-			n.Fatalf("it does not wait: %+v", n.at(soleVoter).Status())
-		}
 	})
 }
 
@@ -363,9 +248,7 @@ func TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger(t *testing.T) {
 		}
 
 		n.kill(voters[0])
-		if _, err := ledger.Recover(n.config(voters[0]), 0, true); err != nil {
-			n.Fatal(err)
-		}
+		n.recoverOn(voters[0])
 		n.start(voters[0])
 		n.settle(3)
 		n.seen(5*time.Second, n.publish(voters[1], "maps/a"), voters)

@@ -248,9 +248,7 @@ func TestForcedRecoveryStartsANewEpoch(t *testing.T) {
 		lost := n.publish(thirdParty, "maps/lost")
 		n.kill(voters...)
 
-		if r, err := ledger.Recover(n.config(survivor), 0, true); err != nil || r.Epoch != 1 {
-			n.Fatal(r, err)
-		}
+		n.recoverOn(survivor)
 		n.start(survivor)
 		n.settle(5)
 		next := n.publish(thirdParty, "maps/next")
@@ -287,40 +285,6 @@ func TestABoxWhoseJoinARecoveryGaveUpComesBackIntoTheRoster(t *testing.T) {
 			_, enrolled := n.at(survivor).Roster().Lookup(newcomer)
 			return enrolled && n.at(newcomer).Ready()
 		})
-	})
-}
-
-// This is expected to fail: see journal/bugs/sole-voter-empty-disk.md.
-func TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad(t *testing.T) {
-	const voter = "s0-0"
-	oneTrusted := shape{sites: 3, boxes: 2, trusted: func(site, box int) bool { return site+box == 0 }, remembers: true}
-	simulate(t, oneTrusted, func(n *network) {
-		const onlyHolder = "s2-1"
-		behind := without(n.all, voter, onlyHolder)
-		n.kill(behind...)
-		if err := n.at(voter).Set(n.Context(), "precious", []byte("yes")); n.unlessTooFew(err) != nil {
-			n.Fatal(err)
-		}
-		last := n.at(voter).Position()
-		n.within(10*time.Second, "one box has it", func() bool { return n.at(onlyHolder).Position() >= last })
-		n.kill(voter, onlyHolder)
-		n.wipe(voter)
-
-		n.start(behind...)
-		n.start(voter)
-		time.Sleep(30 * time.Second)
-		if n.at(voter).Position() == 0 || n.at(voter).Fresh(n.Context()) {
-			n.Fatalf("with only a part of what it had in reach: %+v", n.at(voter).Status())
-		}
-		n.start(onlyHolder)
-		time.Sleep(time.Minute)
-		if !n.at(voter).Fresh(n.Context()) {
-			n.Skip("known bug: sole-voter-empty-disk: it has all that it had, and waits for a forced recovery")
-		}
-		n.seen(10*time.Second, n.publish(voter, "maps/a"), n.all)
-		if _, kept := n.at(voter).Setting("precious"); !kept {
-			n.Error("it has lost an entry")
-		}
 	})
 }
 

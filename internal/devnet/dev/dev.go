@@ -89,6 +89,9 @@ func (o Options) host(ctx context.Context, network *devnet.Net, began time.Time)
 	}
 	fmt.Fprintf(o.Out, "Ready in %.1f s.\n", time.Since(began).Seconds())
 	o.welcome(cluster)
+	if !network.CanForm() {
+		fmt.Fprintln(o.Out, "With under three trusted boxes in two sites, a new network refuses every read and write. Raise --trusted or --trusted-sites.")
+	}
 	go o.reportDeaths(ctx, network)
 	if !o.Empty {
 		harborline.Ride(ctx)

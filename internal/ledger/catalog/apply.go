@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -100,18 +99,12 @@ func (s *step) apply(c Command) {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
 		s.Upgraded = s.Upgraded || s.Format == 0 && s.Tick > 0
 		s.Format = max(s.Format, c.Format)
-	case OpFound, OpLead:
-		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
-		s.Dated = false
-		if c.Op == OpFound && s.Origin == 0 { // a recovery founds a new epoch of the same ledger
-			s.Origin = c.Seat.ID
-		}
+	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
+		s.changeVoters(c)
 	case OpAdopt:
 		s.adopt(c)
 	case OpName:
 		s.name(c)
-	case OpSeat, OpUnseat:
-		s.VoterSet = s.VoterSet.after(c, s.Mark.Position)
 	case OpTick:
 		s.tick()
 		s.advanceTime(c.Time)
@@ -317,23 +310,4 @@ func (s *step) tick() {
 	for _, key := range expired {
 		s.Delete(results, key)
 	}
-}
-
-// after returns the voter set as a command at a position leaves it.
-func (c VoterSet) after(command Command, position object.Version) VoterSet {
-	seat := command.Seat
-	c.Changed = position
-	switch command.Op {
-	case OpFound:
-		c.Seats = []Seat{seat}
-		c.Leader = seat.Box
-	case OpLead:
-		c.Leader = seat.Box
-	default:
-		c.Seats = slices.DeleteFunc(slices.Clone(c.Seats), func(s Seat) bool { return s.ID == seat.ID })
-		if command.Op == OpSeat {
-			c.Seats = append(c.Seats, seat)
-		}
-	}
-	return c
 }

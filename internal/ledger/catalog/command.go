@@ -108,6 +108,7 @@ type Command struct {
 	TicketUntil uint64 `cbor:"76,keyasint,omitempty"`
 
 	Format Format `cbor:"60,keyasint,omitempty"`
+	Seats  []Seat `cbor:"64,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.
@@ -177,55 +178,6 @@ type Result struct {
 	Refused object.Reason
 	// Previous is the Previous of the record that it made, if it made one. For a deploy or a rollback it is the release.
 	Previous object.Version
-}
-
-// A Seat is a box's place among the voters. A box has one at most. One that
-// has been replaced comes back in a new seat, so that Raft sees a new member.
-type Seat struct {
-	ID  uint64     `cbor:"1,keyasint"`
-	Box roster.Box `cbor:"2,keyasint,omitempty"`
-	// Learner seats receive the log, and have no vote yet.
-	Learner bool `cbor:"3,keyasint,omitempty"`
-}
-
-// A VoterSet is who orders the ledger. Its slice is never modified.
-type VoterSet struct {
-	Seats []Seat `cbor:"1,keyasint"`
-	// Leader is the last box to have been elected. It may have died since.
-	Leader roster.Box `cbor:"2,keyasint"`
-	// Changed is the position of the last change to either.
-	Changed object.Version `cbor:"3,keyasint"`
-}
-
-// Seat finds a seat by its ID.
-func (c VoterSet) Seat(id uint64) (Seat, bool) {
-	for _, s := range c.Seats {
-		if s.ID == id {
-			return s, true
-		}
-	}
-	return Seat{}, false
-}
-
-// SeatOf finds a box's seat.
-func (c VoterSet) SeatOf(box roster.Box) (Seat, bool) {
-	for _, s := range c.Seats {
-		if s.Box == box {
-			return s, true
-		}
-	}
-	return Seat{}, false
-}
-
-// Voters lists the boxes that have a vote.
-func (c VoterSet) Voters() []roster.Box {
-	var boxes []roster.Box
-	for _, s := range c.Seats {
-		if !s.Learner {
-			boxes = append(boxes, s.Box)
-		}
-	}
-	return boxes
 }
 
 // A Change is something that a box may want to act on.

@@ -15,12 +15,6 @@ func commandOf(entry []byte) Command {
 	return c
 }
 
-// ChangesVoters reports whether an entry's command changes the seats, or who leads.
-func ChangesVoters(entry []byte) bool {
-	op := commandOf(entry).Op
-	return op == OpFound || op == OpSeat || op == OpUnseat || op == OpLead
-}
-
 // decode reads a row that this package wrote, and whose checksum held.
 func decode[T any](value []byte) T {
 	row, err := wire.DecodeRow[T](value)

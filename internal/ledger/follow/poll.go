@@ -225,6 +225,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	err = f.replica.Extend(a.Run)
 	// After a forced recovery, this box's last entries may belong to a history that was given up.
 	superseded := errors.Is(err, chain.ErrDiverged) && object.Epoch(a.Run.Head.Position) > object.Epoch(p.Position)
+	superseded = superseded || f.replica.IsProvisional() && (errors.Is(err, chain.ErrDiverged) || a.Forgotten)
 	r.forgotten = superseded || a.Forgotten
 	if errors.Is(err, chain.ErrDiverged) && !superseded || r.forgotten && f.net.Self().Trusted {
 		f.onParting(box)
@@ -272,24 +273,4 @@ func (f *Follower) reaches(ctx context.Context, position object.Version, within 
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	return f.replica.Await(ctx, position) == nil
-}
-
-// HeadOf polls a box for its signed head, and takes no entries. It is for a box whose build is from before package witness.
-func (f *Follower) HeadOf(ctx context.Context, box roster.Box) (chain.Run, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*answerTime) // for two polls
-	defer cancel()
-	p := poll{Bare: true, Origin: f.replica.Origin(), Board: f.board.Digest()}
-	a, err := wire.Ask[answer](ctx, f.net, box, peer.KindLedgerPoll, peer.Urgent, p)
-	if err == nil && a.Position > 0 {
-		p.Bare = false
-		p.Position = a.Position - 1
-		a, err = wire.Ask[answer](ctx, f.net, box, peer.KindLedgerPoll, peer.Urgent, p)
-	}
-	if err != nil {
-		return chain.Run{}, fmt.Errorf("poll %s for its head: %w", box, err)
-	}
-	if a.Position == 0 {
-		return chain.Run{}, fmt.Errorf("poll %s for its head: it has nothing of this ledger", box)
-	}
-	return chain.Run{Head: a.Run.Head, Seal: a.Run.Seal}, nil
 }

@@ -52,6 +52,7 @@ type Replica struct {
 	progress   *progressFile
 	remembered progressRecord // as it was at the start
 	rival      atomic.Pointer[rival]
+	formed     atomic.Value // a roster.Box
 
 	mu       timedMutex // held while the history grows
 	watchers []func(catalog.Change)

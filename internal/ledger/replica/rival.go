@@ -24,6 +24,10 @@ func (r *Replica) Reached() object.Version { return r.remembered.Written }
 
 // Meet refuses a box that keeps a ledger of another origin. Neither its entries nor its freshness mean anything here.
 func (r *Replica) Meet(box roster.Box, origin uint64) error {
+	if origin != 0 && r.IsProvisional() { // it may still follow that box, which takes it for one that has nothing
+		r.formed.Store(box)
+		return object.Refuse(object.NotNow, "this box's ledger has yet to seat three voters")
+	}
 	if own := r.Origin(); own == 0 || origin == 0 || own == origin {
 		return nil
 	}

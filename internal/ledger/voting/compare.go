@@ -58,6 +58,8 @@ type rejoinTerms struct {
 	// halfLost means that every voter answered, and exactly half have lost their seats' files or are short. The rest are too
 	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
+	// mayStartBlank means that a voter which has no seat's file need not wait for a leader to catch it up.
+	mayStartBlank bool
 }
 
 const awaitingSeat = "a leader to catch it up"
@@ -123,6 +125,8 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		return c, "more of the voters to answer"
 	}
 	c.halfLost = heardAll && intact+old == lost
+	neverSat := heardAll && voterSet.Unled && c.minLog == endOf(own) // they were stopped just as their seats were made
+	c.mayStartBlank = c.halfLost || neverSat
 	return c, ""
 }
 

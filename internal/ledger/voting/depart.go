@@ -20,32 +20,44 @@ type leavers struct {
 	added replica.Signal
 
 	mu     sync.Mutex
-	orders map[roster.Box]int
+	orders map[order]int
+}
+
+type order struct {
+	box roster.Box
+	op  catalog.Op
 }
 
 // add counts a box among them until done is called.
-func (l *leavers) add(box roster.Box) (done func()) {
+func (l *leavers) add(box roster.Box, op catalog.Op) (done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.orders == nil {
-		l.orders = map[roster.Box]int{}
+		l.orders = map[order]int{}
 	}
-	l.orders[box]++
+	o := order{box: box, op: op}
+	l.orders[o]++
 	l.added.Raise()
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.orders[box]--
-		if l.orders[box] == 0 {
-			delete(l.orders, box)
+		l.orders[o]--
+		if l.orders[o] == 0 {
+			delete(l.orders, o)
 		}
 	}
 }
 
-func (l *leavers) has(box roster.Box) bool {
+// orderFor is the stronger of the orders that are held for a box, or zero.
+func (l *leavers) orderFor(box roster.Box) catalog.Op {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.orders[box] > 0
+	for _, op := range []catalog.Op{catalog.OpRevoke, catalog.OpRemove} {
+		if l.orders[order{box: box, op: op}] > 0 {
+			return op
+		}
+	}
+	return 0
 }
 
 // proposeOnceUnseated appends an order that sends a box away, as soon as it has no seat. It reports false if it never did.

@@ -1,12 +1,10 @@
 package voting
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/witness"
@@ -67,20 +65,4 @@ func (v *Voter) ordinaryWitnesses() []roster.Box {
 		}
 	}
 	return boxes
-}
-
-// pollWitnesses is Court.Ask for boxes that have yet to be upgraded.
-func (v *Voter) pollWitnesses(ctx context.Context, boxes []roster.Box) (showed []roster.Box) {
-	heads := make([]chain.Run, len(boxes))
-	var asking sync.WaitGroup
-	for i, box := range boxes {
-		asking.Go(func() { heads[i], _ = v.HeadOf(ctx, box) }) // a failure leaves no seal
-	}
-	asking.Wait()
-	for i, run := range heads {
-		if v.Court.Admit(boxes[i], run.Head, run.Seal) {
-			showed = append(showed, boxes[i])
-		}
-	}
-	return showed
 }

@@ -27,7 +27,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 		opening = catalog.HoldReleases(epoch, summary.Tick)
 	}
 	commands := []catalog.Command{
-		{Op: catalog.OpFound, Seat: seat},
+		{Op: catalog.OpFound, Seat: seat, Format: opening.Format},
 		opening,
 		{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick, Member: self},
 	}

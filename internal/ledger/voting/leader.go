@@ -71,7 +71,7 @@ func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Com
 	p := &proposal{command: wire.Encode(c), term: earlier.Term, outcome: make(chan Receipt, 1)}
 	queue := n.proposals
 	if c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke {
-		defer v.leavers.add(c.Member.Box)()
+		defer v.leavers.add(c.Member.Box, c.Op)()
 		if !n.proposeOnceUnseated(ctx, c.Member.Box, p) {
 			return Receipt{}, notLeading
 		}

@@ -33,7 +33,7 @@ type member struct {
 	health   health
 	caughtUp bool
 	leads    bool
-	leaving  bool // an order to remove or revoke its box is waiting for the seat to go
+	order    catalog.Op // to remove or revoke its box, if one is waiting for the seat to go
 }
 
 type action uint8
@@ -86,10 +86,13 @@ func plan(members []member, candidate roster.Site) (action, member) {
 	}
 }
 
-// makeWayForOrder picks the seat to dismiss so that a box can leave. That waits for no replacement, since the box may be stolen.
-// If the dead would then outvote the living, they go first. The last voter can't go until there is another.
+// makeWayForOrder picks the seat to dismiss so that a box can leave. A revocation waits for no replacement, since the box may be stolen.
+// A removal does, if it would leave too few. If the dead would then outvote the living, they go first. The last voter can't go.
 func makeWayForOrder(members []member) (member, bool) {
-	leaving := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !m.leaving })
+	leaving := slices.DeleteFunc(slices.Clone(members), func(m member) bool {
+		leavesTooFew := !m.Learner && len(votersAfter(members, dismiss, m)) < MinVoters
+		return m.order == 0 || m.order == catalog.OpRemove && leavesTooFew
+	})
 	if len(leaving) == 0 {
 		return member{}, false
 	}

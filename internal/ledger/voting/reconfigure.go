@@ -64,7 +64,7 @@ func (n *node) reconfigurer(ctx context.Context) {
 func (s *reconfigurer) round(ctx context.Context) bool {
 	voterSet := s.voter.Replica.Catalog.Summary().VoterSet
 	members := s.examine(ctx, voterSet)
-	if members == nil {
+	if members == nil || voterSet.Forming {
 		return false
 	}
 	candidates := s.candidates(members)
@@ -144,7 +144,7 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 			s.seen[seat.ID] = time.Now()
 		}
 		box, enrolled := s.voter.Replica.Catalog.Roster().Lookup(seat.Box)
-		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id, leaving: s.voter.leavers.has(seat.Box)}
+		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id, order: s.voter.leavers.orderFor(seat.Box)}
 		m.caughtUp = matched[seat.ID] > 0 && matched[seat.ID]+nearlyCaughtUp >= uint64(summary.Mark.Position)
 		known := time.Since(s.seen[seat.ID])
 		silent := !m.leads && min(known, time.Since(heard[seat.ID])) > deadAfter
@@ -171,7 +171,7 @@ func (s *reconfigurer) candidates(members []member) []roster.Member {
 	all := s.voter.Replica.Catalog.Roster()
 	boxes := slices.DeleteFunc(trusted(all.Members()), func(box roster.Member) bool {
 		_, passedOver := s.passedOver[box.Box]
-		leaving := box.Draining || s.voter.leavers.has(box.Box)
+		leaving := box.Draining || s.voter.leavers.orderFor(box.Box) != 0
 		return passedOver || leaving || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
 	})
 	best := shortlist(boxes, members, all, s.voter.Net.RTT)

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -54,17 +53,14 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	answers := v.askStatuses(ctx, boxes)
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
-	if len(voterSet.Voters()) == 1 {
-		if !v.Recovered { // its seeds may be as old as its disk, so these boxes may be all that could tell it
-			silent := slices.DeleteFunc(ordinary, func(box roster.Box) bool { return slices.Contains(showed, box) })
-			showed = append(showed, v.pollWitnesses(ctx, silent)...)
-		}
-		if waitingFor := v.checkSoleVoter(boxes, answers, showed); waitingFor != "" {
+	if len(voterSet.Voters()) == 1 && !v.Recovered {
+		if waitingFor := v.doubtOnlyVoter(answers, showed); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
 	c, waitingFor := compare(voterSet, summary.Mark, answers)
 	c.leastMinLog = leastMinLog(voterSet, summary.Mark, answers, c.minLog)
+	c.mayStartBlank = c.mayStartBlank || v.Replica.IsProvisional()
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
@@ -75,60 +71,26 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	return c, cmp.Or(waitingFor, awaitedHead(evidence, c.minLog))
 }
 
-// checkSoleVoter says what a box is waiting for before it believes that there is only one voter. That voter is its own
-// majority, and yet its disk may be from before the others joined. The seeds are not on that disk, so the trusted ones
-// must answer, and none may know of a later commit, not even one that only its seat's log remembers. A forced recovery is the
-// operator's word that those are gone.
-//
-// But the seeds may have been put back too, and a copy of a recovered disk would give that word long afterwards. So silence
-// is no consent: at every start but the one that follows a recovery, some other box must show how far it has got.
-func (v *Voter) checkSoleVoter(asked []roster.Box, answers map[roster.Box]voterStatus, showed []roster.Box) string {
-	own := answers[v.Net.Self().Box]
-	members := v.Replica.Catalog.Roster()
-	afterRecovery := object.Epoch(own.Position) > 0
-	for _, box := range asked {
-		member, _ := members.Lookup(box)
-		switch a, answered := answers[box]; {
-		case !answered && !afterRecovery && !member.Draining && !v.Replica.Catalog.Removed(box):
-			return "the other trusted boxes to answer"
-		case a.Commit > max(own.Commit, uint64(own.Position)):
-			return "entries that other boxes have"
-		case a.Position > 0:
-			showed = append(showed, box)
-		}
-	}
-	if v.Recovered {
+// doubtOnlyVoter says what the only voter is waiting for. Its disk may be from before others were seated, and no voter can tell it so.
+// That does no harm while the ledger has no identity. One that had a single voter before Format4 goes by a box in another site.
+func (v *Voter) doubtOnlyVoter(answers map[roster.Box]voterStatus, showed []roster.Box) string {
+	if v.Replica.IsProvisional() {
 		return ""
 	}
-	return awaitedWitness(v.Net.Self(), members, showed, afterRecovery)
-}
-
-// awaitedWitness says whose head the only voter has yet to be shown. A site-mate may be behind the same cut, so
-// it will do only if there is no other site. A box that was drained may be off for good, so it is not waited for,
-// except after a recovery, when no seed is.
-func awaitedWitness(self roster.Member, members *roster.Roster, showed []roster.Box, afterRecovery bool) string {
-	var hasMate, hasFar, mateShowed bool
-	for _, m := range members.Members() {
-		hasShown := slices.Contains(showed, m.Box)
+	if v.Replica.Catalog.Summary().VoterSet.Forming {
+		return "an operator to vouch for its disk, since it is the only voter (see docs/guides/recovery.md)"
+	}
+	waitingFor := ""
+	for _, m := range v.Replica.Catalog.Roster().Members() {
 		switch {
-		case m.Box == self.Box:
-		case m.Site != self.Site && hasShown:
+		case m.Site == v.Net.Self().Site:
+		case answers[m.Box].Position > 0 || slices.Contains(showed, m.Box):
 			return ""
-		case m.Draining && !afterRecovery && !hasShown:
-		case m.Site != self.Site:
-			hasFar = true
-		default:
-			hasMate = true
-			mateShowed = mateShowed || hasShown
+		case !m.Draining:
+			waitingFor = "a box in another site to answer"
 		}
 	}
-	switch {
-	case hasFar:
-		return "a box in another site to answer"
-	case hasMate && !mateShowed:
-		return "another box to answer"
-	}
-	return ""
+	return waitingFor
 }
 
 // askStatuses returns the statuses of those boxes that answer in time.

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/witness"
@@ -40,9 +39,7 @@ type Config struct {
 	Replica *replica.Replica
 	Seeds   []roster.Member
 	Court   *witness.Court
-	// HeadOf gets a signed head from a box whose build can't show one to the Court.
-	HeadOf func(context.Context, roster.Box) (chain.Run, error)
-	// Recovered says that this is the very start that follows a forced recovery.
+	// Recovered says that this is the very start that follows a forced recovery, which vouches for the disk.
 	Recovered bool
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
 	// The argument at retake needs an entry that was committed in its own term, as every Receipt's is.
@@ -213,8 +210,7 @@ func (v *Voter) attend(ctx context.Context) error {
 	if passed.Err() != nil {
 		return v.retake(ctx)
 	}
-	// So too for the only voter, which has nobody to do that: journal/bugs/sole-voter-empty-disk.md.
-	if waitingFor == "" && v.disk == nil && !c.halfLost {
+	if waitingFor == "" && v.disk == nil && !c.mayStartBlank {
 		waitingFor = awaitingSeat
 	}
 	if waitingFor != "" {
@@ -274,8 +270,26 @@ func (v *Voter) retire() error {
 	return disk.remove()
 }
 
-// sit takes part in Raft until the seat is lost or ctx ends.
+// sit takes part in Raft until the seat is lost, or gives way to the first three, or ctx ends.
 func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
+	sitting, rise := context.WithCancel(ctx)
+	var founders []catalog.Seat
+	var beside sync.WaitGroup
+	beside.Go(func() { v.standFirst(sitting) })
+	beside.Go(func() {
+		founders = v.awaitFounders(sitting)
+		rise()
+	})
+	err := v.runRaft(sitting, disk, minLog)
+	rise()
+	beside.Wait()
+	if founders != nil {
+		return v.form(founders)
+	}
+	return err
+}
+
+func (v *Voter) runRaft(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 	v.Log.Info("taking a seat among the voters", "seat", disk.id)
 	v.barrier.drop() // it says nothing of what this box does from now on
 	defer v.node.Store(nil)

@@ -129,7 +129,7 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 	if !c.net.Self().Trusted {
 		return false
 	}
-	genuine := c.replica.Meet(box, t.Origin) == nil && c.isGenuine(t.Head, t.Seal)
+	genuine := c.replica.Meet(box, t.Origin) == nil && !c.replica.IsProvisional() && c.isGenuine(t.Head, t.Seal)
 	e := exhibit{head: t.Head, shown: time.Now()}
 	stands := genuine && c.weigh(&e)
 	c.mu.Lock()
@@ -149,11 +149,6 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 // isGenuine reports whether a head is a signed one of this ledger. An origin is only a box's word, but the term is signed.
 func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
 	return !c.replica.Catalog.Summary().Mark.Disowns(head.Term) && c.replica.Signer.Verify(chain.Committed(head), seal)
-}
-
-// Admit takes a box's head that was had by other means, as if the box had shown it, and reports whether it is a signed head of this ledger.
-func (c *Court) Admit(box roster.Box, head chain.Mark, seal chain.Seal) bool {
-	return c.isGenuine(head, seal) && c.hear(box, testimony{Origin: c.replica.Origin(), Head: head, Seal: seal})
 }
 
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.

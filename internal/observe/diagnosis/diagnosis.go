@@ -75,6 +75,7 @@ const (
 	failing
 	silent
 	lost
+	tooFewVoters
 	belowFloor
 	unconfirmed
 	orphans
@@ -96,7 +97,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
 		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "lost-and-found", "held-back",
 	}[k]
 }
@@ -106,7 +107,7 @@ func (k kind) rank() int { return int(kinds - k) }
 
 func (k kind) severity() Severity {
 	switch {
-	case k <= lost:
+	case k <= tooFewVoters:
 		return Critical
 	case k <= overloaded:
 		return Warning
@@ -138,6 +139,7 @@ func Diagnose(v View) Diagnosis {
 	leaderless := !behindCut && d.findNoLeader()
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
+	d.findTooFewVoters()
 	d.findBelowFloor()
 	d.findUnconfirmedRecovery()
 	d.findUpstream()

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+var errForming = object.Refuse(object.NotNow, "the network needs three trusted boxes running, in at least two sites; add them with: tidewater invite --trusted")
+
+// checkVoters refuses what a ledger that is forming does not take. An abort changes nothing, and this box's enrolments may wait behind one.
+func (l *Ledger) checkVoters(c catalog.Command) error {
+	takesAll := !l.catalog.Summary().VoterSet.Forming && !l.mayBeSecondLedger()
+	if takesAll || c.IsForTheRoster() || c.Op == catalog.OpFormat || isAbort(c.Condition) {
+		return nil
+	}
+	return errForming
+}
+
+// awaitVoters is checkVoters, but first waits a little if the roster has the boxes that are needed.
+func (l *Ledger) awaitVoters(ctx context.Context, c catalog.Command) error {
+	if l.checkVoters(c) != nil && voting.CanForm(voting.Eligible(l.Roster())) {
+		ctx, cancel := context.WithTimeout(ctx, electionTime)
+		defer cancel()
+		_ = l.replica.Reorganised.Until(ctx, func() bool { return l.checkVoters(c) == nil }) // the check below says how it went
+	}
+	return l.checkVoters(c)
+}
+
+// IsNeededToVote reports whether a box is trusted, and the others are too few to be the voters without it.
+func (l *Ledger) IsNeededToVote(box roster.Box) bool {
+	member, _ := l.Roster().Lookup(box)
+	others := slices.DeleteFunc(voting.Eligible(l.Roster()), func(m roster.Member) bool { return m.Box == box })
+	return member.Trusted && !voting.CanForm(others)
+}
+
+// mayBeSecondLedger reports whether the ledger has nothing to lose, and may be a copy from before the network grew.
+// A build from before Format4 left no sign of that but a roster of one.
+func (l *Ledger) mayBeSecondLedger() bool {
+	members := l.Roster().Members()
+	isAlone := len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
+	return isAlone || l.replica.IsProvisional()
+}
+
+// Met tells the ledger of a box that has shown its certificate. That may be the only way for a provisional ledger to learn of the network's.
+func (l *Ledger) Met(box roster.Box) {
+	if len(l.Roster().Members()) <= 1 {
+		l.follower.Hint(box, l.Position()+1)
+	}
+	if l.replica.IsProvisional() {
+		l.court.Summon(box)
+	}
+}
+
+// seekFormed has a provisional ledger ask for the entries of a box whose ledger has formed. Its leader would follow nobody.
+func (l *Ledger) seekFormed() {
+	if box := l.replica.Formed(); box != "" && l.replica.IsProvisional() {
+		l.follower.Hint(box, l.Position()+1)
+	}
+}
