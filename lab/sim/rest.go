@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
 )
 
 const (
@@ -81,7 +82,12 @@ func (s *sim) comeToRest() {
 
 // live lists the versions that have bytes to keep, whether or not their publishers heard that they were committed.
 func (s *sim) live() []*version {
-	return slices.DeleteFunc(slices.Clone(s.history.order), func(v *version) bool { return v.Deleted || v.released })
+	return slices.DeleteFunc(slices.Clone(s.history.order), func(v *version) bool { return v.Deleted || v.released || s.wasDestroyedUnsaved(v) })
+}
+
+// wasDestroyedUnsaved reports whether the simulation spoiled every copy of an adopted upload. One that never committed may have had only one.
+func (s *sim) wasDestroyedUnsaved(v *version) bool {
+	return v.Name.Bucket() == object.LostFound && len(s.holders(v, never())) == 0 && len(s.holders(v, time.Time{})) > 0
 }
 
 func (s *sim) floorComplaint(enough func([]*box) bool) string {
@@ -97,7 +103,8 @@ func (s *sim) floorComplaint(enough func([]*box) bool) string {
 func (s *sim) diskComplaint() string {
 	for _, b := range s.boxes {
 		for _, path := range b.disk.Paths() {
-			if strings.HasPrefix(path, store.SidecarDir) {
+			isRemains := func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && s.wasDestroyedUnsaved(v) }
+			if strings.HasPrefix(path, store.SidecarDir) || slices.ContainsFunc(s.history.order, isRemains) {
 				continue
 			}
 			if !slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && v.intactOn(b.disk) }) {

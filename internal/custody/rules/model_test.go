@@ -29,8 +29,20 @@ func TestSpinProvesThatAMoveHidesNoCopyAndBreaksEachWeakerOne(t *testing.T) {
 	})
 }
 
-func TestSpinProvesThatNoAbsenceDeletesASavedVersionAndBreaksEachWeakerRule(t *testing.T) {
-	checkModel(t, "absence.pml", map[string]string{"ANY_HISTORY": "", "NO_WAIT": "", "ANY_TENURE": "", "ANY_COMMIT": "", "NO_RECOVERY": ""})
+func TestSpinProvesThatNoProofDeletesASavedVersionAndNoAdoptionRepeatsOneAndBreaksEachWeakerRule(t *testing.T) {
+	const deleted, repeated = "nothing_saved_is_deleted", "one_record_at_most"
+	checkModel(t, "absence.pml", map[string]string{
+		"ANY_HISTORY":     deleted,
+		"NO_WAIT":         deleted,
+		"ANY_TENURE":      deleted,
+		"TIMER":           deleted,
+		"ABSENCE_FIRST":   deleted,
+		"NO_RECHECK":      deleted,
+		"FORGET_ADOPTION": repeated,
+		"LATE_COMMIT":     repeated,
+		"BLIND_ADOPTION":  repeated,
+		"LATE_ADOPTION":   repeated,
+	})
 }
 
 // checkModel takes the name of the promise that each weaker rule must break, or "" if the model has only one.
