@@ -37,6 +37,9 @@ func status(in *invocation) *cobra.Command {
 			if s.Upgrading {
 				fmt.Fprintln(w, "         the upgrade ends once every box runs this build, or by 'tidewater upgrade finish'")
 			}
+			if s.Fork != "" {
+				fmt.Fprintf(w, "FORK     %s has a signed head of another branch, so publishes are refused. Keep this one by 'tidewater dismiss-fork', or that by 'tidewater recover'\n", s.Fork)
+			}
 			if len(s.Unrevoked) > 0 {
 				fmt.Fprintf(w, "Left     %s: off the roster, but let in until 'tidewater revoke'\n", diagnosis.List(s.Unrevoked, mostNamed))
 			}

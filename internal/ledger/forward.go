@@ -58,6 +58,9 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if err := l.awaitVoters(ctx, c); err != nil {
 		return catalog.Result{}, err
 	}
+	if err := l.checkAlarm(); err != nil && c.ChangesVersions() {
+		return catalog.Result{}, err
+	}
 	if c.Request() == (catalog.RequestID{}) {
 		c.ID = catalog.NewRequestID()
 	}
@@ -84,6 +87,9 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	}
 	if result.Refused == 0 && needsFloor(c.Op) {
 		return result, l.savers.await(ctx, result.Position, receipt.Leader, c.Record.Holders)
+	}
+	if err := l.checkAlarm(); err != nil && result.Refused == object.NotNow {
+		return result, err
 	}
 	return result, explain(c, result.Refused)
 }

@@ -13,6 +13,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -143,6 +144,7 @@ func Open(c Config) (*Ledger, error) {
 	l.savers = newSavers(c.Net, l.catalog)
 	l.adopting = make(chan struct{}, 1)
 	l.court = witness.New(c.Net, r)
+	l.court.OnProof = l.raiseAlarm
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
 	if err == nil && c.Found && !restarted {
 		err = voting.Found(c.Dir, r, c.Self, 0)
@@ -212,7 +214,10 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 
 // Fresh reports whether this box had everything that was committed a few seconds ago. It
 // returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
-func (l *Ledger) Fresh(ctx context.Context) bool { return l.replica.Lease.Fresh(ctx) }
+// It is false while a fork's alarm stands, since the other branch may have newer versions.
+func (l *Ledger) Fresh(ctx context.Context) bool {
+	return l.replica.Lease.Fresh(ctx) && l.catalog.Alarm() == ""
+}
 
 // AwaitFresh is Fresh for a write, which is worth holding through an election, or for the moment after a heal.
 func (l *Ledger) AwaitFresh(ctx context.Context) bool {
@@ -244,7 +249,10 @@ func (l *Ledger) Advertised() object.Version { return l.follower.Advertised() }
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
 // a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.
 func (l *Ledger) Confirm(ctx context.Context, enough func() bool) error {
-	return l.follower.Confirm(ctx, enough)
+	if err := l.follower.Confirm(ctx, enough); err != nil {
+		return err
+	}
+	return l.checkAlarm()
 }
 
 // Expedite has entries come as soon as they are committed, and not in batches, until done is called.
@@ -318,6 +326,8 @@ type Status struct {
 	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 	// Rival is a box that has lately shown a different ledger.
 	Rival roster.Box `json:"rival,omitempty"`
+	// Fork is a box that has proved a fork, until that is dismissed.
+	Fork roster.Box `json:"fork,omitempty"`
 }
 
 // Status describes the ledger for an operator.
@@ -335,7 +345,8 @@ func (l *Ledger) Status() Status {
 		Records:    summary.Records,
 		Bytes:      summary.Bytes,
 		ClockError: l.clockError(),
-		Rival:      l.replica.Rival(),
+		Rival:      cmp.Or(l.catalog.Alarm(), l.replica.Rival()),
+		Fork:       l.catalog.Alarm(),
 	}
 	for _, seat := range summary.VoterSet.Seats {
 		if seat.Learner {

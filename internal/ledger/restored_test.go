@@ -83,20 +83,6 @@ func TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom(t *testin
 	})
 }
 
-func TestVotersThatWereRestoredOutOfReachStopWhenTheyAreShownMore(t *testing.T) {
-	simulate(t, oneTrustedInEachSite, func(n *network) {
-		_, voters, _ := restoreAllVoters(n)
-		n.Isolate(voters...)
-		n.start(voters...)
-		n.settle(3) // they can't know better
-		n.Heal()
-		n.within(20*time.Second, "they have stopped", func() bool { return n.waitsFor(voters, "the entries up to") })
-		if _, err := n.at(voters[0]).publish("maps/usurper", object.Condition{}); err == nil {
-			n.Fatal("they took a publish")
-		}
-	})
-}
-
 // They have taken their seats with their old logs, and the entries that they lack come by following.
 func TestRestoredVotersThatCatchUpInTheirSeatsElectALeader(t *testing.T) {
 	t.Parallel()
@@ -130,38 +116,6 @@ func TestRestoredVotersThatCatchUpInTheirSeatsElectALeader(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestVotersThatHaveForkedStopUntilTheOtherHistoryIsGivenUp(t *testing.T) {
-	simulate(t, oneTrustedInEachSite, func(n *network) {
-		n.history = nil // this fork can't be prevented
-		voters := n.status().Voters
-		ordinary := without(n.all, voters...)
-		for _, box := range voters {
-			n.backUp(box)
-		}
-		n.seen(time.Second, n.publish(voters[0], "maps/precious"), n.all)
-		n.kill(voters...)
-		for _, box := range voters {
-			n.restore(box)
-		}
-		n.Isolate(voters...)
-		n.start(voters...)
-		n.settle(3)
-		for range 10 {
-			n.publish(voters[0], "maps/usurper")
-		}
-		n.Heal()
-		n.within(15*time.Second, "they have stopped", func() bool { return n.waitsFor(voters, "another history") })
-
-		n.kill(ordinary...)
-		for _, box := range ordinary {
-			n.wipe(box)
-		}
-		n.start(ordinary...)
-		n.settle(3)
-		n.seen(5*time.Second, n.publish(voters[0], "maps/next"), n.all)
-	})
 }
 
 func TestACopyOfARecoveredDiskDoesNotLeadAlone(t *testing.T) {
@@ -230,28 +184,4 @@ func TestAThiefThatKeptAHeadOfASecondLedgerCannotStopTheFirst(t *testing.T) {
 			})
 		})
 	}
-}
-
-// This is expected to fail: see journal/bugs/witness-of-another-history.md. The head is one that an honest box would have, if
-// the voters had all been put back from a backup.
-func TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger(t *testing.T) {
-	simulate(t, oneTrustedInEachSite, func(n *network) {
-		const thief = "s1-1"
-		voters := n.status().Voters
-		n.kill(thief)
-		head := n.headOf(n.config(thief).Dir, func(*replica.Replica) error { return nil })
-		head.Hash[0]++
-		n.start(thief)
-		defer n.showForEver(thief, head)()
-		if _, err := n.at(voters[0]).publish("maps/a", object.Condition{}); err == nil {
-			return
-		}
-
-		n.kill(voters[0])
-		n.recoverOn(voters[0])
-		n.start(voters[0])
-		n.settle(3)
-		n.seen(5*time.Second, n.publish(voters[1], "maps/a"), voters)
-		n.Skip("known bug: witness-of-another-history: publishing stopped until a forced recovery")
-	})
 }

@@ -191,7 +191,7 @@ func applyRetention(c *catalog.Catalog, bucket string, submit func(bucketPolicy,
 // policyOf reads a bucket's policy, and reports whether it may release anything. One that can't be read does not, nor does any during a hold.
 func policyOf(c *catalog.Catalog, bucket string) (p bucketPolicy, limited bool) {
 	value, hasRule := c.Setting(RetentionKey(bucket))
-	if c.ReleasesHeld() || hasRule && json.Unmarshal(value, &p.Retention) != nil {
+	if c.ReleasesHeld() || c.Alarm() != "" || hasRule && json.Unmarshal(value, &p.Retention) != nil {
 		return p, false
 	}
 	p.expiry = c.Bucket(bucket).ExpireAfter()

@@ -173,6 +173,8 @@ func explain(c catalog.Command, reason object.Reason) error {
 	switch {
 	case reason == 0:
 		return nil
+	case c.Op == catalog.OpDismissForks:
+		return errNoFork
 	case c.Op == catalog.OpDeploy:
 		return explainDeploy(c.Key, reason)
 	case reason == object.NotNow:

@@ -122,6 +122,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("PUT /v1/boxes/{box}/disk", fe.order(fe.allowDisk))
 	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.finalOrder(fe.uninvite))
 	fe.mux.Handle("POST /v1/upgrade/finish", fe.finalOrder(fe.finishUpgrade))
+	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
 	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))

@@ -118,6 +118,10 @@ func (fe *Frontend) finishUpgrade(r *http.Request) (any, error) {
 	return nil, fe.cfg.Ledger.FinishUpgrade(r.Context())
 }
 
+func (fe *Frontend) dismissForks(r *http.Request) (any, error) {
+	return nil, fe.cfg.Ledger.DismissForks(r.Context())
+}
+
 func (fe *Frontend) uninvite(r *http.Request) (any, error) {
 	return nil, fe.cfg.Ledger.Uninvite(r.Context(), r.PathValue("id"))
 }

@@ -36,6 +36,7 @@ type Ledger interface {
 	Unrevoked() []roster.Box
 	FinishUpgrade(context.Context) error
 	Recovered() bool
+	DismissForks(context.Context) error
 	Newest(object.Name) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Buckets() map[string]object.Bucket
@@ -63,6 +64,8 @@ type Status struct {
 	Rollout  diagnosis.Rollout   `json:"rollout"`
 	// Upgrading says that the ledger keeps to its former rules, until every box runs this build or the operator finishes the upgrade.
 	Upgrading bool `json:"upgrading,omitempty"`
+	// Fork is a box that has proved a fork. No version is made or released until that is dismissed.
+	Fork roster.Box `json:"fork,omitempty"`
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`
 	WaitingFor string     `json:"waiting_for,omitempty"`
@@ -107,6 +110,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		Findings:   found.Findings,
 		Rollout:    diagnosis.Versions(boxes),
 		Upgrading:  state.Upgrading,
+		Fork:       state.Fork,
 		Box:        fe.cfg.Self.Box,
 		Position:   state.Position,
 		Fresh:      state.Fresh,

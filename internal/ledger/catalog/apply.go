@@ -103,6 +103,8 @@ func (s *step) apply(c Command) {
 		s.changeVoters(c)
 	case OpAdopt:
 		s.adopt(c)
+	case OpAlarm:
+		s.raiseAlarm(c.Fork)
 	case OpName:
 		s.name(c)
 	case OpTick:
@@ -127,7 +129,7 @@ func (s *step) advanceTime(t Time) {
 
 // request carries out a box's request, the first time that it is seen.
 func (s *step) request(c Command) Result {
-	if s.isAdopted(c) {
+	if s.isAdopted(c) || s.alarm() != "" && c.ChangesVersions() {
 		return Result{Refused: object.NotNow}
 	}
 	switch c.Op {
@@ -167,6 +169,8 @@ func (s *step) request(c Command) Result {
 		return s.replaceHolders(c)
 	case OpPurge:
 		return Result{Refused: s.purge(c.Key, string(c.Value))}
+	case OpDismissForks:
+		return Result{Refused: s.dismissForks()}
 	case OpUninvite:
 		s.endToken(c.Key)
 		return Result{}

@@ -53,6 +53,8 @@ type Summary struct {
 	Dated bool `cbor:"7,keyasint,omitempty"`
 	// Origin is random, and tells this ledger from any other.
 	Origin uint64 `cbor:"8,keyasint,omitempty"`
+	// Forks are the other branches that have been proved, oldest first. The slice is never modified.
+	Forks []Fork `cbor:"68,keyasint,omitempty"`
 	// Format says which rules the next entry has.
 	Format Format `cbor:"60,keyasint,omitempty"`
 	// Tenure is the present one. Gaps has one for each forced recovery, and is never modified.

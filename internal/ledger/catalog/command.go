@@ -98,6 +98,8 @@ type Command struct {
 	Kinships []Kinship `cbor:"25,keyasint,omitempty"`
 	// Markings has one for each of the Kinships, unless the leader's build is from before those.
 	Markings []Marking `cbor:"35,keyasint,omitempty"`
+	// Fork is what an OpAlarm records.
+	Fork Fork `cbor:"68,keyasint,omitzero"`
 	// ByRule marks an OpRelease that a bucket's rule or expiry called for.
 	ByRule bool `cbor:"80,keyasint,omitempty"`
 	// Fence, if set, may turn the request back, with no Result. See passFence.

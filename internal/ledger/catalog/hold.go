@@ -19,5 +19,7 @@ func (c *Catalog) ReleasesHeld() bool {
 	return held
 }
 
-// releasesHeld is ReleasesHeld for the entry at hand. Before Format4 only the leader's rules heed a hold.
-func (s *step) releasesHeld() bool { return s.Format >= Format4 && s.Get(settings, HoldKey) != nil }
+// releasesHeld is ReleasesHeld for the entry at hand. Before Format4 only the leader's rules heed a hold. A fork's alarm is one too.
+func (s *step) releasesHeld() bool {
+	return s.Format >= Format4 && (s.Get(settings, HoldKey) != nil || s.alarm() != "")
+}

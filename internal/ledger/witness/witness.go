@@ -2,7 +2,8 @@
 //
 // Voters that are all put back from a backup agree with each other, and would give the same version numbers again. But every
 // box holds a signed head of what was committed since. A trusted box keeps each such head that its own ledger does not
-// account for, until it does or the box that showed it has another. Meanwhile package voting holds back.
+// account for, until it does or the box that showed it has another. Voters that have yet to have a leader wait for those entries.
+// For any others it is too late: such a head proves a fork, and the leader commits an alarm (see catalog.Fork).
 package witness
 
 import (
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -37,6 +39,8 @@ type testimony struct {
 	Seal   chain.Seal `cbor:"3,keyasint,omitempty"`
 	// Witnesses have proved to the sender that the voters are wrong. Each voter asks them for itself.
 	Witnesses []roster.Box `cbor:"4,keyasint,omitempty"`
+	// Fresh says that the sender's history has a leader.
+	Fresh bool `cbor:"68,keyasint,omitempty"`
 }
 
 // An exhibit is a head that this box's ledger does not account for.
@@ -47,22 +51,32 @@ type exhibit struct {
 	contradicts bool
 	// belied means that a leader has since confirmed that this box has everything, which it had not.
 	belied bool
+	// hasLeader means that a trusted box showed it, and that its history has a leader.
+	hasLeader bool
 }
+
+func (e exhibit) provesFork() bool { return e.contradicts || e.belied }
 
 // Evidence is what other boxes have shown. The zero value is none.
 type Evidence struct {
-	// Beyond is the furthest head that this box has yet to reach, and Holder showed it.
+	// Beyond is the furthest head that this box has yet to reach, and Holder showed it. There is none once the box
+	// has been fresh in this run: a leader had gone on by then, so waiting would undo no fork, and let a thief stop elections.
 	Beyond chain.Mark
 	Holder roster.Box
-	// Rival has shown a head of another history.
+	// Rival is a trusted box whose history contradicts this one, and has a leader while this has none. Raft must not mix the two.
 	Rival roster.Box
 }
 
 // A Court shows this box's head to others and, on a trusted box, weighs theirs.
 type Court struct {
+	// OnProof is told of a head that proves a fork, again and again until the ledger knows of that. Set it before Run.
+	OnProof func(ctx context.Context, witness roster.Box, head chain.Mark)
+
 	net     peer.Network
 	replica *replica.Replica
 	summons chan roster.Box
+	// wasFresh is set once the box has been seen to have a lease.
+	wasFresh atomic.Bool
 
 	mu       sync.Mutex
 	exhibits map[roster.Box]exhibit
@@ -85,7 +99,15 @@ func New(net peer.Network, r *replica.Replica) *Court {
 
 func (c *Court) testify() testimony {
 	run := c.replica.SealedHead()
-	return testimony{Origin: c.replica.Origin(), Head: run.Head, Seal: run.Seal}
+	return testimony{Origin: c.replica.Origin(), Head: run.Head, Seal: run.Seal, Fresh: c.isFresh()}
+}
+
+func (c *Court) isFresh() bool {
+	fresh := c.replica.Lease.Within(replica.LeaseTime)
+	if fresh {
+		c.wasFresh.Store(true)
+	}
+	return fresh
 }
 
 // Summon has heads exchanged with a box soon, if either of the two is trusted. It does not block.
@@ -130,7 +152,8 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 		return false
 	}
 	genuine := c.replica.Meet(box, t.Origin) == nil && !c.replica.IsProvisional() && c.isGenuine(t.Head, t.Seal)
-	e := exhibit{head: t.Head, shown: time.Now()}
+	member, _ := c.replica.Catalog.Roster().Lookup(box)
+	e := exhibit{head: t.Head, shown: time.Now(), hasLeader: t.Fresh && member.Trusted}
 	stands := genuine && c.weigh(&e)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -154,8 +177,9 @@ func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.
 func (c *Court) weigh(e *exhibit) bool {
 	confirmed := c.replica.Lease.Proven()
-	position := c.replica.Position() // after the lease, which it must cover, and before the comparison
-	if object.Epoch(e.head.Position) < object.Epoch(position) {
+	summary := c.replica.Catalog.Summary() // after the lease, which it must cover, and before the comparison
+	position := summary.Mark.Position
+	if object.Epoch(e.head.Position) < object.Epoch(position) || summary.KnowsFork(e.head) {
 		return false
 	}
 	e.contradicts = e.contradicts || c.replica.Contradicts(e.head)
@@ -167,13 +191,16 @@ func (c *Court) weigh(e *exhibit) bool {
 // Evidence is what stands against this box's ledger now. It touches no disk.
 func (c *Court) Evidence() Evidence {
 	position := c.replica.Position()
+	fresh := c.isFresh()
 	var found Evidence
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for box, e := range c.exhibits {
-		if e.contradicts {
+		// A later epoch is an operator's choice, and supersedes this one whatever its leader has done.
+		isAwaited := !c.wasFresh.Load() || object.Epoch(e.head.Position) > object.Epoch(position)
+		if e.contradicts && e.hasLeader && !fresh {
 			found.Rival = max(found.Rival, box)
-		} else if e.head.Position > max(position, found.Beyond.Position) {
+		} else if isAwaited && e.head.Position > max(position, found.Beyond.Position) {
 			found.Beyond = e.head
 			found.Holder = box
 		}
@@ -199,13 +226,13 @@ func (c *Court) Run(ctx context.Context) {
 		for range len(c.summons) {
 			boxes = append(boxes, <-c.summons)
 		}
-		standing, _ := c.review()
+		standing, _ := c.review(ctx)
 		if len(boxes)+len(standing) == 0 {
 			continue
 		}
 		own := c.testify()
 		c.exchange(ctx, append(boxes, standing...), own)
-		_, own.Witnesses = c.review()
+		_, own.Witnesses = c.review(ctx)
 		if len(own.Witnesses) > 0 {
 			c.exchange(ctx, c.otherVoters(), own)
 		}
@@ -218,21 +245,27 @@ func (c *Court) otherVoters() []roster.Box {
 	return slices.DeleteFunc(voters, func(box roster.Box) bool { return box == c.net.Self().Box })
 }
 
-// review drops the exhibits that are accounted for. It returns the boxes whose exhibits stand, and those
-// whose exhibits prove the voters wrong. While there are any of those, this box is not fresh.
-func (c *Court) review() (standing, damning []roster.Box) {
+// review drops the exhibits that are accounted for, and reports those that prove a fork. It returns the boxes whose exhibits
+// stand, and those whose proof has yet to have its alarm. While there are any of those, this box is not fresh.
+func (c *Court) review(ctx context.Context) (standing, damning []roster.Box) {
+	c.isFresh() // for wasFresh, which a box with no seat must keep too
 	c.mu.Lock()
 	exhibits := maps.Clone(c.exhibits)
 	c.mu.Unlock()
 	for box, was := range exhibits {
 		e := was
 		stands := c.weigh(&e) && !c.replica.Catalog.Revoked(box)
+		isSameEpoch := object.Epoch(e.head.Position) == object.Epoch(c.replica.Position())
+		if stands && e.provesFork() && isSameEpoch {
+			c.OnProof(ctx, box, e.head)
+			stands = c.weigh(&e)
+		}
 		c.replace(box, was, e, stands)
 		if !stands {
 			continue
 		}
 		standing = append(standing, box)
-		if e.contradicts || e.belied {
+		if e.provesFork() {
 			c.replica.NoteRival(box)
 			damning = append(damning, box)
 		}

@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+var errNoFork = object.Refuse(object.NotFound, "no box has proved a fork, so there is none to dismiss")
+
+// raiseAlarm records the proof of a fork, if this box leads. The court calls again for as long as it has not.
+func (l *Ledger) raiseAlarm(ctx context.Context, witness roster.Box, head chain.Mark) {
+	if _, leading := l.voter.Role(); !leading || l.Format() < catalog.Format4 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	defer cancel()
+	_, err := l.voter.Propose(ctx, catalog.Command{Op: catalog.OpAlarm, Fork: catalog.Fork{Witness: witness, Term: head.Term}})
+	if err == nil {
+		l.config.Log.Error("the ledger has forked, so no version is made or released until an operator chooses (see docs/guides/recovery.md)", "witness", witness)
+	}
+}
+
+// checkAlarm refuses while a fork's alarm stands.
+func (l *Ledger) checkAlarm() error {
+	witness := l.catalog.Alarm()
+	if witness == "" {
+		return nil
+	}
+	return object.Refuse(object.NotNow, "%s has proved that the ledger has forked, and an operator must choose a branch; see `tidewater status`", witness)
+}
+
+// DismissForks keeps this branch of the history. The others that have raised an alarm never raise one again.
+func (l *Ledger) DismissForks(ctx context.Context) error {
+	if l.Format() < catalog.Format4 {
+		return errNoFork
+	}
+	return l.submit(ctx, catalog.Command{Op: catalog.OpDismissForks})
+}
