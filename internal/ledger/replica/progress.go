@@ -9,16 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"sync/atomic"
-	"syscall"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
-
-// maxUnsynced is how much later than its last durable write the file may be written with no sync. A power cut keeps the
-// kernel's date for such a write, and loses the content. It is three ticks, so only a start or an outage costs a sync more.
-const maxUnsynced = 30 * time.Second
 
 // Progress says where a box records how far its replica has got. That is on another disk than the
 // replica, so a replica that is found to be short of it has been lost, or put back from a copy.
@@ -30,7 +23,7 @@ type Progress struct {
 	Boot string
 }
 
-// A progressRecord is the file's content, before a checksum, and a trail, the time and the latest loan follow it. All are overwritten in place, within one sector.
+// A progressRecord is the file's content, before a checksum. retiredBytes and the latest loan follow it. All are overwritten in place, within one sector.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -38,17 +31,15 @@ type progressRecord struct {
 	Boot            [8]byte
 }
 
+// retiredBytes are where earlier builds kept two more records.
+const retiredBytes = 24 + crc32.Size + 8 + crc32.Size
+
 type progressFile struct {
 	mu     sync.Mutex
 	file   *os.File // nil if there is none
 	record progressRecord
-	trail  trail
 	loan   latestLoan
 	err    error // the latest write's
-	// writtenUnixNs is the date in the latest write, and syncedUnixNs that in the latest which is durable.
-	writtenUnixNs, syncedUnixNs int64
-	// syncing is set during a sync that a write has called for.
-	syncing atomic.Bool
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -65,9 +56,7 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	found, rest, intact := cutChecked[progressRecord](data)
 	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
-		f.trail, rest, _ = cutChecked[trail](rest) // an earlier build wrote none, nor what follows
-		_, rest, _ = cutChecked[int64](rest)
-		f.loan, _, _ = cutChecked[latestLoan](rest)
+		f.loan, _, _ = cutChecked[latestLoan](rest[min(retiredBytes, len(rest)):])
 	}
 	if !p.isThisBoot(f.record) {
 		f.record.Boot = p.bootMark()
@@ -120,48 +109,12 @@ func (f *progressFile) advance(origin uint64, written, synced object.Version) {
 	f.writeLocked()
 }
 
-func (f *progressFile) write() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.writeLocked()
-}
-
 func (f *progressFile) writeLocked() {
 	if f.file == nil {
 		return
 	}
-	f.writtenUnixNs = kernelUnixNs()
-	data := appendChecked(appendChecked(nil, f.record), f.trail)
-	data = appendChecked(appendChecked(data, f.writtenUnixNs), f.loan)
-	_, f.err = f.file.WriteAt(data, 0)
-	if time.Duration(f.writtenUnixNs-f.syncedUnixNs) > maxUnsynced && !f.syncing.Swap(true) {
-		go func() { // apart, or a sick disk would hold up every entry
-			defer f.syncing.Store(false)
-			_ = f.sync() // saveProgress writes and syncs it again, and reports a failure
-		}()
-	}
-}
-
-// kernelUnixNs reads the clock by which files are dated.
-func kernelUnixNs() int64 {
-	var now syscall.Timeval
-	_ = syscall.Gettimeofday(&now) // it fails only for a bad address
-	return now.Nano()
-}
-
-// WrittenAt is the latest that a box may have last written the file, by what it says itself, or zero. A copy of it has a later date than that.
-func (p Progress) WrittenAt() time.Time {
-	data, _ := os.ReadFile(p.Path) // one that can't be read says nothing
-	record, rest, _ := cutChecked[progressRecord](data)
-	_, rest, _ = cutChecked[trail](rest)
-	unixNs, _, intact := cutChecked[int64](rest)
-	if !intact {
-		return time.Time{}
-	}
-	if !p.isThisBoot(record) {
-		return time.Unix(0, unixNs).Add(maxUnsynced)
-	}
-	return time.Unix(0, unixNs)
+	data := append(appendChecked(nil, f.record), make([]byte, retiredBytes)...)
+	_, f.err = f.file.WriteAt(appendChecked(data, f.loan), 0)
 }
 
 func (f *progressFile) close() error {
@@ -179,22 +132,8 @@ func (r *Replica) saveProgress() error {
 		return nil
 	}
 	f.advance(r.Origin(), position, position)
-	return f.sync()
-}
-
-// sync makes the latest write durable.
-func (f *progressFile) sync() error {
-	if f.file == nil {
-		return nil
-	}
-	f.mu.Lock()
-	writtenUnixNs := f.writtenUnixNs
-	f.mu.Unlock()
 	err := f.file.Sync()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err == nil {
-		f.syncedUnixNs = writtenUnixNs
-	}
 	return errors.Join(f.err, err)
 }

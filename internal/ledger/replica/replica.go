@@ -93,12 +93,10 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	r.remembered = r.progress.read()
 	if r.Position() < r.Reached() {
 		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
-		r.noteBreak(r.Reached(), cat.TenureOf)
 	}
 	if r.Position() > r.Reached() { // entries that were written and never shown will be answered from too
 		r.progress.advance(r.Origin(), r.Position(), 0)
 	}
-	r.extendTrail()
 	return r, nil
 }
 
@@ -180,8 +178,6 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
-	r.extendTrail()
-	r.progress.write()
 	if r.log.Overgrown() {
 		r.askForFlush()
 	}
@@ -219,15 +215,11 @@ func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error
 	if err := r.admitFormatLocked(snapshot.Format()); err != nil {
 		return err
 	}
-	if r.noteBreak(position, snapshot.TenureOf) {
-		r.saveTrail() // first, since nothing would show the break after a crash
-	}
 	r.Lease.expectAfterSnapshot() // before any read can see it
 	if err := r.Catalog.Adopt(snapshot); err != nil {
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
-	r.extendTrail()
 	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})
 	err := r.log.Restart(position)
