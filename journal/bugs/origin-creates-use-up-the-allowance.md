@@ -6,8 +6,7 @@
 
 **Cause.** Each create asks the origin for a name that it lacks, and is charged to the box's allowance of misses: 5 a second, after 30.
 
-**Open.** No fix was tried, for lack of time. A puller is told only a name, so it can't tell a write from a read. Creates need a bounded allowance of their own, and so a new message between boxes. The earlier fix stays, since an overwrite is worse than a refusal.
+**Fix.** A trusted box tells the puller that it asks for a write, and that is charged to no allowance: it takes a token, and the origin still has 16 requests at most.
+An origin's 403 counts as absent, since that is what a read would get.
 
-**Test.** `TestReadersDoNotPayForAPublishersCreates` in `internal/read/origin` skips while the bug shows.
-
-**Cost.** Only refusals. Writes with no condition are not affected.
+**Test.** `TestReadersDoNotPayForAPublishersCreates` in `internal/read/origin`.

@@ -8,9 +8,8 @@ Also, an origin's redirect to `file?version=1.2` led its reader to a 400.
 **Cause.** A deletion covers one name. `locate` passes empty segments on, and nginx merges them.
 A redirect keeps its query, and a box takes `version` for its own parameter.
 
-**Open.** No fix has been tried for either. Refusing empty segments would lose the real keys that have them at an S3 origin, and leave other
-aliases, such as another case at an origin that ignores case. Only the origin knows which names are one file, so remove the file there too.
-The redirect could be mended by dropping `version` from its query.
+**Fix.** Each read of an origin's key looks up its canonical name: slashes merged, no query, and a folder's index document. If a publisher has written or deleted
+that, the read gets 404, whatever was fetched before. Refusing empty segments would have lost the real keys that have them at an S3 origin.
+Only the origin knows other aliases, such as another case. A redirect that leads back to a box's own URL loses its `version`.
 
-**Test.** `TestKnownIssueADoubledSlashReachesNoOtherNamesFile` in `internal/read/origin`, and
-`TestKnownIssueAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed` in `internal/frontend/web`.
+**Test.** `TestAnOriginIsAskedWhatItsReadersAsk` in `lab/e2e/buckets`, and `TestAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed` in `internal/frontend/web`.

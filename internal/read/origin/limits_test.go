@@ -123,3 +123,30 @@ func TestAMapThatIsMostlyEmptyIsNotTakenForAScan(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfQueriesIsHeldToItsRateAndStopsNoPlainKey(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.RequestURI) }))
+	defer server.Close()
+	box := apitest.New()
+	err := box.Configure(t.Context(), "old", object.BucketChange{Origin: &server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &Reader{cfg: Config{Ledger: boundless{frozen{Box: box}}, Publisher: box}, limits: map[string]*limits{}}
+	r.limitsOf("old").newQueries.all.perSecond = 0.001 // so that the test's own time earns nothing
+	fetched := 0
+	for i := range queryBurst {
+		target := "menu?" + strconv.Itoa(i)
+		_, err = r.limited(t.Context(), question{name: menu.WithQuery(target), target: target}, asker{box: "quay-1"})
+		if err == nil {
+			fetched++
+		}
+	}
+	if fetched < queryBurst/2 || fetched > queryBurst/2+1 {
+		t.Errorf("%d queries were fetched for one box", fetched)
+	}
+	_, err = r.limited(t.Context(), question{name: menu}, asker{box: "quay-1"})
+	if err != nil {
+		t.Error(err)
+	}
+}
