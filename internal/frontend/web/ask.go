@@ -21,7 +21,9 @@ import (
 type ask struct {
 	host, path, rawQuery string
 	head                 bool
-	network              session.Network
+	// rawPath is the request's whole path, as it was escaped.
+	rawPath string
+	network session.Network
 	// encoding is the variant that the client prefers. A range is always of the plain bytes.
 	encoding object.Encoding
 	// namesBucket is set if the path begins with its bucket at any host name, as under /-/signed/.

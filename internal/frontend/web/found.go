@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/private"
@@ -105,6 +106,9 @@ func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact b
 		set("Cache-Control", cacheForever)
 	} else {
 		set("Cache-Control", reply.CacheControl(rec))
+	}
+	if answer.Age >= time.Second {
+		set("Age", strconv.FormatInt(int64(answer.Age/time.Second), 10))
 	}
 	if answer.Stale && !exact {
 		set(reply.HeaderStale, "1")

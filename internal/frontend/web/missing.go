@@ -25,7 +25,7 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 	}
 	// Most of a site's paths are no names once it is gone.
 	isSiteGone := a.site.Bucket == "" && a.site.Since != 0 && refusal.Reason == object.Malformed
-	if refusal.Reason != object.NotFound && refusal.Redirect == nil && !isSiteGone {
+	if refusal.Reason != object.NotFound && refusal.Redirect == nil && !isDeniedByOrigin(refusal) && !isSiteGone {
 		return err
 	}
 	// A deletion has been seen too, and each kind of client needs something to remember it by.

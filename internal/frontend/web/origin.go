@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -47,6 +48,59 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	return nil
 }
 
+// ownParameters begins the names of the box's parameters, but for a link's and "version".
+const ownParameters = "tidewater-"
+
+// tellOrigin adds to a query how the reader spelt its name, if the bucket has an origin.
+func (fe *Frontend) tellOrigin(a *ask, q *api.Query) {
+	hasOrigin := a.site.HasOrigin || a.site.Bucket == "" && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin != ""
+	if !hasOrigin {
+		return
+	}
+	q.Asked = api.Spelling{Name: q.Name, Path: a.escapedKey(), Query: withoutParameters(a.rawQuery, a.isOwnParameter)}
+	if q.Version == 0 && !q.SawLost {
+		// A tag may be of another of the key's answers, if the bucket has begun to ignore queries.
+		q.MinPosition = max(q.MinPosition, q.MinVersion)
+		q.MinVersion = a.least
+	}
+}
+
+// escapedKey is the request's path from after its bucket.
+func (a *ask) escapedKey() string {
+	slashes := 1
+	if a.site.Bucket == "" {
+		slashes++
+	}
+	if a.namesBucket {
+		slashes += strings.Count(signedPrefix, "/") + 1
+	}
+	key := a.rawPath
+	for range slashes {
+		_, key, _ = strings.Cut(key, "/")
+	}
+	return key
+}
+
+func (a *ask) isOwnParameter(name string) bool {
+	return name == private.Parameter || strings.HasPrefix(name, ownParameters) || name == "version" && a.site.Bucket == ""
+}
+
+// withoutParameters leaves the rest of a query as it was spelt.
+func withoutParameters(query string, unwanted func(name string) bool) string {
+	if query == "" {
+		return ""
+	}
+	return strings.Join(slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
+		name, _, _ := strings.Cut(parameter, "=")
+		return parameter == "" || unwanted(name)
+	}), "&")
+}
+
+// isDeniedByOrigin reports whether a refusal stands for the deletion of a file that the origin no longer gives to everyone.
+func isDeniedByOrigin(refusal *object.Refusal) bool {
+	return refusal.Reason == object.Forbidden && refusal.Version != 0
+}
+
 // passRedirectOn answers a read as the bucket's origin did.
 func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, refusal *object.Refusal) {
 	to := refusal.Redirect
@@ -68,6 +122,7 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 
 // placeInBucket gives a URL below a bucket as this reader would ask for it, with its link if it came by one.
 func (a *ask) placeInBucket(bucket, below string) string {
+	below = a.withoutOwnParameters(below)
 	link := private.LinkIn(a.rawQuery)
 	if mayClimbOut(below) {
 		link = ""
@@ -81,6 +136,13 @@ func (a *ask) placeInBucket(bucket, below string) string {
 		return "/./" + withParameter(below, link) // two slashes would begin another host's name
 	}
 	return "/" + withParameter(below, link)
+}
+
+// withoutOwnParameters takes from an origin's URL what a box would take for its own, such as "version=1.2".
+func (a *ask) withoutOwnParameters(target string) string {
+	end := strings.IndexByte(target+"#", '#')
+	path, query, _ := strings.Cut(target[:end], "?")
+	return withParameter(path+target[end:], withoutParameters(query, a.isOwnParameter))
 }
 
 // mayClimbOut reports whether a browser may take a URL below a bucket out of it. It resolves escaped dots, and backslashes, which Go doesn't.

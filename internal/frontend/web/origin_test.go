@@ -47,10 +47,29 @@ func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed(t *testing.T) {
+func TestAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed(t *testing.T) {
 	_, query, _ := strings.Cut(new(ask).placeInBucket("old", "menu?version=1.2"), "?")
 	version, err := queryVersion(query)
 	if err != nil || version != 0 {
-		t.Skip("known bug: origin-takedown-is-bypassed: the box takes the origin's parameter for its own")
+		t.Errorf("the box takes %q for its own", query)
+	}
+}
+
+func TestAnOriginIsToldOnlyTheKeysPartOfAPathAndNoneOfTheBoxsParameters(t *testing.T) {
+	const query = "sig=a.b&&stop=a%26b&version=7&tidewater-redirect=manual"
+	atHost := ask{rawPath: "/a%2Fb/c"}
+	atHost.site.Bucket = "old"
+	for _, c := range []struct {
+		ask  ask
+		want string
+	}{
+		{ask: atHost, want: "a%2Fb/c?stop=a%26b&version=7"},
+		{ask: ask{rawPath: "/old/a%2Fb/c"}, want: "a%2Fb/c?stop=a%26b"},
+		{ask: ask{rawPath: "/-/signed/sig=a.b/old/a%2Fb/c", namesBucket: true}, want: "a%2Fb/c?stop=a%26b"},
+	} {
+		got := c.ask.escapedKey() + "?" + withoutParameters(query, c.ask.isOwnParameter)
+		if got != c.want {
+			t.Errorf("%s is asked as %s", c.ask.rawPath, got)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -40,7 +41,7 @@ func (fe *Frontend) TakeUp() time.Duration {
 
 // ServeRead implements express.Handler. It answers just as ServeHTTP would.
 func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
-	a := ask{host: r.First("Host"), path: r.Path[1:], rawQuery: r.RawQuery, head: r.Head}
+	a := ask{host: r.First("Host"), path: r.Path[1:], rawPath: r.RawPath, rawQuery: r.RawQuery, head: r.Head}
 	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
 	switch err := fe.read(ctx, w, w.Add, &a, r); err {
 	case nil:
@@ -54,6 +55,7 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *expre
 // serveRead is ServeRead for net/http.
 func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) error {
 	a.host = r.Host
+	a.rawPath = cmp.Or(r.URL.RawPath, r.URL.EscapedPath())
 	a.head = r.Method == http.MethodHead
 	h := w.Header()
 	values := make([]string, 0, usualHeaders) // one allocation for all the headers' slices

@@ -115,6 +115,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		fe.cfg.Catalog.Fresh(ctx)
 		return err
 	}
+	fe.tellOrigin(a, &l.query)
 	fe.boundBySite(a, l, position)
 	l.query.Proof = l.proof
 	if a.takesInterims() {

@@ -11,9 +11,9 @@ import (
 
 // A Request is a GET or HEAD with no body. Its strings may be kept.
 type Request struct {
-	// Path is decoded, and RawQuery is not, as in a url.URL.
-	Path, RawQuery string
-	Head           bool
+	// Path is decoded, and RawPath and RawQuery are not.
+	Path, RawPath, RawQuery string
+	Head                    bool
 
 	fields []field
 	parsed fasthttp.RequestHeader
@@ -47,8 +47,8 @@ func (r *Request) parse(data []byte) int {
 		r.fields = append(r.fields, field{name, value})
 	}
 	var err error
-	r.Path, r.RawQuery, _ = strings.Cut(string(r.parsed.RequestURI()), "?")
-	r.Path, err = url.PathUnescape(r.Path)
+	r.RawPath, r.RawQuery, _ = strings.Cut(string(r.parsed.RequestURI()), "?")
+	r.Path, err = url.PathUnescape(r.RawPath)
 	if err != nil {
 		return 0
 	}

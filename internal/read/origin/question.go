@@ -14,7 +14,7 @@ type question struct {
 	// target is what the origin is asked for, if the name is a query name.
 	target string
 	purged object.Version
-	// hiddenBy is a publisher's write or deletion of the name's canonical form, if there is one. The origin then has no say.
+	// hiddenBy is a publisher's write or deletion of a name that the origin may take this one for, if there is one. The origin then has no say.
 	hiddenBy object.Version
 }
 
@@ -55,12 +55,17 @@ func (r *Reader) questionOf(request pullRequest) (question, error) {
 
 func (r *Reader) questionIn(bucket *object.Bucket, name object.Name, target string) question {
 	q := question{name: name, target: target, purged: bucket.Purges.Latest(name.Key())}
-	canonical := bucket.Canonical(name)
-	if canonical != name {
-		q.purged = max(q.purged, bucket.Purges.Latest(canonical.Key()))
-		q.hiddenBy = r.publishersVersion(canonical)
+	path, query := cutAtAny(target, "?")
+	aliases := []object.Name{bucket.Canonical(name), name}
+	if strings.ContainsAny(path, ambiguous) {
+		aliases[1] = bucket.Canonical(object.Name(name.Bucket() + "/" + otherReading(path)))
 	}
-	_, query := cutAtAny(target, "?")
+	for _, alias := range aliases {
+		if alias != name {
+			q.purged = max(q.purged, bucket.Purges.Latest(alias.Key()))
+			q.hiddenBy = max(q.hiddenBy, r.publishersVersion(alias))
+		}
+	}
 	if query != "" {
 		q.purged = max(q.purged, bucket.Purges.Latest(name.WithoutQuery().Key()+query))
 	}

@@ -70,6 +70,16 @@ func normalise(escapedPath string) string {
 	return strings.ReplaceAll(out.String(), ".;", ".%3B") // a servlet takes "..;" for the folder above
 }
 
+// otherReading is the key that a path stands for at the origins which make some characters ambiguous.
+func otherReading(escapedPath string) string {
+	segments := strings.Split(escapedPath, "/")
+	for i := range segments {
+		segments[i], _, _ = strings.Cut(segments[i], ";")
+	}
+	key, _ := url.QueryUnescape(strings.Join(segments, "/"))
+	return key
+}
+
 // escape allocates only if it has something to escape.
 func escape(text string, isPlain func(byte) bool) string {
 	var out strings.Builder

@@ -82,6 +82,13 @@ func TestAnOriginIsAskedWhatItsReadersAsk(t *testing.T) {
 		gives(t, "old/docs/leak.pdf?x=1", "redacted")
 		harness.Must(t, box.Get("old/docs//leak.pdf").Refuses(http.StatusNotFound))
 	})
+	t.Run("or a key that the origin may take it for", func(t *testing.T) {
+		harness.Must(t, n.Boxes[0].Delete("old/my%20leak.pdf").Has(http.StatusNoContent))
+		n.settle()
+		harness.Must(t, box.Get("old/my+leak.pdf").Refuses(http.StatusNotFound))
+		harness.Must(t, box.Get("old/my%20leak.pdf;x=1").Refuses(http.StatusNotFound))
+		gives(t, "old/my%2Bleak.pdf", "/my%2Bleak.pdf")
+	})
 	t.Run("unless the bucket ignores queries", func(t *testing.T) {
 		n.command("bucket", "old", "--ignore-query")
 		n.settle()

@@ -21,9 +21,6 @@ type headerBlock struct {
 	hasPlaceholders bool
 }
 
-// Headers is HeadersAt, for no host name.
-func (r *Rules) Headers(path string) []Header { return r.HeadersAt("", path) }
-
 // HeadersAt are those of every rule that a request matches, each name once. The caller must not modify them.
 func (r *Rules) HeadersAt(host, path string) (headers []Header) {
 	for matched := range r.headers.matching(host, path) {

@@ -42,9 +42,6 @@ func (r Route) ServesFile() bool { return servesFile(r.Status) }
 
 func servesFile(status int) bool { return status == Rewrite || status >= firstRefusal }
 
-// Route is RouteAt, for no host name.
-func (r *Rules) Route(path string) Route { return r.RouteAt("", path) }
-
 // RouteAt applies the first rule that a request matches.
 func (r *Rules) RouteAt(host, path string) Route {
 	for matched := range r.redirects.matching(host, path) {
