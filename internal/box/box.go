@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/custody/census"
-	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -59,11 +59,13 @@ type box struct {
 	ledger      *ledger.Ledger
 	budget      *store.Budget
 	floor       *store.Floor
+	shelf       *keep.Shelf // is nil on an ordinary box
+	keeper      *keep.Keeper
 	delivery    *delivery.Delivery
 	repairer    *repair.Repairer
 	volume      *store.Dir
 	census      *census.Census
-	publisher   *publish.Publisher
+	publisher   api.Publisher
 	compressor  api.Publisher // is the publisher, with compressed variants
 	origins     *origin.Reader
 	services    *service.Services

@@ -2,6 +2,7 @@ package box
 
 import (
 	"harborline.example/tidewater/internal/custody/census"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -22,6 +23,9 @@ func (b *box) wireDelivery() (err error) {
 	if err != nil {
 		return err
 	}
+	if b.self.Trusted {
+		b.shelf = keep.OpenShelf(disk, b.budget)
+	}
 	b.delivery = delivery.Open(delivery.Config{
 		Net:       b.mesh,
 		Liveness:  &b.liveness,
@@ -30,6 +34,7 @@ func (b *box) wireDelivery() (err error) {
 		Notes:     disk,
 		Budget:    b.budget,
 		Floor:     b.floor,
+		Kept:      b.shelf,
 		IdleAfter: b.cfg.IdleAfter,
 	})
 	b.ledger.Watch(func(c ledger.Change) {
@@ -52,15 +57,17 @@ func (b *box) wireDelivery() (err error) {
 // wireCustody has the box take publishes, and keep its share of the floor.
 func (b *box) wireCustody() error {
 	publish.Receive(b.mesh, b.floor, b.ledger)
-	b.publisher = publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger})
+	b.wireKeeper()
+	b.publisher = b.keeper.Publisher(publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger}))
 	b.census = census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	b.repairer = repair.New(repair.Config{
 		Census:       b.census,
 		Net:          b.mesh,
 		Ledger:       b.ledger,
 		Floor:        b.floor,
-		Pull:         b.delivery.Pull,
-		Demote:       b.delivery.Engine.Demote,
+		Pull:         b.keeper.Pull,
+		Demote:       b.demote,
+		Keepers:      b.keeper,
 		DemandCopies: b.delivery,
 		Log:          b.log,
 	})

@@ -38,6 +38,9 @@ func (b *box) drain(ctx context.Context) error {
 	if err := b.awaitRepairOfLacking(ctx); err != nil {
 		return err
 	}
+	if err := b.keeper.HandOn(ctx); err != nil {
+		return err
+	}
 	return b.leave(ctx)
 }
 

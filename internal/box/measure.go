@@ -10,6 +10,7 @@ func (b *box) measure(p *metrics.Page) {
 	b.measureLedger(p)
 	b.measurePorts(p)
 	b.measureCustody(p)
+	b.measureKeeper(p)
 	b.measureDelivery(p)
 	b.measureServices(p)
 	b.measureMesh(p)
@@ -53,6 +54,7 @@ func (b *box) measureCustody(p *metrics.Page) {
 	const used = "Object bytes on the box. Uploads on their way in count as floor."
 	p.Gauge("disk_used_bytes", used, float64(disk.Floor), "kind", "floor")
 	p.Gauge("disk_used_bytes", used, float64(disk.Demand), "kind", "demand")
+	p.Gauge("disk_used_bytes", used, float64(disk.Kept), "kind", "kept")
 
 	floor := b.repairer.Status()
 	p.Gauge("floor_copies", "Floor copies on the box.", float64(floor.Copies))

@@ -64,6 +64,7 @@ func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 func (b *box) health() diagnosis.Health {
 	ledger := b.ledger.Status()
 	floor := b.repairer.Status()
+	kept := b.keeper.Status()
 	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
 	lostFound, _ := b.ledger.Usage(object.LostFound)
@@ -86,6 +87,10 @@ func (b *box) health() diagnosis.Health {
 		BelievedBytes: b.believedBytes(),
 		FloorBytes:    disk.Floor,
 		DemandBytes:   disk.Demand,
+		KeptBytes:     disk.Kept,
+		Unkept:        kept.Unkept,
+		Bare:          kept.Bare,
+		Distrusted:    kept.Distrusted,
 		HeldBack:      b.mesh.Stats().HeldBack,
 		DiskFault:     b.describeDiskFault(),
 		FloorCopies:   floor.Copies,

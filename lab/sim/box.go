@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -86,7 +89,8 @@ type run struct {
 	ledger    *ledger.Ledger
 	delivery  *delivery.Delivery
 	repairer  *repair.Repairer
-	publisher *publish.Publisher
+	keeper    *keep.Keeper
+	publisher api.Publisher
 	parts     sync.WaitGroup
 
 	// reached is its position over time, as seen at each tick.
@@ -124,6 +128,7 @@ func (s *sim) start(b *box) {
 	r.parts.Go(func() { _ = r.ledger.Run(ctx) })
 	r.parts.Go(func() { _ = r.delivery.Run(ctx) })
 	r.parts.Go(func() { _ = r.repairer.Run(ctx) })
+	r.parts.Go(func() { _ = r.keeper.Run(ctx) })
 }
 
 // wire joins the parts as package box does, but for the mesh and the frontends.
@@ -153,7 +158,11 @@ func (s *sim) wire(r *run) error {
 	if err != nil {
 		return err
 	}
-	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, IdleAfter: idleAfter})
+	var shelf *keep.Shelf
+	if r.Trusted {
+		shelf = keep.OpenShelf(disk, r.budget)
+	}
+	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, Kept: shelf, IdleAfter: idleAfter})
 	r.ledger.Watch(func(c ledger.Change) {
 		if c.Reset {
 			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
@@ -169,11 +178,16 @@ func (s *sim) wire(r *run) error {
 		}
 	})
 	publish.Receive(net, floor, r.ledger)
-	r.publisher = publish.New(publish.Config{Net: net, Ledger: r.ledger})
+	r.keeper = keep.New(keep.Config{
+		Net: net, Ledger: r.ledger, Floor: floor, Shelf: shelf, Pull: r.delivery.Pull, Log: log,
+		Rebuild: func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
+	})
+	r.publisher = r.keeper.Publisher(publish.New(publish.Config{Net: net, Ledger: r.ledger}))
 	r.repairer = repair.New(repair.Config{
-		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.delivery.Pull, DemandCopies: r.delivery, Log: log,
+		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.keeper.Pull, Keepers: r.keeper, DemandCopies: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
 			s.step(r, stepCounted)
+			r.keeper.Retain(rec, chunk)
 			r.delivery.Engine.Demote(rec, chunk)
 		},
 	})

@@ -104,18 +104,18 @@ func (s *sim) diskComplaint() string {
 	for _, b := range s.boxes {
 		for _, path := range b.disk.Paths() {
 			isRemains := func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && s.wasDestroyedUnsaved(v) }
-			if strings.HasPrefix(path, store.SidecarDir) || slices.ContainsFunc(s.history.order, isRemains) {
+			if strings.HasPrefix(path, store.SidecarDir) || s.mayKeep(b, path) || slices.ContainsFunc(s.history.order, isRemains) {
 				continue
 			}
 			if !slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && v.intactOn(b.disk) }) {
 				return fmt.Sprintf("%s still has %s", b.Box, path)
 			}
 		}
-		if usage := b.run.budget.Usage(); usage.Floor != b.disk.Used() || usage.Demand != 0 {
+		if usage := b.run.budget.Usage(); usage.Floor+usage.Kept != b.disk.Used() || usage.Demand != 0 {
 			return fmt.Sprintf("%s has %d bytes on its disk, and reserves %+v", b.Box, b.disk.Used(), usage)
 		}
 	}
-	return ""
+	return s.keptComplaint()
 }
 
 // catalogueComplaint compares every box's catalogue with all that any box ever applied.

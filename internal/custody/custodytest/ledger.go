@@ -23,6 +23,9 @@ type Log struct {
 	forked object.Version
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
+	// keeps and skipped are what keepers see of its format and its time.
+	keeps   atomic.Bool
+	skipped atomic.Int64
 	members *roster.Roster
 	refuse  func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.

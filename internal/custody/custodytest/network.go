@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/census"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -59,6 +60,8 @@ type Box struct {
 	Floor     *store.Floor
 	Repairer  *repair.Repairer
 	Publisher *publish.Publisher
+	Keeper    *keep.Keeper
+	Shelf     *keep.Shelf
 	view      *view
 	demand    *demandCopy
 }
@@ -107,7 +110,9 @@ func (n *Network) start(m roster.Member, from Backup) {
 	b.view.advance(from.position)
 	b.Disk.Before(nil)
 	var err error
-	b.Floor, err = store.OpenFloor(audited{Disk: b.Disk.Mount(), network: n, box: m.Box}, store.NewBudget(m.DiskBytes))
+	disk := audited{Disk: b.Disk.Mount(), network: n, box: m.Box}
+	budget := store.NewBudget(m.DiskBytes)
+	b.Floor, err = store.OpenFloor(disk, budget)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -121,6 +126,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 		b.demand = from.demand
 		cfg.DemandCopies = from.demand
 	}
+	b.wireKeeper(&cfg, disk, budget)
 	b.Repairer = repair.New(cfg)
 	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
 	publish.Receive(b.Net, b.Floor, b.view)
@@ -130,6 +136,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	n.mu.Unlock()
 	ctx := b.Net.Context()
 	n.running.Go(func() { _ = b.Repairer.Run(ctx) })
+	n.running.Go(func() { _ = b.Keeper.Run(ctx) })
 	n.running.Go(func() {
 		for wait := catchUpDelay; ; wait = followInterval {
 			select {
@@ -179,6 +186,9 @@ func (b *Box) serve(_ context.Context, _ roster.Member, m peer.Message) ([]byte,
 	if b.demand != nil && b.demand.Whole(request.Record) {
 		span := request.Record.ChunkSpan(request.Index)
 		return b.demand.content[span.Offset:span.End()], nil
+	}
+	if b.Shelf.Has(request.Record) {
+		return b.Shelf.Chunk(request.Record, request.Index)
 	}
 	return b.Floor.Chunk(request.Record, request.Index)
 }

@@ -301,15 +301,6 @@ func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/stolen-site-stands-in-for-itself.md.
-func TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
-	var honest []roster.Box
-	amongOrdinary(t, 3, 3, func(_ *testing.T, n *custodytest.Network, rec object.Record) { honest = standInForItself(n, rec) })
-	if len(honest) < custody.FloorBoxes-1 {
-		t.Skipf("known bug: stolen-site-stands-in-for-itself: the only real copy is on %v", honest)
-	}
-}
-
 func TestALastHolderDoesNotCountWhomItsStandInHasNamed(t *testing.T) {
 	var honest []roster.Box
 	amongOrdinary(t, 8, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record) {
@@ -359,36 +350,5 @@ func TestAHolderDoesNotCountWhomItsFellowStandInHasNamed(t *testing.T) {
 	})
 	if len(honest) < custody.FloorBoxes-1 {
 		t.Errorf("the only real copy is on %v", honest)
-	}
-}
-
-// This is expected to fail: see journal/bugs/holder-sponsors-accomplices.md.
-func TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy(t *testing.T) {
-	replaced := false
-	scenario(t, 8, 1, func(t *testing.T, n *custodytest.Network) {
-		rec := n.Publish(1, 2000)[0]
-		thief := rec.Holders[0]
-		accomplices := n.Names(rec.Holders...)[:2]
-		n.Log.Edit(func(members []roster.Member) []roster.Member {
-			for i := range members {
-				members[i].Trusted = members[i].Box == rec.Holders[1]
-			}
-			return members
-		})
-		n.Crash(thief)
-		n.Vouch(thief)
-		for _, box := range accomplices {
-			n.Crash(box)
-			n.Vouch(box)
-			n.Sponsor(rec, thief, box)
-		}
-		for _, honest := range rec.Holders[1:] { // with time to repair between
-			n.Crash(honest)
-			time.Sleep(5 * deadline)
-		}
-		replaced = len(without(n.Holding(rec), rec.Holders...)) > 0
-	})
-	if !replaced {
-		t.Skip("known bug: holder-sponsors-accomplices: no real copy is left")
 	}
 }

@@ -76,6 +76,7 @@ const (
 	silent
 	lost
 	tooFewVoters
+	lying
 	belowFloor
 	unconfirmed
 	orphans
@@ -87,6 +88,7 @@ const (
 	wrongClock
 	notVoting
 	overloaded
+	unkept
 	starting
 	draining
 	unbelieved
@@ -97,8 +99,8 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "starting", "draining", "disk-not-allowed", "lost-and-found", "held-back",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "held-back",
 	}[k]
 }
 
@@ -140,6 +142,8 @@ func Diagnose(v View) Diagnosis {
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
 	d.findTooFewVoters()
+	d.findLiars()
+	d.findUnkept()
 	d.findBelowFloor()
 	d.findUnconfirmedRecovery()
 	d.findUpstream()

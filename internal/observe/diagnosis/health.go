@@ -15,6 +15,13 @@ type Health struct {
 	DiskBytes   int64 `cbor:"4,keyasint" json:"disk_bytes"`
 	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
+	// KeptBytes is what a trusted box keeps outside the floor, for now or after a rule has released it.
+	KeptBytes int64 `cbor:"80,keyasint,omitempty" json:"kept_bytes,omitempty"`
+	// Unkept is how many of the versions in its charge lack copies on trusted boxes in two sites, and Bare how many of those have none.
+	Unkept int `cbor:"81,keyasint,omitempty" json:"unkept,omitempty"`
+	Bare   int `cbor:"82,keyasint,omitempty" json:"kept_nowhere,omitempty"`
+	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it to this one.
+	Distrusted []roster.Box `cbor:"83,keyasint,omitempty" json:"distrusted,omitempty"`
 	// BelievedBytes is the disk that the roster gives it, if that is less than it was started with.
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/placement/engine"
@@ -39,9 +40,11 @@ type Config struct {
 	Catalog  Catalog
 	Disk     store.Disk
 	// Notes, if set, is where placement saves what it has learned. That is no part of the budget.
-	Notes     store.Disk
-	Budget    *store.Budget
-	Floor     *store.Floor
+	Notes  store.Disk
+	Budget *store.Budget
+	Floor  *store.Floor
+	// Kept is nil on an ordinary box.
+	Kept      *keep.Shelf
 	IdleAfter time.Duration
 }
 
@@ -65,7 +68,7 @@ func Open(cfg Config) *Delivery {
 	gate := &admission.Gate{Clock: clock}
 	d := &Delivery{scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
+		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
 		Queued: func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
 	})
 	d.Engine = engine.New(engine.Config{
@@ -74,6 +77,7 @@ func Open(cfg Config) *Delivery {
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Clock: clock,
+		Kept:  cfg.Kept,
 		Net:   cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
 	})
 	d.Reader = read.New(read.Config{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock})

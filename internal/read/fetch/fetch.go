@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/cache"
@@ -75,6 +76,8 @@ type Config struct {
 	Scent     Scent
 	Placement Placement
 	Admission Admission
+	// Kept is nil on an ordinary box.
+	Kept *keep.Shelf
 }
 
 // A Fetcher moves chunks for one box.
@@ -174,7 +177,7 @@ func (f *Fetcher) tick() {
 }
 
 func (f *Fetcher) search(s machine.Search) {
-	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed})
+	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed, Misled: s.Misled})
 	sources := f.describe(nil, boxes, machine.NoReferral)
 	if err == nil && len(sources) == 0 {
 		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")

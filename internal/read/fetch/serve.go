@@ -77,7 +77,11 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 			return true
 		}
 	}
-	if data, ok := f.local(w.Record, w.Chunk, mate && w.Priority == machine.Start); ok {
+	data, ok := f.local(w.Record, w.Chunk, mate && w.Priority == machine.Start)
+	if !ok && !coming {
+		data, ok = f.kept(w.Record, w.Chunk)
+	}
+	if ok {
 		f.answer(relay, machine.Result{Version: v, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref})
 		data.Release()
 	} else if coming {

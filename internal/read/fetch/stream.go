@@ -188,6 +188,10 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 			data, _ = s.f.Cache.Chunk(s.rec, s.next, s.priority(s.next) == machine.Start)
 			source = api.FromBox
 		}
+		if err != nil && s.ctx.Err() == nil {
+			data, _ = s.f.kept(s.rec, s.next)
+			source = api.FromBox
+		}
 		if data.Data != nil {
 			defer s.pop()
 			return clip(data, s.next, s.span), source, nil

@@ -2,7 +2,7 @@
 //
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
-// If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy.
+// If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy, and the keepers.
 package locate
 
 import (
@@ -55,6 +55,8 @@ type Config struct {
 	Catalog  Catalog
 	// Has reports whether this box has a chunk.
 	Has func(rec object.Record, chunk int) bool
+	// Kept, if set, has the keepers asked when all else fails. It reports whether this box has a kept copy.
+	Kept func(object.Record) bool
 	// Nearby lists other sites' demand copies of a chunk, as gossip has told of them.
 	Nearby func(rec object.Record, chunk int) []roster.Box
 	// Leads lists, in order, this site's boxes that would keep a piece.
@@ -175,6 +177,8 @@ type Want struct {
 	Also []roster.Box
 	// Late is set if those have just said so, to a read that has no time left to try any others first.
 	Late bool
+	// Misled is set if a box has said that it has them, and not sent them. The keepers are then asked first.
+	Misled bool
 }
 
 // A Finding is the result of a Search.
@@ -213,11 +217,17 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		runs[i] = wants[i].chunks()
 	}
 	// To join a search with older evidence would mean making another after it, and a read has time for only one.
-	key := fmt.Sprint(scope, wants[0].Also, int64(since.Sub(l.born)/evidenceSlack), string(wire.Encode(runs)))
+	key := fmt.Sprint(scope, wants[0].Also, wants[0].Misled, int64(since.Sub(l.born)/evidenceSlack), string(wire.Encode(runs)))
 	search := func() (any, error) {
 		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
+		if wants[0].Misled {
+			s.askKeepers(true)
+			s.wait(0)
+		}
 		s.askAllKnown()
+		s.wait(l.Liveness.Patience() / 2)
+		s.askKeepers(s.pending == 0)
 		s.wait(0)
 		if scope != likely {
 			s.askRestOfSite()

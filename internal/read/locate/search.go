@@ -30,9 +30,10 @@ type search struct {
 	pending int // replies that are awaited, which those to a second chance are not
 	asked   map[boxAndWant]bool
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
-	silent   []roster.Box
-	putOff   []inquiry
-	mateBusy bool
+	silent          []roster.Box
+	putOff          []inquiry
+	mateBusy        bool
+	hasAskedKeepers bool
 }
 
 // An inquiry is a question, and the reply that it will fill in.
@@ -63,7 +64,7 @@ type reply struct {
 	about []int
 	// hops is how many pointers led to the box.
 	hops int
-	// isSecondChance is set if the box has already ignored a question that counts.
+	// isSecondChance is set if the reply is not awaited, as when the box has already ignored a question that counts.
 	isSecondChance bool
 	answer
 	err error

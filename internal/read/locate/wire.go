@@ -24,6 +24,8 @@ type chunks struct {
 	Version object.Version `cbor:"1,keyasint"`
 	First   int            `cbor:"2,keyasint,omitempty"`
 	End     int            `cbor:"3,keyasint"`
+	// Kept says that the floor has failed, so that a kept copy counts too.
+	Kept bool `cbor:"80,keyasint,omitempty"`
 }
 
 func (w Want) chunks() chunks {
@@ -69,8 +71,9 @@ func (h holding) empty() bool {
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
 	var set big.Int
+	isKept := run.Kept && l.Kept != nil && l.Kept(rec)
 	for chunk := max(0, run.First); chunk < min(run.End, rec.Chunks()) && run.First >= 0; chunk++ {
-		if l.Has(rec, chunk) {
+		if isKept || l.Has(rec, chunk) {
 			set.SetBit(&set, chunk-run.First, 1)
 		}
 	}

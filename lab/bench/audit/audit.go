@@ -155,6 +155,7 @@ func (a *Auditor) Total() (total history.DiskUse) {
 		total.FloorBytes += u.FloorBytes
 		total.OtherFiles += u.OtherFiles
 		total.OtherBytes += u.OtherBytes
+		total.KeptBytes += u.KeptBytes
 	}
 	return total
 }

@@ -41,7 +41,7 @@ func (a *Auditor) Corrupt(box string, count int64, random *rand.Rand) error {
 	d := a.disk(box)
 	floor := shuffled(d.floorFiles(), random)
 	first := min(1, len(floor))
-	victims := slices.Concat(floor[:first], shuffled(slices.Concat(floor[first:], d.otherFiles()), random))
+	victims := slices.Concat(floor[:first], shuffled(slices.Concat(floor[first:], d.otherFiles(), d.keptFiles()), random))
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -14,12 +14,19 @@ type objectFile struct {
 	inode uint64
 }
 
-// otherFiles lists the box's object bytes that are not floor copies.
+// otherFiles lists the box's object bytes that are neither floor copies nor kept.
 func (d *disk) otherFiles() []objectFile {
 	if d.Caches {
 		return walk(nil, d.box.DataDir)
 	}
 	return walk(walk(nil, filepath.Join(d.box.DataDir, "staging")), filepath.Join(d.box.DataDir, "demand"))
+}
+
+func (d *disk) keptFiles() []objectFile {
+	if d.Caches {
+		return nil
+	}
+	return walk(walk(nil, filepath.Join(d.box.DataDir, "kept")), filepath.Join(d.box.DataDir, "released"))
 }
 
 func (d *disk) floorFiles() []objectFile {
@@ -63,12 +70,17 @@ func (d *disk) measure() history.DiskUse {
 		use.OtherFiles++
 		use.OtherBytes += f.size
 	}
-	if use.FloorBytes+use.OtherBytes > d.room {
+	for _, f := range d.keptFiles() {
+		use.KeptBytes += f.size
+	}
+	if use.FloorBytes+use.OtherBytes+use.KeptBytes > d.room {
 		floor := d.floorFiles()
 		other := d.otherFiles()
+		kept := d.keptFiles()
 		counted := map[uint64]bool{}
 		use.FloorFiles, use.FloorBytes = stillThere(floor, counted)
 		use.OtherFiles, use.OtherBytes = stillThere(other, counted)
+		_, use.KeptBytes = stillThere(kept, counted)
 	}
 	return use
 }

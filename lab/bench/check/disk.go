@@ -18,7 +18,7 @@ func (c *checker) checkDisks(uses iter.Seq2[history.DiskUse, error]) error {
 	over := map[string]bool{}
 	worst := 0.0
 	err := history.Each(func(u history.DiskUse) {
-		used := u.FloorBytes + u.OtherBytes
+		used := u.FloorBytes + u.OtherBytes + u.KeptBytes
 		limit := room[workload.SiteOf(u.Box)]
 		worst = max(worst, float64(used)/float64(limit))
 		switch {

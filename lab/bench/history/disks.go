@@ -75,16 +75,19 @@ type DiskUse struct {
 	FloorFiles, FloorBytes int64
 	// The others are demand copies, partial ones, and a cache's whole contents.
 	OtherFiles, OtherBytes int64
+	// KeptBytes are a trusted box's kept copies, which serve no read while the floor does.
+	KeptBytes int64
 }
 
 // DiskUses has every measurement of a disk, in order of time.
 func DiskUses() Table[DiskUse] {
-	return Table[DiskUse]{File: "disks.csv.gz", header: "ms,box,floor_files,floor_bytes,other_files,other_bytes", columns: func(c *codec, u *DiskUse) {
+	return Table[DiskUse]{File: "disks.csv.gz", header: "ms,box,floor_files,floor_bytes,other_files,other_bytes,kept_bytes", columns: func(c *codec, u *DiskUse) {
 		millis(c, &u.At)
 		text(c, &u.Box)
 		integer(c, &u.FloorFiles)
 		integer(c, &u.FloorBytes)
 		integer(c, &u.OtherFiles)
 		integer(c, &u.OtherBytes)
+		integer(c, &u.KeptBytes)
 	}}
 }

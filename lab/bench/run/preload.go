@@ -154,12 +154,21 @@ func (s *session) publishObject(ctx context.Context, publish content.Content, si
 	}
 }
 
-// awaitBareFloor waits until the disks hold each object's floor copies and nothing else.
+// awaitBareFloor waits until the disks hold each object's floor copies and nothing else, but for kept copies, and keepers have stopped making those.
 // If they never do, the run goes ahead and the check reports it.
 func (s *session) awaitBareFloor(ctx context.Context) {
+	const keepersRest = 3 * time.Second // they look for work every second
+	var keptBytes int64
+	var keptAt time.Time
 	for deadline := time.Now().Add(settleWithin); !s.system.Pinned() && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(auditPoll) {
 		s.auditor.Scan()
-		if total := s.auditor.Measure(nil); total.FloorFiles <= int64(check.FloorBoxes*(len(s.acked)+len(s.workload.Called))) && total.OtherBytes == 0 {
+		total := s.auditor.Measure(nil)
+		if total.KeptBytes != keptBytes {
+			keptBytes = total.KeptBytes
+			keptAt = time.Now()
+		}
+		isBare := total.FloorFiles <= int64(check.FloorBoxes*(len(s.acked)+len(s.workload.Called))) && total.OtherBytes == 0
+		if isBare && time.Since(keptAt) >= keepersRest {
 			break
 		}
 	}

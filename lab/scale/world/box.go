@@ -9,10 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
@@ -58,7 +61,7 @@ type run struct {
 	ledger    *ledger.Ledger
 	delivery  *delivery.Delivery
 	repairer  *repair.Repairer
-	publisher *publish.Publisher
+	publisher api.Publisher
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -136,6 +139,10 @@ func (w *world) wireCopies(b *box, r *run) error {
 	if err != nil {
 		return fmt.Errorf("open %s's floor: %w", b.Box, err)
 	}
+	var shelf *keep.Shelf
+	if b.Trusted {
+		shelf = keep.OpenShelf(b.disk, budget)
+	}
 	r.delivery = delivery.Open(delivery.Config{
 		Net:       r.mesh,
 		Liveness:  &r.liveness,
@@ -143,6 +150,7 @@ func (w *world) wireCopies(b *box, r *run) error {
 		Disk:      b.disk,
 		Budget:    budget,
 		Floor:     floor,
+		Kept:      shelf,
 		IdleAfter: placement.DefaultIdle,
 	})
 	r.ledger.Watch(func(c ledger.Change) {
@@ -158,18 +166,31 @@ func (w *world) wireCopies(b *box, r *run) error {
 		}
 	})
 	publish.Receive(r.mesh, floor, r.ledger)
-	r.publisher = publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger})
+	keeper := keep.New(keep.Config{
+		Net:     r.mesh,
+		Ledger:  r.ledger,
+		Floor:   floor,
+		Shelf:   shelf,
+		Pull:    r.delivery.Pull,
+		Rebuild: func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
+		Log:     w.logOf(b),
+	})
+	r.publisher = keeper.Publisher(publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger}))
 	r.repairer = repair.New(repair.Config{
-		Net:          r.mesh,
-		Ledger:       r.ledger,
-		Floor:        floor,
-		Pull:         r.delivery.Pull,
-		Demote:       r.delivery.Engine.Demote,
+		Net:     r.mesh,
+		Ledger:  r.ledger,
+		Floor:   floor,
+		Pull:    keeper.Pull,
+		Keepers: keeper,
+		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
+			keeper.Retain(rec, chunk)
+			r.delivery.Engine.Demote(rec, chunk)
+		},
 		DemandCopies: r.delivery,
 		Log:          w.logOf(b),
 	})
 	r.delivery.Attach(r.repairer)
-	r.parts = append(r.parts, r.delivery.Run, r.repairer.Run)
+	r.parts = append(r.parts, r.delivery.Run, r.repairer.Run, keeper.Run)
 	return nil
 }
 

@@ -217,7 +217,7 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		m.end(j)
 	} else if j.searching == 0 {
 		j.searching = now
-		s := Search{Record: j.rec, Chunk: j.near, began: now}
+		s := Search{Record: j.rec, Chunk: j.near, Misled: j.misled, began: now}
 		for _, source := range j.pointed[:min(len(j.pointed), maxPointedInSearch)] {
 			s.Pointed = append(s.Pointed, source.Box)
 		}

@@ -125,7 +125,9 @@ type Search struct {
 	Chunk  int
 	// Pointed are the boxes that others have named for it.
 	Pointed []roster.Box
-	began   time.Duration
+	// Misled is set if a box that an earlier search found did not send it.
+	Misled bool
+	began  time.Duration
 }
 
 // Effects are what the caller must do after an event.

@@ -1,0 +1,107 @@
+package custodytest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// BeginKeeping has the trusted boxes keep copies from now on, as they do once an upgrade is finished.
+func (l *Log) BeginKeeping() { l.keeps.Store(true) }
+
+// wireKeeper puts a keeper between a box's repairer and its Pull and Demote, as package box does.
+func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budget) {
+	if b.Net.Self().Trusted {
+		b.Shelf = keep.OpenShelf(disk, budget)
+	}
+	pull := cfg.Pull
+	b.Keeper = keep.New(keep.Config{
+		Net:    b.Net,
+		Ledger: keepersView{b.view},
+		Floor:  b.Floor,
+		Shelf:  b.Shelf,
+		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
+			return pull(ctx, rec, slices.Concat(from, rec.Holders), urgent, w)
+		},
+		Rebuild: func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
+	})
+	demote := cfg.Demote
+	cfg.Keepers = b.Keeper
+	cfg.Pull = b.Keeper.Pull
+	cfg.Demote = func(rec object.Record, chunk func(int) ([]byte, error)) {
+		b.Keeper.Retain(rec, chunk)
+		demote(rec, chunk)
+	}
+}
+
+// A keepersView has a format and a time of its own, so that custody's other tests have no kept copies.
+type keepersView struct{ *view }
+
+func (v keepersView) Format() catalog.Format {
+	if v.log.keeps.Load() {
+		return catalog.Format4
+	}
+	return 0
+}
+
+func (v keepersView) Age(rec object.Record) time.Duration {
+	return time.Since(time.UnixMilli(rec.ElapsedMs)) + time.Duration(v.log.skipped.Load())
+}
+
+// Skip moves the ledger's time on, as keepers see it.
+func (l *Log) Skip(d time.Duration) { l.skipped.Add(int64(d)) }
+
+func (v keepersView) ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error {
+	if !v.HasLeader() {
+		return errors.New("there is no leader")
+	}
+	for _, box := range off {
+		v.log.rename(catalog.Naming{Version: rec.Version, Box: box, Seen: max(rec.Version, rec.NamedAt)})
+	}
+	self := v.net.Self().Box
+	if !slices.Contains(rec.Holders, self) {
+		v.log.rename(catalog.Naming{Version: rec.Version, Box: self, Sponsor: self})
+	}
+	return v.CatchUp(ctx)
+}
+
+// Release releases a version, by a publisher's hand or by a rule.
+func (l *Log) Release(rec object.Record, byRule bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	present, _ := l.presentLocked(rec.Version)
+	l.changes = append(l.changes, ledger.Change{Record: present, Released: true, ByRule: byRule})
+}
+
+// Keeping lists the boxes, running or not, whose disks have the version's exact bytes as a kept copy, synced.
+func (n *Network) Keeping(rec object.Record) (boxes []roster.Box) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for name, b := range n.boxes {
+		content, ok := b.Disk.Durable(fmt.Sprintf("kept/%x", rec.Upload))
+		if ok && bytes.Equal(content, n.contents[rec.Name]) {
+			boxes = append(boxes, name)
+		}
+	}
+	slices.Sort(boxes)
+	return boxes
+}
+
+// PublishKept publishes through a box's keeper, as a frontend does.
+func (n *Network) PublishKept(through roster.Box, u api.Upload) (object.Record, error) {
+	b := n.Box(through)
+	return b.Keeper.Publisher(b.Publisher).Publish(b.Net.Context(), u)
+}

@@ -1,0 +1,259 @@
+package keep
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A keeper has the bytes, so it need take no holder's word. It challenges a version's holders when a reader comes to it, when a box reports
+// the floor lost, and now and then at random. If none can show a copy, or one lies, it becomes a holder itself, and repair does the rest.
+
+const (
+	// auditsPerTick bounds the connections that audits open, and the entries that they ask of the ledger.
+	auditsPerTick = 8
+	// maxSuspectedPerBox bounds the audits that any one box can have waiting.
+	maxSuspectedPerBox = 256
+	// confirmAfter is how long after a bad result the holders are challenged again. Nothing is done on one alone.
+	confirmAfter = 5 * time.Second
+	// clearedFor is how long a floor that has passed is not audited again.
+	clearedFor = 30 * time.Second
+	// spotCheckInterval has ten keepers ask each of 4,000 boxes about three times an hour. The version is one of the next spotCheckPage.
+	spotCheckInterval = 10 * time.Second
+	spotCheckPage     = 64
+	// distrustFor is how long a box that was caught is shown to the operator, and given no copy by this one.
+	distrustFor = time.Hour
+)
+
+type audits struct {
+	mu        sync.Mutex
+	suspected map[object.Version]*suspicion
+	// raised counts those by the box that raised them.
+	raised map[roster.Box]int
+	caught map[roster.Box]time.Time
+}
+
+// A suspicion is a version whose floor is to be audited. audits.mu guards next and isCleared, and the rest is the audit's own.
+type suspicion struct {
+	by        roster.Box
+	next      time.Time
+	isCleared bool
+	// unprovedSince is when no holder could last be shown to have a copy, and failed are those that failed the last challenge.
+	unprovedSince time.Time
+	failed        []roster.Box
+}
+
+func (a *audits) init() {
+	a.suspected = map[object.Version]*suspicion{}
+	a.raised = map[roster.Box]int{}
+	a.caught = map[roster.Box]time.Time{}
+}
+
+// suspect has a version's floor audited, on some box's word.
+func (k *Keeper) suspect(v object.Version, by roster.Box) (isTaken bool) {
+	a := &k.audits
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	known := a.suspected[v]
+	if known == nil && a.raised[by] < maxSuspectedPerBox {
+		a.raised[by]++
+		a.suspected[v] = &suspicion{by: by}
+	} else if known != nil && by == k.self.Box {
+		known.isCleared = false
+	}
+	return a.suspected[v] != nil
+}
+
+func (k *Keeper) hasBytes(rec object.Record) bool { return k.shelf.Has(rec) || k.cfg.Floor.Has(rec) }
+
+// auditIfDistrusted looks into a version that names a box which has been caught before.
+func (k *Keeper) auditIfDistrusted(rec object.Record) {
+	if slices.ContainsFunc(rec.Holders, k.Distrusts) && k.hasBytes(rec) && !k.suspect(rec.Version, k.self.Box) {
+		k.needsSweep.Store(true)
+	}
+}
+
+// Distrusts implements repair.Keepers.
+func (k *Keeper) Distrusts(box roster.Box) bool {
+	k.audits.mu.Lock()
+	defer k.audits.mu.Unlock()
+	at, isCaught := k.audits.caught[box]
+	return isCaught && time.Since(at) < distrustFor
+}
+
+func (k *Keeper) distrusted() []roster.Box {
+	members := k.cfg.Ledger.Roster()
+	k.audits.mu.Lock()
+	defer k.audits.mu.Unlock()
+	maps.DeleteFunc(k.audits.caught, func(box roster.Box, at time.Time) bool {
+		_, enrolled := members.Lookup(box)
+		return !enrolled || time.Since(at) >= distrustFor
+	})
+	return slices.Sorted(maps.Keys(k.audits.caught))
+}
+
+// ReportLost implements repair.Keepers.
+func (k *Keeper) ReportLost(records []object.Record) {
+	members := k.cfg.Ledger.Roster()
+	var versions []object.Version
+	for _, rec := range records {
+		if custody.IsExposed(rec, members) {
+			versions = append(versions, rec.Version)
+		}
+	}
+	if len(versions) == 0 {
+		return
+	}
+	for _, m := range custody.Keepers(members) {
+		if !k.cfg.Net.Link(m.Box).Suspect {
+			k.cfg.Net.Send(m.Box, peer.Message{Kind: peer.KindFloorLost, Class: peer.Background, Body: wire.Encode(versions)})
+		}
+	}
+}
+
+func (k *Keeper) hearOfLoss(_ context.Context, from roster.Member, versions []object.Version) (struct{}, error) {
+	for _, v := range versions[:min(len(versions), sweepPage)] {
+		rec, found := k.cfg.Ledger.Lookup(v)
+		if found && k.hasBytes(rec) && !k.suspect(v, from.Box) {
+			break
+		}
+	}
+	return struct{}{}, nil
+}
+
+func (k *Keeper) auditFloors(ctx context.Context) {
+	const readers = roster.Box("") // their questions may have been relayed, so all share one allowance
+	var running sync.WaitGroup
+	defer running.Wait()
+	cursor := object.Version(rand.Uint64N(uint64(k.cfg.Ledger.Position()) + 1))
+	for spotChecked := time.Now(); k.awaitActive(ctx); {
+		for len(k.shelf.sought) > 0 {
+			k.suspect(<-k.shelf.sought, readers)
+		}
+		if time.Since(spotChecked) >= spotCheckInterval {
+			spotChecked = time.Now()
+			cursor = k.spotCheck(cursor)
+		}
+		for v, s := range k.audits.due() {
+			running.Go(func() { k.audits.finish(s, k.audit(ctx, v, s)) })
+		}
+	}
+}
+
+// spotCheck suspects the next version that this box has, and returns where to go on from.
+func (k *Keeper) spotCheck(after object.Version) object.Version {
+	page := k.cfg.Ledger.Scan(after, spotCheckPage)
+	for _, rec := range page {
+		if k.hasBytes(rec) && custody.IsExposed(rec, k.cfg.Ledger.Roster()) {
+			k.suspect(rec.Version, k.self.Box)
+			return rec.Version
+		}
+	}
+	if len(page) < spotCheckPage {
+		return 0
+	}
+	return page[len(page)-1].Version
+}
+
+// due takes the suspicions to audit in this tick, and forgets those that were cleared long enough ago.
+func (a *audits) due() map[object.Version]*suspicion {
+	const underWay = time.Hour // until finish says when
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	due := map[object.Version]*suspicion{}
+	now := time.Now()
+	for v, s := range a.suspected {
+		switch {
+		case now.Before(s.next):
+		case s.isCleared:
+			delete(a.suspected, v)
+			a.raised[s.by]--
+		case len(due) < auditsPerTick:
+			s.next = now.Add(underWay)
+			due[v] = s
+		}
+	}
+	return due
+}
+
+func (a *audits) finish(s *suspicion, isCleared bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.isCleared = isCleared
+	s.next = time.Now().Add(confirmAfter)
+	if isCleared {
+		s.next = time.Now().Add(clearedFor)
+		s.unprovedSince = time.Time{}
+		s.failed = nil
+	}
+}
+
+// audit challenges a version's holders once, and reports whether that is the end of it.
+func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isCleared bool) {
+	rec, found := k.cfg.Ledger.Lookup(v)
+	if !found || rec.Size == 0 {
+		return true
+	}
+	e, err := k.challengeHolders(ctx, rec)
+	if err != nil || len(e.proved) > 0 && len(e.failed) == 0 {
+		return true // if the floor is short, its holders repair it
+	}
+	liars := slices.DeleteFunc(slices.Clone(e.failed), func(box roster.Box) bool { return !slices.Contains(s.failed, box) })
+	s.failed = e.failed
+	if len(e.proved) > 0 || s.unprovedSince.IsZero() {
+		s.unprovedSince = time.Now()
+	}
+	unproved := time.Since(s.unprovedSince)
+	isLost := unproved >= custody.GraceWithNoneLeft || unproved >= confirmAfter && len(e.silent) == 0
+	if !isLost && len(liars) == 0 {
+		return false
+	}
+	k.distrust(rec, liars)
+	off := liars
+	if isLost {
+		off = slices.Concat(e.failed, e.lack) // a thief may say that to a keeper, and the opposite to other holders
+	}
+	err = k.rebuild(ctx, rec, slices.DeleteFunc(off, func(box roster.Box) bool { return box == k.self.Box }))
+	if err != nil {
+		k.cfg.Log.Warn("can't rebuild a floor from this box's copy", "name", rec.Name, "version", v, "err", err)
+	}
+	return true
+}
+
+func (k *Keeper) distrust(rec object.Record, liars []roster.Box) {
+	for _, box := range liars {
+		if !k.Distrusts(box) {
+			k.cfg.Log.Error("a holder can't show its floor copy, and may have been stolen", "holder", box, "name", rec.Name, "version", rec.Version)
+			k.needsSweep.Store(true) // for its other versions
+		}
+		k.audits.mu.Lock()
+		k.audits.caught[box] = time.Now()
+		k.audits.mu.Unlock()
+	}
+}
+
+// rebuild has this box named in place of some holders, and then makes its floor copy. The other way round, that would be a stray, and give way to them.
+func (k *Keeper) rebuild(ctx context.Context, rec object.Record, off []roster.Box) error {
+	k.shelf.edit(rec.Upload, func(c *keptCopy) { c.readers++ })
+	defer k.shelf.edit(rec.Upload, func(c *keptCopy) { c.readers = max(0, c.readers-1) })
+	err := k.cfg.Ledger.ReplaceHolders(ctx, rec, off)
+	if err != nil || k.cfg.Floor.Has(rec) {
+		return err
+	}
+	err = k.cfg.Rebuild(ctx, rec)
+	if err == nil {
+		k.rebuilt.Add(1)
+		k.cfg.Log.Warn("made a floor copy from a kept one", "name", rec.Name, "version", rec.Version, "instead of", off)
+		k.lookSoon(rec.Version, changed)
+	}
+	return err
+}

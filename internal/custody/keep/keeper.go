@@ -1,0 +1,242 @@
+// Package keep has the trusted boxes keep two copies of each version, in two sites, where no thief can reach them.
+//
+// A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, makes way for floor copies, and is read
+// only when the floor fails. The ledger records none of this. Keepers ask each other what they have.
+package keep
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// tick is how often each of a keeper's loops looks for work.
+const tick = time.Second
+
+// Ledger is what a Keeper needs of *ledger.Ledger.
+type Ledger interface {
+	Roster() *roster.Roster
+	Format() catalog.Format
+	Position() object.Version
+	Lookup(object.Version) (object.Record, bool)
+	Scan(after object.Version, limit int) []object.Record
+	Watch(func(ledger.Change))
+	Age(object.Record) time.Duration
+	HasLeader() bool
+	ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error
+}
+
+// Config is what a Keeper is made of.
+type Config struct {
+	Net    peer.Network
+	Ledger Ledger
+	Floor  *store.Floor
+	// Shelf is nil on an ordinary box, which only answers challenges and reports lost floors.
+	Shelf *Shelf
+	// Pull is as in repair.Config.
+	Pull func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error
+	// Rebuild makes a floor copy on this box.
+	Rebuild func(context.Context, object.Record) error
+	Log     *slog.Logger
+}
+
+// A Keeper is one box's part in keeping. It implements repair.Keepers.
+type Keeper struct {
+	cfg   Config
+	shelf *Shelf
+	self  roster.Member
+	// run is random, and sets this run's count of losses apart from the last one's.
+	run     uint64
+	members atomic.Pointer[membership]
+	// needsSweep is set when anything may have changed, and catalogues counts the snapshots that have replaced the catalogue.
+	needsSweep atomic.Bool
+	catalogues atomic.Int64
+	fetching   chan struct{} // slots for copies that nobody is waiting for
+	rebuilt    atomic.Int64
+
+	peers    peers
+	work     work
+	audits   audits
+	releases releases
+}
+
+// New makes a Keeper. Call it before the network and the ledger run, and before repair.New, so that it hears first of a release.
+func New(cfg Config) *Keeper {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	k := &Keeper{cfg: cfg, shelf: cfg.Shelf, self: cfg.Net.Self(), run: rand.Uint64(), fetching: make(chan struct{}, maxFetching)}
+	wire.Handle(cfg.Net, peer.KindChallenge, fromTrusted(k.answerChallenge))
+	if k.shelf == nil {
+		return k
+	}
+	k.peers.of = map[roster.Box]peerState{}
+	k.work.init()
+	k.audits.init()
+	k.releases.onFloor = map[object.UploadID]bool{}
+	k.needsSweep.Store(true)
+	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
+	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))
+	wire.Handle(cfg.Net, peer.KindFloorLost, k.hearOfLoss)
+	cfg.Ledger.Watch(k.observe)
+	return k
+}
+
+func fromTrusted[Q, A any](answer func(context.Context, Q) (A, error)) func(context.Context, roster.Member, Q) (A, error) {
+	return func(ctx context.Context, from roster.Member, question Q) (none A, _ error) {
+		if !from.Trusted {
+			return none, object.Refuse(object.Forbidden, "only a trusted box may ask that")
+		}
+		return answer(ctx, question)
+	}
+}
+
+// Run keeps versions until ctx ends.
+func (k *Keeper) Run(ctx context.Context) error {
+	if k.shelf == nil {
+		return nil
+	}
+	var parts sync.WaitGroup
+	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.workOn, k.auditFloors, k.scrub, k.tidy} {
+		parts.Go(func() { part(ctx) })
+	}
+	parts.Wait()
+	return nil
+}
+
+// A membership is what keeping needs of one roster.
+type membership struct {
+	*roster.Roster
+	keepers []roster.Member
+	// self is this box as the roster has it.
+	self roster.Member
+}
+
+func (k *Keeper) membership() *membership {
+	present := k.cfg.Ledger.Roster()
+	known := k.members.Load()
+	if known == nil || known.Roster != present {
+		known = &membership{Roster: present, keepers: custody.Keepers(present)}
+		known.self, _ = present.Lookup(k.self.Box)
+		k.members.Store(known)
+		k.shelf.budget.SetDemandRoom(custody.DemandRoom(present, k.self.DiskBytes))
+	}
+	return known
+}
+
+// hasBegun is false until every box runs a build that knows of kept copies.
+func (k *Keeper) hasBegun() bool { return k.shelf != nil && k.cfg.Ledger.Format() >= catalog.Format4 }
+
+// isNeeded reports whether the network has any box that might be stolen. If not, no copy is made, and nothing is sent.
+func (k *Keeper) isNeeded() bool {
+	if !k.hasBegun() {
+		return false
+	}
+	m := k.membership()
+	return len(m.keepers) < len(m.Members())
+}
+
+// isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
+func (k *Keeper) isActive() bool {
+	return (k.isNeeded() || k.shelf.Count() > 0) && k.cfg.Ledger.HasLeader()
+}
+
+// awaitActive waits for the next tick at which the keeper is active, and reports whether ctx is still alive.
+func (k *Keeper) awaitActive(ctx context.Context) bool {
+	for sleep.Tick(ctx, tick) {
+		if k.isActive() {
+			return true
+		}
+	}
+	return false
+}
+
+// observe follows the ledger. It must not block.
+func (k *Keeper) observe(c ledger.Change) {
+	switch {
+	case c.Reset:
+		k.catalogues.Add(1)
+		k.needsSweep.Store(true)
+	case c.Roster:
+		k.needsSweep.Store(true)
+	case c.Released:
+		k.work.forget(c.Record.Version)
+		k.noteRelease(c)
+	case c.Renamed.Version != 0:
+		k.noteRenaming(c.Renamed)
+	case k.isNeeded() && custody.IsExposed(c.Record, k.cfg.Ledger.Roster()) && !k.namesSuffice(c.Record.Holders):
+		k.lookSoon(c.Record.Version, justPublished)
+	}
+}
+
+func (k *Keeper) noteRenaming(rec object.Record) {
+	_, isKeptHere := k.shelf.look(rec.Upload)
+	if isKeptHere || k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster()) {
+		k.lookSoon(rec.Version, changed)
+	} else {
+		k.work.forget(rec.Version)
+	}
+	k.auditIfDistrusted(rec)
+}
+
+// namesSuffice reports whether floor copies on these boxes would leave nothing to keep.
+func (k *Keeper) namesSuffice(boxes []roster.Box) bool {
+	return len(custody.Counted(custody.TrustedAmong(boxes, k.cfg.Ledger.Roster()))) == custody.KeptSites
+}
+
+// hasLeftTheCatalogue reports whether the ledger has gone past a version, and has no record of it.
+func (k *Keeper) hasLeftTheCatalogue(rec object.Record) bool {
+	position := k.cfg.Ledger.Position() // first, or a record that arrives between the two would look passed
+	present, _ := k.cfg.Ledger.Lookup(rec.Version)
+	// And again after, because a ledger that has been closed finds nothing, and is at zero.
+	return present.Upload != rec.Upload && rec.Version <= min(position, k.cfg.Ledger.Position())
+}
+
+// Pull is Config.Pull, unless the version is kept here. Give it to the repairer, so that a floor can be made again from a kept copy.
+func (k *Keeper) Pull(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
+	if !k.shelf.Has(rec) {
+		return k.cfg.Pull(ctx, rec, from, urgent, w)
+	}
+	return writeChunks(w, rec, func(index int) ([]byte, error) { return k.shelf.Chunk(rec, index) })
+}
+
+// Status is a Keeper's account of itself.
+type Status struct {
+	// Copies is how many kept copies the box has, and Held how many files under released/.
+	Copies, Held int
+	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
+	// Each keeper counts its own share of the catalogue, so the network's figure is their sum.
+	Unkept, Bare int
+	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it.
+	Distrusted []roster.Box
+	// Rebuilt counts the floors that this box has made again, since its start.
+	Rebuilt int64
+}
+
+// Status sends nothing.
+func (k *Keeper) Status() Status {
+	if k.shelf == nil {
+		return Status{}
+	}
+	s := Status{Distrusted: k.distrusted(), Rebuilt: k.rebuilt.Load()}
+	s.Unkept, s.Bare = k.work.count()
+	k.shelf.mu.Lock()
+	defer k.shelf.mu.Unlock()
+	s.Copies = len(k.shelf.copies)
+	s.Held = len(k.shelf.held)
+	return s
+}

@@ -1,0 +1,217 @@
+package keep
+
+import (
+	"context"
+	"math"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// checkInterval is the least time between two checks of one keeper. Only one is checked in a tick, however many there are.
+	checkInterval = 3 * time.Second
+	// askTimeout ends a call to a box that answers pings and nothing else.
+	askTimeout = 15 * time.Second
+	// grace is how long a keeper may be silent before its copies are made again. It covers a reboot.
+	grace = time.Minute
+)
+
+// A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only how the keeper is.
+type survey struct {
+	Uploads []object.UploadID `cbor:"1,keyasint,omitempty"`
+	// Verify, in their place, asks for one version's copy to be read again and hashed.
+	Verify object.Record `cbor:"2,keyasint,omitzero"`
+}
+
+type surveyReply struct {
+	// Floor and Kept are sets of places in the list.
+	Floor []byte `cbor:"1,keyasint,omitempty"`
+	Kept  []byte `cbor:"2,keyasint,omitempty"`
+	Room  int64  `cbor:"3,keyasint,omitempty"`
+	// Losses changes whenever the keeper restarts, or loses a copy.
+	Losses uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// peers is what this keeper has last heard from each, itself included.
+type peers struct {
+	mu sync.Mutex
+	of map[roster.Box]peerState
+}
+
+type peerState struct {
+	checked time.Time
+	// isKnown is set once it has answered or failed to. silentSince is zero unless it last failed.
+	isKnown     bool
+	silentSince time.Time
+	room        int64
+	losses      uint64
+}
+
+func (p *peers) get(box roster.Box) peerState {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.of[box]
+}
+
+func (p *peers) edit(box roster.Box, change func(*peerState)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state := p.of[box]
+	change(&state)
+	p.of[box] = state
+}
+
+func (s peerState) isSilent() bool { return !s.silentSince.IsZero() }
+
+// roomAt is what a keeper is believed to have. One that has yet to be asked may have any.
+func (k *Keeper) roomAt(box roster.Box) int64 {
+	state := k.peers.get(box)
+	switch {
+	case box == k.self.Box:
+		return k.room()
+	case !state.isKnown:
+		return math.MaxInt64
+	}
+	return state.room
+}
+
+func (k *Keeper) room() int64 {
+	if k.cfg.Floor.Stalled() || k.membership().self.Draining {
+		return 0
+	}
+	return k.shelf.room()
+}
+
+// inReach lists the keepers that are not silent.
+func (k *Keeper) inReach() []roster.Member {
+	return slices.DeleteFunc(slices.Clone(k.membership().keepers), func(m roster.Member) bool { return k.peers.get(m.Box).isSilent() })
+}
+
+// isUnsure reports whether some keeper's copies can't be seen, and can't yet be given up for lost.
+func (k *Keeper) isUnsure() bool {
+	return slices.ContainsFunc(k.membership().keepers, func(m roster.Member) bool {
+		state := k.peers.get(m.Box)
+		return state.isSilent() && time.Since(state.silentSince) < grace
+	})
+}
+
+// watchPeers checks the keepers in turn, to learn their room, and of any loss among them.
+func (k *Keeper) watchPeers(ctx context.Context) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	for k.awaitActive(ctx) {
+		keepers := k.membership().keepers
+		if len(keepers) == 0 {
+			continue
+		}
+		next := slices.MinFunc(keepers, func(a, b roster.Member) int { return k.peers.get(a.Box).checked.Compare(k.peers.get(b.Box).checked) })
+		if time.Since(k.peers.get(next.Box).checked) >= checkInterval {
+			k.peers.edit(next.Box, func(s *peerState) { s.checked = time.Now() })
+			checks.Go(func() { _, _ = k.ask(ctx, next.Box, survey{}) }) // ask notes what comes of it
+		}
+	}
+}
+
+// ask puts a survey to a keeper, and has the catalogue swept if that one has gone, come back or lost anything.
+func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
+	if box == k.self.Box {
+		reply, err = k.answerSurvey(ctx, question)
+	} else {
+		reply, err = call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, askTimeout+transferTime(question.Verify.Size))
+	}
+	k.peers.edit(box, func(s *peerState) {
+		isNews := s.isSilent() != (err != nil) || err == nil && s.isKnown && s.losses != reply.Losses
+		if isNews {
+			k.needsSweep.Store(true)
+		}
+		s.isKnown = true
+		s.room = reply.Room
+		switch {
+		case err == nil:
+			s.silentSince = time.Time{}
+			s.losses = reply.Losses
+		case !s.isSilent():
+			s.silentSince = time.Now()
+		}
+	})
+	return reply, err
+}
+
+// call asks one box, for as long as it shows signs of life and the timeout allows. It dials no suspect: the transport watches for their return.
+func call[Reply any](ctx context.Context, net peer.Network, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (none Reply, _ error) {
+	if net.Link(to).Suspect {
+		waiting, cancel := context.WithTimeout(ctx, tick)
+		defer cancel()
+		if net.Await(waiting, to) != nil {
+			return none, peer.ErrUnreachable
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, stop := peer.WhileAlive(ctx, net, to)
+	defer stop()
+	return wire.Ask[Reply](ctx, net, to, kind, peer.Bulk, request)
+}
+
+func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, error) {
+	if k.cfg.Floor.Stalled() {
+		return surveyReply{}, object.Refuse(object.NotNow, "this box's disk has stopped answering")
+	}
+	uploads := question.Uploads
+	if question.Verify.Version != 0 && k.reread(question.Verify) {
+		uploads = []object.UploadID{question.Verify.Upload}
+	}
+	var floor, kept big.Int
+	for i, upload := range uploads {
+		c, found := k.shelf.look(upload)
+		if k.cfg.Floor.Has(object.Record{Upload: upload}) {
+			floor.SetBit(&floor, i, 1)
+		} else if found && !c.bad && !c.steppedBack {
+			kept.SetBit(&kept, i, 1)
+		}
+	}
+	return surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room(), Losses: k.run + k.shelf.losses.Load()}, nil
+}
+
+// reread reports whether this box's copy, of either kind, has just been hashed and is right.
+func (k *Keeper) reread(rec object.Record) bool {
+	return k.cfg.Floor.Verify(rec) == nil || k.shelf.Has(rec) && k.shelf.verify(rec) == nil
+}
+
+// whereabouts are the trusted boxes that have one version, by their kind of copy.
+type whereabouts struct{ floor, kept []roster.Member }
+
+// surveyAll asks each keeper in reach about some versions, in one message. The answers are in the same order.
+func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
+	var question survey
+	for _, rec := range records {
+		question.Uploads = append(question.Uploads, rec.Upload)
+	}
+	keepers := k.inReach()
+	replies := make([]surveyReply, len(keepers))
+	var asks sync.WaitGroup
+	for i, m := range keepers {
+		asks.Go(func() { replies[i], _ = k.ask(ctx, m.Box, question) })
+	}
+	asks.Wait()
+	found := make([]whereabouts, len(records))
+	for i, m := range keepers {
+		floor := new(big.Int).SetBytes(replies[i].Floor)
+		kept := new(big.Int).SetBytes(replies[i].Kept)
+		for place := range found {
+			if floor.Bit(place) == 1 {
+				found[place].floor = append(found[place].floor, m)
+			} else if kept.Bit(place) == 1 {
+				found[place].kept = append(found[place].kept, m)
+			}
+		}
+	}
+	return found
+}

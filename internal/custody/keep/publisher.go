@@ -1,0 +1,95 @@
+package keep
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"harborline.example/tidewater/internal/api"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Publisher wraps one so that it acknowledges a version only once a trusted box has it, unless none in reach has room.
+//
+// The bytes pass through this box anyway. So it writes them to its own disk while the holders write theirs, and no link carries them again.
+func (k *Keeper) Publisher(floor api.Publisher) api.Publisher {
+	return publisher{Publisher: floor, k: k}
+}
+
+type publisher struct {
+	api.Publisher
+	k *Keeper
+}
+
+// Publish implements api.Publisher.
+func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, error) {
+	k := p.k
+	if !k.isNeeded() || in.IsEncoded || in.Size == 0 {
+		return p.Publisher.Publish(ctx, in)
+	}
+	body := &tee{k: k, in: in.Body, size: in.Size}
+	defer body.discard()
+	in.Body = body
+	rec, err := p.Publisher.Publish(ctx, in)
+	if err != nil || rec.Size == 0 || len(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())) > 0 {
+		return rec, err
+	}
+	body.finishing.Wait()
+	if body.stage != nil && k.install(body.stage, rec) == nil {
+		return rec, nil
+	}
+	return rec, k.keepElsewhere(ctx, rec)
+}
+
+// keepElsewhere has another keeper fetch the first copy. It fails only if one has room, and the holders don't give it the bytes.
+func (k *Keeper) keepElsewhere(ctx context.Context, rec object.Record) error {
+	for _, m := range custody.RankKeepers(k.inReach(), rec.Version) {
+		if m.Box == k.self.Box || m.Draining || k.cfg.Net.Link(m.Box).Suspect {
+			continue
+		}
+		switch k.order(ctx, m.Box, order{Record: rec, Urgent: true}) {
+		case kept:
+			return nil
+		case unfetched:
+			refusal := object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get it from its holders: publish it again", rec.Version)
+			return &api.Unanswered{Err: refusal, Settle: func(context.Context) error { return nil }}
+		}
+	}
+	return nil
+}
+
+// A tee stages a kept copy of what is read through it. A stage that fails is no concern of the reader's.
+type tee struct {
+	k     *Keeper
+	in    io.Reader
+	size  int64
+	stage *stage // is begun by the first read, if there is room
+	// finishing is the sync, which runs while the holders do theirs and the ledger commits.
+	finishing    sync.WaitGroup
+	begun, ended bool
+}
+
+func (t *tee) Read(p []byte) (int, error) {
+	if !t.begun && t.k.room() > 0 {
+		t.stage = t.k.shelf.stage(max(t.size, 0))
+	}
+	t.begun = true
+	n, err := t.in.Read(p)
+	if t.stage == nil || t.ended {
+		return n, err
+	}
+	_, _ = t.stage.Write(p[:n]) // the stage remembers its failure
+	t.ended = err == io.EOF
+	if t.ended {
+		t.finishing.Go(t.stage.finish)
+	}
+	return n, err
+}
+
+func (t *tee) discard() {
+	t.finishing.Wait()
+	if t.stage != nil {
+		t.stage.discard()
+	}
+}

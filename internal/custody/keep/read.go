@@ -1,0 +1,104 @@
+package keep
+
+import (
+	"errors"
+	"fmt"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+var (
+	errAbsent  = errors.New("there is no kept copy here")
+	errCorrupt = errors.New("the kept copy is corrupt")
+)
+
+// Chunk reads one chunk of a kept copy, and verifies it.
+func (s *Shelf) Chunk(rec object.Record, index int) ([]byte, error) {
+	hashes, err := s.ChunkHashes(rec)
+	if err != nil {
+		return nil, err
+	}
+	if index < 0 || index >= rec.Chunks() {
+		return nil, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
+	}
+	span := rec.ChunkSpan(index)
+	chunk := make([]byte, span.Length)
+	err = store.ReadFull(s.disk, keptPath(rec.Upload, rec.Size), chunk, span.Offset)
+	if err == nil && !hashes.Verify(index, chunk) {
+		err = errCorrupt
+	}
+	if err != nil {
+		return nil, s.condemn(rec, err)
+	}
+	return chunk, nil
+}
+
+// ChunkHashes returns the version's, checked against its record. Do not modify them. The first call reads the whole copy.
+func (s *Shelf) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
+	if !s.Has(rec) {
+		return nil, errAbsent
+	}
+	hashes, known := rec.InlineChunkHashes()
+	if !known {
+		hashes, known = s.hashes.Get(rec.Upload)
+	}
+	if known {
+		return hashes, nil
+	}
+	shared, err, _ := s.hashing.Do(string(rec.Upload[:]), func() (any, error) { return s.hash(rec) })
+	if err != nil {
+		return nil, err
+	}
+	hashes = shared.(object.ChunkHashes)
+	s.hashes.Add(rec.Upload, hashes)
+	return hashes, nil
+}
+
+// verify reads the whole copy again, from the medium. One that was bad counts again if it is right.
+func (s *Shelf) verify(rec object.Record) error {
+	store.Uncache(s.disk, keptPath(rec.Upload, rec.Size))
+	_, err := s.hash(rec)
+	c, _ := s.look(rec.Upload)
+	if err == nil && c.bad && s.disk.SyncDir(keptDir) == nil { // which may be what failed at the start
+		s.edit(rec.Upload, func(c *keptCopy) { c.bad = false })
+	}
+	return err
+}
+
+func (s *Shelf) hash(rec object.Record) (object.ChunkHashes, error) {
+	hashes, err := hashFile(s.disk, keptPath(rec.Upload, rec.Size), rec.Size)
+	if err == nil && !rec.Matches(hashes) {
+		err = errCorrupt
+	}
+	if err != nil {
+		return nil, s.condemn(rec, err)
+	}
+	return hashes, nil
+}
+
+func hashFile(disk store.Disk, path string, size int64) (hashes object.ChunkHashes, err error) {
+	space := make([]byte, min(size, object.ChunkBytes))
+	for offset := int64(0); offset < size; offset += object.ChunkBytes {
+		chunk := space[:min(size-offset, object.ChunkBytes)]
+		err = store.ReadFull(disk, path, chunk, offset)
+		if err != nil {
+			return nil, err
+		}
+		hashes = hashes.Add(chunk)
+	}
+	return hashes, nil
+}
+
+// condemn stops a copy from counting, if the error is its own fault. The file stays until it has been replaced.
+func (s *Shelf) condemn(rec object.Record, err error) error {
+	s.edit(rec.Upload, func(c *keptCopy) {
+		if !c.bad && durable.FileAtFault(err) && !errors.Is(err, store.ErrStalled) {
+			c.bad = true
+			s.losses.Add(1)
+			offer(s.rotted, rec.Version)
+		}
+	})
+	return fmt.Errorf("read the kept copy of version %d: %w", rec.Version, err)
+}

@@ -1,0 +1,229 @@
+package keep
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	keptDir = "kept"
+	// incomingPrefix begins the name of a file on its way in. Those are cleared at every start.
+	incomingPrefix = "incoming-"
+	// hashLists is how many versions' chunk hashes are remembered. Kept copies are seldom read, and hashing one again costs only a pass over it.
+	hashLists = 64
+)
+
+// A Shelf is a trusted box's kept copies: one plain file each, under kept/. It decides nothing, except what goes when the floor needs room.
+// An ordinary box's is nil, and has no copies.
+type Shelf struct {
+	disk     store.Disk
+	budget   *store.Budget
+	incoming atomic.Uint64 // numbers the files on their way in
+	hashes   *lru.Cache[object.UploadID, object.ChunkHashes]
+	hashing  singleflight.Group
+	// losses counts the copies that have rotted or made way, so that other keepers can tell when to look again.
+	losses atomic.Uint64
+	// rotted and sought have the versions whose copies were found bad, and those that a reader came here for.
+	rotted, sought chan object.Version
+
+	// changing has a token while a file is renamed or removed, and the index changed to match.
+	changing chan struct{}
+
+	mu     sync.Mutex // never held across I/O
+	copies map[object.UploadID]*keptCopy
+	held   []heldFile // oldest first
+	// heldBytes is what those are charged.
+	heldBytes int64
+}
+
+// A keptCopy's fields are guarded by Shelf.mu.
+type keptCopy struct {
+	size int64
+	// version is zero from the start until a sweep of the catalogue has met the record.
+	version object.Version
+	// made is when it was written, if that was since the start. seen is when its record was last known to be there.
+	made, seen time.Time
+	// bad is set while the file is corrupt or unreadable, and steppedBack while the box is about to let it go. It then doesn't count.
+	bad, steppedBack bool
+	// readers keep it from making way, which it might otherwise do for the floor copy that is being made from it.
+	readers int
+}
+
+// OpenShelf finds the kept copies on a disk, and charges them to the budget. On a disk that fails, it finds none.
+func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
+	const queued = 256 // what overflows is found again, by a sweep or by the next reader
+	s := &Shelf{
+		disk:     store.Watch(disk),
+		budget:   budget,
+		rotted:   make(chan object.Version, queued),
+		sought:   make(chan object.Version, queued),
+		changing: make(chan struct{}, 1),
+		copies:   map[object.UploadID]*keptCopy{},
+	}
+	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
+	names, _ := s.disk.List(keptDir)
+	// The last process may have died between a rename and its sync, and this one will vouch for the file.
+	unsynced := len(names) > 0 && s.disk.SyncDir(keptDir) != nil
+	for _, name := range names {
+		upload, size, ok := parseFileName(name)
+		if ok {
+			s.copies[upload] = &keptCopy{size: size, bad: unsynced}
+			budget.AddKept(budget.Footprint(size))
+		} else if strings.HasPrefix(name, incomingPrefix) {
+			_ = s.disk.Remove(keptDir + "/" + name) // if it stays, its name is used again
+		}
+	}
+	s.loadHeld()
+	budget.OnKeptPressure(s.makeWay)
+	return s
+}
+
+// fileName has the size, so that a start need not look at a million files.
+func fileName(upload object.UploadID, size int64) string { return fmt.Sprintf("%x.%d", upload, size) }
+
+func keptPath(upload object.UploadID, size int64) string {
+	return keptDir + "/" + fileName(upload, size)
+}
+
+func parseFileName(name string) (upload object.UploadID, size int64, ok bool) {
+	id, length, _ := strings.Cut(name, ".")
+	decoded, _ := hex.DecodeString(id)
+	copy(upload[:], decoded)
+	size, _ = strconv.ParseInt(length, 10, 64)
+	return upload, size, size > 0 && size <= object.MaxBytes && fileName(upload, size) == name
+}
+
+// look returns what is known of an upload's copy, good or bad.
+func (s *Shelf) look(upload object.UploadID) (c keptCopy, found bool) {
+	s.edit(upload, func(present *keptCopy) {
+		c = *present
+		found = true
+	})
+	return c, found
+}
+
+// edit does nothing if there is no such copy.
+func (s *Shelf) edit(upload object.UploadID, change func(*keptCopy)) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[upload]; c != nil {
+		change(c)
+	}
+}
+
+// Has reports whether there is a copy that is not known to be bad. It touches only memory.
+func (s *Shelf) Has(rec object.Record) bool {
+	c, found := s.look(rec.Upload)
+	return found && !c.bad
+}
+
+// Seek is Has for a reader whom the floor has failed. The keeper then looks into that floor.
+func (s *Shelf) Seek(rec object.Record) bool {
+	has := s.Has(rec)
+	if has {
+		offer(s.sought, rec.Version)
+	}
+	return has
+}
+
+func offer(queue chan<- object.Version, v object.Version) {
+	select {
+	case queue <- v:
+	default:
+	}
+}
+
+// Count is how many kept copies there are.
+func (s *Shelf) Count() int {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.copies)
+}
+
+// each visits every copy, with the lock held, until visit returns false.
+func (s *Shelf) each(visit func(object.UploadID, *keptCopy) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for upload, c := range s.copies {
+		if !visit(upload, c) {
+			return
+		}
+	}
+}
+
+// room is how many more bytes could be kept. What a rule released makes way for those.
+func (s *Shelf) room() int64 {
+	s.mu.Lock()
+	held := s.heldBytes
+	s.mu.Unlock()
+	return s.budget.KeptRoom() + held
+}
+
+func (s *Shelf) lockFiles() (unlock func()) {
+	s.changing <- struct{}{}
+	return func() { <-s.changing }
+}
+
+// remove deletes an upload's copy, if there is one, and returns the room that this frees.
+// It doesn't sync: a file that a loss of power brings back is only a surplus.
+func (s *Shelf) remove(upload object.UploadID) (freed int64) {
+	defer s.lockFiles()()
+	c, found := s.look(upload)
+	if !found || !s.removeFile(keptPath(upload, c.size)) {
+		return 0
+	}
+	s.forget(upload)
+	freed = s.budget.Footprint(c.size)
+	s.budget.AddKept(-freed)
+	return freed
+}
+
+// removeFile reports whether the file has gone.
+func (s *Shelf) removeFile(path string) bool {
+	err := s.disk.Remove(path)
+	return err == nil || errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *Shelf) forget(upload object.UploadID) {
+	s.hashes.Remove(upload)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.copies, upload)
+}
+
+// makeWay frees so many bytes: first what a rule released, and then any copies. That takes no proof, since they are no floor copies.
+func (s *Shelf) makeWay(need int64) {
+	need -= s.dropHeld(need)
+	var doomed []object.UploadID
+	s.each(func(upload object.UploadID, c *keptCopy) bool {
+		if need > 0 && c.readers == 0 {
+			doomed = append(doomed, upload)
+			need -= s.budget.Footprint(c.size)
+		}
+		return need > 0
+	})
+	for _, upload := range doomed {
+		if s.remove(upload) > 0 {
+			s.losses.Add(1)
+		}
+	}
+}

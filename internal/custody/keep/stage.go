@@ -1,0 +1,163 @@
+package keep
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+)
+
+var errNoRoom = errors.New("there is no room for a kept copy")
+
+// A stage is a copy on its way in. One goroutine at a time writes it, finishes it and installs it, and in any case discards it.
+type stage struct {
+	shelf *Shelf
+	path  string // is empty once the file has its place
+	out   store.File
+	// unwritten is the part of what is reserved that the budget has been told is still to come.
+	reserved, unwritten, size int64
+	root                      object.Hash // is set by finish
+	// err is the first failure, which is the disk's or the budget's, and never that of whoever brings the bytes.
+	err error
+}
+
+// stage starts a copy, and reserves so many bytes for it. Writes past that reserve more.
+func (s *Shelf) stage(size int64) *stage {
+	st := &stage{shelf: s}
+	st.reserve(size)
+	if st.err != nil {
+		return st
+	}
+	st.path = fmt.Sprintf("%s/%s%d", keptDir, incomingPrefix, s.incoming.Add(1))
+	st.out, st.err = s.disk.Create(st.path)
+	if st.err != nil && s.disk.MakeDir(keptDir) == nil {
+		st.out, st.err = s.disk.Create(st.path)
+	}
+	return st
+}
+
+// reserve takes room, if need be from what a rule released.
+func (s *Shelf) reserve(bytes int64) bool {
+	if bytes > s.room() {
+		return false
+	}
+	s.dropHeld(bytes - s.budget.KeptRoom())
+	return s.budget.ReserveKept(bytes)
+}
+
+func (st *stage) reserve(size int64) {
+	more := st.shelf.budget.Footprint(size) - st.reserved
+	switch {
+	case more <= 0 || st.err != nil:
+	case st.shelf.reserve(more):
+		st.reserved += more
+		st.expect(more)
+	default:
+		st.err = errNoRoom
+	}
+}
+
+func (st *stage) expect(more int64) {
+	st.unwritten += more
+	st.shelf.budget.Unwritten(more)
+}
+
+// Write implements io.Writer.
+func (st *stage) Write(p []byte) (n int, err error) {
+	st.reserve(st.size + int64(len(p)))
+	if st.err == nil {
+		n, st.err = st.out.WriteAt(p, st.size)
+		st.size += int64(n)
+		st.expect(-int64(n))
+	}
+	return n, st.err
+}
+
+// finish hashes what reached the disk, and syncs it.
+func (st *stage) finish() {
+	if st.err != nil {
+		return
+	}
+	hashes, err := hashFile(st.shelf.disk, st.path, st.size)
+	st.root = hashes.Root()
+	st.err = errors.Join(err, st.out.Sync())
+}
+
+func (st *stage) check(rec object.Record) error {
+	if st.err == nil && (st.size != rec.Size || st.root != rec.Root) {
+		return fmt.Errorf("keep version %d: the staged bytes don't match their hash", rec.Version)
+	}
+	return st.err
+}
+
+// install makes a finished stage the version's kept copy, durably. It replaces any other.
+func (st *stage) install(rec object.Record) error {
+	s := st.shelf
+	err := st.check(rec)
+	if err != nil {
+		return err
+	}
+	c, err := st.moveIn(rec)
+	if err == nil {
+		err = s.disk.SyncDir(keptDir) // with the files unlocked, so that many share one commit of the journal
+	}
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.bad = false
+	}
+	return err
+}
+
+// moveIn gives the file its name. It doesn't count until that is synced.
+func (st *stage) moveIn(rec object.Record) (*keptCopy, error) {
+	s := st.shelf
+	defer s.lockFiles()()
+	err := s.disk.Rename(st.path, keptPath(rec.Upload, rec.Size))
+	if err != nil {
+		return nil, err
+	}
+	st.path = ""
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.copies[rec.Upload]
+	if c == nil {
+		c = &keptCopy{size: rec.Size, bad: true}
+		s.copies[rec.Upload] = c
+		st.reserved -= s.budget.Footprint(rec.Size)
+	}
+	c.version = rec.Version
+	c.made = time.Now()
+	c.seen = c.made
+	return c, nil
+}
+
+// discard gives back whatever the stage still has. A file that the disk won't remove stays charged until the next start.
+func (st *stage) discard() {
+	st.expect(-st.unwritten)
+	if st.out != nil {
+		st.out.Close() // whatever matters was synced
+	}
+	if st.path == "" || st.out == nil || st.shelf.removeFile(st.path) {
+		st.shelf.budget.AddKept(-st.reserved)
+	}
+}
+
+// A chunkReader yields a version's verified chunks.
+type chunkReader = func(index int) ([]byte, error)
+
+func writeChunks(w io.Writer, rec object.Record, chunk chunkReader) error {
+	for index := range rec.Chunks() {
+		data, err := chunk(index)
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package keep
+
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// New and moved versions are seen to one by one. But nothing records what a keeper had, so when one comes, goes or loses anything,
+// the others sweep the catalogue. However often that happens, sweeping takes only a small share of their time.
+
+const (
+	// The catalogue is read sweepPage records at a time, with sweepRest between, so that it takes little from readers.
+	sweepPage = 1024
+	sweepRest = 10 * time.Millisecond
+	// After a sweep comes a rest of restFactor times its length, and of shortestRest at least.
+	restFactor   = 10
+	shortestRest = 3 * time.Second
+	// longestRest is for what no keeper notices, such as a floor copy that has rotted on one of them and been made again elsewhere.
+	longestRest = 24 * time.Hour
+	// drainPatience is how long a drain waits for the next of its kept copies to be taken over.
+	drainPatience = 20 * time.Second
+)
+
+func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
+	var last time.Time
+	for k.awaitActive(ctx) {
+		if k.isUnsure() || !k.needsSweep.Swap(false) && time.Since(last) < longestRest {
+			continue
+		}
+		last = time.Now()
+		if !k.sweep(ctx) {
+			k.needsSweep.Store(true)
+		}
+		sleep.For(ctx, max(shortestRest, restFactor*time.Since(last)))
+	}
+}
+
+// sweep goes over the catalogue, and reports whether it saw all of it. The copies are made later, by workOn.
+func (k *Keeper) sweep(ctx context.Context) bool {
+	began := time.Now()
+	catalogue := k.catalogues.Load()
+	position := k.cfg.Ledger.Position()
+	var after object.Version
+	for more := true; more; {
+		page := k.cfg.Ledger.Scan(after, sweepPage)
+		more = len(page) == sweepPage
+		for _, rec := range page {
+			after = rec.Version
+			k.shelf.edit(rec.Upload, func(c *keptCopy) {
+				c.version = rec.Version
+				c.seen = time.Now()
+			})
+			k.auditIfDistrusted(rec)
+		}
+		k.examine(ctx, page, nil)
+		if !sleep.For(ctx, sweepRest) || !k.cfg.Ledger.HasLeader() {
+			return false
+		}
+	}
+	if k.catalogues.Load() != catalogue || k.cfg.Ledger.Position() < position {
+		return false
+	}
+	k.holdUnrecorded(began)
+	return true
+}
+
+// holdUnrecorded sees to the copies whose records a whole sweep has not met. They went while the box was away, or in a recovery.
+// It can't tell whether anybody meant that, so they are held like what a rule released.
+func (k *Keeper) holdUnrecorded(sweptFrom time.Time) {
+	k.collect() // those whose releases it did hear of
+	var unrecorded []object.UploadID
+	position := k.cfg.Ledger.Position()
+	k.shelf.each(func(upload object.UploadID, c *keptCopy) bool {
+		isAhead := c.version > position
+		if c.seen.Before(sweptFrom) && !isAhead {
+			unrecorded = append(unrecorded, upload)
+		}
+		return true
+	})
+	for _, upload := range unrecorded {
+		k.shelf.hold(object.Record{Upload: upload}, k.ledgerMs())
+	}
+}
+
+// HandOn waits, on a box that is being drained, while the other keepers take over what it keeps. It stops when they do, as for want of room.
+func (k *Keeper) HandOn(ctx context.Context) error {
+	left := k.shelf.Count()
+	for progressed := time.Now(); left > 0 && time.Since(progressed) < drainPatience; {
+		k.needsSweep.Store(true)
+		if !sleep.For(ctx, tick) {
+			return object.Refuse(object.NotNow, "%d kept copies are still here", left)
+		}
+		now := k.shelf.Count()
+		if now < left {
+			progressed = time.Now()
+		}
+		left = now
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package keep
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// scrubBytesPerS goes over 200 GB in about a day.
+	scrubBytesPerS = 2_000_000
+	// leastScrubBytes stands for the cost of opening a file, however small.
+	leastScrubBytes = 32_000
+	// scrubRest keeps a nearly empty keeper from hashing the same few files over and over.
+	scrubRest = 30 * time.Second
+)
+
+// releases are those that the ledger has told of, and whose files are still to be seen to.
+type releases struct {
+	mu   sync.Mutex
+	kept []release
+	// onFloor has the floor copies here that are to be held.
+	onFloor map[object.UploadID]bool
+}
+
+type release struct {
+	rec    object.Record
+	isHeld bool
+}
+
+func (k *Keeper) noteRelease(c ledger.Change) {
+	rec := c.Record
+	isHeld := c.ByRule && rec.Origin == nil && rec.Size > 0 && !rec.Upload.IsEncoded() && k.hasBegun()
+	_, isKeptHere := k.shelf.look(rec.Upload)
+	k.releases.mu.Lock()
+	defer k.releases.mu.Unlock()
+	if isKeptHere {
+		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
+	} else if isHeld && k.cfg.Floor.Has(rec) && k.isCountedHolder(rec) {
+		k.releases.onFloor[rec.Upload] = true
+	}
+}
+
+// isCountedHolder reports whether this box's floor copy is one of the two that count.
+func (k *Keeper) isCountedHolder(rec object.Record) bool {
+	counted := custody.Counted(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster()))
+	return slices.Contains(custody.Boxes(counted), k.self.Box)
+}
+
+// Releasing implements repair.Keepers.
+func (k *Keeper) Releasing(rec object.Record) {
+	k.releases.mu.Lock()
+	isHeld := k.releases.onFloor[rec.Upload]
+	delete(k.releases.onFloor, rec.Upload)
+	k.releases.mu.Unlock()
+	if isHeld {
+		k.membership() // so that the room for demand has been set aside
+		k.shelf.holdChunks(rec, k.ledgerMs(), func(index int) ([]byte, error) { return k.cfg.Floor.Chunk(rec, index) })
+	}
+}
+
+// ledgerMs is the ledger's own time, which no one box's clock can move.
+func (k *Keeper) ledgerMs() int64 { return k.cfg.Ledger.Age(object.Record{}).Milliseconds() }
+
+// collect deletes the copies that a publisher has released, and holds those that a rule has. If the disk won't, a sweep finds them again.
+func (k *Keeper) collect() {
+	k.releases.mu.Lock()
+	released := k.releases.kept
+	k.releases.kept = nil
+	k.releases.mu.Unlock()
+	for _, r := range released {
+		if r.isHeld {
+			k.shelf.hold(r.rec, k.ledgerMs())
+		} else {
+			k.shelf.remove(r.rec.Upload)
+		}
+		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft {
+			k.needsSweep.Store(true)
+		}
+	}
+}
+
+// tidy frees what has been released or held long enough, and gives demand copies their room back when the floor has grown.
+func (k *Keeper) tidy(ctx context.Context) {
+	hasServed := func(h heldFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= HoldFor }
+	for sleep.Tick(ctx, tick) {
+		k.collect()
+		for k.shelf.dropOldestIf(hasServed) > 0 {
+		}
+		k.membership()
+		k.shelf.makeWay(-k.shelf.budget.KeptRoom())
+		for len(k.shelf.rotted) > 0 {
+			v := <-k.shelf.rotted
+			k.cfg.Log.Warn("a kept copy is corrupt, and will be replaced", "version", v)
+			k.lookSoon(v, changed)
+		}
+	}
+}
+
+// scrub finds rot in the kept copies, which nobody reads.
+func (k *Keeper) scrub(ctx context.Context) {
+	for sleep.Tick(ctx, scrubRest) {
+		var versions []object.Version
+		k.shelf.each(func(_ object.UploadID, c *keptCopy) bool {
+			versions = append(versions, c.version)
+			return true
+		})
+		for _, v := range versions {
+			rec, found := k.cfg.Ledger.Lookup(v)
+			isBad := found && k.shelf.verify(rec) != nil
+			// No entry tells that a bad copy has been replaced, or that a trusted holder has its floor copy back.
+			if isBad || len(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())) > 0 {
+				k.lookSoon(v, changed)
+			}
+			if !sleep.For(ctx, time.Duration(max(rec.Size, leastScrubBytes))*time.Second/scrubBytesPerS) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// Everything in this file is called with sim.mu held.
+
+func keptPath(v *version) string { return fmt.Sprintf("kept/%x", v.Upload) }
+
+// isKeptBy reports whether a box has a version's exact bytes as a kept copy, and would after a cut of power.
+func (v *version) isKeptBy(b *box) bool {
+	content, ok := b.disk.Durable(keptPath(v))
+	return ok && bytes.Equal(content, v.content)
+}
+
+func (s *sim) hasOrdinaryBoxes() bool { return len(s.trusted()) < len(s.boxes) }
+
+// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version,
+// or that of one whose release it missed.
+func (s *sim) mayKeep(b *box, path string) bool {
+	isOfLive := slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, keptPath(v)) && v.isKeptBy(b) })
+	isOfReleased := slices.ContainsFunc(s.history.order, func(v *version) bool {
+		return v.released && strings.HasPrefix(path, "released/") && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
+	})
+	return b.Trusted && s.hasOrdinaryBoxes() && (isOfLive || isOfReleased)
+}
+
+// keptComplaint looks for a version that roomy keepers have left with too few copies, or that has a kept copy too many.
+func (s *sim) keptComplaint() string {
+	roomy := map[roster.Site]bool{}
+	for _, b := range s.boxes {
+		if b.Trusted && b.DiskBytes == roomyBytes {
+			roomy[b.Site] = true
+		}
+	}
+	for _, v := range s.live() {
+		sites := map[roster.Site]bool{}
+		var keepers []*box
+		for _, b := range s.boxes {
+			if v.isKeptBy(b) {
+				keepers = append(keepers, b)
+			}
+			if b.Trusted && (v.isKeptBy(b) || v.intactOn(b.disk)) {
+				sites[b.Site] = true
+			}
+		}
+		isShort := len(v.content) > 0 && len(sites) < min(2, len(roomy))
+		if isShort || len(keepers) > 0 && len(sites) > 2 {
+			return fmt.Sprintf("version %d is on trusted boxes in %d sites, and kept by %v", v.Version, len(sites), namesOf(keepers))
+		}
+	}
+	return ""
+}
