@@ -86,6 +86,22 @@ groups:
           summary: "The file system of {{ $labels.instance }} is full or read-only, or gives errors."
           action: "`tidewater status` names the error. Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty."
 
+      - alert: TidewaterVersionsUnkept
+        expr: sum(tidewater_versions_unkept) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} versions lack copies on trusted boxes in two sites, where no thief can reach them."
+          action: If the count is falling, the trusted boxes are still filling. Otherwise give them more disk, as docs/guides/install.md says.
+
+      - alert: TidewaterHolderLies
+        expr: max(tidewater_holders_distrusted) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A box has claimed floor copies, and could not show them.
+          action: "`tidewater status` names it. If it may have been stolen, run `tidewater revoke`."
+
       - alert: TidewaterDisksFilling
         expr: |
           sum(predict_linear(tidewater_disk_used_bytes{kind="floor"}[1d], 14 * 86400))

@@ -79,6 +79,20 @@ tests:
         eval_time: 50m
         exp_samples: [{labels: '{alertname="TidewaterTwoLedgers"}', value: 1}]
 
+  - name: versions that stay unkept raise one ticket, and so does a holder that lies
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_versions_unkept{instance="a"}', values: 3x90}
+      - {series: 'tidewater_versions_unkept{instance="b"}', values: 4x90}
+      - {series: 'tidewater_holders_distrusted{instance="a"}', values: 1x20 0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidewaterHolderLies"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="TidewaterVersionsUnkept"}', value: 1}]
+
   - name: a sick disk raises a ticket
     interval: 1m
     input_series:
