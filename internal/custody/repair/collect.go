@@ -69,6 +69,7 @@ func (rp *Repairer) collectGarbage(ctx context.Context) {
 		rp.released = nil
 		rp.mu.Unlock()
 		for _, rec := range released {
+			rp.cfg.Keepers.Releasing(rec)
 			if rp.remove(rec) != nil {
 				rp.mu.Lock()
 				rp.released = append(rp.released, rec) // the proof may not be found again
