@@ -246,7 +246,7 @@ peaked at 341 MB, so a box that is starved enough can still pass 300. A limit on
 was stored. Finishing the publish regardless is the easy part.
 
 - **Order.** Ten playlists are then in flight at once. Putting all writes of a name in line would let one slow publisher
-  hold up its rivals, so two writes are ordered only if the client of either has left (`internal/api/writes`).
+  hold up its rivals, so two writes are ordered only if the client of either has left, now by [a fence](write-fence.md).
 - **One connection** (`-http_persistent 1`). The first answer to a closed socket fails, and net/http drops the requests
   behind it. With that error hidden, 6 of 10 playlists were published: the rest were still in the sender's kernel when
   the reset came. With a larger receive buffer for a client that has shown a token, all were.

@@ -7,16 +7,6 @@ for 50 ms, and then refused the write, unheard, 20 times of 20.
 
 **Cause.** A closed connection that the box reads late is dated 10 ms before its last bytes, and so before the deletion.
 
-**Fix.** If the connection had been idle when those bytes came, its writes are not outdated by one that had been answered by 10 ms after them.
+**Fix.** Nothing is dated now. Under [the fence](../write-fence.md), an unanswered write replaces a confirmed one if its connection was opened after that, or brought it. On any older connection it may have been sent first and delayed, so it is refused, which is [a limit](../../docs/reference/writing.md#limits).
 
-**Open.** They still are if the connection was busy within 10 ms of its last bytes. Such a write may lie behind a download for any time, and the kernel's
-date can't say whether one that was confirmed within those 10 ms came before it or after. To let it through would undo confirmed writes, as
-`TestAWriteBehindADownloadDoesNotUndoOneConfirmedJustAfter` shows.
-
-**Test.** `TestWritesThatTheBoxReadsLateAreNotRefusedForOneConfirmedJustBefore` in `internal/api/writes`, and
-`TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` for what is left. On real boxes none of 80 is lost.
-
-**Cost.** A later write could be replaced if the box received, committed and confirmed it within about 10 ms of the earlier one's bytes, and all that
-while didn't read those from an idle connection. That was not seen.
-
-**Attack.** An independent check saw the test fail without the fix. It read the change, and found nothing. It did not try this case on real boxes.
+**Test.** `TestAnUnansweredWriteReplacesOneConfirmedJustBeforeOnlyIfItMustBeTheLater` in `internal/httpd/server`.

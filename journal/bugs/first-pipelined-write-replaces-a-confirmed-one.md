@@ -1,5 +1,7 @@
 # first-pipelined-write-replaces-a-confirmed-one: the first write on a closed connection replaced a later, confirmed one
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md).
 
 **Showed.** With no fault, a client sent three writes of a name on one connection and closed it. A fourth, on a new connection,

@@ -1,5 +1,7 @@
 # given-up-writes-drop-their-tokens-newest: writes that send no body can drop their own token's whole ones
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md), which caused it. It is what is left of
 [making-way-drops-another-tokens-newest](making-way-drops-another-tokens-newest.md).
 

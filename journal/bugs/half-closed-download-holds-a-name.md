@@ -1,5 +1,7 @@
 # half-closed-download-holds-a-name: a slow download between two writes held up the name's other writers
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md), which caused it.
 
 **Showed.** A client sent a write, a `GET` of 30 MB and another write on one connection, closed its own side, and read slowly. Its

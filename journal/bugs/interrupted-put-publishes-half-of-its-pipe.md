@@ -6,13 +6,6 @@
 
 **Cause.** The signal kills the producer, which ends the pipe. `put` catches the same signal, but hears of it some goroutines later. It took the pipe's end for the true one, and the write won the race.
 
-**Fix.** After the end of anything but a regular file, `put` waits 100 ms for a signal before it sends a byte. None of 1,200 interrupted runs then published, half of them on the busy machine.
-To leave the signal uncaught would still be a race, since Go's default handler is not the kernel's, and would miss a supervisor that signals the producer first.
+**Fix.** A pipe ends alike whether its producer finished or died, so a wait of 100 ms for a signal covered only an interrupted pipeline. `put` now refuses a pipe unless it is given `--sha256`, `--size` or `--trust-eof`, and `put NAME -- COMMAND` publishes only on exit 0.
 
-**Open.** A pipe ends alike whether its producer finished or died. So `put` can't tell when only the producer is killed, or when its own signal comes over 100 ms later.
-
-**Test.** `TestAPipeThatEndsJustBeforeASignalIsHeardGivesNoBody` in `internal/cli` fails without the fix, and `TestAPipeWhoseProducerDiesAloneGivesNoBody` shows what is open. Two tests there now pass a context to `openBody`.
-
-**Cost.** A `put` from a pipe takes 100 ms longer.
-
-**Attack.** An independent check saw the test fail without the wait. On real boxes it sent a pipeline SIGHUP, SIGINT, SIGQUIT and SIGTERM, ten times each, and nothing was published. So few runs would often miss the old race.
+**Test.** `TestPutPublishesNothingThatMayBeCutShort` and `TestAnInterruptedPutEndsItsCommandAndGivesNoBody` in `internal/cli`.

@@ -1,5 +1,7 @@
 # left-deploy-undoes-a-later-write: a deploy whose client had left landed on top of a later write that was confirmed
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [left-write-undoes-a-bulk-delete-or-the-other-port](left-write-undoes-a-bulk-delete-or-the-other-port.md).
 
 **Showed.** A manifest's last byte was late, and its client closed. Meanwhile its token's later `PUT` or deploy had been confirmed. That was undone, 4 times of 4 each.

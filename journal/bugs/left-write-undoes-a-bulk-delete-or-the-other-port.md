@@ -1,5 +1,7 @@
 # left-write-undoes-a-bulk-delete-or-the-other-port: a write whose client had left undid one at the other port, or a `DeleteObjects`
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [first-pipelined-write-replaces-a-confirmed-one](first-pipelined-write-replaces-a-confirmed-one.md),
 which made the first half likely.
 

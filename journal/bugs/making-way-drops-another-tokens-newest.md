@@ -1,5 +1,7 @@
 # making-way-drops-another-tokens-newest: writes that sent no body dropped another token's whole ones
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md), which caused it.
 
 **Showed.** A token with no place left at the port began 70 PUTs of a name, and sent no body. Of another token's 101 whole, unanswered writes of that name, 83

@@ -1,5 +1,7 @@
 # parked-write-lands-after-a-later-one: an unanswered write replaced its client's later, confirmed one
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [unanswered-writes-dropped](unanswered-writes-dropped.md).
 
 **Showed.** Beside an import of 1,100 uploads, a client sent a whole write of 600 KB and left. Two seconds later it sent a

@@ -1,5 +1,7 @@
 # parked-writes-deadlock-and-are-dropped: later writes held the memory that the earlier ones needed
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [unanswered-writes-dropped](unanswered-writes-dropped.md), which caused it.
 
 **Showed.** With no fault, a client sent 1,150 short writes of one name and then 100 of 600 KB, and waited for no answer. The

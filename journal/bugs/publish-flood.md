@@ -16,8 +16,8 @@ those that wait would fill, so only 512 KiB of them may wait. `deploy` uses HTTP
 on while its client sends: curl took its reset for an error of the network, and did not retry.
 
 That line had about 930 places for a token, since a request in net/http takes 48 KiB. At 2,000 wide, two tries in three got 503.
-So an HTTP/1.1 upload that must wait is now *parked* (`httpd/server/park.go`). It is taken from net/http, keeps only its header, its
-socket and its place in line, at 11 KiB, and is put back as if it had just been sent. It also waits on past 2 minutes while its line moves.
+An HTTP/1.1 upload is now charged the 24 KiB that it holds while it waits, and waits on past 2 minutes while its line moves.
+For a time it was *parked* outside net/http, at 11 KiB. That went with [the line of writes](../write-fence.md#what-it-costs), and the widths below were measured with it.
 
 Our own Go client never repeats a write, so beyond the line its imports did not finish: over 2,200 of 8,000 small writes failed. Under TLS it chose HTTP/2, and 68 of 100 large ones
 failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, some hundreds at a time, and the rest wait in the client.
@@ -25,18 +25,17 @@ failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP
 **Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
 `TestAWideImportOfSmallFilesWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
 `internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in
-`internal/custody/publish`, which each fail with their part taken out. The tests of parking itself are in `internal/httpd/server`.
+`internal/custody/publish`, which each fail with their part taken out.
 The case prints "the box bore it" for 300 of 4 MB. With 2,000 small ones at once, all 22,096 tries were saved, at 142 MB. With
 3,400, all 17,815 were, at 158 MB. No read failed.
 `TestAnImportWiderThanABoxsLineFinishes` and `TestAWriteHasAConnectionOfItsOwnWhereHTTP2IsOffered` in `client` fail without its part. On real boxes these all finished, once each, with the box at 188 MB or less:
 the Go client with 8,000 small writes at once, plain and under TLS, and 100 large; 100 `put` at once under TLS; and a `deploy`, `rclone copy --transfers 4000` and `aws s3 sync` with
 3,000 requests allowed, each of 6,000 small files.
 
-**Cost.** An upload may wait for as long as those before it take, and so may take effect long after its client has given up. One
-that waits is parsed and authenticated twice. The S3 port may have 3,500 connections, where it had 2,000.
+**Cost.** An upload may wait for as long as those before it take, and so may take effect long after its client has given up. The S3 port may have 3,500 connections, where it had 2,000.
 A Go program has separate connections for writes, and under TLS each costs a handshake.
 
-**Open.** No line holds any width, since each connection is a file and some memory. Beyond about 3,600 at once for a token (1,200
+**Open.** No line holds any width, since each connection is a file and some memory. Beyond about 1,800 at once for a token (750
 through S3, fewer under TLS, 32 large ones over HTTP/2) an upload gets 503 with `Retry-After`. Nothing is lost, and an import that
 tries again finishes. What is left is a client that does neither that nor wait its turn: thousands of `put` or `curl` processes at once, or a Go client that is given its own `Config.HTTP`.
 `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` in `internal/httpd/intake` is expected to fail.

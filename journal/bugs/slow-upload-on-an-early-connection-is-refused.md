@@ -1,5 +1,7 @@
 # slow-upload-on-an-early-connection-is-refused: a slow upload got 503 for a write that was sent before it
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md).
 
 **Showed.** A client opened a connection, sent a write on another, and closed that. Then it began a 24 s upload of the name on the first. That was

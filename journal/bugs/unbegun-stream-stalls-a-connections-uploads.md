@@ -1,5 +1,7 @@
 # unbegun-stream-stalls-a-connections-uploads: one HTTP/2 stream that reached no handler held up every later upload
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md), which caused it.
 
 **Showed.** With Go's own client and no fault, one request that net/http refuses itself took its connection from 120 uploads a second to 10, for good.

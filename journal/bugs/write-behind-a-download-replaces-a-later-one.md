@@ -1,5 +1,7 @@
 # write-behind-a-download-replaces-a-later-one: a write that lay behind a read replaced a later, confirmed one
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** asking what else [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) had missed.
 
 **Showed.** With no fault, a client sent a `GET` of 30 MB and a write on one connection, and closed its own side. A write of that name on a

@@ -1,5 +1,7 @@
 # writers-of-one-name-queue-one-by-one: each rival waited for the gate's whole line in turn
 
+*The line that this was a bug of has gone, with its tests. [The fence](../write-fence.md#what-checks-it) replaced it.*
+
 **Found by** an independent check of the fix for [parked-writes-deadlock-and-are-dropped](parked-writes-deadlock-and-are-dropped.md), which caused it.
 
 **Showed.** 200 clients wrote one name and waited for their answers, while 600 others with their token kept the gate's line full. 105 had

@@ -1,0 +1,67 @@
+# The order of writes: a fence that the ledger tests
+
+**Problem.** A write whose client had left could undo a later one. One box kept its own writes in a line, by the kernel's dates for
+each connection, with places reserved for backlogs and a memory of commits: 810 lines, and requests parked outside net/http so that the line could be long.
+Each fix bred another bug, and six were open. It could not see another box at all. A write abandoned at a paused box undid a later,
+confirmed one 10 times of 10, and one abandoned in mid-commit 12 of 12.
+
+**Decision.** A write carries a position that the ledger had reached while its client was still there. The ledger turns it back, with no
+result, if its name has anything newer. The box then looks at the client again, and proposes again or calls the write off.
+[`api/writes`](../internal/api/writes/writes.go) chooses the fence, [`catalog/fence.go`](../internal/ledger/catalog/fence.go) tests it, and
+[`api.Peer`](../internal/api/peer.go) is all that it needs of a connection. No clock orders anything but the accepting of connections.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Mend the line again | It can't see another box, and the kernel's dates are good to only 10 ms. |
+| Refuse every write whose client has left | ffmpeg waits for no answer, so it could publish nothing. |
+| Look at the client once, before the commit | Mends the paused box, and not the cut in mid-commit. |
+| A fence, and retry until it passes | In a prototype, near boxes turned a far one back for 12 s. |
+| The same, with no exemption for a box's own records | Each of 200 rivals at one box would need a commit of its own, at about 10 a second. Not built. |
+| Order a write that was turned back *before* its rival | Nobody would wait, but a version would appear below one that had been served. Not built. |
+| **A fence, and a claim at the leader for a write that was turned back** | Taken. Rivals wait for earlier claims, and one box's claims go together. A claim lapses after 2 s, and safety doesn't rest on it. |
+
+To know that a client outlived a version takes a round trip from the ledger to its box. So either that write's rivals wait, or it can starve.
+The leader answers a proposal that is out of date without an entry, so a turn costs one round trip and one commit.
+
+Other choices:
+
+- **A connection's first fence** is a position that was read before the listen queue was last seen empty. The position at accepting is
+  wrong: a box that wakes from a pause catches up first. A look interrupts `Accept` by a deadline, so there is no timer, and an accept costs
+  a system call more only while the ledger has moved and the queue has not been empty.
+- **Settings** have 4,096 rows for when they were last changed, by a hash. A row for each key would outlive every version's tags.
+  A collision costs a second proposal.
+- **HTTP/2.** A reset may lie unread at a box that was paused. So a look waits until the reader has dealt with every byte that the kernel had
+  received; without that, a reset stream took effect 5 times of 5. Streams reach their handlers in any order, so an abandoned one is refused.
+- **Unread bytes** can hide a client's leaving, but a chunked body's last few are often unread too. Over 1 KiB counts as having left.
+- **Deploys and settings** get their fence from their proviso, which travels in the context. A write of a name has its `Sender` in its condition.
+
+## What it costs
+
+`tidewater dev --sites 5 --boxes 1`, on three shared cores, once each. Clients wrote 100 bytes to one name, on kept connections, for 3 to 10 s.
+
+| clients | the line: writes a second | median, slowest | the fence: writes a second | median, slowest |
+| --- | --- | --- | --- | --- |
+| one | 11 | 0.11, 0.12 s | 10 | 0.11, 0.11 s |
+| 200 at one box | 474 | 0.41, 0.81 s | 606 | 0.32, 0.60 s |
+| one at each of five boxes | 45 | 0.11, 0.21 s | 20 | 0.27, 0.39 s |
+| the same, with half-second pauses | 8 | 0.11, 0.19 s | 8 | 0.11, 0.36 s |
+| 16 at each of five boxes | 403 | 0.18, 0.52 s | 259 | 0.32, 0.48 s |
+
+The last of 600 unanswered writes was the newest 0.8 s after it was sent, and of 1,500 in 1.5 s. The line committed every one, at about 12 a second.
+ffmpeg, through a pause of 6 s, kept all 28 segments and its playlists' order, with `-http_persistent` and without. Without, 10 of its 28 playlists were overtaken.
+
+A record that a waiting client wrote is 7 bytes longer. An unanswered write on a connection older than another's write of that name is now dropped.
+
+**Parking went too.** A request that waits in its handler was measured at 20 KB, where the port reckoned 48 and a parked one 11. It is now charged 24.
+So a token may have about 1,800 uploads open, where it had 3,600 ([publish-flood](bugs/publish-flood.md)).
+
+## What checks it
+
+[The model](../internal/api/writes/model_test.go) has three writes and two boxes, and drives the real `Queue` through 1.5 million states. It fails without any one of
+ten rules. A look is one step in it, and it has no failed commits, deploys or claims. `internal/ledger/fence_test.go` has those, and
+`internal/httpd/server/writes_linux_test.go` has real sockets.
+
+It allows one thing that the rule's plain words don't: two writes that one box was committing while both clients waited may land in either order, though one
+has left by then. That is the price of letting a box's rivals commit together.
