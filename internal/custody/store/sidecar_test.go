@@ -18,16 +18,7 @@ func intentOf(id byte) []byte { return bytes.Repeat([]byte{id}, 20_000) }
 
 func saveWithIntent(floor *store.Floor, id byte, size int) (object.Record, error) {
 	rec, content := version(id, size)
-	stage, err := floor.Stage(rec.Size)
-	if err != nil {
-		return rec, err
-	}
-	defer stage.Discard()
-	stage.Attach(intentOf(id))
-	if _, err := stage.WriteAt(content, 0); err != nil {
-		return rec, err
-	}
-	return rec, stage.Seal(store.Label{Upload: rec.Upload, Since: 3, Until: 9}, rec.Size, rec.Root)
+	return rec, saveWith(floor, rec, content, intentOf(id))
 }
 
 func mustSaveWithIntent(t *testing.T, floor *store.Floor, id byte, size int) object.Record {

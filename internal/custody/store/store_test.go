@@ -38,11 +38,16 @@ func open(t *testing.T, disk store.Disk, limit int64) *store.Floor {
 }
 
 func save(floor *store.Floor, rec object.Record, content []byte) error {
+	return saveWith(floor, rec, content, nil)
+}
+
+func saveWith(floor *store.Floor, rec object.Record, content, intent []byte) error {
 	stage, err := floor.Stage(rec.Size)
 	if err != nil {
 		return err
 	}
 	defer stage.Discard()
+	stage.Attach(intent)
 	if _, err := stage.WriteAt(content, 0); err != nil {
 		return err
 	}
@@ -255,6 +260,12 @@ func FuzzOpenFloor(f *testing.F) {
 
 // BenchmarkSeal is the disk's share of small publishes: each publish is three of these.
 func BenchmarkSeal(b *testing.B) {
+	for name, intent := range map[string][]byte{"bare": nil, "intent": make([]byte, 220)} {
+		b.Run(name, func(b *testing.B) { benchmarkSeal(b, intent) })
+	}
+}
+
+func benchmarkSeal(b *testing.B, intent []byte) {
 	floor, err := store.OpenFloor(storetest.Dir(b, b.TempDir()), store.NewBudget(1<<40))
 	if err != nil {
 		b.Fatal(err)
@@ -263,7 +274,7 @@ func BenchmarkSeal(b *testing.B) {
 	b.RunParallel(func(pb *testing.PB) {
 		for rec := rec; pb.Next(); {
 			binary.LittleEndian.PutUint64(rec.Upload[:], rand.Uint64())
-			if err := save(floor, rec, content); err != nil {
+			if err := saveWith(floor, rec, content, intent); err != nil {
 				b.Error(err)
 			}
 		}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *testing.T) {
+	s := newShelf(t, Retention{})
+	s.do(catalog.Command{Op: catalog.OpTick})
+	s.do(catalog.BeginFormat(catalog.Format4, 1))
+	l := &Ledger{catalog: s.Catalog}
+	holder := roster.Member{Box: "pier-1", DiskBytes: 400}
+	name := lostFoundName(unsignedFolder(holder), "", Provenance{})
+	adopted := s.do(catalog.Command{Op: catalog.OpAdopt, Until: 1, Record: object.Record{Name: name, Upload: object.UploadID{1}, Size: 60}})
+
+	mayTake := l.allowUnsigned(holder)
+	if mayTake(Unsigned{Size: 41}) || mayTake(Unsigned{Size: -1}) || !mayTake(Unsigned{Size: 30}) || mayTake(Unsigned{Size: 11}) {
+		t.Error("with 60 bytes adopted, it was not allowed just 40 more")
+	}
+	s.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: adopted}})
+	if !l.allowUnsigned(holder)(Unsigned{Size: 100}) {
+		t.Error("a release made no room")
+	}
+}
