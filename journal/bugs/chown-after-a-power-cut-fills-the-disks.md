@@ -15,3 +15,5 @@ A `chown` or a move of the only voter, or of one while most are down, is just wh
 
 **Attack.** An independent check saw the test fail with the fix undone. Three real boxes were stopped or killed in turn, given a `chown` and started at once, 27 times in three runs, and often as the leader.
 Nothing was set aside, and every later deploy worked. Those networks were young, and put no release in doubt, so this did not try the fix itself.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

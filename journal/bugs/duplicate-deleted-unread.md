@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Attack.** An independent check read `load` and `Reinstate` for an order of failures that loses the good file, and found none. The test fails if the second file is deleted.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

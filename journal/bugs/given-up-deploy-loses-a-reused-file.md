@@ -17,3 +17,5 @@ A restore from a backup lost the file in the same way. So for a day after any [c
 **Attack.** An independent check reran the case, and saw the test fail with the fix undone. On real boxes of mixed builds, a deployed file that was released after a recovery was set aside with its name by the new ones, and all served the live release. The end of the day was not tried on real boxes.
 A later check saw the restore's test fail with that part undone. One rolling restart with no pauses counted as a cold start, and six restarts of the leader alone did not.
 **The part for cold starts caused chown-after-a-power-cut-fills-the-disks:** after a power cut, a deploy and a `chown` of one box's credentials, every box set the old release aside, and deploys were refused for want of room, in two runs of two. The build before refused none.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

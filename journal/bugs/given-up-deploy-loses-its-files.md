@@ -18,3 +18,5 @@ The first asked that a file be deleted after a mere election. It now asks that i
 
 **Attack.** An independent check could not wait a day, so it ran real boxes of a build whose day was cut to 40 s. Twelve staged files were deleted if nothing had happened, set aside after a forced recovery, and kept in doubt after an election,
 also by a holder that was down at the release, and across a restart. The end of the 30 days was only read. The first test fails without either half of the fix. It is stricter than it was, and the old one was wrong to take an election for harmless.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

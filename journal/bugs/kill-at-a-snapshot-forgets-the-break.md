@@ -14,3 +14,5 @@
 
 **Attack.** An independent check killed four real holders just after the replacement, with and without a slow sync, and in a third run just before it. Each time all 40 files were set aside. The build before, killed just after, deleted all 40.
 The test fails with the fix undone, and with only the saving of the note removed. The older test only had a function split in two. No power was cut, so the sync itself was only read. Nothing was found.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -17,3 +17,5 @@ After a `chown`, releases are kept in doubt as after a power cut.
 
 **Attack.** An independent check saw each test fail with its part undone. Three real voters, one of them on `3bf9247d`, had ten power cuts under load, with one voter behind, paused, cut off or giving the sign, or the others killed again.
 Each had one election, or two where the voter was cut off, and none came later. No term was led twice, and all 4,435 acknowledged writes read back. It did not try a restore.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent check reran the case: the two folders took 100 MB of 100. At the limit, publishes ran at 132 a second, against 355 on `3bf9247d`, which had nothing in doubt (one run each, on shared cores).
 By reading, each time that files make way, all those in doubt are sorted. The new test fails with the fix undone. The changed ones are as strict: they still count to the byte, and expect the same files to stay.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

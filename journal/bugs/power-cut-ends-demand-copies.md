@@ -18,3 +18,5 @@ there what a lifted rule releases beyond that half is deleted, if demand copies 
 - upgrade-gives-a-recoverys-files-to-demand, which the fix caused. A recovery that `3bf9247d` recorded has no tick, so on a network over a day old it is not seen. After the upgrade, 4 and 6 of 130 versions in doubt were on no disk,
   and none on a young network or without the upgrade. The day of ticks was made beforehand, by a build that ticks with no pause.
 - released-files-push-out-a-lost-publish, which [cold starts](recovery-resumes-a-lifted-retention.md) caused. After a restore from images, rightly released files pushed 13 and 10 of 32 acknowledged publishes off every disk. `3bf9247d` kept all.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -24,3 +24,5 @@ way, a publisher's abort, and the review of `set-aside/`. It broke one, [a ticke
 [cookie backwards](new-epoch-hides-a-lost-version.md). Files that are set aside are charged, and show in `status`. On real boxes that were upgraded from data format 2, released files
 of both formats left every disk, before and after a recovery, though one box was down and lost its ledger. By the code, a box that learns of such a release only
 by a snapshot, after a recovery, sets a file of the old format aside. The test of the label's format fails with the raise taken out.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

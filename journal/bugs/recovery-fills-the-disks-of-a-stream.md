@@ -20,3 +20,5 @@ Until then these files come before demand copies, and older files in doubt make 
 **Attack.** An independent check reran the case, in which all 240 segments were then accepted, and saw both tests fail with their parts undone. On three real boxes, 19 versions that a lifted rule released stayed in doubt, with their names, through two kills of every box, a lost ledger and a second recovery.
 **The fix caused stream-evicts-what-a-lifted-rule-released:** beside a stream that had the disks 58% full, all 19 were deleted within 46 s of the recovery, in two runs of two. The oldest files make way first, so their 57 KB went while 48 MB of expired segments stayed. The build before kept all 19, and refused 54 of 120 segments.
 The changed tests are right to look for the new row, and the first still fails if nothing is kept. It no longer checks that the other releases have no `claimed/` row.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

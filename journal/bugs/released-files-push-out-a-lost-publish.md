@@ -13,3 +13,5 @@
 **Cost.** Uploads that really failed, and released files whose record the box no longer had, also outlast the files that have a name. If they fill the free room, a version that a lifted rule released goes first.
 
 **Attack.** An independent check saw the test fail without the fix, and read the order of making way. It found nothing beyond the cost above, and ran nothing on real boxes.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent tester swapped a real box's data directory for a tiny file system and back 765 times in 40 s, and left it away for 45 s while a sign of
 another history came. All six files in doubt were kept, and then set aside.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

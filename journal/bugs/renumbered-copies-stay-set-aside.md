@@ -14,3 +14,5 @@
 
 **Attack.** An independent tester ran the case on real boxes, then killed and restarted all of them, and recovered a second time with one box's ledger deleted. All
 nine versions that the ledger kept stayed readable, with as many files as before. In another run all twelve came back to three copies.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -16,3 +16,5 @@ With no tenure on either side such files were still deleted, until [a further fi
 
 **Attack.** An independent check reran the case, and all 40 files were set aside. The test failed with either half of the fix undone.
 **What is open shows on real boxes** (restore-in-mid-upgrade-deletes-files): with only the ordinary boxes upgraded, 35 of 40 acknowledged files were deleted, in both of two runs.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

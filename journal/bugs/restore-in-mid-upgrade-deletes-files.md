@@ -15,3 +15,5 @@ Its earlier files with no tenure are then set aside if the catalogue lacks them,
 
 **Attack.** An independent check saw the test fail with the fix undone. On real boxes whose upgrade replayed no election, all 40 files were set aside, and 34 were deleted with the fix undone.
 **It found kill-at-a-snapshot-forgets-the-break:** the break is noted only after the snapshot is in place. Holders that were killed in between deleted all 40, in three runs of three.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -15,3 +15,5 @@ in `internal/custody/store`, which fail without the fix.
 **Cost.** None.
 
 **Attack.** An independent tester started a real box with a set-aside file that could not be read, and then with a folder that could not be listed. Within 15 s of each being mended the file was charged its own size, and within 15 s of its removal nothing.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

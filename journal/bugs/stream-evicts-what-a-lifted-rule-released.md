@@ -13,3 +13,5 @@
 **Cost.** A start reads the note beside each file in doubt.
 
 **Attack.** An independent check saw the test fail without the fix. In one run on real boxes all 19 versions were kept and named, and no segment was refused. It read the change, and found nothing.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent tester put six boxes back in two ways that keep no dates, one of which skips unchanged files. Both times the publish stayed on three
 disks. The test fails without the fix.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

@@ -13,3 +13,5 @@
 **Cost.** While files in doubt seem to be in the way, a look through the list of floor files each second, and for each new copy.
 
 **Attack.** An independent check saw the test fail with the fix undone, and reran the case on real boxes, with `stat` failing and with a `floor/` that could not be searched. Every file in doubt stayed. What happens on a full file system was checked only by reading.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

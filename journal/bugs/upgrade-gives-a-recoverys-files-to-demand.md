@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Attack.** An independent check saw the test fail without the fix, and read the change. It found nothing, and ran nothing on real boxes.
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.

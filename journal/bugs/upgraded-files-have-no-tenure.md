@@ -18,3 +18,5 @@ Such a file has no ticket from which to count its 30 days, and stayed in doubt f
 
 **Attack.** An independent check saw both tests fail with the fix undone. On real boxes it upgraded only the ordinary ones, published 40 files, and restored the voters with this build, with a sign and without.
 The voters held back their votes and the files stayed, so the fix itself was not reached. Voters that came back with `903b918` had 35 deleted: see [what is open](restore-from-before-the-upgrade-deletes-files.md).
+
+**Since then,** [deleting only on proof](../delete-only-on-proof.md) has replaced `set-aside/`, `in-doubt/` and the signs of a restore, and their tests.
