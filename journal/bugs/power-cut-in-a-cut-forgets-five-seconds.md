@@ -7,18 +7,12 @@ That breaks P17 and the fourth promise. Any other entry could go in the same way
 
 **Cause.** Entries were answered from at once, and synced only every 5 s.
 
-**Fix.** The log is synced before its entries are shown, and at a start. A sync that fails there is reported to the next caller that relies on one.
+**Fix.** The log is synced before its entries are shown, however long that takes, and at a start. A run whose sync fails is written again.
+At first a box waited only 250 ms, since the wait was in Raft's loop and a box with a hung disk was thought to have to serve. Now Raft applies on another goroutine, and a box whose sync is 2 s late answers 503.
 
-**Open.** A box waits only 250 ms for that sync, so a slower disk can still forget what it has yet to sync. No wait is enough for one that hangs: the box must show a deletion within 10 s, and after
-the power cut its disk is that of a box which never heard of it, and must serve. A longer wait would also hold up Raft's loop, and risk [slow-disks-stop-the-ledger](slow-disks-stop-the-ledger.md). That was reasoned, and not tried.
-`progress` is still synced every 5 s, so a power cut that is followed by an old disk can still hide that much.
+**Left.** `progress` is synced every 5 s, so a power cut that is followed by an old disk can hide that much.
 
-**Test.** `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` in `lab/e2e/disks` and `TestNoEntryIsShownBeforeItIsSynced` in `internal/ledger/replica` fail without the fix.
-`TestKnownIssueASlowDiskShowsNoEntryBeforeItIsSynced` is expected to fail.
+**Test.** `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` in `lab/e2e/disks`. `TestNoEntryIsShownBeforeItIsSyncedHoweverSlowTheDisk` and `TestAReplicaSaysSoWhileASyncIsTwoSecondsLate` in `internal/ledger/replica`.
 
 **Cost.** One fsync for each batch at each box, so at each hop. On six real boxes on a busy machine, in three runs of each, the median publish went from 94–96 ms to 97–98 ms.
-128 clients made 446–521 publishes a second before, and 384–586 after. Slow disks were not measured.
-
-**Attack.** An independent check saw both tests fail without the wait. It ran six real boxes for 45 s under six writers, with every sync delayed by 200 ms or by 700 ms, with the leader's log hung or failing in its syncs,
-and with all of an ordinary box's syncs hung. Every publish got 201 and was read back, and the leader stayed. At 200 ms the median publish went from 0.74 s to 1.11 s, and at 700 ms it was 2.5 s in both builds.
-By reading, entries that keep coming faster than the disk syncs them are not waited for after one overdue sync, even if each later sync takes under 250 ms. Four runs on real boxes did not show that.
+A box whose every sync takes over 2 s now refuses reads for the rest of each. See also [the acknowledgement](../signed-acknowledgement.md).
