@@ -111,20 +111,7 @@ func (c *Catalog) PlaceOf(position object.Version) (p Place) {
 }
 
 func (c *Catalog) tenureAt(v *tables.View, position object.Version) Tenure {
-	return tenureUpTo(v, c.summary.Load().Tenure, position)
-}
-
-// TenureOf is the tenure of a position in a complete Import, or the zero one.
-func (i *Import) TenureOf(position object.Version) (t Tenure) {
-	i.store.View(func(v *tables.View) {
-		s, _ := get[Summary](v, summary, "")
-		t = tenureUpTo(v, s.Tenure, position)
-	})
-	return t
-}
-
-// tenureUpTo finds a position's tenure, which is t, the latest, or one before it.
-func tenureUpTo(v *tables.View, t Tenure, position object.Version) Tenure {
+	t := c.summary.Load().Tenure
 	if position < t.From {
 		v.Ascend(tenures, numberKey(position), func(_ string, value []byte) bool {
 			t = decode[Tenure](value)

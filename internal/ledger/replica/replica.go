@@ -234,9 +234,6 @@ func (r *Replica) Since(position object.Version, maxBytes int) (chain.Run, error
 	return r.log.Since(position, maxBytes)
 }
 
-// Save does nothing, since all that a replica has reached is durable.
-func (r *Replica) Save(object.Version) error { return nil }
-
 // Await returns once the replica has reached a position.
 func (r *Replica) Await(ctx context.Context, position object.Version) error {
 	return r.Moved.Until(ctx, func() bool { return r.Position() >= position })

@@ -45,10 +45,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) err
 		return err
 	}
 	disk.close()
-	if err := r.Commit(entries); err != nil {
-		return err
-	}
-	return r.Save(r.Position())
+	return r.Commit(entries)
 }
 
 // chained turns Raft's entries into the ledger's. A change of seats carries its command as its context.

@@ -251,7 +251,7 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	if m.Type == raftpb.MsgSnap {
 		// It carries no data. The catalogue arrives by following, and the leader will offer again.
 		r := n.voter.Replica
-		if m.Snapshot == nil || m.Snapshot.Metadata.Index > uint64(r.Position()) || r.Save(r.Position()) != nil {
+		if m.Snapshot == nil || m.Snapshot.Metadata.Index > uint64(r.Position()) {
 			return
 		}
 	}

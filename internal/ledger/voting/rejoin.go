@@ -169,9 +169,6 @@ func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
 		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)
 	}
-	if err := v.Replica.Save(summary.Mark.Position); err != nil {
-		return err
-	}
 	base := baseOf(summary)
 	if v.isCold && state.Term < base.Term+termSkip {
 		// Following has brought terms that it did not know of when it skipped.

@@ -232,9 +232,6 @@ func (v *Voter) attend(ctx context.Context) error {
 
 // sitAfresh takes a seat with nothing in its log but a catalogue.
 func (v *Voter) sitAfresh(ctx context.Context, id uint64, summary catalog.Summary) error {
-	if err := v.Replica.Save(summary.Mark.Position); err != nil {
-		return err
-	}
 	disk, err := createSeat(v.Dir, id, summary)
 	if err != nil {
 		return err
@@ -259,10 +256,6 @@ func (v *Voter) unseated(d *seatDisk) bool {
 }
 
 func (v *Voter) retire() error {
-	// From now on the replica answers for what this box once held.
-	if err := v.Replica.Save(v.Replica.Position()); err != nil {
-		return err
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	disk := v.disk

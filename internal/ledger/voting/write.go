@@ -5,8 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 // write is the disk's goroutine. It saves what has gathered with one fsync, and only then lets out what depends on it.
@@ -76,9 +74,6 @@ func (n *node) compact() error {
 	base := n.applied.Load()
 	if base == nil || !n.disk.holds(base.Index, base.Term) {
 		return nil
-	}
-	if err := n.voter.Replica.Save(object.Version(base.Index)); err != nil {
-		return err
 	}
 	return n.disk.compact(*base)
 }
