@@ -21,7 +21,9 @@ const mostBoxesNamed = 100
 const givenUpWarning = `Whatever was recorded after that position is given up: publishes and deletions, and also orders.
 A token or a box that was revoked since then is let in again, and a bucket that was made --private since then is public again.`
 
-func recoveryCommands() []*cobra.Command { return []*cobra.Command{newRecoverCommand()} }
+func recoveryCommands() []*cobra.Command {
+	return []*cobra.Command{newRecoverCommand(), newRestoreCommand()}
+}
 
 func newRecoverCommand() *cobra.Command {
 	var r recoverer

@@ -1,5 +1,21 @@
 package box
 
-import "harborline.example/tidewater/internal/frontend/admin"
+import (
+	"context"
+	"io"
 
-func (b *box) recovery() admin.Recovery { return admin.Recovery{Confirm: b.ledger.ConfirmRecovery} }
+	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/object"
+)
+
+func (b *box) recovery() admin.Recovery {
+	return admin.Recovery{
+		Network: b.credentials.NetworkID(),
+		Ledger:  b.ledger,
+		Short:   b.repairer.Short,
+		Restore: b.repairer.Restore,
+		Pull: func(ctx context.Context, rec object.Record, w io.Writer) error {
+			return b.delivery.Pull(ctx, rec, b.ledger.FloorHolders(rec), true, w)
+		},
+	}
+}
