@@ -17,8 +17,8 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var (
-		dir, name, site, advertise string
-		asJSON                     bool
+		dir, name, site, advertise, kept string
+		asJSON                           bool
 	)
 	cmd := &cobra.Command{
 		Use:     "init",
@@ -37,6 +37,9 @@ func newInitCommand() *cobra.Command {
 			}
 			if err := becomeOwnerOf(dir); err != nil {
 				return err
+			}
+			if kept != "" {
+				return initSuccessor(cmd, kept, dir, roster.Member{Box: roster.Box(name), Site: roster.Site(site), Addr: advertise})
 			}
 			credentials, err := identity.Init(dir, roster.Box(name), roster.Site(site), advertise)
 			if err != nil {
@@ -74,7 +77,9 @@ Start the box, and then invite others. The network serves once it has three trus
 	f.StringVar(&name, "name", "", "the first box's `name`")
 	f.StringVar(&site, "site", "", "`name` of the first box's site")
 	f.StringVar(&advertise, "advertise", "", "`HOST:PORT` at which other boxes will reach it (serve can also be told)")
+	f.StringVar(&kept, "from", "", "for a restore: make a trusted box of the network whose kept credentials are in this `directory`")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.MarkFlagsMutuallyExclusive("from", "json")
 	return cmd
 }
 

@@ -72,10 +72,8 @@ func (r *recoverer) run(cmd *cobra.Command) (box.Recovery, error) {
 	if r.cfg.CredentialsDir == "" || r.cfg.DataDir == "" {
 		return box.Recovery{}, fmt.Errorf("%s needs --credentials and --data", cmd.Name())
 	}
-	for _, dir := range []string{r.cfg.LedgerDir(), r.cfg.DataDir} { // the first is not there on an empty disk
-		if err := becomeOwnerOf(dir); err != nil {
-			return box.Recovery{}, err
-		}
+	if err := r.becomeOwner(); err != nil {
+		return box.Recovery{}, err
 	}
 	found, err := box.Recover(cmd.Context(), r.cfg, r.order)
 	out := cmd.OutOrStdout()
@@ -95,6 +93,11 @@ func (r *recoverer) run(cmd *cobra.Command) (box.Recovery, error) {
 		fmt.Fprintf(out, "Nothing was changed. With --force, epoch %d would start from here.\n", found.Epoch)
 	}
 	return found, nil
+}
+
+// becomeOwner goes by the data directory if the disk is empty.
+func (r *recoverer) becomeOwner() error {
+	return cmp.Or(becomeOwnerOf(r.cfg.LedgerDir()), becomeOwnerOf(r.cfg.DataDir))
 }
 
 func describeSearch(out io.Writer, r recovery.Report) {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,8 @@ import (
 	"harborline.example/tidewater/internal/cli"
 	"harborline.example/tidewater/internal/custody/backup"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/identity"
 )
 
 // A restorer puts a backup's ledger on a stopped box.
@@ -52,18 +55,21 @@ func (r *restorer) restoreLedger(cmd *cobra.Command, store backup.Store, name st
 	}
 	ctx := cmd.Context()
 	out := cmd.OutOrStdout()
+	if err := r.becomeOwner(); err != nil {
+		return true, err
+	}
 	s, err := backup.Find(ctx, store, name)
 	if err == nil {
 		r.order.UsedEpoch, err = backup.UsedEpoch(ctx, store)
 	}
 	if err != nil {
-		return true, adviseOnDamage(err)
+		return true, advise(err)
 	}
 	fmt.Fprintf(out, "Snapshot %s was begun at %s, and ends at position %d.\n", s.Name, s.Began().Format(time.RFC3339), s.Position)
 	r.order.FromBackup = func(network string, signer chain.Signer, path string) error {
 		lacking, err := backup.RestoreLedger(ctx, store, s, network, signer, path)
 		if err != nil || len(lacking) == 0 {
-			return adviseOnDamage(err)
+			return advise(err)
 		}
 		err = cli.DescribeFailures("the backup lacks the bytes of these versions", lacking)
 		if !r.partial {
@@ -84,9 +90,25 @@ func (r *restorer) restoreLedger(cmd *cobra.Command, store backup.Store, name st
 	return true, nil
 }
 
-func adviseOnDamage(err error) error {
+func advise(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w\nThis step runs as the user who owns --data, who must be able to read the backup", err)
+	}
 	if errors.Is(err, backup.ErrAbsent) || errors.Is(err, backup.ErrDamaged) {
 		return fmt.Errorf("%w\nNothing was changed. An earlier --snapshot may be whole: they are the files in the backup's snapshots/", err)
 	}
+	return err
+}
+
+// initSuccessor is `init --from`.
+func initSuccessor(cmd *cobra.Command, kept, dir string, box roster.Member) error {
+	credentials, err := identity.Load(kept)
+	if err == nil {
+		_, err = credentials.InitSuccessor(dir, box.Box, box.Site, box.Addr)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Made %s a trusted box of network %s, whose tokens are as they were. Next:\n  tidewater restore BACKUP --credentials %s --data DIR\n", box.Box, credentials.NetworkID(), dir)
 	return err
 }

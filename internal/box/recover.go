@@ -64,24 +64,25 @@ func Recover(ctx context.Context, cfg Config, order RecoveryOrder) (Recovery, er
 	files := cfg.ledgerFiles()
 	files.Signer = credentials
 	files.Self = b.self
+	found, err := b.checkLabel()
+	if err == nil && order.Force && found != (label{}) { // an empty disk stays anybody's until the recovery has worked
+		err = b.claimDataDir()
+	}
+	if err != nil {
+		return Recovery{}, err
+	}
 	if !order.Force {
 		return b.tryRecovery(ctx, files, order)
-	}
-	if err := b.claimDataDir(); err != nil {
-		return Recovery{}, err
 	}
 	r, err := b.recover(ctx, files, order)
 	if err != nil {
 		return r, err
 	}
-	return r, credentials.MarkRecovered(files.Progress.Boot)
+	return r, errors.Join(b.claimDataDir(), credentials.MarkRecovered(files.Progress.Boot))
 }
 
 // tryRecovery recovers a copy of the ledger.
 func (b *box) tryRecovery(ctx context.Context, files ledger.Config, order RecoveryOrder) (Recovery, error) {
-	if _, err := b.checkLabel(); err != nil {
-		return Recovery{}, err
-	}
 	dir, err := os.MkdirTemp("", "tidewater-recover-")
 	if err != nil {
 		return Recovery{}, err

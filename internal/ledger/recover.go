@@ -45,7 +45,7 @@ func Recoverer(c *catalog.Catalog, self roster.Member) (roster.Member, error) {
 	case !self.Trusted:
 		return self, fmt.Errorf("%s is an ordinary box; recover on a trusted one", self.Box)
 	case c.Revoked(self.Box):
-		return self, fmt.Errorf("that history has revoked %s; recover on another trusted box", self.Box)
+		return self, fmt.Errorf("that history has revoked %s; use another trusted box, or make one with: tidewater init --from", self.Box)
 	case !enrolled:
 		return self, nil
 	case listed.Key != self.Key:

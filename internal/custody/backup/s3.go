@@ -106,7 +106,7 @@ func (b bucket) List(ctx context.Context, folder string) (map[string]int64, erro
 }
 
 func (b bucket) IsPublic(ctx context.Context, name string) bool {
-	asAnybody := func(o *s3.Options) { o.Credentials = aws.AnonymousCredentials{} }
+	asAnybody := func(o *s3.Options) { o.Credentials = nil }
 	_, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.key(name))}, asAnybody)
 	return err == nil
 }
