@@ -30,7 +30,8 @@ func TestSpinProvesThatAMoveHidesNoCopyAndBreaksEachWeakerOne(t *testing.T) {
 }
 
 func TestSpinProvesThatNoProofDeletesASavedVersionAndNoAdoptionRepeatsOneAndBreaksEachWeakerRule(t *testing.T) {
-	const deleted, repeated = "nothing_saved_is_deleted", "one_record_at_most"
+	const deleted = "nothing_saved_is_deleted"
+	const repeated = "one_record_at_most"
 	checkModel(t, "absence.pml", map[string]string{
 		"ANY_HISTORY":     deleted,
 		"NO_WAIT":         deleted,
