@@ -13,9 +13,16 @@ const confirmWait = 1500 * time.Millisecond
 
 var errUnconfirmed = object.Refuse(object.NotNow, "this box can't confirm with the ledger's leader that it is current; try again, or try another box")
 
+// A Confirmer is the part of a Catalog that Confirm needs.
+type Confirmer interface {
+	Hosts
+	CaughtUp(context.Context) error
+	Position() object.Version
+}
+
 // Confirm returns a position that covers every write that was acknowledged before the call, once the box has reached it.
 // As a Query's MinPosition, that gets the current version or a refusal.
-func Confirm(ctx context.Context, catalog Catalog) (object.Version, error) {
+func Confirm(ctx context.Context, catalog Confirmer) (object.Version, error) {
 	if err := catalog.CaughtUp(ctx); err != nil {
 		return 0, err
 	}

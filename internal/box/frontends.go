@@ -34,7 +34,6 @@ func (b *box) wireAccess() error {
 	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	b.mark.HTTPS = b.cfg.TLSCert != ""
 	b.mark.History = b.ledger
-	b.mark.Visits = session.NewVisits()
 	b.riders = certificate.New(certificate.Config{
 		Net:    b.mesh,
 		Ledger: b.ledger,

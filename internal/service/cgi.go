@@ -116,13 +116,9 @@ func variables(env []byte) []string {
 	return strings.FieldsFunc(string(env), func(r rune) bool { return r == 0 })
 }
 
-// ourCookie is true of the cookie that keeps clients from going backwards. A service neither sees nor sets it.
-func ourCookie(cookie string) bool {
-	return strings.HasPrefix(strings.TrimSpace(cookie), session.CookiePrefix)
-}
-
+// othersCookies leaves out those that keep clients from going backwards. A service neither sees nor sets them.
 func othersCookies(headers []string) string {
-	cookies := slices.DeleteFunc(strings.Split(strings.Join(headers, "; "), ";"), ourCookie)
+	cookies := slices.DeleteFunc(strings.Split(strings.Join(headers, "; "), ";"), session.IsOurs)
 	return strings.TrimSpace(strings.Join(cookies, ";"))
 }
 
@@ -186,7 +182,7 @@ func (r response) write(w http.ResponseWriter, method string) {
 		case "Status", "Content-Length", "Connection", "Keep-Alive", "Transfer-Encoding", "Trailer", "Upgrade",
 			"Clear-Site-Data", "Alt-Svc", "Strict-Transport-Security": // these would speak for the whole box
 		case "Set-Cookie":
-			h[name] = append(h[name], slices.DeleteFunc(values, ourCookie)...)
+			h[name] = append(h[name], slices.DeleteFunc(values, session.IsOurs)...)
 		default:
 			if !strings.HasPrefix(name, "Tidewater-") {
 				h[name] = values

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,10 +29,10 @@ const (
 type files struct {
 	services *Services
 	bucket   string
-	// seen is all that the client has seen, and shown the part of it that this call has come across.
-	seen, shown session.Versions
-	lost        session.Lost
-	stale       bool
+	// jar is all that the client has seen. Its Shown is what this call has come across.
+	jar   session.Jar
+	lost  session.Lost
+	stale bool
 	// refreshBy is when the call stops waiting for its bucket's origin.
 	refreshBy time.Time
 	// newest is the highest version that the call has come across, deletions included.
@@ -44,10 +45,22 @@ type files struct {
 }
 
 func (f *files) noteRecord(record *object.Record) {
-	f.seen.NoteRecord(record)
-	f.shown.NoteRecord(record)
+	f.jar.Shown.NoteRecord(record)
 	f.newest = max(f.newest, record.Version)
 }
+
+// highest is at or above all that the client has seen, and is being shown.
+func (f *files) highest() object.Version { return max(f.jar.Seen.Highest(), f.newest) }
+
+// shown is for the client's box, which will set the cookies and may not have got as far as this one.
+func (f *files) shown() string {
+	f.services.Network.MarkOwn(&f.jar.Shown)
+	return f.jar.Shown.Text()
+}
+
+// subfolder is the name under which a listing's entry is noted. It counts as in the folder above, so that the
+// entry is missed if all the names below it are given up. No object has it, since names are UTF-8.
+func subfolder(path string) object.Name { return object.Name(strings.TrimSuffix(path, "/") + "\xff") }
 
 func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
 	f.questions++
@@ -80,8 +93,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 		}
 		return guest.FileAnswer{Failed: true}
 	}
-	f.seen.Note(name, refusal.Version)
-	f.shown.Note(name, refusal.Version)
+	f.jar.Shown.Note(name, refusal.Version)
 	f.stale = f.stale || refusal.Stale
 	f.newest = max(f.newest, refusal.Version)
 	if q.Op == guest.Open && !f.mayBeAFolder(name) {
@@ -96,7 +108,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 func (f *files) mayBeAFolder(name object.Name) bool {
 	prefix := string(name) + "/"
 	catalog := f.services.Catalog
-	isAhead := f.seen.Highest() > catalog.Position()
+	isAhead := f.highest() > catalog.Position()
 	return isAhead || f.lost.MayHideEntries() || len(catalog.List(prefix, "", 1)) > 0
 }
 
@@ -132,7 +144,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	if q.Op == guest.Read {
 		query.Version = object.Version(q.Version)
 	} else {
-		f.seen.Bound(&query)
+		f.jar.Bound(&query)
 		f.lost.Bound(&query)
 	}
 	answer, err := f.services.Reader.Open(ctx, query)
@@ -156,7 +168,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 // as it does if it has only the key by which S3 tools mark an empty one.
 func (f *files) list(prefix string, limit int) guest.FileAnswer {
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
-	if highest := f.seen.Highest(); highest > f.services.Catalog.Position() {
+	if highest := f.highest(); highest > f.services.Catalog.Position() {
 		f.refusal = object.Refuse(object.NotNow, "the service lists %s, and this box has not yet heard of version %d", prefix, highest)
 		return guest.FileAnswer{Failed: true}
 	}
@@ -187,13 +199,15 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 			}
 			pageRecords = min(pageRecords+2, listPage) // twice what is used, so that little is taken from a subfolder only to be skipped
 			after = string(record.Name)
-			lost = lost.After(&record)
+			lost = lost.After(record.Name, record.Version)
 			entry, _, dir := strings.Cut(after[len(prefix):], "/")
 			if !dir || record.Deleted || entry == "" { // of any other, the client is shown only the subfolder
 				f.noteRecord(&record)
 			}
-			if dir {
-				lost = lost.AfterSubfolder(prefix+entry+"/", &record)
+			if dir && record.Deleted {
+				lost = lost.After(subfolder(prefix+entry), record.Version)
+			} else if dir {
+				lost = lost.After(subfolder(prefix+entry), math.MaxUint64) // any name that exists keeps it in the listing
 			}
 			exists = exists || !record.Deleted
 			if record.Deleted || entry == "" {
@@ -203,7 +217,7 @@ func (f *files) list(prefix string, limit int) guest.FileAnswer {
 			isFile[entry] = !dir
 			if dir {
 				entry += "/"
-				f.noteRecord(&object.Record{Name: session.Subfolder(prefix + entry), Version: record.Version, Stored: record.Stored})
+				f.noteRecord(&object.Record{Name: subfolder(prefix + entry), Version: record.Version, Stored: record.Stored})
 				after = prefix + entry + "\xff" // beyond everything in that directory, since names are UTF-8
 			}
 			if !isHidden {

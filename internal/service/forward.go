@@ -39,11 +39,12 @@ const (
 
 // A call is a request, made ready to run on any box.
 type call struct {
-	Name       object.Name      `cbor:"1,keyasint"`
-	Env        []byte           `cbor:"2,keyasint"`
-	Stdin      []byte           `cbor:"3,keyasint,omitempty"`
-	MinVersion object.Version   `cbor:"4,keyasint,omitempty"`
-	Seen       session.Versions `cbor:"5,keyasint,omitzero"`
+	Name       object.Name    `cbor:"1,keyasint"`
+	Env        []byte         `cbor:"2,keyasint"`
+	Stdin      []byte         `cbor:"3,keyasint,omitempty"`
+	MinVersion object.Version `cbor:"4,keyasint,omitempty"`
+	// Seen is the text of all that the client's cookies say.
+	Seen string `cbor:"5,keyasint,omitzero"`
 	// Newest is set when the client's box is up to date, to the version that it would serve.
 	// A host that can't do as well declines, so forwarding never hides a publish.
 	Newest object.Version `cbor:"6,keyasint,omitempty"`
@@ -57,9 +58,9 @@ type call struct {
 }
 
 // query asks for the service's module, within the client's bounds.
-func (c *call) query() api.Query {
+func (c *call) query(jar *session.Jar) api.Query {
 	q := api.Query{Name: c.Name, MinVersion: c.MinVersion}
-	c.Seen.Bound(&q)
+	jar.Bound(&q)
 	c.Lost.Bound(&q)
 	return q
 }
@@ -70,18 +71,17 @@ type result struct {
 	Reason object.Reason `cbor:"2,keyasint,omitempty"`
 	Detail string        `cbor:"3,keyasint,omitempty"`
 	// Version is the one that ran, or that turned out to be no service. Zero promises that nothing ran.
-	Version object.Version   `cbor:"4,keyasint,omitempty"`
-	Stale   bool             `cbor:"5,keyasint,omitempty"`
-	Seen    session.Versions `cbor:"6,keyasint,omitzero"`
-	Others  []hosting.Host   `cbor:"7,keyasint,omitempty"`
+	Version object.Version `cbor:"4,keyasint,omitempty"`
+	Stale   bool           `cbor:"5,keyasint,omitempty"`
+	Others  []hosting.Host `cbor:"7,keyasint,omitempty"`
 	// Rest is set when Stdout is only the start.
 	Rest *answerRef `cbor:"8,keyasint,omitempty"`
 	// Private is set if the bucket was, where the service ran, when it ended.
 	Private bool `cbor:"9,keyasint,omitempty"`
 	// AsOf is a position in the ledger. The result tells of nothing that was published after it.
 	AsOf object.Version `cbor:"10,keyasint,omitempty"`
-	// Shown is the part of Seen that this call came across, marked as of the host's ledger. An older box leaves it out.
-	Shown session.Versions `cbor:"11,keyasint,omitzero"`
+	// Shown is what this call came across, marked as of the host's ledger. Key 6 had all that the client had seen.
+	Shown string `cbor:"11,keyasint,omitzero"`
 }
 
 func (r result) refused(err error) result {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
@@ -428,7 +429,7 @@ func TestWhatAServiceReadAtAHostThatIsAheadIsMarkedAsOfTheHostsLedger(t *testing
 	}
 	rival := own
 	rival.History = putBack{view: view{n, "north-0"}, partedAt: fares}
-	if jar := rival.ParseCookies(cookie); jar.Lost("app/").Names.Position("app/fares") != fares {
+	if jar := rival.ParseCookies(cookie); new(session.Parse(jar.Lost("app/").Names)).Position("app/fares") != fares {
 		t.Error("another ledger takes that version for its own")
 	}
 }

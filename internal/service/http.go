@@ -75,12 +75,14 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
-	jar.SentBy(r.UserAgent())
-	if jar.IsCutShort() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
-		s.setCookies(w, name, &jar)
-		return session.ErrCutShort
+	if jar.IsFull() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
+		position, err := api.Confirm(r.Context(), s.Catalog)
+		if err != nil {
+			return err
+		}
+		jar.Confirmed(position)
 	}
-	c := call{Name: name, Seen: jar.Seen(), Lost: jar.Lost(name)}
+	c := call{Name: name, Seen: jar.Seen.Text(), Lost: jar.Lost(name)}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err
@@ -102,7 +104,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// The catalogue is here, so a name that doesn't exist costs no message.
-	q := c.query()
+	q := c.query(&jar)
 	reply.Speculative(w, &q, s.Catalog.Position())
 	newest, err := s.newest(ctx, q)
 	// Again, since the box may have just caught up, and the client chose how long its body took.
@@ -183,10 +185,7 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
-		jar.Shown = cmp.Or(r.Shown, r.Seen)
-		if !isPrivate && r.Shown != "" { // Seen has other buckets' names too
-			jar.CameBy(w)
-		}
+		jar.Shown = session.Parse(r.Shown)
 		s.setCookies(w, c.Name, jar)
 	}
 	if r.Stale {

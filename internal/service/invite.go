@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -136,7 +137,7 @@ func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invit
 	h.copy.Invited(time.Now())
 	s.mu.Unlock()
 	defer s.leave(h)
-	if _, _, err := s.versionFor(ctx, h, call{Name: q.Name}); err != nil {
+	if _, _, err := s.versionFor(ctx, h, call{Name: q.Name}, api.Query{Name: h.name}); err != nil {
 		return false, err
 	}
 	for _, name := range q.Files {

@@ -145,6 +145,8 @@ func (view) BucketAt(host string) (string, bool) {
 	return bucket, true
 }
 
+func (view) CaughtUp(context.Context) error { return nil }
+
 func (v view) Confirm(context.Context, func() bool) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -1,13 +1,11 @@
 package service_test
 
 import (
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/service/servicetest"
 )
 
@@ -39,32 +37,6 @@ func (s shop) dismissSeller() {
 
 func (s shop) askSouth(path string) answer {
 	return s.do("south-0", "GET", path, "", "Authorization", "Bearer "+s.seller.Token)
-}
-
-// A sharedConnection notes whether an answer's cookies went through its memory.
-type sharedConnection struct {
-	*httptest.ResponseRecorder
-	wasUsed bool
-}
-
-func (c *sharedConnection) Burst() *session.Burst {
-	c.wasUsed = true
-	return new(session.Burst)
-}
-
-func TestAConnectionRemembersNothingOfWhatAPrivateServiceRead(t *testing.T) {
-	s := newShop(t)
-	s.publish("open/probe.wasm", servicetest.Probe(t))
-	s.start("north-0", "open/probe.wasm")
-	for service, isRemembered := range map[string]bool{"open/probe.wasm": true, hello: false} {
-		request := httptest.NewRequest("GET", "/-/run/"+service+"/cat?/objects/menu", nil)
-		request.Header.Set("Authorization", "Bearer "+s.seller.Token)
-		connection := &sharedConnection{ResponseRecorder: httptest.NewRecorder()}
-		s.boxes["north-0"].ServeHTTP(connection, request)
-		if connection.Code != 200 || connection.wasUsed != isRemembered {
-			t.Errorf("%s: got %d, and remembered is %v", service, connection.Code, connection.wasUsed)
-		}
-	}
 }
 
 func TestABoxHearsOfARevocationBeforeItPassesOnWhatCameAfter(t *testing.T) {

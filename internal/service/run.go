@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/guest"
@@ -82,8 +84,11 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		return r.refused(errNotHere)
 	}
 	defer s.leave(h)
-	v, stale, err := s.versionFor(ctx, h, c)
-	files := &files{services: s, bucket: c.Name.Bucket(), seen: c.Seen, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
+	jar := s.Network.Resume(c.Seen, c.Lost)
+	lost := jar.Lost(c.Name) // this box may be able to tell more than the client's
+	c.Lost = session.Lost{Names: cmp.Or(lost.Names, c.Lost.Names), Release: max(lost.Release, c.Lost.Release)}
+	v, stale, err := s.versionFor(ctx, h, c, c.query(&jar))
+	files := &files{services: s, bucket: c.Name.Bucket(), jar: jar, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
 	if err != nil {
 		return files.noService(c.Name, v, stale, err)
 	}
@@ -93,6 +98,9 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	if errors.Is(err, sandbox.ErrBusy) {
 		return r.refused(err)
 	}
+	if files.jar.Recheck() {
+		files.refusal = object.Refuse(object.NotNow, "this box has just found that the client has seen another ledger; try again")
+	}
 	if files.refusal != nil {
 		// Whatever the service made of the error, the true answer is "not now".
 		err = files.refusal
@@ -101,7 +109,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	}
 	r = result{
 		Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale,
-		Seen: files.seen, Shown: s.Network.Marked(files.shown), AsOf: files.newest,
+		Shown: files.shown(), AsOf: files.newest,
 	}
 	if err != nil {
 		r = r.refused(err)
@@ -133,13 +141,11 @@ func (f *files) noService(name object.Name, v *version, stale bool, err error) r
 		record = v.record
 	}
 	f.noteRecord(&record)
-	shown := f.services.Network.Marked(f.shown)
-	return result{Version: record.Version, Stale: stale || refusal.Stale, Seen: f.seen, Shown: shown, AsOf: f.newest}.refused(err)
+	return result{Version: record.Version, Stale: stale || refusal.Stale, Shown: f.shown(), AsOf: f.newest}.refused(err)
 }
 
 // versionFor chooses the version that a call runs, and waits until it can.
-func (s *Services) versionFor(ctx context.Context, h *hosted, c call) (v *version, stale bool, err error) {
-	bounds := c.query()
+func (s *Services) versionFor(ctx context.Context, h *hosted, c call, bounds api.Query) (v *version, stale bool, err error) {
 	s.mu.Lock()
 	current := h.current
 	s.mu.Unlock()

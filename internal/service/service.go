@@ -50,9 +50,8 @@ const (
 
 // A Catalog is the part of the ledger that services need.
 type Catalog interface {
-	api.Hosts
+	api.Confirmer
 	Roster() *roster.Roster
-	Position() object.Version
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
 	// At finds one of a name's unreleased versions.

@@ -1,307 +1,143 @@
 package session
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
 )
 
-// Of two answers that set one cookie, a client keeps whichever comes last, and a browser has many on their way at once. So what
-// an answer shows goes in a small cookie of its own, a part, which is named by the hash of its value: no answer can replace it with
-// less. An answer ends parts only as it sets their union. So in whatever order answers come, a jar never forgets.
+// Of two answers that set one cookie, a client keeps whichever comes last, and a browser has many on their way at once. So it has:
 //
-// Beside the parts there is the whole, under a fixed name, which every answer with news overwrites. It is all that
-// a client needs if it sends one request at a time, so it serves those that keep only one cookie, and older boxes.
+//   - The whole, a Versions under a fixed name, which any answer with news overwrites. A client that sends one request at a time needs no more.
+//   - A note for each piece of news. Its name is a key and a version, so no other answer can lower it.
+//   - A seal for each group of old notes that an answer has ended. The whole lists the seals that it covers. One that it doesn't
+//     list, because an earlier whole came later, holds every name to the group's highest version.
 //
-// curl's jar is held to the same rules. It only needs its parts ended in another way, and kept fewer: see curl.go.
+// A browser that has too many cookies drops the oldest, and curl leaves some out. So a client that sends nearly as many is
+// held to the leader's position. Only the oldest notes are ever ended, so an answer that comes late can't hide that one was dropped.
 
 const (
-	// CookiePrefix begins the name of every network's cookies.
+	// CookiePrefix begins the names of every network's cookies, other than its notes.
 	CookiePrefix = "tidewater-"
-	// yearSeconds is how long a cookie lasts.
-	yearSeconds = "31536000"
-	// ended is the value of a cookie that is taken away. A jar that ignores lifetimes may ignore an empty value too, and keep the old one.
-	ended  = "ended"
-	ending = "=" + ended + "; Path=/; Max-Age=0"
-	// expendable has a browser that is short of room drop a small part before a union, or the site's own cookies.
-	expendable = "; Priority=Low"
-
-	// groupParts are merged at a time. Groups are counted off in the order in which the client sends its cookies, oldest
-	// first, so answers in flight together agree on them, and set the same few unions and not one each.
-	groupParts = 16
-	// One in mergeShare of a busy client's answers merges a group. That keeps up with the parts that they
-	// add, and few of those that come late bring back a union that has since been merged into another.
-	mergeShare = 4
-	// crowdedBytes of parts are a quarter of what a request's headers may have. Beyond that, long unions are folded.
-	crowdedBytes = 8 << 10
+	// fullCookies is a margin below the 150 that Chromium leaves when it drops some, and that curl sends.
+	fullCookies = 140
+	// curl also stops before its request's head has curlMostBytes, and its other headers are seldom longer than the difference.
+	curlFullBytes = 7400
+	curlMostBytes = 8190
+	// separator, which is no digit, parts the fields of the whole: its Versions, what was lost, its seals, and its canary.
+	// An earlier build takes all after the first for what was lost, and that for damaged if there is more than one.
+	separator = "."
 )
-
-// formerSuffixes end the names of cookies that earlier builds set. They are read as parts, and so are merged away.
-var formerSuffixes = []string{".spare-of-the-whole", ".receipt"}
 
 // A Jar is the cookies that came with one request.
 type Jar struct {
-	// Shown is what the answer is about to show the client.
-	Shown Versions
+	// Shown is what the answer is about to show the client, and Seen is all that its cookies say that it has.
+	Shown, Seen Versions
 
-	network   Network
-	whole     Versions
-	sentWhole bool
-	parts     []part
-	// lost has the positions of all the cookies that this ledger lacks, and lostAsSent is the cookie that keeps them.
-	// lostInWhole is what came after the whole, in its place.
-	lost, lostAsSent, lostInWhole Versions
-	foundings                     []mark
-	// keepsEnded is set if the client sends back cookies that were ended. It would collect parts without bound, so it gets none.
+	network Network
+	// whole and the next three are that cookie's fields, and lostAsSent is the cookie of what was lost.
+	whole, lostInWhole, sealed, canary, lostAsSent string
+	// notes are in the order in which they were sent, which for a browser is oldest first.
+	notes []note
+	// lost has the positions of all the cookies that this ledger lacks.
+	lost Versions
+	// cookies and bytes count the site's own too.
+	cookies, bytes int
+	// confirmed is the leader's position, if that was needed.
+	confirmed object.Version
+	// keepsEnded is set if the client sends back cookies that were ended. It would collect notes without bound, so it gets none.
 	keepsEnded bool
-	curl       curlJar
-	// burst is the connection's, or nil.
-	burst     *Burst
-	isBrowser bool
-	agent     string
-	// visit is the browser's name for now, if it has one.
-	visit string
-	// isAmidBurst is set if it has none, and an answer that gives it one is likely to be on its way.
-	isAmidBurst bool
-}
-
-type part struct {
-	name  string
-	value Versions
+	// emptied is the name of a note that is about to expire, if there is one.
+	emptied string
+	// isAhead is set if the box has yet to reach some mark. reach is where the whole's oldest begins, if it may have dropped others.
+	isAhead bool
+	reach   object.Version
 }
 
 // ParseCookies reads a request's Cookie headers. A cookie that is plainly damaged has seen nothing.
 func (n Network) ParseCookies(headers ...string) Jar {
 	j := Jar{network: n}
 	for _, header := range headers {
+		j.bytes += len(header)
 		for cookie := range strings.SplitSeq(header, ";") {
 			j.take(strings.TrimSpace(cookie))
 		}
 	}
-	j.gatherLost()
+	j.gather()
 	return j
 }
 
 func (j *Jar) take(cookie string) {
-	j.curl.cookies++
+	j.cookies++
 	name, value, _ := strings.Cut(cookie, "=")
-	mark, prefixed := strings.CutPrefix(name, CookiePrefix)
-	suffix, marked := strings.CutPrefix(mark, j.network.mark)
-	value, lost, _ := strings.Cut(value, lostSeparator)
+	suffix, isLong := strings.CutPrefix(name, j.network.wholeName)
 	switch {
-	case !prefixed || !marked || max(len(value), len(lost)) > maxBytes || !utf8.ValidString(value) || !utf8.ValidString(lost):
-	case suffix == "":
-		j.sentWhole = true
-		j.whole = joined(j.whole, Versions(value))
-		j.lostInWhole = joined(j.lostInWhole, Versions(lost))
-	case suffix == lostSuffix:
-		j.lostAsSent = Versions(value)
-	case suffix == curlSuffix:
-		j.curl.isFoundOut = true
-	case suffix == visitSuffix:
-		if len(value) == visitLetters {
-			j.visit = value
-		}
+	case !isLong && !strings.HasPrefix(name, j.network.notePrefix):
+	case isLong && suffix == "" && j.whole == "":
+		j.whole, value, _ = strings.Cut(value, separator)
+		j.lostInWhole, value, _ = strings.Cut(value, separator)
+		j.sealed, j.canary, _ = strings.Cut(value, separator)
+	case isLong && suffix == lostSuffix:
+		j.lostAsSent = value
+	case !isSpelt(name):
 	case value == ended:
 		j.keepsEnded = true
-	case strings.HasPrefix(suffix, epochSuffix):
-		j.takeFounding(suffix[len(epochSuffix):], value)
-	case !isPartSuffix(suffix):
 	case strings.HasPrefix(value, emptied):
-		j.curl.takeEmptied(name, value[len(emptied):])
+		j.emptied = name
+	case isLong && suffix != "":
+		j.notes = append(j.notes, note{cookie: cookie})
 	default:
-		j.parts = append(j.parts, part{name: name, value: Versions(value).withTailFrom(suffix).spread()})
-		j.lostInWhole = joined(j.lostInWhole, Versions(lost))
+		if n, ok := parseNote(cookie, name); ok {
+			j.notes = append(slices.Grow(j.notes, 2*groupNotes-min(len(j.notes), 2*groupNotes)), n)
+		}
 	}
 }
 
-// joined is the union of two values, at no cost if either is empty or they are the same.
-func joined(a, b Versions) Versions {
-	if a == "" || b == "" || a == b {
-		return cmp.Or(a, b)
+// gather puts together what the cookies say.
+func (j *Jar) gather() {
+	j.Seen = Parse(j.whole)
+	if len(j.Seen.marks) >= maxMarks {
+		j.reach = j.Seen.marks[len(j.Seen.marks)-1].From
 	}
-	return union(a, b)
+	for i := range j.notes {
+		j.read(&j.notes[i], &j.Seen)
+	}
+	j.gatherLost()
+}
+
+// IsFull reports whether the client may have dropped a note, or left one out. It must then be Confirmed, or refused.
+func (j *Jar) IsFull() bool {
+	mayBeCut := curlFullBytes <= j.bytes && j.bytes <= curlMostBytes || j.whole == "" // which came with every note
+	return j.confirmed == 0 && (len(j.notes) > 0 || j.emptied != "") && (j.cookies >= fullCookies || mayBeCut)
+}
+
+// Confirmed holds a full jar to a position that the leader reached after the request came.
+func (j *Jar) Confirmed(position object.Version) {
+	if j.IsFull() {
+		j.confirmed = position
+		var all Versions
+		all.raiseAll(position)
+		j.network.MarkOwn(&all)
+		j.Seen.merge(all)
+	}
 }
 
 // Bound is Versions.Bound for all that the client has seen, and is being shown.
 func (j *Jar) Bound(q *api.Query) {
 	j.Shown.Bound(q)
-	j.whole.Bound(q)
+	j.Seen.Bound(q)
+	if j.isAhead && q.MinPosition != 0 && j.reach > j.network.History.Position() {
+		q.MinPosition = max(q.MinPosition, j.reach)
+	}
 	j.Lost(q.Name).Bound(q)
-	for _, p := range j.parts {
-		p.value.Bound(q)
-	}
 }
 
-// Seen is all that the client has seen, and is being shown, as one value.
-func (j *Jar) Seen() Versions {
-	if j.whole == "" && len(j.parts) == 0 {
-		return j.Shown
+// Host is at or above every position that was given to NoteHost. What holds every name holds the host name too.
+func (j *Jar) Host() object.Version {
+	if j.Seen.cells == nil {
+		return j.Seen.pairAt(hostKey)
 	}
-	return union(append(j.values(), j.Shown)...)
-}
-
-// values are those of the whole and the parts.
-func (j *Jar) values() []Versions { return append(valuesOf(j.parts), j.whole) }
-
-// SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none.
-func (j *Jar) SetCookies() []string {
-	lost := j.lost.settledBy(j.Shown)
-	news := j.news()
-	headers, ends := j.setParts(news)
-	if lost != "" && lost != j.lostAsSent {
-		headers = append(headers, j.set(j.name(lostSuffix), lost))
-	}
-	// A part may cover what the whole doesn't, and an older box may not understand that part.
-	if news == "" && len(headers) == 0 && j.uncoveredBy(j.whole) == "" {
-		return j.nameVisit(nil)
-	}
-	whole := j.set(j.name(""), j.newWhole(lost))
-	headers = slices.Insert(j.nameVisit(headers), 0, whole)
-	headers = append(headers, j.endRivalFoundings()...)
-	switch {
-	case len(j.parts) == 0 && len(headers) > 1:
-		return append(headers, whole) // a client may keep only an answer's first cookie, or its last
-	case j.isCurl():
-		return j.endForCurl(headers, ends)
-	}
-	for _, name := range ends {
-		headers = append(headers, name+ending)
-	}
-	return headers
-}
-
-// newWhole also carries what was lost, for a client that has sent no other cookie. A box that has yet to hear of the recovery passes that on.
-func (j *Jar) newWhole(lost Versions) Versions {
-	whole := j.Seen().withMarks(j.marksFor(j.Shown.Highest(), j.values()...))
-	if lost == "" || len(j.parts) > 0 {
-		return whole
-	}
-	return whole + lostSeparator + lost
-}
-
-// setParts gives the headers that set parts, and the names of the parts that those replace.
-func (j *Jar) setParts(news Versions) (headers, ends []string) {
-	if j.keepsEnded {
-		return nil, nil
-	}
-	if j.isCurlCrowded() {
-		return j.makeRoom()
-	}
-	if news != "" {
-		header, replaced := j.setNews(news)
-		headers = append(headers, header)
-		if replaced != nil {
-			return headers, replaced // one merge is enough, and another might end the part that this sets
-		}
-	}
-	group := j.groupToMerge(news)
-	if group == nil {
-		return headers, nil
-	}
-	merged := union(valuesOf(group)...)
-	isShortOfRoom := j.partsBytes() > crowdedBytes || j.isCurl() && len(j.parts) > groupParts && news != ""
-	if isShortOfRoom && len(merged) > maxBytes/2 {
-		merged = merged.folded()
-	}
-	header, ends := j.replace(group, merged.withMarks(j.marksFor(0, valuesOf(group)...)))
-	return append(headers, header), ends
-}
-
-// replace sets a part whose value covers a group's, and gives the names to end.
-func (j *Jar) replace(group []part, value Versions) (header string, ends []string) {
-	name := j.nameOf(value)
-	for _, p := range group {
-		if p.name != name {
-			ends = append(ends, p.name)
-		}
-	}
-	return j.set(name, value), ends
-}
-
-// news is what no part covers of what is shown. That the whole covers it is not enough, since an answer in flight may overwrite that.
-func (j *Jar) news() Versions {
-	if len(j.parts) == 0 {
-		return j.Shown
-	}
-	return j.uncoveredBy(valuesOf(j.parts)...)
-}
-
-// uncoveredBy is what none of some values covers of what is shown.
-func (j *Jar) uncoveredBy(values ...Versions) Versions {
-	shown := j.Shown.split()
-	news := table{width: shown.width, cells: shown.cells}
-	for key, version := range shown.eachPair {
-		covers := func(v Versions) bool { return v.split().position(key) >= version }
-		if !slices.ContainsFunc(values, covers) {
-			news = news.with(key, version)
-		}
-	}
-	if news.cells == "" && news.pairs == "" {
-		return ""
-	}
-	return news.join()
-}
-
-// groupToMerge is nil unless it is this answer's turn. Answers with different news pick different groups.
-func (j *Jar) groupToMerge(news Versions) []part {
-	groups := uint64(len(j.parts) / groupParts)
-	lot := hash(string(news)) >> 32
-	isBusy := len(j.parts) > groupParts && news != ""
-	if groups == 0 || isBusy && lot%mergeShare != 0 {
-		return nil
-	}
-	return j.parts[lot/mergeShare%groups*groupParts:][:groupParts]
-}
-
-func (j *Jar) partsBytes() (bytes int) {
-	for _, p := range j.parts {
-		bytes += len(p.name) + len(p.value)
-	}
-	return bytes
-}
-
-func valuesOf(parts []part) (values []Versions) {
-	for _, p := range parts {
-		values = append(values, p.value)
-	}
-	return values
-}
-
-// suffixBase spells the hash in a part's name with digits and lower-case letters.
-const suffixBase = 36
-
-func (j *Jar) name(suffix string) string { return CookiePrefix + j.network.mark + suffix }
-
-func (j *Jar) nameOf(value Versions) string { return j.partName(hash(string(value))) }
-
-func (j *Jar) partName(number uint64) string {
-	return j.name("-" + strconv.FormatUint(number, suffixBase))
-}
-
-// isPartSuffix matters because a part's name is sent back in a header.
-func isPartSuffix(suffix string) bool {
-	number, ok := strings.CutPrefix(suffix, "-")
-	_, err := strconv.ParseUint(number, suffixBase, 64)
-	return ok && err == nil || slices.Contains(formerSuffixes, suffix)
-}
-
-func (j *Jar) set(name string, value Versions) string {
-	return j.setFor(yearSeconds, name, string(value))
-}
-
-// setFor keeps a cookie on every path, and away from scripts.
-func (j *Jar) setFor(seconds, name, value string) string {
-	return name + "=" + value + "; Path=/; Max-Age=" + seconds + "; HttpOnly" + j.secure()
-}
-
-func (j *Jar) secure() string {
-	if j.network.HTTPS {
-		return "; Secure"
-	}
-	return ""
+	return max(j.Seen.pairAt(hostKey), slices.Min(j.Seen.cells))
 }

@@ -1,7 +1,9 @@
 package session
 
 import (
-	"strings"
+	"cmp"
+	"math"
+	"slices"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -15,10 +17,8 @@ import (
 // since another with the same key may be the one that was lost, but no longer holds back a listing.
 
 const (
-	// lostSuffix ends that cookie's name. It is no part's, so older boxes leave it alone.
+	// lostSuffix ends that cookie's name.
 	lostSuffix = ".lost"
-	// lostSeparator, which is no digit, puts the same after the whole, for a client that may keep only that one cookie.
-	lostSeparator = "."
 	// settledSign takes the place of the folder's digit in the key of a pair that is settled.
 	settledSign = '+'
 )
@@ -41,20 +41,20 @@ type History interface {
 
 // Lost is what a client has seen of one bucket that a forced recovery gave up. The zero value is nothing.
 type Lost struct {
-	// Names may have other buckets' too.
-	Names Versions `cbor:"1,keyasint,omitzero"`
+	// Names is the text of a Versions, and may have other buckets' too.
+	Names string `cbor:"1,keyasint,omitzero"`
 	// Release is set only until the bucket has a newer one.
 	Release object.Version `cbor:"2,keyasint,omitempty"`
 }
 
 // Lost is what the client has lost of a name's bucket.
-func (j *Jar) Lost(name object.Name) Lost {
-	if j.lost == "" || j.network.History == nil {
-		return Lost{}
+func (j *Jar) Lost(name object.Name) (lost Lost) {
+	if j.lost.isEmpty() || j.network.History == nil {
+		return lost
 	}
-	bucket := bucketOf(name)
-	lost := Lost{Names: j.lost.without(bucket).withoutKey(settledKey(keyText(bucket)))}
-	if release := j.lost.lostAt(bucket); release > j.network.History.Bucket(name.Bucket()).Release {
+	bucket := keyOf(bucketOf(name))
+	lost.Names = j.lost.textWithout(bucket, bucket.settled())
+	if release := j.lost.lostAt(bucketOf(name)); release > j.network.History.Bucket(name.Bucket()).Release {
 		lost.Release = release
 	}
 	return lost
@@ -62,9 +62,11 @@ func (j *Jar) Lost(name object.Name) Lost {
 
 // Bound narrows q to what has been published since.
 func (l Lost) Bound(q *api.Query) {
-	if lost := max(l.Names.lostAt(q.Name), l.Release); lost != 0 {
+	if l != (Lost{}) {
+		names := Parse(l.Names)
+		lost := max(names.lostAt(q.Name), l.Release)
 		q.MinVersion = max(q.MinVersion, lost)
-		q.SawLost = true
+		q.SawLost = q.SawLost || lost != 0
 	}
 }
 
@@ -79,24 +81,13 @@ func (j *Jar) BoundByAddress(q *api.Query, fallback object.Name, seen object.Ver
 	q.SawLost = true
 }
 
-// After is what is still lost once a record is known to be its name's newest.
-func (l Lost) After(rec *object.Record) Lost {
-	if l.Names != "" && rec.Version > l.Names.Position(rec.Name) {
-		l.Names = l.Names.without(rec.Name)
+// After is what is still lost once a listing has found a version of a name.
+func (l Lost) After(name object.Name, version object.Version) Lost {
+	if l.Names == "" {
+		return l
 	}
-	return l
-}
-
-// Subfolder is the name under which a listing's entry is noted, given the folder's own, which ends in a slash. It counts
-// as in the folder above, so that the entry is missed if all the names below it are given up. No object has it, since names are UTF-8.
-func Subfolder(folder string) object.Name {
-	return object.Name(strings.TrimSuffix(folder, "/") + "\xff")
-}
-
-// AfterSubfolder is what is still lost once a record has been found in a subfolder. Any that is not deleted keeps that in the listing.
-func (l Lost) AfterSubfolder(folder string, rec *object.Record) Lost {
-	if l.Names != "" && (!rec.Deleted || rec.Version > l.Names.Position(Subfolder(folder))) {
-		l.Names = l.Names.without(Subfolder(folder))
+	if names := Parse(l.Names); version > names.Position(name) {
+		l.Names = names.textWithout(keyOf(name))
 	}
 	return l
 }
@@ -104,115 +95,95 @@ func (l Lost) AfterSubfolder(folder string, rec *object.Record) Lost {
 // MayHideEntries reports whether a listing may lack something that the client has seen. Any name that is still lost may
 // have been the only one below a subfolder, and its key tells nothing of the folders above its own.
 func (l Lost) MayHideEntries() bool {
-	t := l.Names.split()
-	for key := range t.eachPair {
-		if key[0] != settledSign {
-			return true
-		}
-	}
-	return t.cells != "" || l.Release != 0
+	names := Parse(l.Names)
+	return l.Release != 0 || names.cells != nil || slices.ContainsFunc(names.pairs, func(p pair) bool { return p.key != p.key.settled() })
 }
 
-// lostAt is Position for the cookie of what was lost.
-func (v Versions) lostAt(name object.Name) object.Version {
-	if v == "" {
-		return 0
+// Recheck is for a box that was behind the cookies, and may have caught up or been lent a version since.
+// It reports whether that has shown them to be another ledger's, so that the read must begin again.
+func (j *Jar) Recheck() bool {
+	if !j.isAhead {
+		return false
 	}
-	t := v.split()
-	key := keyText(name)
-	return max(t.position(key), t.pairAt(settledKey(key)))
+	was := j.lost.Text()
+	j.gatherLost()
+	return j.lost.Text() != was
 }
 
-func settledKey(key string) string { return string(settledSign) + key[1:] }
-
-// settledBy settles the pairs of which a later version is shown, and any that have come back since they were settled.
-func (v Versions) settledBy(shown Versions) Versions {
-	if v == "" {
-		return ""
-	}
-	t := v.split()
-	for key, version := range v.split().eachPair {
-		settled := t.pairAt(settledKey(key))
-		if key[0] != settledSign && (settled >= version || shown.split().pairAt(key) > version) {
-			t = t.without(key).with(settledKey(key), max(settled, version))
-		}
-	}
-	return t.join()
+// Resume is for a box that runs a call on another's behalf, and may be able to tell more of what the client has lost.
+func (n Network) Resume(seen string, lost Lost) Jar {
+	j := Jar{network: n, whole: seen, lostAsSent: lost.Names}
+	j.gather()
+	return j
 }
 
-// gatherLost adds to those that are known the other cookies' positions that were given up, or may be another ledger's.
+// gatherLost takes all that the client has said is lost, since it may be of a recovery that this box has yet to hear of, and what else is.
 func (j *Jar) gatherLost() {
-	// All that was sent is kept, since it may be of a recovery that this box has yet to hear of.
-	known := joined(j.lostAsSent, j.lostInWhole)
-	j.lost = known
+	j.lost = Parse(j.lostAsSent)
+	j.lost.merge(Parse(j.lostInWhole))
+	hasRivals := slices.ContainsFunc(j.Seen.marks, j.isRivals)
 	history := j.network.History
-	if history == nil {
+	if history == nil || !hasRivals && !history.Recovered() {
 		return
 	}
-	var found []Versions
-	gather := func(v Versions) {
-		since, hasRivals := j.rivalsSince(v)
-		if !hasRivals && !history.Recovered() {
-			return
-		}
-		isLost := func(position object.Version) bool {
-			return history.GivenUp(position) || hasRivals && position >= max(since, 1)
-		}
-		if lost := v.only(isLost, known); lost != "" {
-			found = append(found, lost)
+	for _, n := range j.notes {
+		if hasRivals || n.key == "" || history.GivenUp(n.version) {
+			var v Versions
+			j.read(&n, &v)
+			j.addLost(v)
 		}
 	}
-	gather(j.whole)
-	for _, p := range j.parts {
-		gather(p.value)
-	}
-	if len(found) > 0 {
-		j.lost = union(append(found, known)...)
-	}
-	j.lost = j.lost.settledBy("")
+	j.addLost(Parse(j.whole))
+	j.lost.settleBy(&Versions{})
 }
 
-func (v Versions) hasPairAt(position object.Version) bool {
-	for _, version := range v.split().eachPair {
-		if version == position {
-			return true
+// addLost takes one cookie's positions that were given up, or may be another ledger's.
+// One that is known by its name is not taken again from a cell, where it would hold other names back too.
+func (j *Jar) addLost(v Versions) {
+	rivalsSince := object.Version(math.MaxUint64)
+	for _, m := range v.marks {
+		if since, isRivals := j.partsAt(m); isRivals {
+			rivalsSince = min(rivalsSince, max(since, 1))
 		}
 	}
-	return false
+	isLost := func(position object.Version) bool {
+		return position >= rivalsSince || j.network.History != nil && j.network.History.GivenUp(position)
+	}
+	known := Parse(cmp.Or(j.lostAsSent, j.lostInWhole))
+	for i, cell := range v.cells {
+		if isLost(cell) && !slices.ContainsFunc(known.pairs, func(p pair) bool { return p.version == cell }) {
+			j.lost.raiseCell(i, cell)
+		}
+	}
+	for _, p := range v.pairs {
+		if isLost(p.version) && p.key != hostKey && j.lost.pairAt(p.key.settled()) < p.version {
+			j.lost.raise(p.key, p.version)
+		}
+	}
 }
 
-// only is v with no positions but those that match, or the zero value if none does.
-// A position that is known by its name is not taken again from a cell, where it would hold other names back too.
-func (v Versions) only(match func(object.Version) bool, known Versions) Versions {
-	t := v.split()
-	kept := table{width: t.width}
-	var cells []byte
-	for i := 0; i < len(t.cells); i += t.width {
-		if cell := t.cells[i:][:t.width]; match(number(cell)) && !known.hasPairAt(number(cell)) {
-			if cells == nil {
-				cells = []byte(strings.Repeat(digits[:1], len(t.cells)))
-			}
-			copy(cells[i:], cell)
-		}
-	}
-	kept.cells = string(cells)
-	for key, version := range t.eachPair {
-		if match(version) && known.split().pairAt(settledKey(key)) < version {
-			kept = kept.with(key, version)
-		}
-	}
-	if kept.cells == "" && kept.pairs == "" {
-		return ""
-	}
-	return kept.join()
+func (k key) settled() key { return key{settledSign, k[1], k[2], k[3]} }
+
+// lostAt is Position for the cookie of what was lost.
+func (v *Versions) lostAt(name object.Name) object.Version {
+	return max(v.Position(name), v.pairAt(keyOf(name).settled()))
 }
 
-// without is v with no pair for a name. What has been folded stays.
-func (v Versions) without(name object.Name) Versions { return v.withoutKey(keyText(name)) }
+// settleBy settles the pairs of which a later version is shown, and any that have come back since they were settled.
+func (v *Versions) settleBy(shown *Versions) {
+	was := *v
+	v.pairs = nil
+	for _, p := range was.pairs {
+		if was.pairAt(p.key.settled()) >= p.version || shown.pairAt(p.key) > p.version {
+			p.key = p.key.settled()
+		}
+		v.raise(p.key, p.version)
+	}
+}
 
-func (v Versions) withoutKey(key string) Versions { return v.split().without(key).join() }
-
-func keyText(name object.Name) string {
-	key := keyOf(name)
-	return string(key[:])
+// textWithout leaves out the pairs of some keys. What has been folded stays.
+func (v *Versions) textWithout(keys ...key) string {
+	rest := Versions{cells: slices.Clone(v.cells), pairs: slices.Clone(v.pairs)}
+	rest.pairs = slices.DeleteFunc(rest.pairs, func(p pair) bool { return slices.Contains(keys, p.key) })
+	return rest.Text()
 }

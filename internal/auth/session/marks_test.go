@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
@@ -71,7 +69,7 @@ func TestACookieOfOneLedgerDoesNotPassForAnothersOfTheSameEpoch(t *testing.T) {
 	}
 }
 
-func TestNorDoesItWithRequestsInFlightToBoth(t *testing.T) {
+func TestTwoLedgersAreToldApartWithRequestsInFlightToBoth(t *testing.T) {
 	c := &client{history: recovered(0)}
 	c.ask("app/first", newEpoch+1)()
 	late := c.ask("app/map", newEpoch+7)
@@ -85,7 +83,7 @@ func TestNorDoesItWithRequestsInFlightToBoth(t *testing.T) {
 	}
 }
 
-func TestNorForThatOfVotersThatWerePutBackFromABackup(t *testing.T) {
+func TestALedgerThatWasPutBackFromABackupIsToldFromTheFirst(t *testing.T) {
 	first := ledger{position: 900, elections: []object.Version{100}}
 	putBack := ledger{position: 900, elections: []object.Version{100, 500}}
 	stillBehind := ledger{position: 650, elections: putBack.elections}
@@ -118,23 +116,6 @@ func TestElectionsAndBoxesThatAreBehindAreNotTakenForAnotherLedger(t *testing.T)
 	}
 }
 
-func TestTheRecoveryThatAnOlderBoxNamedIsHonoured(t *testing.T) {
-	var whole Versions
-	whole.Note("app/map", newEpoch+7)
-	_, id := recovered(0).Tenure(newEpoch)
-	name := CookiePrefix + network.mark
-	founding := name + epochSuffix + strconv.FormatUint(id, suffixBase) + "=" + strconv.FormatUint(newEpoch, suffixBase)
-	c := &client{history: recovered(0), cookies: []string{name + "=" + string(whole), founding}}
-	if got := c.minVersion("app/map"); got != 0 {
-		t.Errorf("it has lost version %d in its own ledger", got)
-	}
-	c.history = rival{}
-	c.roam()
-	if c.minVersion("app/map") != newEpoch+7 || c.minVersion("news/999/story") != 0 {
-		t.Errorf("its cookies are %s", c.header())
-	}
-}
-
 // A twin is a rival whose tenure has the id that it is given.
 type twin struct {
 	recovered
@@ -164,7 +145,7 @@ func TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart(t *testing.T) {
 	}
 }
 
-func TestSoTheyAreByASmallPartWhoseWholeHasBeenOverwritten(t *testing.T) {
+func TestTwoLedgersAreToldApartByANoteWhoseWholeHasBeenOverwritten(t *testing.T) {
 	const saw = newEpoch + 7
 	_, id := recovered(0).Tenure(saw)
 	for bit := range 64 {
@@ -180,22 +161,6 @@ func TestSoTheyAreByASmallPartWhoseWholeHasBeenOverwritten(t *testing.T) {
 		if c.minVersion("app/map") != saw {
 			t.Errorf("a ledger whose id differs only in bit %d passes for the same", bit)
 		}
-	}
-}
-
-func TestTheShortMarkOfAnEarlierBuildIsHonouredAndPassedOn(t *testing.T) {
-	const saw = newEpoch + 7
-	_, id := recovered(0).Tenure(saw)
-	head := string([]byte{hashDigit(id, 1), hashDigit(id, 2), hashDigit(id, 3)})
-	whole := table{width: 1}.with(keyText("app/map"), saw).with("!"+head, newEpoch).with("~"+head, saw).join()
-	c := &client{history: recovered(0), cookies: []string{CookiePrefix + network.mark + "=" + string(whole)}}
-	c.ask("app/older", newEpoch+1)()
-	if got := c.minVersion("app/map"); got != 0 {
-		t.Errorf("it has lost version %d in its own ledger", got)
-	}
-	c.history = rival{}
-	if got := c.minVersion("app/map"); got != saw {
-		t.Errorf("it would be given version %d", got)
 	}
 }
 
@@ -239,9 +204,9 @@ func TestWhatAnotherLedgersHostHasShownDoesNotPassForThisOnes(t *testing.T) {
 	shown.Note("app/map", newEpoch+7)
 	c := &client{history: recovered(0)}
 	jar := c.jar()
-	jar.Shown = host.Marked(shown)
-	whole, _, _ := strings.Cut(jar.SetCookies()[0], ";")
-	c.cookies = []string{whole}
+	host.MarkOwn(&shown)
+	jar.Shown = Parse(shown.Text())
+	c.take(jar.SetCookies()[0])
 	if got := c.minVersion("app/map"); got != newEpoch+7 {
 		t.Errorf("it would be given version %d", got)
 	}
@@ -262,20 +227,58 @@ func TestMarksAreReadAsTheyWereWrittenAndRaiseNoPosition(t *testing.T) {
 			marks = append(marks, m)
 			highest = max(highest, through)
 		}
-		v := Versions("").withMarks(marks)
-		if got := slices.Collect(v.eachMark); !slices.Equal(got, marks) || v.Highest() != highest {
-			t.Fatalf("%+v became %+v, with a position of %d", marks, got, v.Highest())
+		v := Versions{marks: marks}
+		v.Note("b/k", highest)
+		if got := Parse(v.Text()); !slices.Equal(got.marks, marks) || got.Highest() != highest {
+			t.Fatalf("%+v became %+v, with a position of %d", marks, got.marks, got.Highest())
 		}
 	}
 }
 
-// This is expected to fail: see journal/bugs/new-epoch-hides-a-lost-version.md.
-func TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers(t *testing.T) {
-	c := &client{keepsOne: true, history: ledger{position: 900, elections: []object.Version{100, 500, 800}}}
-	c.ask("app/map", 600)()
-	c.ask("app/other", 850)()
-	c.history = ledger{position: 700, elections: []object.Version{100}}
-	if c.minVersion("app/map") != 600 {
-		t.Skip("known bug: new-epoch-hides-a-lost-version: the box takes the client for one that is merely ahead of it")
+// The ledgers part at 500. The client has seen 600, and then something of each later tenure.
+func TestABoxThatHasNotReachedACookiesLatestTenuresGivesNoVersionOfAnotherLedger(t *testing.T) {
+	for later := range object.Version(2 * maxMarks) {
+		for kind, c := range everyKindOfJar() {
+			first := ledger{position: 900, elections: []object.Version{100, 500}}
+			for i := range later {
+				first.elections = append(first.elections, 800+10*i)
+			}
+			c.history = first
+			c.ask("app/map", 600)()
+			for i := range 80 {
+				c.ask(object.Name(fmt.Sprint("news/", i)), object.Version(800+i))()
+			}
+			c.history = ledger{position: 700, elections: []object.Version{100}}
+			if c.minVersion("app/map") != 600 && c.bound("app/map") <= 700 {
+				t.Errorf("after %d more elections, %s is taken for one that is merely ahead", later, kind)
+			}
+			c.history = first
+			if got := c.bound("app/map"); got != 600 {
+				t.Errorf("after %d more elections, %s is held to %d in its own ledger", later, kind, got)
+			}
+		}
+	}
+}
+
+// A growing ledger is one that catches up, or is lent a version, during a read.
+type growing struct{ History }
+
+func TestABoxThatCatchesUpOrBorrowsDuringAReadFindsOutAnotherLedgersCookie(t *testing.T) {
+	behind := ledger{position: 400, elections: []object.Version{100}}
+	_, id := behind.Tenure(400)
+	for way, then := range map[string]History{
+		"catches up": ledger{position: 700, elections: behind.elections},
+		"borrows":    borrower{ledger: behind, lent: []object.Tenure{{ID: id, From: 100, Through: 700}}},
+	} {
+		c := &client{history: ledger{position: 900, elections: []object.Version{100, 500}}}
+		c.ask("app/map", 600)()
+		box := &growing{History: behind}
+		c.history = box
+		jar := c.jar()
+		wasFound := jar.Recheck()
+		box.History = then
+		if wasFound || !jar.Recheck() || jar.Recheck() || jar.Lost("app/map").Names == "" {
+			t.Errorf("a box that %s has the client's loss as %+v", way, jar.Lost("app/map"))
+		}
 	}
 }

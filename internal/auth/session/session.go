@@ -1,6 +1,6 @@
-// Package session is the cookies that keep a client from going backwards. Versions is the value of one, and a Jar is all of a client's.
+// Package session is the cookies that keep a client from going backwards. Versions is what one has seen, and a Jar is all of its cookies.
 //
-// For each name a cookie gives a position in the ledger, at or above every version of it that the client
+// For each name, Versions gives a position in the ledger, at or above every version of it that the client
 // has seen. A box that is behind that position must refuse, so the position should be no higher than need be.
 // The highest versions, which a cut-off box is likeliest to lack, are listed with a hash of their name. What
 // doesn't fit is folded into two rows of cells that each keep a maximum, as in a count-min sketch: one row by
@@ -9,6 +9,10 @@
 package session
 
 import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
@@ -16,312 +20,171 @@ import (
 )
 
 const (
-	// maxBytes keeps a cookie, which goes with every request, within one packet.
-	maxBytes = 900
 	// A key is one digit from the hash of a name's folder, and three from the hash of the name.
 	keyDigits = 4
 	// rowCells divides the base, so that a key's first digit chooses a cell in one row, and its second in the other.
 	rowCells = 32
-	// headDigits are the width of each number, and whether there are cells.
-	headDigits = 2
-	// maxWidth holds any version.
-	maxWidth = 11
-	// A digit holds digitBits, and so has base values.
-	digitBits = 6
-	base      = 1 << digitBits
-	// digits are in ASCII order, so numbers of one width compare as text.
-	digits = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
+	// maxPairs bounds the work of a lookup. It is more than one cookie and its notes have.
+	maxPairs = 320
 )
 
-// Versions is what one client has seen. The zero value has seen nothing.
-//
-// It is the cookie's own text, in fields of fixed width, so that a read decodes only the numbers that
-// concern it: the head, then the two rows if anything has been folded, and then pairs of a key and a version.
-// Any text is safe to use, and a damaged one harms only its sender.
-type Versions string
+type key [keyDigits]byte
+
+// hostKey is for the position since which the cookie's host name has stood for its bucket. No name has it.
+// It bears on every read, so it is never folded: any folder that shared its cell could hold back a whole site.
+var hostKey = key{'#', '#', '#', '#'}
+
+type pair struct {
+	key     key
+	version object.Version
+}
+
+// Versions is what one client has seen. The zero value has seen nothing. A copy shares its memory.
+type Versions struct {
+	pairs []pair
+	// cells are nil until something is folded.
+	cells []object.Version
+	marks []mark
+}
 
 // Bound narrows q to the versions of q.Name that would not take the client backwards, or to an earlier release.
-func (v Versions) Bound(q *api.Query) {
-	if v != "" {
+func (v *Versions) Bound(q *api.Query) {
+	if !v.isEmpty() {
 		q.MinPosition = max(q.MinPosition, v.Position(q.Name), v.Position(bucketOf(q.Name)))
 	}
 }
 
-// NoteRecord is Note for a record. A release's link is noted for its whole bucket, which also keeps the cookie short.
-func (v *Versions) NoteRecord(rec *object.Record) bool {
-	if rec.Stored != 0 {
-		return v.NoteRelease(rec.Name, rec.Version)
+// Position is at or above every version that has been noted under a name. The name need not be an object's: "BUCKET/" stands for a release.
+func (v *Versions) Position(name object.Name) object.Version {
+	k := keyOf(name)
+	if v.cells == nil {
+		return v.pairAt(k)
 	}
-	return v.Note(rec.Name, rec.Version)
-}
-
-// NoteRelease is Note for a release of a name's bucket.
-func (v *Versions) NoteRelease(name object.Name, release object.Version) bool {
-	return v.Note(bucketOf(name), release)
-}
-
-func bucketOf(name object.Name) object.Name { return name[:strings.IndexByte(string(name), '/')+1] }
-
-// Position is at or above every version that has been noted under a name. The name need not be an
-// object's: "BUCKET/" can stand for something that concerns a whole bucket.
-func (v Versions) Position(name object.Name) object.Version {
-	if v == "" {
-		return 0
-	}
-	key := keyOf(name)
-	return v.split().position(string(key[:]))
+	byFolder, byName := k.cells()
+	return max(v.pairAt(k), min(v.cells[byFolder], v.cells[byName]))
 }
 
 // Highest is at or above every version that has been noted.
-func (v Versions) Highest() (highest object.Version) {
-	t := v.split()
-	for i := 0; i < len(t.cells); i += t.width {
-		highest = max(highest, number(t.cells[i:][:t.width]))
-	}
-	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		highest = max(highest, number(t.versionAt(i)))
-	}
-	return highest
-}
+func (v *Versions) Highest() object.Version { return slices.Max(append(v.positions(), 0)) }
 
-// Note records that the client is about to see a version or a deletion, and reports whether that changed v.
-func (v *Versions) Note(name object.Name, version object.Version) bool {
-	hashed := keyOf(name)
-	return v.noteKey(string(hashed[:]), version)
-}
+// Note records that the client is about to see a version or a deletion.
+func (v *Versions) Note(name object.Name, version object.Version) { v.raise(keyOf(name), version) }
 
-func (v *Versions) noteKey(key string, version object.Version) bool {
-	t := v.split()
-	if version <= t.position(key) {
-		return false
-	}
-	*v = t.with(key, version).join()
-	return true
-}
-
-// union gives every name a position at or above that of each of the others. It is the same for the same arguments, on every box, and has no marks.
-func union(all ...Versions) Versions {
-	t := table{width: 1}
-	for _, v := range all {
-		t = t.withCellsOf(v.split())
-	}
-	for _, v := range all {
-		for key, version := range v.split().eachPair {
-			if version > t.position(key) {
-				t = t.with(key, version)
-			}
-		}
-	}
-	return t.join()
-}
-
-// folded is v with no pairs but the host name's, which is shorter and more cautious.
-func (v Versions) folded() Versions {
-	t := v.split()
-	for t.without(hostKey).pairs != "" {
-		t = t.foldLowest()
-	}
-	return t.join()
-}
-
-// A table is the parts of a Versions.
-type table struct {
-	width        int // of each version, in digits
-	cells, pairs string
-}
-
-// split gives an empty table for text of the wrong shape.
-func (v Versions) split() table {
-	if len(v) < headDigits || len(v) > maxBytes {
-		return table{width: 1}
-	}
-	t := table{width: digit(v[0])}
-	rest := string(v[headDigits:])
-	cellBytes := min(digit(v[1]), 1) * 2 * rowCells * t.width
-	if t.width < 1 || t.width > maxWidth || len(rest) < cellBytes || (len(rest)-cellBytes)%t.pairWidth() != 0 {
-		return table{width: 1}
-	}
-	t.cells = rest[:cellBytes]
-	t.pairs = rest[cellBytes:]
-	return t
-}
-
-// join undoes split, and folds what doesn't fit.
-func (t table) join() Versions {
-	for t.bytes() > maxBytes {
-		t = t.foldLowest()
-	}
-	width := digits[t.width:][:1]
-	hasCells := digits[min(len(t.cells), 1):][:1]
-	return Versions(width + hasCells + t.cells + t.pairs)
-}
-
-// with replaces a key's pair.
-func (t table) with(key string, version object.Version) table {
-	t, text := t.without(key).holding(version)
-	t.pairs += key + text
-	return t
-}
-
-func (t table) without(key string) table {
-	if i := t.find(key); i >= 0 {
-		t.pairs = t.pairs[:i] + t.pairs[i+t.pairWidth():]
-	}
-	return t
-}
-
-// withCellsOf raises each cell to the other table's.
-func (t table) withCellsOf(other table) table {
-	if other.cells == "" {
-		return t
-	}
-	for t.width < other.width {
-		t = t.widen()
-	}
-	for other.width < t.width {
-		other = other.widen()
-	}
-	if t.cells == "" {
-		t.cells = other.cells
-		return t
-	}
-	var cells []byte
-	for i := 0; i < len(t.cells); i += t.width {
-		cells = append(cells, max(t.cells[i:][:t.width], other.cells[i:][:t.width])...)
-	}
-	t.cells = string(cells)
-	return t
-}
-
-// eachPair leaves out the marks.
-func (t table) eachPair(yield func(key string, version object.Version) bool) {
-	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		key := t.pairs[i:][:keyDigits]
-		if !isMarkKey(key) && !yield(key, number(t.versionAt(i))) {
-			return
-		}
+// NoteRecord is Note for a record. A release's link is noted for its whole bucket, which also keeps the cookie short.
+func (v *Versions) NoteRecord(rec *object.Record) {
+	if rec.Stored != 0 {
+		v.NoteRelease(rec.Name, rec.Version)
+	} else {
+		v.Note(rec.Name, rec.Version)
 	}
 }
 
-// holding makes the table wide enough for a version, and spells that.
-func (t table) holding(version object.Version) (table, string) {
-	for t.width < maxWidth && version>>(digitBits*t.width) != 0 {
-		t = t.widen()
-	}
-	var text [maxWidth]byte
-	for i := range t.width {
-		text[i] = digits[version>>(digitBits*(t.width-1-i))%base]
-	}
-	return t, string(text[:t.width])
+// NoteRelease is Note for a release of a name's bucket.
+func (v *Versions) NoteRelease(name object.Name, release object.Version) {
+	v.Note(bucketOf(name), release)
 }
 
-func (t table) bytes() int { return headDigits + len(t.cells) + len(t.pairs) }
+// NoteHost records the position at which the host name was given to the bucket that the client is about to see, or was freed.
+func (v *Versions) NoteHost(since object.Version) { v.raise(hostKey, since) }
 
-func (t table) pairWidth() int { return keyDigits + t.width }
+func (v *Versions) isEmpty() bool { return len(v.pairs) == 0 && v.cells == nil }
 
-func (t table) versionAt(pair int) string { return t.pairs[pair+keyDigits:][:t.width] }
-
-// cellsOf gives the offsets of a key's two cells.
-func (t table) cellsOf(key string) [2]int {
-	return [2]int{digit(key[0]) % rowCells * t.width, (rowCells + digit(key[1])%rowCells) * t.width}
+func (v *Versions) positions() []object.Version {
+	all := append(make([]object.Version, 0, len(v.cells)+len(v.pairs)+1), v.cells...)
+	for _, p := range v.pairs {
+		all = append(all, p.version)
+	}
+	return all
 }
 
-// find gives the offset of a key's pair, or -1.
-func (t table) find(key string) int {
-	for i, step := 0, t.pairWidth(); i < len(t.pairs); i += step {
-		if t.pairs[i+1] == key[1] && t.pairs[i:i+keyDigits] == key {
-			return i
-		}
-	}
-	return -1
-}
-
-func (t table) position(key string) (position object.Version) {
-	if t.cells != "" && key != hostKey {
-		at := t.cellsOf(key)
-		position = number(min(t.cells[at[0]:][:t.width], t.cells[at[1]:][:t.width]))
-	}
-	return max(position, t.pairAt(key))
+func (v *Versions) find(k key) int {
+	return slices.IndexFunc(v.pairs, func(p pair) bool { return p.key == k })
 }
 
 // pairAt is the version in a key's pair, or zero.
-func (t table) pairAt(key string) object.Version {
-	if i := t.find(key); i >= 0 {
-		return number(t.versionAt(i))
+func (v *Versions) pairAt(k key) object.Version {
+	if i := v.find(k); i >= 0 {
+		return v.pairs[i].version
 	}
 	return 0
 }
 
-// foldLowest moves the pair with the lowest version into the cells. It takes the host name's only if there is no other.
-func (t table) foldLowest() table {
-	host := t.find(hostKey)
-	lowest := 0
-	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		if i != host && (lowest == host || t.versionAt(i) < t.versionAt(lowest)) {
-			lowest = i
-		}
+// raise gives a key a pair, even if its cells are as high.
+func (v *Versions) raise(k key, version object.Version) {
+	if i := v.find(k); i >= 0 {
+		v.pairs[i].version = max(v.pairs[i].version, version)
+	} else if version != 0 {
+		v.pairs = append(v.pairs, pair{key: k, version: version})
 	}
-	if t.cells == "" {
-		t.cells = strings.Repeat(digits[:1], 2*rowCells*t.width)
+	if len(v.pairs) > maxPairs {
+		v.fold(maxPairs / 2)
 	}
-	for _, at := range t.cellsOf(t.pairs[lowest:]) {
-		if version := t.versionAt(lowest); version > t.cells[at:][:t.width] {
-			t.cells = t.cells[:at] + version + t.cells[at+t.width:]
-		}
-	}
-	t.pairs = t.pairs[:lowest] + t.pairs[lowest+t.pairWidth():]
-	return t
 }
 
-// widen gives every number a leading zero.
-func (t table) widen() table {
-	var cells, pairs []byte
-	for i := 0; i < len(t.cells); i += t.width {
-		cells = append(cells, digits[0])
-		cells = append(cells, t.cells[i:][:t.width]...)
+func (v *Versions) raiseCell(i int, version object.Version) {
+	if v.cells == nil {
+		v.cells = make([]object.Version, 2*rowCells)
 	}
-	for i := 0; i < len(t.pairs); i += t.pairWidth() {
-		pairs = append(pairs, t.pairs[i:][:keyDigits]...)
-		pairs = append(pairs, digits[0])
-		pairs = append(pairs, t.versionAt(i)...)
-	}
-	return table{width: t.width + 1, cells: string(cells), pairs: string(pairs)}
+	v.cells[i] = max(v.cells[i], version)
 }
 
-func keyOf(name object.Name) [keyDigits]byte {
+// raiseAll holds every name to a position.
+func (v *Versions) raiseAll(position object.Version) {
+	for i := range 2 * rowCells {
+		v.raiseCell(i, position)
+	}
+}
+
+// merge has v cover another too.
+func (v *Versions) merge(other Versions) {
+	for i, version := range other.cells {
+		v.raiseCell(i, version)
+	}
+	for _, p := range other.pairs {
+		v.raise(p.key, p.version)
+	}
+	for _, m := range other.marks {
+		v.addMark(m)
+	}
+}
+
+// fold keeps so many of the highest pairs, the host name's first, and moves the others into the cells.
+func (v *Versions) fold(keep int) {
+	rank := func(p pair) object.Version {
+		if p.key == hostKey {
+			return math.MaxUint64
+		}
+		return p.version
+	}
+	slices.SortStableFunc(v.pairs, func(a, b pair) int { return cmp.Compare(rank(b), rank(a)) })
+	keep = min(keep, len(v.pairs))
+	for _, p := range v.pairs[keep:] {
+		byFolder, byName := p.key.cells()
+		v.raiseCell(byFolder, p.version)
+		v.raiseCell(byName, p.version)
+	}
+	v.pairs = v.pairs[:keep]
+}
+
+func (k key) cells() (byFolder, byName int) {
+	return digit(k[0]) % rowCells, rowCells + digit(k[1])%rowCells
+}
+
+func bucketOf(name object.Name) object.Name { return name[:strings.IndexByte(string(name), '/')+1] }
+
+func keyOf(name object.Name) key {
 	folder := hash(string(name[:strings.LastIndexByte(string(name), '/')+1]))
 	whole := hash(string(name))
-	return [...]byte{hashDigit(folder, 1), hashDigit(whole, 1), hashDigit(whole, 2), hashDigit(whole, 3)}
+	return key{hashDigit(folder, 1), hashDigit(whole, 1), hashDigit(whole, 2), hashDigit(whole, 3)}
 }
 
 // hashDigit spells the nth digit of a hash, counting from one at its high end.
 func hashDigit(hash uint64, n int) byte { return digits[hash>>(64-n*digitBits)%base] }
 
-// hash is stirred so that a name's last letter reaches the high bits. Every box must compute the same.
+// hash is FNV-1a, stirred so that a name's last letter reaches the high bits. Every box must compute the same.
 func hash(text string) uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15 // as in Fibonacci hashing
-	h := fnv(text)
-	return (h ^ h>>32) * goldenRatio
-}
-
-// fnv is FNV-1a, written out because hash/fnv would allocate on every read.
-func fnv(text string) uint64 {
-	const (
-		offsetBasis = 14695981039346656037
-		prime       = 1099511628211
-	)
-	h := uint64(offsetBasis)
-	for i := range len(text) {
-		h = (h ^ uint64(text[i])) * prime
-	}
-	return h
-}
-
-func digit(c byte) int { return max(strings.IndexByte(digits, c), 0) }
-
-func number(text string) (n object.Version) {
-	for i := range len(text) {
-		n = n<<digitBits | object.Version(digit(text[i]))
-	}
-	return n
+	h := fnv.New64a()
+	h.Write([]byte(text))
+	return (h.Sum64() ^ h.Sum64()>>32) * goldenRatio
 }

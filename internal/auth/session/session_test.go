@@ -3,19 +3,10 @@ package session
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
-
-var network = NetworkOf("network")
-
-func cookieOf(v Versions) string {
-	jar := Jar{network: network, Shown: v}
-	return jar.SetCookies()[0]
-}
 
 func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
 	for seed := range uint64(16) {
@@ -28,12 +19,11 @@ func TestThePositionCoversEverythingSeenAndTheCookieStaysSmall(t *testing.T) {
 			version := object.Version(1 + random.Uint64()>>(63-step*int(seed+1)/160)/2) // ever wider
 			exact[name] = max(exact[name], version)
 			highest = max(highest, version)
-			if v.Note(name, version) {
-				jar := network.ParseCookies("other=1; " + cookieOf(v))
-				v = jar.Seen()
-			}
-			if len(cookieOf(v)) > 1000 || v.Highest() != highest {
-				t.Fatalf("seed %d: after version %d the cookie is %s", seed, highest, v)
+			v.Note(name, version)
+			text := v.Text()
+			v = Parse(text)
+			if len(text) > maxBytes || v.Highest() != highest {
+				t.Fatalf("seed %d: after version %d the cookie is %s", seed, highest, text)
 			}
 			for name, saw := range exact {
 				if got := v.Position(name); got < saw {
@@ -54,6 +44,7 @@ func refused(cut object.Version, newer int, newName string) (count int) {
 	for i := range newer {
 		v.Note(object.Name(fmt.Sprintf(newName, i)), cut+1+object.Version(i))
 	}
+	v = Parse(v.Text())
 	for i := range 1000 {
 		if v.Position(old(i)) > cut {
 			count++
@@ -75,55 +66,23 @@ func TestACutOffBoxRefusesLittleThatItHas(t *testing.T) {
 	}
 }
 
-func TestAnotherNetworksCookieIsIgnored(t *testing.T) {
-	var v Versions
-	v.Note("b/k", 1000)
-	jar := Jar{network: NetworkOf("yesterday's"), Shown: v}
+func TestAnotherNetworksCookiesAreIgnored(t *testing.T) {
+	jar := NetworkOf("yesterday's").ParseCookies()
+	jar.Shown.Note("b/k", 1000)
 	jar = NetworkOf("today's").ParseCookies(jar.SetCookies()...)
-	if got := jar.Seen(); got != "" {
-		t.Fatalf("got %+v", got)
+	if got := jar.Seen.Text(); got != "" {
+		t.Fatalf("got %s", got)
 	}
 }
 
 func FuzzAnyText(f *testing.F) {
 	f.Add("0-abcd5", uint64(1<<63))
 	f.Fuzz(func(t *testing.T, text string, version uint64) {
-		v := Versions(text)
-		v.Highest()
-		union(v, v.folded(), "0-abcd5")
-		if v.Note("b/k", object.Version(version)) && v.split().pairs+v.split().cells == "" {
-			t.Fatalf("%q became %q", text, v)
+		v := Parse(text)
+		v.marks = nil // forged ones may leave no room
+		v.Note("b/k", object.Version(version))
+		if again := Parse(v.Text()); again.Position("b/k") < object.Version(version) {
+			t.Fatalf("%q became %q", text, v.Text())
 		}
 	})
-}
-
-func BenchmarkAHitWithAFullCookie(b *testing.B) {
-	var v Versions
-	for i := range 1000 {
-		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(1e6+i))
-	}
-	jar := Jar{network: network, Shown: v}
-	header := strings.Join(jar.SetCookies()[:2], "; ")
-	for b.Loop() {
-		jar := network.ParseCookies(header)
-		q := api.Query{Name: "b/999"}
-		jar.Bound(&q)
-		jar.Shown.Note(q.Name, q.MinPosition)
-	}
-}
-
-// This is expected to fail: see journal/bugs/cookie-hides-old-version.md.
-func TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw(t *testing.T) {
-	const (
-		saw        = 1000
-		replacedAt = 1001
-	)
-	var v Versions
-	v.Note("b/menu", saw)
-	for i := range 1000 {
-		v.Note(object.Name(fmt.Sprint("b/", i)), object.Version(replacedAt+1+i))
-	}
-	if v.Position("b/menu") >= replacedAt {
-		t.Skip("known bug: cookie-hides-old-version: the cookie asks for the newer version, which a cut may hide")
-	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
-	const newest = 989 // just before what justRecovered gave up
+	const newest = 989 // just before what the recovery gives up
 	burst := func(c *client, names object.Version) {
 		var flying []func()
 		for i := range names {
@@ -40,8 +40,10 @@ func TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
 			if bound := c.bound("other/name"); bound != 0 {
 				t.Errorf("it is held to %d for a name that it has never read", bound)
 			}
-			c.history = justRecovered{}
-			c.mustHaveLostNothing(t)
+			c.history = recovered(0)
+			if jar := c.jar(); jar.IsFull() || c.minVersion("other/name") != 0 {
+				t.Error("a box that is cut off, or has been recovered, would refuse it")
+			}
 		})
 	}
 }

@@ -22,10 +22,10 @@ func TestAReadBelowAFolderLeavesOneEntryThatIsAsHighAsItsVersion(t *testing.T) {
 			cookie, _, _ = strings.Cut(r.asAdmin("GET", path, "", "Cookie: "+cookie).want(200).Header.Get("Set-Cookie"), ";")
 		}
 		jar := session.NetworkOf("test").ParseCookies(cookie)
-		if highest := jar.Seen().Highest(); highest != r.box.Position() {
+		if highest := jar.Seen.Highest(); highest != r.box.Position() {
 			t.Errorf("the cookie goes up to %d, and its client has read %d", highest, r.box.Position())
 		}
-		if held := jar.Seen().Position("app/cam1/index.json"); held != 0 {
+		if held := jar.Seen.Position("app/cam1/index.json"); held != 0 {
 			t.Errorf("a name that was never read is held to %d", held)
 		}
 	}

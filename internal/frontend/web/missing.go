@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -16,9 +15,6 @@ import (
 func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, l *lookup, err error) error {
 	a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
 	reply.CORS(add, l.settings.CORS, a.origin, a.method())
-	if errors.Is(err, session.ErrCutShort) {
-		l.setCookies(add)
-	}
 	refusal := object.AsRefusal(err)
 	if errors.Is(err, errOutranked) {
 		add(reply.HeaderRerouted, reply.Decimal(fe.rerouted(a)))

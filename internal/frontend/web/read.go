@@ -106,16 +106,12 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	var l lookup
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
 	l.jar = a.network.ParseCookies(l.proof.Cookies)
-	l.jar.SentBy(from.First("User-Agent"))
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
 		return foreign
 	}
 	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
-	if !l.settings.Private && !l.answer.Private {
-		l.jar.CameBy(w)
-	}
 	err = fe.chooseHeaders(a, &l, err)
 	isRedirect := a.target.Kind == site.Redirect || a.target.Kind == site.Slash
 	if !a.head && l.query.Name != "" && (err != nil || !isRedirect) {

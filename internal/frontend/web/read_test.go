@@ -10,7 +10,6 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -236,56 +235,4 @@ func TestAnswersInFlightTogetherDoNotEraseEachOthersCookies(t *testing.T) {
 	}
 	browser.get("/b/score").want(503)
 	browser.get("/b/photo").want(200)
-}
-
-func TestABrowserIsToldNothingOfAPrivateNameThatAnotherReadOverItsConnection(t *testing.T) {
-	const burst = 20
-	r := newRig(t, apitest.New())
-	isPrivate := true
-	if err := r.box.Configure(t.Context(), "staff", object.BucketChange{Private: &isPrivate}); err != nil {
-		t.Fatal(err)
-	}
-	r.publish("/staff/rota", "secret")
-	r.publish("/b/index.html", "page")
-	r.publish("/b/menu", "menu")
-	for i := range burst {
-		r.publish(fmt.Sprint("/b/", i), "tile")
-	}
-	cookiesOf := func(answer result) (header string) {
-		for _, cookie := range answer.Cookies() {
-			header += cookie.Name + "=" + cookie.Value + "; "
-		}
-		return header
-	}
-	const agent = "User-Agent: Mozilla/5.0"
-	alike := "Cookie: " + cookiesOf(r.get("/b/index.html", agent))
-
-	r.get("/b/menu", agent, alike).want(200)
-	r.asAdmin("GET", "/staff/rota", "", agent, alike).want(200)
-	var given []string
-	for i := range burst {
-		given = append(given, cookiesOf(r.get(fmt.Sprint("/b/", i), agent, alike)))
-	}
-
-	jar := session.NetworkOf("test").ParseCookies(given...)
-	if jar.Seen().Position("b/menu") == 0 {
-		t.Fatal("the connection merged nothing, so this shows nothing")
-	}
-	if version := jar.Seen().Position("staff/rota"); version != 0 {
-		t.Errorf("it was told that the private name has version %d", version)
-	}
-}
-
-func TestARequestThatLeavesCookiesOutIsRefusedAndTheNextIsHeldToThem(t *testing.T) {
-	r := newRig(t, apitest.New())
-	r.publish("/b/score", "0:0")
-	behind := newRig(t, r.box.CutOff())
-	r.publish("/b/score", "1:0")
-	part := r.get("/b/score").want(200).Cookies()[1]
-
-	refusal := r.get("/b/score", "Cookie: "+part.Name+"="+part.Value).want(503)
-	curl := r.withCookies(&behind)
-	curl.client.Jar.SetCookies(refusal.Request.URL, refusal.Cookies())
-	behind.get("/b/score").want(503)
-	curl.get("/b/score").want(200)
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -33,7 +32,8 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		}
 		// An entry's records can be read a moment before the position moves, and must go with its rules.
 		now := fe.cfg.Catalog.Position()
-		if now == position && l.answer.Record.Version <= position && !isLent {
+		mustRepeat := l.jar.Recheck() || now != position && errors.Is(err, errUnknownHost)
+		if now == position && l.answer.Record.Version <= position && !isLent && !mustRepeat {
 			return err
 		}
 		position = now
@@ -41,7 +41,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		was := target
 		target = fe.resolve(&at, a, from, l)
 		isOwnFile := err == nil && a.target.Kind == site.Own
-		if at == a.site && (isOwnFile || target.Equal(&was)) {
+		if at == a.site && (isOwnFile || target.Equal(&was)) && !mustRepeat {
 			return err
 		}
 		discard(&l.answer)
@@ -106,6 +106,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	}
 	l.query, err = a.query(string(name), &l.jar)
 	if fe.mayBeAtUnknownSite(a, &l.jar, position) {
+		fe.awaitHost(ctx, a, &l.jar)
 		err = errUnknownHost
 	}
 	if err != nil {
@@ -116,6 +117,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		return err
 	}
 	fe.tellOrigin(a, &l.query)
+	err = fe.confirmJar(ctx, l)
 	fe.boundBySite(a, l, position)
 	l.query.Proof = l.proof
 	if a.takesInterims() {
@@ -123,8 +125,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	}
 	reply.Speculative(w, &l.query, position)
 	switch {
-	case l.jar.IsCutShort() && l.query.Version == 0 && !fe.cfg.Catalog.Bucket(l.query.Name.Bucket()).NoCookie:
-		err = session.ErrCutShort
+	case err != nil:
 	case a.target.Kind == site.Own:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	case a.target.Kind == site.Redirect || a.target.Kind == site.Withheld:

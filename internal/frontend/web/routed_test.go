@@ -98,7 +98,7 @@ func TestACookieOfAnEarlierBuildStillSaysWhereItsPathsLed(t *testing.T) {
 	for path, key := range map[string]object.Name{"/a/b/c": "app/a/b\xfec\xfe", "/cart": "app/\xfd", "/docs/": "app/\xfc"} {
 		var seen session.Versions
 		seen.Note(key, r.box.Position()+1)
-		behind.get(path, atSite, asBrowser, "Cookie: tidewater-"+session.NetworkOf("test").Mark()+"="+string(seen)).want(503)
+		behind.get(path, atSite, asBrowser, "Cookie: tidewater-"+session.NetworkOf("test").Mark()+"="+seen.Text()).want(503)
 	}
 }
 

@@ -1,8 +1,10 @@
 package web
 
 import (
+	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
@@ -70,6 +72,33 @@ func (fe *Frontend) mayBeAtUnknownSite(a *ask, jar *session.Jar, position object
 	return err != nil
 }
 
+// awaitHost gives a box that is only a moment behind a client the time to learn what its host name stands for.
+func (fe *Frontend) awaitHost(ctx context.Context, a *ask, jar *session.Jar) {
+	const catchUpWait = 700 * time.Millisecond // leaves time to refuse within a second
+	seen := max(jar.Host(), a.taggedRouting())
+	if catalog := fe.cfg.Catalog; seen > catalog.Position() && catalog.Fresh(ctx) {
+		ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+		defer cancel()
+		_ = catalog.Confirm(ctx, func() bool { return seen <= catalog.Position() }) // the caller looks at the position
+	}
+}
+
+var errFullJar = object.Refuse(object.NotNow, "this client has so many cookies that it may have dropped some, and this box is out of touch; try again, or try another box")
+
+// confirmJar holds a client that may have dropped a cookie to the leader's position, unless nothing in its cookies would bear on the read.
+func (fe *Frontend) confirmJar(ctx context.Context, l *lookup) error {
+	if !l.jar.IsFull() || l.query.Version != 0 || fe.cfg.Catalog.Bucket(l.query.Name.Bucket()).NoCookie {
+		return nil
+	}
+	if !fe.cfg.Catalog.Fresh(ctx) {
+		return errFullJar
+	}
+	position, err := api.Confirm(ctx, fe.cfg.Catalog)
+	l.jar.Confirmed(position)
+	l.jar.Bound(&l.query)
+	return err
+}
+
 // isSiteLost reports whether a forced recovery gave a position up, and the site has had no release or setting since.
 func (fe *Frontend) isSiteLost(s *hosted, seen object.Version) bool {
 	history := fe.cfg.Network.History
@@ -128,7 +157,7 @@ func (fe *Frontend) noteWrite(w http.ResponseWriter, r *http.Request, name objec
 		return
 	}
 	jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
-	jar.SentBy(r.UserAgent())
+	jar.Confirmed(max(version, fe.cfg.Catalog.Position()))
 	jar.Shown.Note(name, version)
 	jar.Shown.NoteHost(fe.siteAt(r.Host).hostSince)
 	w.Header()["Set-Cookie"] = jar.SetCookies()

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"harborline.example/tidewater/internal/auth/session"
 )
 
 // oneRecordBytes is the most that is copied behind the header so that TLS seals both at once.
@@ -48,9 +46,6 @@ func (w *Response) begin(c *connection, headOnly bool) {
 	w.started = false
 	w.err = nil
 }
-
-// Burst implements session.Connection.
-func (w *Response) Burst() *session.Burst { return &w.conn.socket.Burst }
 
 // Add adds a header without the cost of a map. name must be valid, and in canonical form.
 func (w *Response) Add(name, value string) {

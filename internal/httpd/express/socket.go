@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	tcp "harborline.example/tidewater/internal/sys/socket"
 )
@@ -34,8 +33,6 @@ type Socket struct {
 	Slot *connlimit.Slot
 	// HiddenTLS is set in HTTP/2, where net/http takes the connection for a plain one.
 	HiddenTLS *tls.ConnectionState
-	// Burst is what the connection remembers of the cookies that it has set.
-	Burst session.Burst
 
 	// stallTimeout, unless zero, bounds each send.
 	stallTimeout time.Duration

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/express"
 	"harborline.example/tidewater/internal/object"
 )
@@ -244,9 +243,6 @@ func (x *exchange) Processing() {
 		x.ResponseWriter.WriteHeader(http.StatusProcessing)
 	}
 }
-
-// Burst implements session.Connection.
-func (x *exchange) Burst() *session.Burst { return &x.socket.Burst }
 
 // Unwrap is for http.ResponseController.
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }

@@ -1,0 +1,126 @@
+package session
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A note's name is the network's prefix, its case digits, a key and a version. Its value is the id of that version's tenure, and a nonce.
+// A seal has sealSign and a group's id in place of the key, and the group's highest version.
+const (
+	notePrefix = "tw"
+	// noteMarkDigits of the network's mark follow that. A browser may have 180 notes, and nginx takes 8 KB of them.
+	noteMarkDigits = 4
+	// caseDigits say which of the letters after them are capitals, since curl takes names that differ only in that for one.
+	caseDigits   = 3
+	caseBits     = 5
+	noteHead     = len(notePrefix) + noteMarkDigits + caseDigits
+	tenureDigits = maxWidth
+	nonceDigits  = 3
+
+	sealSign = "+"
+	idDigits = 6
+	// confirmedKey is that of a seal for all that a client may have lost. No whole lists it.
+	confirmedKey = sealSign + "------"
+)
+
+// A note is one of a client's small cookies, as it was sent.
+type note struct {
+	cookie string
+	// key is empty for what an earlier build set in its place: a part, whose value is a Versions. version is then its highest.
+	key     string
+	version object.Version
+}
+
+// IsOurs reports whether a cookie is one that some network's boxes set.
+func IsOurs(cookie string) bool {
+	name, _, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+	if len(name) <= noteHead+keyDigits || !strings.HasPrefix(name, notePrefix) {
+		return strings.HasPrefix(name, CookiePrefix)
+	}
+	return strings.Trim(name[len(notePrefix):][:noteMarkDigits], "0123456789abcdef") == ""
+}
+
+// parseNote takes a cookie that has the network's prefix.
+func parseNote(cookie, name string) (n note, ok bool) {
+	keyEnd := noteHead + keyDigits
+	if len(name) > noteHead && name[noteHead] == sealSign[0] {
+		keyEnd = noteHead + len(confirmedKey)
+	}
+	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(cookie) != len(name)+1+tenureDigits+nonceDigits {
+		return n, false
+	}
+	return note{cookie: cookie, key: name[noteHead:keyEnd], version: number(name[keyEnd:])}, true
+}
+
+// isSpelt matters because a note's name is sent back in a header.
+func isSpelt(name string) bool {
+	for i := range len(name) {
+		if c := name[i]; digit(c) == 0 && c != digits[0] && c != sealSign[0] && c != hostKey[0] {
+			return false
+		}
+	}
+	return true
+}
+
+func (n note) name() string { return n.cookie[:strings.IndexByte(n.cookie, '=')] }
+
+func (n note) isSeal() bool { return len(n.key) > keyDigits }
+
+// isListed reports whether a note is a seal that the whole covers.
+func (j *Jar) isListed(n note) bool {
+	return n.isSeal() && strings.Contains(j.sealed, n.key[len(sealSign):])
+}
+
+// read adds what a note says to v.
+func (j *Jar) read(n *note, v *Versions) {
+	value := n.cookie[strings.IndexByte(n.cookie, '=')+1:]
+	switch {
+	case n.key == "":
+		part := Parse(value)
+		if everything := part.pairAt(key{'*', '*', '*', '*'}); everything != 0 {
+			part.raiseAll(everything)
+		}
+		n.version = part.Highest()
+		v.merge(part)
+		return
+	case j.isListed(*n):
+		return
+	case n.isSeal():
+		v.raiseAll(n.version)
+	default:
+		v.raise(key([]byte(n.key)), n.version)
+	}
+	v.addMark(mark{Tenure: object.Tenure{ID: uint64(number(value[:tenureDigits])), From: n.version, Through: n.version}})
+}
+
+// idOf stands for a hash in the whole.
+func idOf(hashed uint64) string { return string(spell(nil, hashed>>(64-idDigits*digitBits), idDigits)) }
+
+// sealOf stands for a group of notes.
+func sealOf(group []note) (seal note) {
+	var sum uint64
+	for _, n := range group {
+		sum += hash(n.name())
+		seal.version = max(seal.version, n.version)
+	}
+	seal.key = sealSign + idOf(sum)
+	return seal
+}
+
+// setNote gives the header for a key and a version. A browser that is short of room drops notes before the site's own cookies.
+func (j *Jar) setNote(n note) string {
+	text := spell([]byte(n.key), uint64(n.version), widthOf(n.version))
+	cases := uint64(1 << (caseDigits * caseBits)) // so that leading zeros are spelt
+	for i, c := range text {
+		if 'A' <= c && c <= 'Z' {
+			cases ^= 1 << (i % (caseDigits * caseBits))
+		}
+	}
+	name := j.network.notePrefix + strconv.FormatUint(cases, 1<<caseBits)[1:] + string(text)
+	value := spell(spell(nil, j.Seen.tenureAt(n.version), tenureDigits), rand.Uint64(), nonceDigits)
+	return j.set(name, string(value)) + "; Priority=Low"
+}
