@@ -25,8 +25,9 @@ const (
 	headerStale      = "Tidewater-Stale"
 	// headerDeletion is on a site's fallback if it stands in for a deletion that is newer than itself.
 	headerDeletion = "Tidewater-Deletion"
-	// headerRerouted is on a site's stand-in if that is older than the rule which chose it. It is on the refusal of
-	// one too, which is then to be asked for with no least version.
+	// headerSeen has the ETag that came with the least version.
+	headerSeen = "Tidewater-Seen"
+	// headerRerouted is on the refusal of a site's stand-in that is older than a least version with no tag. It is to be asked for without that.
 	headerRerouted = "Tidewater-Rerouted"
 	// headerPosition is on a listing, which has every version up to that.
 	headerPosition = "Tidewater-Position"
@@ -54,7 +55,7 @@ type Config struct {
 	NoDiscovery bool
 }
 
-// A Client is safe for concurrent use. It keeps one number for each name that it has seen.
+// A Client is safe for concurrent use. It keeps a number and an ETag for each name that it has seen.
 type Client struct {
 	cfg Config
 	// writer is what writes are sent by.
@@ -64,8 +65,8 @@ type Client struct {
 	boxes   boxes
 
 	mu   sync.Mutex
-	seen map[string]uint64
-	// highest is the highest of those.
+	seen map[string]sighting
+	// highest is at or above their versions.
 	highest uint64
 }
 
@@ -84,7 +85,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience <= 0 {
 		cfg.Patience = time.Second
 	}
-	c := &Client{cfg: cfg, writer: writer, writing: writing, seen: map[string]uint64{}}
+	c := &Client{cfg: cfg, writer: writer, writing: writing, seen: map[string]sighting{}}
 	for _, box := range cfg.Boxes {
 		u, err := parseBox(box)
 		if err != nil {
@@ -114,41 +115,6 @@ type Info struct {
 	Stale bool `json:"stale,omitempty"`
 }
 
-// Seen is the newest version or deletion of a name that the Client has seen, or zero.
-// For a path that a site rewrites, it may be the number of the release that made the rule.
-func (c *Client) Seen(name string) uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.seen[name]
-}
-
-// Remember tells the Client of a version seen elsewhere, as by an earlier run of the
-// program. It reports whether that is the newest that the Client has now seen.
-func (c *Client) Remember(name string, version uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if version > c.seen[name] {
-		c.seen[name] = version
-		c.highest = max(c.highest, version)
-	}
-	return version == c.seen[name]
-}
-
-// seenBeyond gives the names of which the Client has seen a version above a position.
-func (c *Client) seenBeyond(position uint64) (names []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.highest <= position {
-		return nil
-	}
-	for name, version := range c.seen {
-		if version > position {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
 func newRequest(ctx context.Context, method string, box *url.URL, path string, query url.Values, body io.Reader) (*http.Request, error) {
 	u := *box
 	u.Path = u.Path + "/" + path
@@ -172,12 +138,6 @@ func versionQuery(version uint64) url.Values {
 func versionOf(resp *http.Response) uint64 {
 	version, _ := strconv.ParseUint(resp.Header.Get(headerVersion), 10, 64)
 	return version
-}
-
-// rankOf orders an answer among the others to its name. At a site, rules can make that stand for several objects in turn.
-func rankOf(resp *http.Response) uint64 {
-	rule, _ := strconv.ParseUint(resp.Header.Get(headerRerouted), 10, 64)
-	return max(versionOf(resp), rule)
 }
 
 func isStale(resp *http.Response) bool { return resp.Header.Get(headerStale) != "" }

@@ -100,22 +100,11 @@ func destination(path string) (string, os.FileInfo, error) {
 
 // Head describes the version that Get would read. It draws no copy toward the client.
 func (c *Client) Head(ctx context.Context, name string, opts ReadOptions) (Info, error) {
-	found, err := c.head(ctx, name, opts)
-	return found.Info, err
-}
-
-// A sighting is what a path led to. Its rank tells apart the files of one release that a site's rules put there in turn.
-type sighting struct {
-	Info
-	rank uint64
-}
-
-func (c *Client) head(ctx context.Context, name string, opts ReadOptions) (sighting, error) {
 	r := read{client: c, method: http.MethodHead, name: name, opts: opts, to: io.Discard, empty: func() error { return nil }}
 	if err := r.run(ctx); err != nil {
-		return sighting{}, err
+		return Info{}, err
 	}
-	return sighting{Info: r.info, rank: r.rank}, nil
+	return r.info, nil
 }
 
 // A read is one object on its way in, over however many attempts.
@@ -126,10 +115,11 @@ type read struct {
 	to           io.Writer
 	empty        func() error // discards what was written to to
 
-	info      Info   // of the version being read
-	rank      uint64 // of the answer that began it
-	doneBytes int64  // once above zero, only that version will do
-	deletion  Info   // the last stale one that a box has told of
+	info      Info  // of the version being read
+	doneBytes int64 // once above zero, only that version will do
+	// deletion is the last stale one that a box has told of, and deleted is its name.
+	deletion sighting
+	deleted  string
 }
 
 var errOvertaken = errors.New("a concurrent read saw a newer version")
@@ -139,7 +129,7 @@ func (r *read) run(ctx context.Context) error {
 		err := r.client.failOver(ctx, r.client.forReads, r.attempt)
 		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
 		isStaleDeletion := errors.Is(err, ErrStale) && errors.Is(err, ErrNotFound)
-		if !isStaleDeletion || r.client.Remember(r.deletion.Name, r.deletion.Version) {
+		if !isStaleDeletion || r.client.note(r.deleted, r.deletion) {
 			return err
 		}
 	}
@@ -169,10 +159,11 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return r.startAgain(fmt.Errorf("version %d was no longer there to resume", r.info.Version))
 	case resuming && resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return r.startAgain(errors.New("the box has a shorter version"))
-	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.Remember(name, rankOf(resp)):
+	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.note(name, sightingOf(resp)):
 		return errOvertaken
 	case errors.Is(err, ErrStale):
-		r.deletion = Info{Name: name, Version: rankOf(resp)}
+		r.deleted = name
+		r.deletion = sightingOf(resp)
 		return err
 	case err != nil:
 		return err
@@ -183,7 +174,6 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 	case r.opts.Version != 0 && version != r.opts.Version:
 		return localError{fmt.Errorf("%s gave version %d for version %d; a site's host name has only the newest, so use a box's own URL", box, version, r.opts.Version)}
 	case !resuming:
-		r.rank = rankOf(resp)
 		r.info = Info{
 			Name:        name,
 			Version:     version,
@@ -198,7 +188,9 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return err
 	}
 	// Tested last, so that the order in which callers get their answers never goes backwards.
-	if !r.client.Remember(name, rankOf(resp)) && r.opts.Version == 0 {
+	if r.opts.Version != 0 {
+		r.client.Remember(name, version)
+	} else if !r.client.note(name, sightingOf(resp)) {
 		return r.startAgain(errOvertaken)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 )
 
@@ -71,12 +70,4 @@ func nameAfterRedirect(box *url.URL, from string, to *url.URL) string {
 		return from
 	}
 	return to.Scheme + "://" + to.Host + to.Path
-}
-
-// requireSeen has a request ask for nothing older than what has been seen of a name, unless it names its version.
-func (c *Client) requireSeen(req *http.Request, name string) {
-	req.Header.Del(headerMinVersion)
-	if seen := c.Seen(name); seen != 0 && !req.URL.Query().Has("version") {
-		req.Header.Set(headerMinVersion, strconv.FormatUint(seen, 10))
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"regexp"
 	"strconv"
 	"time"
 )
@@ -32,7 +31,7 @@ type WatchOptions struct {
 // It ends after a refusal that every box would repeat, and without an error when ctx does.
 func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		var shown sighting
+		var shown Info
 		for turn := 0; ctx.Err() == nil; turn++ {
 			began := time.Now()
 			now, err := c.poll(ctx, name, opts)
@@ -46,7 +45,7 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 				}
 			case isNews:
 				shown = now
-				if !yield(now.Info, nil) {
+				if !yield(now, nil) {
 					return
 				}
 			}
@@ -66,40 +65,20 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 }
 
 // succeeds reports whether now is worth showing after shown, which is the zero value at first.
-func succeeds(now, shown sighting) bool {
+func succeeds(now, shown Info) bool {
 	if now.Deleted {
 		return !shown.Deleted
 	}
 	// A redirect or a rewrite may go back to an older target, or to another with the same number.
-	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name || now.rank != shown.rank || isLaterFile(now.ETag, shown.ETag)
-}
-
-// tagParts finds in an ETag what stands for the file's bytes, and since when its path has led to them, if it says.
-var tagParts = regexp.MustCompile(`"[0-9]+-([0-9a-f]+)(?:.*-r([0-9]+))?`)
-
-// isLaterFile reports whether a path has come to lead to other bytes, as a folder's does with a new index document.
-// Neither part of the tag is enough: boxes may date the same file differently, and one that is behind has the earlier file.
-func isLaterFile(nowTag, shownTag string) bool {
-	nowHash, nowSince := fileOf(nowTag)
-	shownHash, shownSince := fileOf(shownTag)
-	return nowHash != shownHash && nowSince > shownSince
-}
-
-func fileOf(tag string) (hash string, since uint64) {
-	parts := tagParts.FindStringSubmatch(tag)
-	if parts == nil {
-		return "", 0
-	}
-	since, _ = strconv.ParseUint(parts[2], 10, 64) // zero if the tag doesn't say
-	return parts[1], since
+	return shown.Deleted || now.Version != shown.Version || now.Name != shown.Name || fileOf(now.ETag) != fileOf(shown.ETag)
 }
 
 // poll is Head, but takes it for an answer that the name doesn't exist.
-func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (sighting, error) {
-	found, err := c.head(ctx, name, ReadOptions{Signature: opts.Signature})
+func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (Info, error) {
+	found, err := c.Head(ctx, name, ReadOptions{Signature: opts.Signature})
 	refusal, refused := errors.AsType[*Refusal](err)
 	if refused && refusal.Status == http.StatusNotFound {
-		return sighting{Info: Info{Name: name, Version: refusal.Version, Deleted: true, Stale: refusal.Stale}}, nil
+		return Info{Name: name, Version: refusal.Version, Deleted: true, Stale: refusal.Stale}, nil
 	}
 	return found, err
 }
@@ -122,7 +101,7 @@ func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts
 		return false
 	}
 	resp.Body.Close()
-	if answered != name || rankOf(resp) < wanted {
+	if answered != name || versionOf(resp) < wanted {
 		return false
 	}
 	c.boxes.prefer(box)

@@ -14,14 +14,13 @@ func TestAWatchFollowsARewriteToAnotherFileOfTheSameRelease(t *testing.T) {
 	var requests atomic.Int32
 	site := serving(t, func(w http.ResponseWriter, _ *http.Request) {
 		rule := "31"
-		file := "early"
+		file := "aaaaaaaa"
 		if requests.Add(1) > 4 { // so the watch sees the first twice
 			rule = "32"
-			file = "late"
+			file = "bbbbbbbb"
 		}
 		w.Header().Set(headerVersion, "30")
-		w.Header().Set(headerRerouted, rule)
-		w.Header().Set("Etag", file)
+		w.Header().Set("Etag", `"30-c0ffee11`+file+"-r"+rule+`"`)
 		w.Header().Set("Content-Length", strconv.Itoa(len(file)))
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -33,7 +32,7 @@ func TestAWatchFollowsARewriteToAnotherFileOfTheSameRelease(t *testing.T) {
 			break
 		}
 	}
-	if !slices.Equal(told, []string{"early", "late"}) {
+	if !slices.Equal(told, []string{`"30-c0ffee11aaaaaaaa-r31"`, `"30-c0ffee11bbbbbbbb-r32"`}) {
 		t.Errorf("the watch told of %q", told)
 	}
 }

@@ -6,7 +6,7 @@ export class Refusal extends Error {
   readonly stale: boolean;
 }
 
-/** The newest version seen of each name. A Map will do, and so will a wrapper of localStorage. */
+/** The latest version seen of each name. A Map will do, and so will a wrapper of localStorage. */
 export interface Seen {
   get(name: string): number | string | null | undefined;
   set(name: string, version: number): unknown;

@@ -4,8 +4,7 @@
 //   const menu = await tidewater.get("menus/north-stand.json");
 //   show(menu.json(), menu.version, menu.stale);
 //
-// The versions that get() resolves to never go backwards, whichever box answers and however many
-// reads are in flight. A cookie can't promise that, because concurrent answers overwrite each other's.
+// The versions that get() resolves to never go backwards, whichever box answers and however many reads are in flight.
 
 const ROUNDS = 5; // of every box; with the default patience, the last waits 16 s for each
 const FIRST_PAUSE_MS = 100; // before the second round; it doubles
@@ -18,7 +17,7 @@ const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
 const REROUTED = "Tidewater-Rerouted";
-const TAG_PARTS = /"\d+-([0-9a-f]+)(?:.*-r(\d+))?/; // what stands for a file's bytes, and since when its path has led to them
+const TAG_PARTS = /"(\d+)-([0-9a-f]+)(?:.*-r(\d+))?/; // an ETag's number, what stands for a file's bytes, and its site's number
 const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
@@ -48,6 +47,7 @@ export class Tidewater {
   #discoverAtMs;
   #patienceMs;
   #seen;
+  #sightings = new Map(); // what came with each of those numbers, in this run
   #held = 0; // watches whose request a box is holding
 
   constructor(boxes, { patienceMs = 1000, seen = new Map(), discover = true } = {}) {
@@ -103,9 +103,9 @@ export class Tidewater {
         // A browser's cache would otherwise hide a new version for as long as its publisher allows.
         const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
         stale = head.result.stale;
-        if (succeeds(head.identity, shown)) {
+        if (head.identity !== shown) {
           const whole = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
-          if (succeeds(whole.identity, shown)) news = whole;
+          if (whole.identity !== shown) news = whole;
         }
       } catch (error) {
         signal?.throwIfAborted();
@@ -164,7 +164,7 @@ export class Tidewater {
         signal?.throwIfAborted();
         let judge;
         try {
-          const seenAt = (url) => (version ? 0 : this.#newest(nameAt(url, box, name)));
+          const seenAt = (url) => (version ? {} : this.#headersFor(nameAt(url, box, name)));
           const answer = await fetchFollowing(box + path, { ...request, ...insistence }, seenAt, this.#patienceMs << round, signal);
           for (const { url, deletion } of answer.redirects) this.#note(nameAt(url, box, name), deletion);
           judge = () => this.#judge(nameOf(answer, box, name), version, answer);
@@ -177,7 +177,7 @@ export class Tidewater {
           if (error instanceof Refusal && error.status < 500) staleRefusal = judge;
           if (error instanceof Behind) {
             // The header would follow a redirect, so it is only for the name's own versions.
-            const headers = error.of === name ? { "Tidewater-Min-Version": String(this.#newest(name)) } : {};
+            const headers = error.of === name ? this.#headersFor(name) : {};
             insistence = { cache: "no-cache", headers };
           }
           failure = error;
@@ -201,7 +201,35 @@ export class Tidewater {
     if (version > this.#newest(name)) this.#seen.set(name, version);
   }
 
-  #judge(name, exact, { response, bytes, redirects }) {
+  /** The caller's store of numbers may have been changed by another page, and then only the number is known. */
+  #latest(name) {
+    const version = this.#newest(name);
+    const sighting = this.#sightings.get(name);
+    return sighting?.version === version ? sighting : { version, rank: version };
+  }
+
+  /** The tag says where the name led, and takes the number's place at a box that understands it. */
+  #headersFor(name) {
+    const { version, tag } = this.#latest(name);
+    return { ...(version > 0 && { "Tidewater-Min-Version": String(version) }), ...(tag && { "Tidewater-Seen": tag }) };
+  }
+
+  /**
+   * Remembers an answer, and says whether it is the latest of its name. At a site, a name may stand for several objects in turn.
+   * A lower version must be another object's, and not an old one in a cut: so the box must have been in touch, or have known what was seen.
+   */
+  #see(name, now, stale, sentTag) {
+    const earlier = this.#latest(name);
+    const isJudged = !stale || (sentTag !== undefined && sentTag === earlier.tag);
+    if (now.rank < earlier.rank || (now.version < earlier.version && !isJudged)) {
+      return now.version === earlier.version && now.file === earlier.file; // boxes may differ on since when it has led to the same file
+    }
+    if (now.version !== earlier.version) this.#seen.set(name, now.version);
+    if (now.tag) this.#sightings.set(name, now);
+    return true;
+  }
+
+  #judge(name, exact, { response, bytes, redirects, sentTag }) {
     const text = () => new TextDecoder().decode(bytes);
     // A site's fallback may have the number of the file that it stands in for, so then the deletion is the answer.
     const deletion = response.headers.get("Tidewater-Deletion");
@@ -212,10 +240,8 @@ export class Tidewater {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
     }
     if (response.ok || response.status === 404) {
-      // A site's rules can make a name stand for several objects in turn. One that is older than its rule ranks as that.
-      const rank = Math.max(version, Number(response.headers.get(REROUTED)));
-      if (!exact && rank < this.#newest(name)) throw new Behind(name, version);
-      this.#note(name, rank);
+      if (exact) this.#note(name, version);
+      else if (!this.#see(name, sightingOf(response, version), stale, sentTag)) throw new Behind(name, version);
     }
     if (deletion) throw new Refusal(404, `${name} was deleted`, stale);
     if (!response.ok) {
@@ -253,19 +279,15 @@ function nameOf({ response, redirected }, box, asked) {
 
 /** Tells apart the objects that a path may lead to. A version can't, since all the files of a release have one. */
 function identityOf(answer, box, asked) {
-  const { headers } = answer.response;
-  const key = JSON.stringify([nameOf(answer, box, asked), headers.get("Tidewater-Version"), headers.get(REROUTED)]);
-  const [, hash, since = 0] = TAG_PARTS.exec(headers.get("ETag") ?? "") ?? [];
-  return { key, hash, since: Number(since) };
+  const version = answer.response.headers.get("Tidewater-Version");
+  return JSON.stringify([nameOf(answer, box, asked), version, sightingOf(answer.response, Number(version)).file]);
 }
 
-/**
- * Whether one identity is worth showing after another. A folder's new index document shows only in the ETag, and neither
- * part of that is enough: boxes may date the same file differently, and one that is behind has the earlier file.
- */
-function succeeds(now, shown) {
-  if (now.key !== shown?.key) return true;
-  return now.hash !== shown.hash && now.since > shown.since;
+/** An answer's rank is its version or, if that is later, the position from which its name has led there. */
+function sightingOf(response, version) {
+  const tag = response.headers.get("ETag") ?? "";
+  const [isOurs, number = 0, file, site = 0] = TAG_PARTS.exec(tag) ?? [];
+  return { version, rank: Math.max(version, Number(number), Number(site)), file, tag: isOurs && tag };
 }
 
 function nameAt(url, box, asked) {
@@ -305,8 +327,7 @@ async function fetchFollowing(url, request, seenAt, patienceMs, signal) {
   for (let step = 0; step <= MAX_REDIRECTS; step++) {
     const to = new URL(url, globalThis.location?.href);
     if (!to.search.includes(MANUAL)) to.search += to.search ? `&${MANUAL}` : MANUAL;
-    const headers = seenAt(to) ? { "Tidewater-Min-Version": String(seenAt(to)) } : {};
-    const answer = await fetchPresent(to.href, { ...request, headers }, patienceMs, signal);
+    const answer = await fetchPresent(to.href, { ...request, headers: seenAt(to) }, patienceMs, signal);
     const { response } = answer;
     if (response.status !== 300) return { ...answer, redirects, redirected: step > 0 || response.redirected };
     redirects.push({ url: to, stale: isStale(response), deletion: Number(response.headers.get("Tidewater-Version")) });
@@ -317,7 +338,7 @@ async function fetchFollowing(url, request, seenAt, patienceMs, signal) {
   throw new Error(`${url} is too many redirects away`);
 }
 
-/** Asks again if only the least version kept the box from giving a site's present stand-in. */
+/** Asks again if only a least version with no tag kept the box from giving a site's present stand-in. */
 async function fetchPresent(url, request, patienceMs, signal) {
   const answer = await fetchCurrent(url, request, patienceMs, signal);
   const isOutranked = answer.response.status === 503 && answer.response.headers.has(REROUTED);
@@ -338,6 +359,7 @@ async function fetchCurrent(url, request, patienceMs, signal) {
 async function fetchWhole(url, request, patienceMs, signal) {
   const attempt = new AbortController();
   const abort = () => attempt.abort(new Error("the box stopped answering"));
+  const sentTag = request.headers?.["Tidewater-Seen"];
   let silence;
   const alive = () => {
     clearTimeout(silence);
@@ -347,7 +369,7 @@ async function fetchWhole(url, request, patienceMs, signal) {
   try {
     alive();
     const response = await fetch(url, { ...request, credentials: "omit", signal: attempt.signal });
-    if (request.method === "HEAD") return { response, bytes: new Uint8Array() };
+    if (request.method === "HEAD") return { response, bytes: new Uint8Array(), sentTag };
     if (response.redirected && request.onlyDirect) {
       await response.body.cancel();
       return { response, bytes: new Uint8Array() };
@@ -365,7 +387,7 @@ async function fetchWhole(url, request, patienceMs, signal) {
     if (length !== null && !response.headers.has("Content-Encoding") && bytes.length !== Number(length)) {
       throw new Error("the transfer was broken off");
     }
-    return { response, bytes };
+    return { response, bytes, sentTag };
   } finally {
     clearTimeout(silence);
     signal?.removeEventListener("abort", abort);

@@ -201,13 +201,31 @@ test("a fallback that stands in for a deletion is taken for that", async (t) => 
 });
 
 test("a rewrite is followed to an older object, and never back", async (t) => {
-  const rerouted = (response) => response.writeHead(200, { "Tidewater-Version": 19, "Tidewater-Rerouted": 30 }).end("older");
-  const outranked = (response) => response.writeHead(503, { "Tidewater-Rerouted": 30 }).end();
-  const only = await box(t, serve(23), rerouted, serve(23), outranked, rerouted);
+  const tag = '"19-c0ffee11aaaaaaaa-r30"';
+  const rerouted = (response) => response.writeHead(200, { "Tidewater-Version": 19, ETag: tag }).end("older");
+  const only = await box(t, serve(23), rerouted, serve(23), rerouted);
   const tidewater = new Tidewater([only.url], patient);
   assert.equal((await tidewater.get("cart")).version, 23);
   assert.equal((await tidewater.get("cart")).version, 19);
   assert.equal((await tidewater.get("cart")).version, 19);
+  assert.equal(only.asked.at(-1).headers["tidewater-seen"], tag);
+});
+
+test("an old version in a cut is not taken for a rewrite's new target", async (t) => {
+  const old = (response) => response.writeHead(200, { "Tidewater-Version": 19, "Tidewater-Stale": 1, ETag: '"19-c0ffee11aaaaaaaa-r30"' }).end("old");
+  const only = await box(t, serve(23), old, serve(23));
+  const tidewater = new Tidewater([only.url], patient);
+  await tidewater.get("cart");
+  assert.equal((await tidewater.get("cart")).version, 23);
+});
+
+test("a number that was kept from an earlier run is dropped when the site has rerouted since", async (t) => {
+  const rerouted = (response) => response.writeHead(200, { "Tidewater-Version": 19, ETag: '"19-c0ffee11aaaaaaaa-r30"' }).end("older");
+  const outranked = (response) => response.writeHead(503, { "Tidewater-Rerouted": 30 }).end();
+  const only = await box(t, serve(20), outranked, rerouted);
+  const seen = new Map([["cart", 23]]);
+  assert.equal((await new Tidewater([only.url], { ...patient, seen }).get("cart")).version, 19);
+  assert.equal(seen.get("cart"), 19);
 });
 
 test("a redirect that stands for a deletion is remembered as that", async (t) => {
@@ -310,7 +328,7 @@ test("a watch follows a redirect to another file of the same release", async (t)
   assert.equal((await watch.next()).value.text(), "/app/late");
 });
 
-const standIn = (rule, text) => (response) => response.writeHead(200, { "Tidewater-Version": 30, "Tidewater-Rerouted": rule }).end(text);
+const standIn = (rule, text) => (response) => response.writeHead(200, { "Tidewater-Version": 30, ETag: `"30-c0ffee11aaaaaa${rule}-r${rule}"` }).end(text);
 
 test("a watch follows a rewrite to another file of the same release, and gives each once", async (t) => {
   const only = await box(t, ...Array(6).fill(standIn(31, "early")), standIn(32, "late"));

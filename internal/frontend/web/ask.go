@@ -40,12 +40,13 @@ type ask struct {
 	// headersMark stands for the answer's, which are others if it is of an earlier release.
 	presentMark, headersMark string
 	// The request's headers, empty when absent.
-	minVersion, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
+	minVersion, seen, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
 }
 
 // takeHeaders copies the headers that every read needs. Any others are looked up where they matter.
 func (a *ask) takeHeaders(from source) {
 	a.minVersion = from.First(reply.HeaderMinVersion)
+	a.seen = from.First(reply.HeaderSeen)
 	a.prefer = from.Joined("Prefer", ",")
 	a.ifMatch = from.Joined("If-Match", ",")
 	a.ifNoneMatch = from.Joined("If-None-Match", ",")
@@ -73,6 +74,9 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 	if err != nil {
 		return q, err
 	}
+	if q.Version == 0 && q.MinVersion <= a.highest(a.seen) {
+		q.MinVersion = 0 // the tag has that number, and says where the path led too
+	}
 	a.least = q.MinVersion
 	if q.Version == 0 {
 		tagged := a.tagged()
@@ -95,7 +99,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 
 // tagged is the highest version in the request's tags. If-Range counts too: a box that was behind it would start the download again with older bytes.
 func (a *ask) tagged() object.Version {
-	return max(a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
+	return max(a.highest(a.seen), a.highest(a.ifNoneMatch), a.highest(a.ifRange), a.highest(a.ifMatch))
 }
 
 // span is a query's Span, which is nil if all of any version is wanted.

@@ -174,7 +174,7 @@ func (a *ask) highest(header string) (v object.Version) {
 
 // taggedRouting is the latest routing in the request's tags.
 func (a *ask) taggedRouting() (v object.Version) {
-	for _, header := range [...]string{a.ifNoneMatch, a.ifRange, a.ifMatch} {
+	for _, header := range [...]string{a.seen, a.ifNoneMatch, a.ifRange, a.ifMatch} {
 		for t := range tags(a.network, header) {
 			v = max(v, t.routed)
 		}
@@ -184,7 +184,7 @@ func (a *ask) taggedRouting() (v object.Version) {
 
 // taggedAsPage is the highest version in the request's tags that may have been of a page at its address, or its deletion.
 func (a *ask) taggedAsPage() (v object.Version) {
-	for _, header := range [...]string{a.ifNoneMatch, a.ifRange, a.ifMatch} {
+	for _, header := range [...]string{a.seen, a.ifNoneMatch, a.ifRange, a.ifMatch} {
 		for t := range tags(a.network, header) {
 			if !t.ofFallback {
 				v = max(v, t.version)

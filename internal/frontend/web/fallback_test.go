@@ -207,6 +207,25 @@ func riderOf(t *testing.T, box **apitest.Box) *client.Client {
 	return rider
 }
 
+// wantRead takes a refusal for no bytes.
+func wantRead(t *testing.T, rider *client.Client, name, want string) {
+	t.Helper()
+	got, _, err := rider.Get(t.Context(), name, client.ReadOptions{})
+	if string(got) != want {
+		t.Fatalf("got %q and %v, want %q", got, err, want)
+	}
+}
+
+func TestAClientThatHasOnlyTheNumberOfAnEarlierRunFollowsARewrite(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	r.publish("/app/live.json", "older")
+	r.publish("/app/index.html", "new home")
+	rider := riderOf(t, &r.box)
+	rider.Remember("cart", uint64(r.box.Position()))
+	r.rewrite("/cart /live.json 200")
+	wantRead(t, rider, "cart", "older")
+}
+
 func TestAClientFollowsARewriteToAnOlderObjectAndNeverBack(t *testing.T) {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/live.json", "older")
@@ -214,34 +233,28 @@ func TestAClientFollowsARewriteToAnOlderObjectAndNeverBack(t *testing.T) {
 	behind := r.box.CutOff()
 	box := r.box
 	rider := riderOf(t, &box)
-	gets := func(want string) {
-		t.Helper()
-		got, _, err := rider.Get(t.Context(), "cart", client.ReadOptions{})
-		if string(got) != want {
-			t.Fatalf("got %q and %v, want %q", got, err, want)
-		}
-	}
-	gets("new home")
+	wantRead(t, rider, "cart", "new home")
 
 	r.rewrite("/cart /live.json 200")
-	gets("older")
-	gets("older")
+	wantRead(t, rider, "cart", "older")
+	wantRead(t, rider, "cart", "older")
 	box = behind
-	gets("")
+	wantRead(t, rider, "cart", "")
 
 	box = r.box
 	r.rewrite("")
-	gets("")
+	wantRead(t, rider, "cart", "")
 	r.rewrite(everyRoute)
-	gets("new home")
+	wantRead(t, rider, "cart", "new home")
 }
 
-// This is expected to fail: see journal/bugs/moved-host-name-strands-the-clients.md.
-func TestKnownIssueAClientFollowsAHostNameToAnOlderBucket(t *testing.T) {
+func TestAClientFollowsAHostNameToAnOlderBucket(t *testing.T) {
 	r := newSite(t)
 	r.publish("/green/x", "older")
 	r.publish("/app/x", "newer")
-	rider := riderOf(t, &r.box)
+	behind := r.box.CutOff()
+	box := r.box
+	rider := riderOf(t, &box)
 	_, _, err := rider.Get(t.Context(), "x", client.ReadOptions{})
 	if err != nil {
 		t.Fatal(err)
@@ -251,26 +264,41 @@ func TestKnownIssueAClientFollowsAHostNameToAnOlderBucket(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, _, err = rider.Get(t.Context(), "x", client.ReadOptions{})
-	if err != nil {
-		t.Skipf("known bug: moved-host-name-strands-the-clients: %v", err)
-	}
+	wantRead(t, rider, "x", "older")
+	wantRead(t, rider, "x", "older")
+	box = behind
+	wantRead(t, rider, "x", "")
 }
 
-// This is expected to fail: see journal/bugs/moved-host-name-strands-the-clients.md.
-func TestKnownIssueAClientFollowsAFolderToAnOlderIndex(t *testing.T) {
+func TestAClientFollowsAFolderToAnOlderIndex(t *testing.T) {
 	r := newSite(t)
 	r.publish("/app/docs/home.html", "older")
 	r.publish("/app/docs/index.html", "newer")
-	rider := riderOf(t, &r.box)
+	behind := r.box.CutOff()
+	box := r.box
+	rider := riderOf(t, &box)
 	_, _, err := rider.Get(t.Context(), "docs/", client.ReadOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.configure(object.BucketChange{Index: new("home.html")})
-	_, _, err = rider.Get(t.Context(), "docs/", client.ReadOptions{})
-	if err != nil {
-		t.Skipf("known bug: moved-host-name-strands-the-clients: %v", err)
+	wantRead(t, rider, "docs/", "older")
+	box = behind
+	wantRead(t, rider, "docs/", "")
+}
+
+func TestInACutAClientIsGivenTheStandInThatItLastRead(t *testing.T) {
+	r := newRuledSite(t, "", everyRoute)
+	seen := r.get("/cart", atSite).want(200)
+	old := r.box.CutOff()
+	r.publish("/app/index.html", "out of reach")
+	request := httptest.NewRequest("GET", "http://app.example/cart", nil)
+	request.Header.Set("Tidewater-Min-Version", seen.version())
+	request.Header.Set("Tidewater-Seen", seen.etag())
+	got := httptest.NewRecorder()
+	frontendOf(r.box, func(cfg *web.Config) { cfg.Reader = old }).ServeHTTP(got, request)
+	if got.Body.String() != "home" || got.Header().Get("Etag") != seen.etag() {
+		t.Errorf("got %d, with %v", got.Code, got.Header())
 	}
 }
 
@@ -437,31 +465,36 @@ func TestAClientWithALentReleaseIsRedirected(t *testing.T) {
 	}
 }
 
-// afterAGivenUpFallback is the status of a route once its fallback is published again, for a client that sends back one header of the lost one.
-func afterAGivenUpFallback(t *testing.T, got, sent string) int {
+// afterAGivenUpFallback is the status of a route once its fallback is published again, for a client that sends back some headers of the lost one.
+func afterAGivenUpFallback(t *testing.T, sentAs map[string]string) int {
 	r := newRuledSite(t, "", everyRoute)
 	r.publish("/app/index.html", "to be given up")
 	network := session.NetworkOf("test")
 	network.History = lostVersion{version: r.box.Position()}
-	saw := r.get("/cart", atSite).want(200).Header.Get(got)
+	saw := r.get("/cart", atSite).want(200).Header
 	r.publish("/app/index.html", "home, again")
 
 	request := httptest.NewRequest("GET", "http://app.example/cart", nil)
-	request.Header.Set(sent, saw)
+	for sent, got := range sentAs {
+		request.Header.Set(sent, saw.Get(got))
+	}
 	answer := httptest.NewRecorder()
 	web.New(web.Config{Reader: r.box, Catalog: r.box, Network: network, Tally: new(tally.Tally)}).ServeHTTP(answer, request)
 	return answer.Code
 }
 
 func TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain(t *testing.T) {
-	if status := afterAGivenUpFallback(t, "Etag", "If-None-Match"); status != 200 {
+	if status := afterAGivenUpFallback(t, map[string]string{"If-None-Match": "Etag"}); status != 200 {
 		t.Errorf("got %d", status)
 	}
 }
 
-// This is expected to fail: see journal/bugs/given-up-fallback-refused-for-good.md.
-func TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber(t *testing.T) {
-	if status := afterAGivenUpFallback(t, "Tidewater-Version", "Tidewater-Min-Version"); status != 200 {
-		t.Skipf("known bug: given-up-fallback-refused-for-good: got %d", status)
+// A bare number may have been a page's that was given up, so it is refused until that is published.
+func TestAGivenUpFallbacksNumberIsServedOnlyWithItsTag(t *testing.T) {
+	if status := afterAGivenUpFallback(t, map[string]string{"Tidewater-Min-Version": "Tidewater-Version"}); status != 503 {
+		t.Errorf("the number alone got %d", status)
+	}
+	if status := afterAGivenUpFallback(t, map[string]string{"Tidewater-Min-Version": "Tidewater-Version", "Tidewater-Seen": "Etag"}); status != 200 {
+		t.Errorf("with its tag it got %d", status)
 	}
 }

@@ -67,7 +67,7 @@ func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []o
 	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
 	// The JavaScript client needs these, which can only narrow what a read gets, or delay it.
 	headers = slices.DeleteFunc(headers, func(name string) bool {
-		return strings.EqualFold(name, HeaderMinVersion) || strings.EqualFold(name, "Prefer")
+		return strings.EqualFold(name, HeaderMinVersion) || strings.EqualFold(name, HeaderSeen) || strings.EqualFold(name, "Prefer")
 	})
 	rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...)
 	switch {

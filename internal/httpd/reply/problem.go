@@ -13,10 +13,12 @@ import (
 const (
 	HeaderVersion    = "Tidewater-Version"
 	HeaderMinVersion = "Tidewater-Min-Version"
-	HeaderSource     = "Tidewater-Source"
-	HeaderStale      = "Tidewater-Stale"
-	HeaderDeletion   = "Tidewater-Deletion"
-	HeaderRerouted   = "Tidewater-Rerouted"
+	// HeaderSeen has the ETag that came with a least version.
+	HeaderSeen     = "Tidewater-Seen"
+	HeaderSource   = "Tidewater-Source"
+	HeaderStale    = "Tidewater-Stale"
+	HeaderDeletion = "Tidewater-Deletion"
+	HeaderRerouted = "Tidewater-Rerouted"
 )
 
 // Status is the HTTP status for a reason.
