@@ -1,0 +1,23 @@
+# Access rules in a deployed folder, and removed names in a rollback
+
+**Problem.** A folder made for another host may hold a rule that keeps readers out. Netlify's `Basic-Auth` deployed with no warning: the
+pages were public, and every reader was sent the password.
+
+| option | verdict |
+| --- | --- |
+| Enforce it. | Rules hold only at host names, and the same files are at `/bucket/key` and in S3. Every box, a stolen one too, would have the password. |
+| Warn, and go on. | Nobody reads a build server's warnings. |
+| Leave the guarded files out. | A condition on a country or a cookie names no files. |
+| **Fail the deploy, and point to private buckets.** | Chosen. The message never shows the rule's value. |
+
+The command also looks in other hosts' files, such as `netlify.toml` and `.htaccess`, with one pattern and no parser. It may refuse a file
+that only looks like such a rule, and it can't know every host.
+
+A release that an earlier build stored is read without the lines that are now refused. Dropping all its rules would have lost its security headers.
+
+UTF-16 is refused with its file and line. Decoding it would have taken a new dependency.
+
+## Rollback
+
+A rollback brought back a file that `rm` had taken down. It could refuse until told what to do, but it is wanted in a hurry. So it goes on without
+those names, and lists them. A deletion that only ends a dropped name's day is no takedown: it is a link, and a publisher's has an entry of its own.
