@@ -147,6 +147,7 @@ func (b *box) wireNetwork() error {
 		Signer:    b.credentials,
 		Found:     notes.MustFound,
 		Recovered: recovered,
+		NoteDir:   b.noteDir(),
 		Self:      b.self,
 		Seeds:     notes.Seeds,
 		Log:       b.log,

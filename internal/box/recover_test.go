@@ -2,14 +2,16 @@ package box
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
-func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T) {
+func TestARecoveredBoxLeadsAloneAgainButACopyOfItsDiskOnlyIfItIsVouchedFor(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	for _, stop := range n.stops {
@@ -19,8 +21,30 @@ func TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes(t *testing.T)
 	n.launch("depot-1")
 	n.eventually("it leads", func() bool { return n.shows("depot-1", "ledger_leader 1") })
 	n.stops["depot-1"]()
+	data := n.configs["depot-1"].DataDir
+	if err := os.CopyFS(data+".copy", os.DirFS(data)); err != nil {
+		t.Fatal(err)
+	}
 	n.launch("depot-1")
-	n.eventually("it waits", func() bool { return n.status("depot-1").WaitingFor != "" })
+	n.eventually("it leads again", func() bool { return n.shows("depot-1", "ledger_leader 1") })
+	n.stops["depot-1"]()
+
+	seat := filepath.Join("ledger", "seat")
+	if err := os.Rename(filepath.Join(data+".copy", seat), filepath.Join(data, seat)); err != nil {
+		t.Fatal(err)
+	}
+	n.launch("depot-1")
+	n.eventually("it waits", func() bool { return strings.Contains(n.status("depot-1").WaitingFor, "vouch") })
+	if got := n.ask("POST", n.configs["depot-1"].AdminListen+"/v1/vouch/quay-1", nil); got.status != http.StatusBadRequest {
+		t.Errorf("vouching there for another box gave %d %s", got.status, got.body)
+	}
+	if got := n.askWith("wrong", "POST", n.configs["depot-1"].AdminListen+"/v1/vouch/depot-1", nil); got.status != http.StatusUnauthorized {
+		t.Errorf("vouching with a wrong token gave %d %s", got.status, got.body)
+	}
+	if got := n.ask("POST", n.configs["depot-1"].AdminListen+"/v1/vouch/depot-1", nil); got.status != http.StatusNoContent {
+		t.Fatalf("vouching gave %d %s", got.status, got.body)
+	}
+	n.eventually("it leads on the operator's word", func() bool { return n.shows("depot-1", "ledger_leader 1") })
 }
 
 func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {

@@ -94,16 +94,8 @@ func drain(in *invocation) *cobra.Command {
 	cancel := cmd.Flags().Bool("cancel", false, "call off a drain that has not finished")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		box := args[0]
-		if in.dir != "" {
-			in.box = box
-			in.urls = nil
-			in.adminURLs = nil
-			if err := in.findDev(in.dir); err != nil {
-				return err
-			}
-		}
-		if len(in.adminURLs) != 1 {
-			return errors.New("drain takes one box: give its name, and outside dev its own --admin-url")
+		if err := in.aimAt(box); err != nil {
+			return err
 		}
 		path := "/v1/drain/" + url.PathEscape(box)
 		if *cancel {

@@ -73,6 +73,8 @@ type Config struct {
 	Found bool
 	// Recovered says that this is the start that follows a forced recovery, and not that of a copy of its disk.
 	Recovered bool
+	// NoteDir is as in voting.Config.
+	NoteDir string
 	// Self is this box as the roster should have it. Run sees to that.
 	Self roster.Member
 	// Seeds are boxes to follow until the roster is known.
@@ -157,6 +159,7 @@ func Open(c Config) (*Ledger, error) {
 			Seeds:         c.Seeds,
 			Court:         l.court,
 			Recovered:     c.Recovered,
+			NoteDir:       c.NoteDir,
 			Barrier:       l.announceOnce,
 			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
 			Wall:          c.Wall,

@@ -55,6 +55,8 @@ type network struct {
 	// machines has the clocks of those boxes whose clocks a test sets.
 	machines  sync.Map
 	remembers bool
+	// noteDirs has the folder in memory of each box that has one.
+	noteDirs sync.Map
 	// cramped has the boxes whose file systems are full.
 	cramped sync.Map
 	// recovered has the boxes whose next start is the one that follows a forced recovery.
@@ -81,6 +83,8 @@ type shape struct {
 	diskBytes    int64
 	// remembers gives each box a record of its progress, which outlasts its disk.
 	remembers bool
+	// oneBoot has boxes restart without a reboot, unless a test says so. Otherwise each restart is one.
+	oneBoot bool
 	// forming founds it as a new network all the same, so that it has one voter and takes only enrolments.
 	forming bool
 }
@@ -106,6 +110,9 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 			m.Trusted = s.trusted == nil || s.trusted(site, i)
 			if m.Trusted {
 				trusted = append(trusted, m)
+			}
+			if s.oneBoot {
+				n.clearNotes(m.Box)
 			}
 			n.members[m.Box] = m
 			n.all = append(n.all, m.Box)
@@ -159,6 +166,9 @@ func (n *network) require(err error) {
 	}
 }
 
+// clearNotes gives a box that is stopped an empty folder for its notes, as a reboot would.
+func (n *network) clearNotes(box roster.Box) { n.noteDirs.Store(box, n.TempDir()) }
+
 // recoverOn forces a recovery on a box that is stopped.
 func (n *network) recoverOn(box roster.Box) {
 	n.Helper()
@@ -180,6 +190,9 @@ func (n *network) config(box roster.Box) ledger.Config {
 	if m, has := n.machines.Load(box); has {
 		c.Wall = m.(*machine).wall
 		c.BootDate.Uptime = m.(*machine).uptime
+	}
+	if dir, has := n.noteDirs.Load(box); has {
+		c.NoteDir = dir.(string)
 	}
 	if n.remembers {
 		c.Progress = ledger.Progress{Path: c.Dir + ".progress", Boot: "the only one"}

@@ -82,9 +82,9 @@ func TestARestartDoesNotMakeAnOldDiskGood(t *testing.T) {
 	})
 }
 
-// The two take their seats once all five have answered. The only other voter with the record never heard that it was committed, and is not elected.
-func TestTakingASeatDoesNotMakeAnOldDiskGood(t *testing.T) {
-	for name, dies := range map[string]bool{"the holder answers and can't be elected": false, "the holder dies": true} {
+// The two may sit once all five have answered. The only other voter with the record never heard that it was committed, and is not elected.
+func TestOldDisksSitOnlyWithTheBestLog(t *testing.T) {
+	for name, lends := range map[string]bool{"its owner lends it": true, "its owner only answers": false} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, shape{sites: 5, boxes: 1, remembers: true}, func(n *network) {
 				leader := n.status().Leader
@@ -110,26 +110,30 @@ func TestTakingASeatDoesNotMakeAnOldDiskGood(t *testing.T) {
 				rec := n.losingProgress(old, func() object.Record { return n.commitUnsaved(leader, "maps/precious") })
 				n.restore(old[0])
 				n.restore(old[1])
-				n.SetFilter(func(from, _ roster.Box, m peer.Message) bool { return from != holder || m.Kind != peer.KindRaft })
+				n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+					asksForLog := to == holder && m.Kind == peer.KindLedgerLend
+					return (from != holder || m.Kind != peer.KindRaft) && (lends || !asksForLog)
+				})
 				time.Sleep(5 * time.Second)
 				n.Heal()
 				n.start(old...)
 				n.seen(10*time.Second, earlier, old)
-				n.within(10*time.Second, "the two take their seats", func() bool {
-					return n.each(old, func(r *run) bool { return r.Status().WaitingFor == "" })
-				})
-				if dies {
-					n.kill(holder)
+				if lends {
+					n.within(10*time.Second, "the two take their seats", func() bool {
+						return n.each(old, func(r *run) bool { return r.Status().WaitingFor == "" })
+					})
+				} else {
+					n.expectNoPublish(old[0])
 				}
+				n.kill(holder)
 
-				time.Sleep(20 * time.Second)
-				if _, err := n.at(old[0]).publish("maps/usurper", object.Condition{}); err == nil {
-					n.Fatal("four voters that lack a committed record committed another")
+				if lends {
+					n.seen(20*time.Second, rec, n.alive())
+				} else {
+					n.expectNoPublish(old[0])
 				}
 				n.SetFilter(nil)
-				if dies {
-					n.start(holder)
-				}
+				n.start(holder)
 				n.settle(5)
 				n.seen(time.Second, rec, n.all)
 			})
@@ -156,25 +160,4 @@ func (n *network) losingProgress(boxes []roster.Box, publish func() object.Recor
 		}
 	}
 	return rec
-}
-
-// This is expected to fail: journal/bugs/three-voters-and-a-restart.md shows that it can't pass
-// together with TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord.
-func TestThreeVotersPublishThoughOneOfThemHasRestarted(t *testing.T) {
-	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
-		leader := n.status().Leader
-		others := without(n.all, leader)
-		n.kill(others[:2]...)
-		n.publish(leader, "maps/a")
-		n.kill(others[2])
-		time.Sleep(5 * time.Second)
-		n.start(others[2])
-		time.Sleep(30 * time.Second)
-		if _, err := n.at(leader).publish("maps/a", object.Condition{}); err == nil {
-			n.Fatal("it passes, so take it off the known issues, once an old disk has been shown to be survived still")
-		}
-		n.start(others[0])
-		n.commits(leader)
-		n.Skip("known bug: three-voters-and-a-restart: publishing waited for a fourth voter")
-	})
 }

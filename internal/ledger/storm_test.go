@@ -47,12 +47,18 @@ func register() porcupine.Model {
 }
 
 // TestStorm publishes, with and without conditions, while boxes are killed, paused, cut off and given old disks.
-func TestStorm(t *testing.T) {
+func TestStorm(t *testing.T) { runStorms(t, false) }
+
+// TestStormWithinOneBoot is the same, but each voter's note outlasts its restarts and its old disks.
+func TestStormWithinOneBoot(t *testing.T) { runStorms(t, true) }
+
+func runStorms(t *testing.T, oneBoot bool) {
 	t.Parallel()
 	for seed := range uint64(*storms) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := []shape{{sites: 3, boxes: 3}, {sites: 5, boxes: 1}, {sites: 2, boxes: 2}, {sites: 4, boxes: 2}}[seed%4]
 			s.seed = seed
+			s.oneBoot = oneBoot
 			simulate(t, s, func(n *network) { storm(n, seed, n.strike) })
 		})
 	}

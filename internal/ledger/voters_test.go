@@ -354,7 +354,6 @@ func TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther(t *testing.T) {
 
 var threeVotersAndTwoOthers = shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}
 
-// This is expected to fail: see journal/bugs/full-disk-voter-blocks-election.md.
 func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
@@ -370,9 +369,10 @@ func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {
 		}
 
 		n.start(n.all...)
-		time.Sleep(time.Minute)
-		if !n.fresh(others) {
-			n.Skip("known bug: full-disk-voter-blocks-election: they wait for the longest log")
+		n.within(10*time.Second, "the other two have a leader", func() bool { return n.fresh(others) })
+		if _, kept := n.at(others[0]).Newest("maps/doomed"); !kept {
+			n.Error("they have not gone on from the best log, which might have had the only copy of a committed entry")
 		}
+		n.seen(5*time.Second, n.publish(others[0], "maps/b"), others)
 	})
 }

@@ -141,7 +141,8 @@ func (s *sim) wire(r *run) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(r.credentialsDir(), 0o700); err != nil {
+	noteDir := filepath.Join(r.credentialsDir(), fmt.Sprint("memory-of-boot-", r.boots))
+	if err := os.MkdirAll(noteDir, 0o700); err != nil {
 		return err
 	}
 	booted := cmp.Or(r.lostPower, s.began)
@@ -153,7 +154,7 @@ func (s *sim) wire(r *run) error {
 			Uptime: func() time.Duration { return time.Since(booted) },
 		},
 		Dir: r.ledgerDir, Net: net, Signer: signer{r.Trusted}, Found: r.box == s.boxes[0] && r.box.run == nil,
-		Self: r.Member, Seeds: s.trusted(), Log: log,
+		Self: r.Member, Seeds: s.trusted(), NoteDir: noteDir, Log: log,
 	})
 	if err != nil {
 		return err

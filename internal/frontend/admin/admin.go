@@ -125,6 +125,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
 	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
 	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
+	fe.mux.Handle("POST /v1/vouch/{box}", fe.answer(administer, fe.vouch))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
 	fe.routeRecovery()
 	fe.mux.Handle("/debug/pprof/", fe.guard(maintain, profiles()))

@@ -35,6 +35,7 @@ type Ledger interface {
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	FinishUpgrade(context.Context) error
+	Vouch() error
 	Recovered() bool
 	DismissForks(context.Context) error
 	Newest(object.Name) (object.Record, bool)

@@ -18,9 +18,6 @@ const (
 	lineageBits = 23
 )
 
-// TermSkip is the fewest terms that a voter skips when it starts with no leader to catch it up. Every build has done so.
-const TermSkip = 256
-
 // FirstTerm is the term that opens an epoch after a history: of a new lineage if that is empty, and otherwise of its own.
 func FirstTerm(after Mark) uint64 {
 	lineage := after.Term >> countBits

@@ -110,9 +110,6 @@ func (n *node) noteApplied(batch []raftpb.Message, summary catalog.Summary) {
 	if base.Index <= status.Applied {
 		n.applied.Store(&base)
 	}
-	if base.Term == status.Term {
-		n.voter.isCold = false
-	}
 }
 
 func (n *node) applyConfChange(e raftpb.Entry) {

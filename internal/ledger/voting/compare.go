@@ -2,7 +2,8 @@ package voting
 
 import (
 	"cmp"
-	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -37,10 +38,8 @@ type voterStatus struct {
 	End logEnd `cbor:"6,keyasint"`
 	// Position is its replica's.
 	Position object.Version `cbor:"7,keyasint,omitempty"`
-	// Commit is how much of its seat's log it knows to be committed. After a cut of power that may be beyond Position.
-	Commit uint64  `cbor:"8,keyasint,omitempty"`
-	Clocks reading `cbor:"9,keyasint"`
-	// Old means that it has started with less than it once had, and has yet to catch up in its seat. Short means that it has less still.
+	Clocks   reading        `cbor:"9,keyasint"`
+	// Old means that it has started with less than it once had, and has not sat since. Short means that it has less still.
 	Old   bool `cbor:"10,keyasint,omitempty"`
 	Short bool `cbor:"11,keyasint,omitempty"`
 	// Sighted is nil until it has sat.
@@ -51,10 +50,12 @@ type voterStatus struct {
 type rejoinTerms struct {
 	// term is the highest that anyone reported.
 	term uint64
-	// minLog is the best log that any voter reported. The voter supports no candidate, itself included, with a worse one.
-	minLog logEnd
-	// leastMinLog is what it may settle for, if nobody with such a log is elected.
-	leastMinLog logEnd
+	// best is the best log that any voter reported, and lender has it.
+	best   logEnd
+	lender roster.Box
+	// borrowed is that log after base, if it is better than the voter's own.
+	base     raftpb.SnapshotMetadata
+	borrowed []raftpb.Entry
 	// halfLost means that every voter answered, and exactly half have lost their seats' files or are short. The rest are too
 	// few to elect a leader who could catch them up, and yet every majority that committed anything included one.
 	halfLost bool
@@ -62,20 +63,10 @@ type rejoinTerms struct {
 	mayStartBlank bool
 }
 
-const awaitingSeat = "a leader to catch it up"
-
-// leastMinLog is the lowest minLog that a comparison gives with any one of the answers left out, just as if that box were silent.
-// The best log may be that of a box which answers and can never be elected: its disk is full, or it reaches too few.
-func leastMinLog(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus, least logEnd) logEnd {
-	for box := range answers {
-		rest := maps.Clone(answers)
-		delete(rest, box)
-		if c, waitingFor := compare(voterSet, own, rest); waitingFor == "" && c.minLog.behind(least) {
-			least = c.minLog
-		}
-	}
-	return least
-}
+const (
+	awaitingSeat       = "a leader to catch it up"
+	awaitingMoreVoters = "more of the voters to answer, or an operator to vouch for its disk (see: tidewater vouch --help)"
+)
 
 // compare decides whether a voter that has just started may vote in its old seat, given the
 // statuses of the boxes that answered, its own included. If not, it says what it is waiting for.
@@ -83,7 +74,7 @@ func leastMinLog(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.B
 // Any one of the disks may be old, and nobody can tell which. Among a majority plus one,
 // the others are still a majority, so one of them has every entry that was ever committed.
 func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]voterStatus) (c rejoinTerms, waitingFor string) {
-	c.minLog = endOf(own)
+	c.best = endOf(own)
 	for _, a := range answers {
 		switch {
 		case a.Led:
@@ -113,8 +104,9 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 		default:
 			intact++
 		}
-		if c.minLog.behind(a.End) {
-			c.minLog = a.End
+		if c.best.behind(a.End) {
+			c.best = a.End
+			c.lender = seat.Box
 		}
 	}
 	// A disk that is known to be old or lost can only be the one bad disk. With all heard, there is no more to learn.
@@ -122,10 +114,10 @@ func compare(voterSet catalog.VoterSet, own chain.Mark, answers map[roster.Box]v
 	heardEnough := intact+min(old+lost, 1) >= majority+1
 	heardAll := intact+old+lost == voters
 	if !heardEnough && !heardAll {
-		return c, "more of the voters to answer"
+		return c, awaitingMoreVoters
 	}
 	c.halfLost = heardAll && intact+old == lost
-	neverSat := heardAll && voterSet.Unled && c.minLog == endOf(own) // they were stopped just as their seats were made
+	neverSat := heardAll && voterSet.Unled && c.best == endOf(own) // they were stopped just as their seats were made
 	c.mayStartBlank = c.halfLost || neverSat
 	return c, ""
 }
@@ -137,5 +129,5 @@ func mayVoteThoughShort(voters int, own voterStatus, c rejoinTerms, reached obje
 	if voters == 1 {
 		return own.End.Index >= uint64(reached)
 	}
-	return c.halfLost && c.minLog.Index >= uint64(reached)
+	return c.halfLost && c.best.Index >= uint64(reached)
 }

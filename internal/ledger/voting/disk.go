@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -15,7 +17,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/sys/durable"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -29,19 +30,24 @@ const (
 // One goroutine at a time may change it.
 type seatDisk struct {
 	*raft.MemoryStorage
-	hard    atomic.Pointer[raftpb.HardState] // MemoryStorage's own copy can't be read while it is set
-	id      uint64
-	path    string
-	file    *frames.File
-	written int64 // the file's size when it was last written afresh
+	hard     atomic.Pointer[raftpb.HardState] // MemoryStorage's own copy can't be read while it is set
+	changing sync.Mutex                       // is held while entries may be replaced
+	id       uint64
+	path     string
+	file     *frames.File
+	written  int64 // the file's size when it was last written afresh
+	// edition is drawn each time that the file is written afresh. With the file's size, it tells this file from any earlier copy.
+	edition uint64
+	noteDir string // where each sync is noted, once the seat may vote
 }
 
-// A seatFrame is one write. A file's first frame has the ID and a Base.
+// A seatFrame is one write. A file's first frame has the ID, the Edition and a Base.
 type seatFrame struct {
 	ID      uint64
-	Base    *raftpb.SnapshotMetadata `cbor:",omitempty"`
+	Edition uint64
+	Base    *raftpb.SnapshotMetadata
 	State   raftpb.HardState
-	Entries []raftpb.Entry `cbor:",omitempty"`
+	Entries []raftpb.Entry
 }
 
 func seatPath(dir string) string { return filepath.Join(dir, "seat") }
@@ -82,8 +88,9 @@ func openSeat(dir string) (*seatDisk, error) {
 	}
 	var err error
 	d.file, err = frames.Open(d.path, func(_ frames.Place, data []byte) bool {
-		f, err := wire.DecodeOwn[seatFrame](data)
+		f, err := decodeFrame(data)
 		d.id = max(d.id, f.ID)
+		d.edition = max(d.edition, f.Edition)
 		return err == nil && d.absorb(f) == nil
 	})
 	if err != nil {
@@ -97,6 +104,8 @@ func openSeat(dir string) (*seatDisk, error) {
 
 // absorb applies a frame to the state in memory. It writes nothing.
 func (d *seatDisk) absorb(f seatFrame) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
 	state := d.state()
 	if !raft.IsEmptyHardState(f.State) {
 		state = f.State
@@ -118,12 +127,36 @@ func (d *seatDisk) absorb(f seatFrame) error {
 	return nil
 }
 
+// leadingOn has a frame start the log again at a committed entry, unless the log has that.
+func (d *seatDisk) leadingOn(base raftpb.SnapshotMetadata, f seatFrame) seatFrame {
+	if !d.holds(base.Index, base.Term) {
+		f.Base = &base
+	}
+	return f
+}
+
 // save appends a frame, which is not durable until the file is synced.
 func (d *seatDisk) save(f seatFrame) error {
-	if _, err := d.file.Append(wire.Encode(f)); err != nil {
+	if err := appendFrame(d.file, f); err != nil {
 		return err
 	}
 	return d.absorb(f)
+}
+
+func appendFrame(file *frames.File, f seatFrame) error {
+	data, err := f.encode()
+	if err == nil {
+		_, err = file.Append(data)
+	}
+	return err
+}
+
+// sync makes the frames durable, and notes that. Only then may an answer depend on them.
+func (d *seatDisk) sync() error {
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	return d.note()
 }
 
 // rewrite replaces the file with the shortest one that says the same.
@@ -142,7 +175,8 @@ func (d *seatDisk) rewrite() error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Append(wire.Encode(seatFrame{ID: d.id, Base: &base, State: d.state(), Entries: entries}))
+	edition := rand.Uint64()
+	err = appendFrame(file, seatFrame{ID: d.id, Edition: edition, Base: &base, State: d.state(), Entries: entries})
 	if err == nil {
 		err = file.Sync()
 	}
@@ -155,7 +189,8 @@ func (d *seatDisk) rewrite() error {
 	d.close()
 	d.file = file
 	d.written = file.Size()
-	return nil
+	d.edition = edition
+	return d.note()
 }
 
 func (d *seatDisk) needsCompaction() bool { return d.file.Size()-d.written > compactBytes }
@@ -185,6 +220,16 @@ func (d *seatDisk) entriesAfter(index uint64) ([]raftpb.Entry, error) {
 		return nil, nil
 	}
 	return d.Entries(index+1, last+1, math.MaxUint64)
+}
+
+// entriesBetween returns about maxBytes of the entries after one, up to another, if the log has both. It may run beside a change.
+func (d *seatDisk) entriesBetween(after, end logEnd, maxBytes uint64) ([]raftpb.Entry, error) {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	if !d.holds(after.Index, after.Term) || !d.holds(end.Index, end.Term) {
+		return nil, raft.ErrUnavailable
+	}
+	return d.Entries(after.Index+1, end.Index+1, maxBytes)
 }
 
 // InitialState implements raft.Storage.

@@ -41,8 +41,6 @@ type node struct {
 	voter *Voter
 	disk  *seatDisk
 	made  time.Time
-	// minLog is the worst log for which this seat will ask for a vote or give one. See rejoinTerms.
-	minLog atomic.Pointer[logEnd]
 
 	leader    atomic.Uint64
 	leadTerm  atomic.Uint64                           // zero unless it leads
@@ -74,7 +72,7 @@ type inboundMessage struct {
 	message raftpb.Message
 }
 
-func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
+func newNode(v *Voter, disk *seatDisk) (*node, error) {
 	rn, err := raft.NewRawNode(&raft.Config{
 		ID:                        disk.id,
 		Storage:                   disk,
@@ -113,7 +111,6 @@ func newNode(v *Voter, disk *seatDisk, minLog logEnd) (*node, error) {
 		boxes:     map[uint64]roster.Box{},
 		heard:     map[uint64]time.Time{},
 	}
-	n.minLog.Store(&minLog)
 	return n, nil
 }
 
@@ -134,7 +131,6 @@ func (n *node) run(ctx context.Context) error {
 	wg.Go(func() { n.reconfigurer(ctx) })
 	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
-	wg.Go(func() { n.reviewMinLog(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {
 		_ = n.raft.Campaign() // it would anyway, after a timeout
@@ -262,12 +258,12 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	}
 }
 
-// allows keeps requests for votes, coming or going, to logs that reach minLog, any head that a box has shown, and the replica's.
+// allows keeps requests for votes, coming or going, to logs that reach any head that a box has shown, and the replica's.
 func (n *node) allows(m raftpb.Message) bool {
 	if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote {
 		end := logEnd{Term: m.LogTerm, Index: m.Index}
 		shown := n.voter.Court.Evidence().Beyond // first, since it lapses as the replica moves on
-		return !end.behind(*n.minLog.Load()) && end.mayHold(shown) && end.mayHold(n.voter.Replica.Catalog.Summary().Mark)
+		return end.mayHold(shown) && end.mayHold(n.voter.Replica.Catalog.Summary().Mark)
 	}
 	return true
 }

@@ -6,17 +6,22 @@ import (
 	"os"
 	"path/filepath"
 
+	"harborline.example/tidewater/internal/ledger/frames"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
-// A disk is found to be old because the replica is short of the recorded progress, and catching up wipes that sign out.
-// But the seat may also have lost entries that it never heard were committed. So a file keeps the finding through restarts.
+// A disk is found to be old because the replica is short of the recorded progress, or the seat's file has rotted. Catching up, or opening
+// the file, wipes that sign out. But the seat may have lost entries that it never heard were committed. So a file keeps the finding through restarts.
 
 func oldDiskPath(dir string) string { return filepath.Join(dir, "old-disk") }
 
-// noteOldDisk reports whether the disk is known to be old. It must be called before the replica takes any entry.
+// noteOldDisk reports whether the disk is known to be old. It must be called before the replica takes any entry, or the seat is opened.
 func (v *Voter) noteOldDisk() bool {
-	if v.Replica.Position() >= v.Replica.Reached() {
+	rotted, _ := frames.HasRotted(seatPath(v.Dir)) // openSeat meets the same error
+	if rotted {
+		v.Log.Warn("the file of this box's seat is damaged, so its disk counts as an old one")
+	} else if v.Replica.Position() >= v.Replica.Reached() {
 		_, err := os.Stat(oldDiskPath(v.Dir))
 		return !errors.Is(err, fs.ErrNotExist)
 	}
@@ -26,11 +31,26 @@ func (v *Voter) noteOldDisk() bool {
 	return true
 }
 
-// forgetOldDisk is for a seat that has all that it could have lost. To be seated is not enough: logs are
-// compared again while there is no leader, and each comparison must count this disk as bad.
+// forgetOldDisk is for a seat that has all that it could have lost.
 func (v *Voter) forgetOldDisk() {
 	v.mu.Lock()
 	v.diskIsOld = false
 	v.mu.Unlock()
 	_ = os.Remove(oldDiskPath(v.Dir)) // if it stays, the next start is only more careful
+}
+
+// Vouch takes an operator's word that the disk is the one that this box had when it stopped. It then waits for no silent box.
+func (v *Voter) Vouch() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	self := v.Net.Self().Box
+	switch {
+	case v.node.Load() != nil || v.waitingFor == "":
+		return object.Refuse(object.ConditionFailed, "%s is not holding back a vote", self)
+	case v.disk == nil || v.diskIsOld:
+		return object.Refuse(object.ConditionFailed, "%s has found its disk to be old, empty or damaged; bring another voter back, or see docs/guides/recovery.md", self)
+	}
+	v.Log.Warn("an operator has vouched for this box's disk")
+	v.vouched.Store(true)
+	return nil
 }

@@ -10,12 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -28,8 +26,7 @@ const (
 	witnesses = 6
 	// A cleared voter skips between termSkip and twice as many terms. Its last run may have voted in
 	// a term that only the candidate knows of, and a leader of an old term must not count on it.
-	// The skip is also how the log comes to show a catalog.ColdStart.
-	termSkip = chain.TermSkip
+	termSkip = 256
 )
 
 // seekRejoinTerms asks the voters, and a few other boxes, how they stand.
@@ -53,22 +50,44 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	answers := v.askStatuses(ctx, boxes)
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
-	if len(voterSet.Voters()) == 1 && !v.Recovered {
+	if len(voterSet.Voters()) == 1 && !v.vouched.Load() {
 		if waitingFor := v.doubtOnlyVoter(answers, showed); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
 	}
-	c, waitingFor := compare(voterSet, summary.Mark, answers)
-	c.leastMinLog = leastMinLog(voterSet, summary.Mark, answers, c.minLog)
+	for {
+		c, waitingFor := v.weigh(summary, answers)
+		needsBoth := len(voterSet.Voters()) == 2 // so the other's own vote bars a worse log, even if its build can't lend
+		if waitingFor != "" || !own.End.behind(c.best) || needsBoth {
+			return c, waitingFor
+		}
+		c.base = baseOf(summary)
+		var err error
+		c.borrowed, err = v.borrow(ctx, c.lender, endOf(summary.Mark), c.best)
+		if err == nil {
+			return c, ""
+		}
+		v.Log.Debug("a voter's log can't be had, so it counts as silent", "err", err)
+		delete(answers, c.lender)
+	}
+}
+
+// weigh is compare, with what only this box knows.
+func (v *Voter) weigh(summary catalog.Summary, answers map[roster.Box]voterStatus) (rejoinTerms, string) {
+	own := answers[v.Net.Self().Box]
+	c, waitingFor := compare(summary.VoterSet, summary.Mark, answers)
 	c.mayStartBlank = c.mayStartBlank || v.Replica.IsProvisional()
-	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(voterSet.Voters()), own, c, v.Replica.Reached()) {
+	if waitingFor == awaitingMoreVoters && v.vouched.Load() {
+		waitingFor = ""
+	}
+	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(summary.VoterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
 	evidence := v.Court.Evidence()
 	if evidence.Rival != "" {
 		return c, awaitingRival(evidence.Rival)
 	}
-	return c, cmp.Or(waitingFor, awaitedHead(evidence, c.minLog))
+	return c, cmp.Or(waitingFor, awaitedHead(evidence, c.best))
 }
 
 // doubtOnlyVoter says what the only voter is waiting for. Its disk may be from before others were seated, and no voter can tell it so.
@@ -78,7 +97,7 @@ func (v *Voter) doubtOnlyVoter(answers map[roster.Box]voterStatus, showed []rost
 		return ""
 	}
 	if v.Replica.Catalog.Summary().VoterSet.Forming {
-		return "an operator to vouch for its disk, since it is the only voter (see docs/guides/recovery.md)"
+		return "an operator to vouch for its disk, since it is the only voter (see: tidewater vouch --help)"
 	}
 	waitingFor := ""
 	for _, m := range v.Replica.Catalog.Roster().Members() {
@@ -123,44 +142,19 @@ func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough
 	return answers
 }
 
-// reviewMinLog compares logs again while a seat has no leader. The end of the log that
-// set minLog may never have been committed, and its only holder may have died. Any comparison since the start will do.
-// One that lives gets two reviews' time to be elected, since to do without its log uses up the margin for a second bad disk.
-// Once the seat has caught up with minLog, its disk is as good as any.
-func (n *node) reviewMinLog(ctx context.Context) {
-	wasLeaderless := false
-	for n.committed().behind(*n.minLog.Load()) { // after which minLog bars nobody who could win
-		if !sleep.For(ctx, stuckAfter) {
-			return
-		}
-		if n.leader.Load() != raft.None {
-			wasLeaderless = false
-			continue
-		}
-		c, waitingFor := n.voter.seekRejoinTerms(ctx)
-		if wasLeaderless {
-			c.minLog = c.leastMinLog
-		}
-		if waitingFor == "" && c.minLog.behind(*n.minLog.Load()) {
-			n.minLog.Store(&c.minLog)
-		}
-		wasLeaderless = true
-	}
-	n.voter.forgetOldDisk()
-}
-
 func (n *node) committed() logEnd { return endOf(n.voter.Replica.Catalog.Summary().Mark) }
 
-// resume readies an old seat for voting, in a term that no earlier run can have used.
+// resume readies an old seat for voting: with the best log, and in a term that no earlier run can have used.
 func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
-	return v.rebase(disk, skipFrom(c.term, disk.state()))
-}
-
-// skipFrom returns a state whose term is far beyond one that is known to have been used.
-func skipFrom(term uint64, state raftpb.HardState) raftpb.HardState {
-	state.Term = term + termSkip + rand.Uint64N(termSkip)
+	if len(c.borrowed) > 0 {
+		if err := disk.absorb(disk.leadingOn(c.base, seatFrame{Entries: c.borrowed})); err != nil {
+			return err
+		}
+	}
+	state := disk.state()
+	state.Term = c.term + termSkip + rand.Uint64N(termSkip)
 	state.Vote = 0
-	return state
+	return v.rebase(disk, state)
 }
 
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
@@ -170,15 +164,7 @@ func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)
 	}
 	base := baseOf(summary)
-	if v.isCold && state.Term < base.Term+termSkip {
-		// Following has brought terms that it did not know of when it skipped.
-		state = skipFrom(max(state.Term, base.Term), state)
-	}
-	f := seatFrame{State: state}
-	if !disk.holds(base.Index, base.Term) {
-		f.Base = &base
-	}
-	if err := disk.absorb(f); err != nil {
+	if err := disk.absorb(disk.leadingOn(base, seatFrame{State: state})); err != nil {
 		return err
 	}
 	return errors.Join(disk.compact(base), disk.rewrite())

@@ -40,7 +40,7 @@ func TestAClearanceAlwaysCoversWhatWasCommitted(t *testing.T) {
 					}
 					if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor == "" {
 						cleared++
-						if c.minLog != committed || leastMinLog(voterSet, chain.Mark{}, answers, c.minLog) != committed {
+						if c.best != committed || answers[c.lender].End != committed {
 							t.Fatalf("saved by %v, answered by %v, bad disk %d: cleared with %+v", saved, answered, bad, c)
 						}
 					}
@@ -65,8 +65,8 @@ func TestAVoterDoesNotGoOnFromTheTermOfAnotherLedger(t *testing.T) {
 func TestALearnersLongerLogDoesNotBarEveryCandidate(t *testing.T) {
 	voterSet := catalog.VoterSet{Seats: []catalog.Seat{{ID: 1, Box: "voter"}, {ID: 2, Box: "learner", Learner: true}}}
 	answers := map[roster.Box]voterStatus{"voter": {Seat: 1, End: logEnd{Term: 2, Index: 9}}, "learner": {Seat: 2, End: logEnd{Term: 2, Index: 10}}}
-	if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" || c.minLog != answers["voter"].End {
-		t.Fatalf("waiting for %q, with a floor of %+v", waitingFor, c.minLog)
+	if c, waitingFor := compare(voterSet, chain.Mark{}, answers); waitingFor != "" || c.best != answers["voter"].End {
+		t.Fatalf("waiting for %q, with a floor of %+v", waitingFor, c.best)
 	}
 }
 
@@ -96,8 +96,8 @@ func TestAVoterThatIsShortVotesOnlyIfNothingCanBeCommittedWithoutIt(t *testing.T
 		terms  rejoinTerms
 		want   bool
 	}{
-		"the others are a majority":          {voters: 5, terms: rejoinTerms{minLog: long}},
-		"the others are half":                {voters: 4, terms: rejoinTerms{minLog: long, halfLost: true}, want: true},
+		"the others are a majority":          {voters: 5, terms: rejoinTerms{best: long}},
+		"the others are half":                {voters: 4, terms: rejoinTerms{best: long, halfLost: true}, want: true},
 		"the others are half, and have less": {voters: 4, terms: rejoinTerms{halfLost: true}},
 		"alone, with it all in its seat":     {voters: 1, own: long, want: true},
 		"alone, without":                     {voters: 1},

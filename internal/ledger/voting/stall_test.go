@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
@@ -82,12 +81,12 @@ func openVoters(t *testing.T, count int) []*hangingVoter {
 			OnRaftMessage: func(roster.Box) {},
 		})
 		must(err)
-		v.sync = func(f *frames.File) error {
+		v.sync = func(d *seatDisk) error {
 			for v.hung.Load() && t.Context().Err() == nil {
 				time.Sleep(tickEvery)
 			}
 			sleep.For(t.Context(), time.Duration(v.slow.Load()))
-			return f.Sync()
+			return d.sync()
 		}
 		voters = append(voters, v)
 	}
@@ -207,7 +206,7 @@ func TestACandidateThatGotAVoteTooLateWaitsThatLongForTheNext(t *testing.T) {
 	const slowSave = 7 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		v := openVoters(t, 3)[0]
-		n, err := newNode(v.Voter, v.disk, logEnd{})
+		n, err := newNode(v.Voter, v.disk)
 		must(err)
 		state := func() raft.StateType { return n.raft.BasicStatus().RaftState }
 		hear := func(from uint64, kind raftpb.MessageType, term uint64) {

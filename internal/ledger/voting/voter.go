@@ -2,9 +2,9 @@
 // Voter, which lies idle until the leader gives it one of the five seats: a seat is a box's membership of the Raft
 // group, under an ID that is never used again.
 //
-// Raft assumes that a disk never goes back in time, and a box can't tell if its own has. So
-// every start is suspect. While there is a leader, the box takes its seat back once the others have
-// committed an entry without it (see retake). With no leader, it votes only on the terms that compare sets.
+// Raft assumes that a disk never goes back in time, and a box can't always tell if its own has. So every start is suspect. While there
+// is a leader, the box takes its seat back once the others have committed an entry without it (see retake). With no leader it
+// needs a note from this boot (see seatNote), or the best log of enough voters (see compare), or an operator's word (see Vouch).
 package voting
 
 import (
@@ -18,17 +18,20 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // compareEvery is how often a voter that is not yet cleared asks again.
 const compareEvery = 300 * time.Millisecond
+
+// barrierGrace is a few far round trips, over connections that are cold.
+const barrierGrace = 700 * time.Millisecond
 
 const awaitingAnswers = "the other voters to answer"
 
@@ -41,6 +44,8 @@ type Config struct {
 	Court   *witness.Court
 	// Recovered says that this is the very start that follows a forced recovery, which vouches for the disk.
 	Recovered bool
+	// NoteDir is a folder in memory, which outlasts the process and not the boot. With none, every restart is taken for a reboot.
+	NoteDir string
 	// Barrier has a new entry committed, one that did not exist before the call, and returns once the replica has it.
 	// The argument at retake needs an entry that was committed in its own term, as every Receipt's is.
 	Barrier func(context.Context) error
@@ -57,28 +62,32 @@ type Voter struct {
 	opened  time.Time
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
-	// isCold says that it took its seat with no leader, and that no leader has committed an entry there since. Only Run touches it.
-	isCold  bool
+	// isNoted says that the seat's file matched its note at the start, and has not sat since. Only Run touches it.
+	isNoted bool
+	vouched atomic.Bool // until it next sits
 	leavers leavers
 	sighted atomic.Pointer[sighting]
-	wasCold atomic.Bool              // isCold has been set in this run
-	sync    func(*frames.File) error // a test's may hang
+	sync    func(*seatDisk) error // a test's may hang
 
-	mu         sync.Mutex // guards changes. Only Run makes them, except to diskIsOld
+	mu         sync.Mutex // guards changes. Only Run makes them
 	disk       *seatDisk  // nil if it has no seat
 	nextID     uint64
 	waitingFor string
-	diskIsOld  bool // it started with less than it once had, and has yet to catch up in its seat
+	diskIsOld  bool // it started with less than it once had, and has not sat since
 }
 
 // Open makes a Voter, and registers its handlers.
 func Open(c Config) (*Voter, error) {
-	disk, err := openSeat(c.Dir)
+	v := &Voter{Config: c, opened: time.Now(), nextID: newSeatID(), sync: (*seatDisk).sync}
+	v.diskIsOld = c.Net.Self().Trusted && v.noteOldDisk()
+	var err error
+	v.disk, err = openSeat(c.Dir)
 	if err != nil {
 		return nil, err
 	}
-	v := &Voter{Config: c, opened: time.Now(), disk: disk, nextID: newSeatID(), sync: (*frames.File).Sync}
-	v.diskIsOld = c.Net.Self().Trusted && v.noteOldDisk()
+	v.isNoted = v.disk != nil && !v.diskIsOld && v.disk.matchesNote(c.NoteDir)
+	v.vouched.Store(c.Recovered)
+	wire.Handle(c.Net, peer.KindLedgerLend, v.lend)
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 		if n := v.node.Load(); n != nil && from.Trusted {
 			n.receive(ctx, from.Box, m.Body)
@@ -109,9 +118,6 @@ func (v *Voter) Role() (led, leading bool) {
 	return leader != 0, leader == n.disk.id
 }
 
-// StartedCold reports whether the box has taken its seat with no leader in this run. If not, the history has lost nothing by its disk.
-func (v *Voter) StartedCold() bool { return v.wasCold.Load() }
-
 // WaitingFor says, for an operator, why a box that has a seat is not voting. It is empty otherwise.
 func (v *Voter) WaitingFor() string {
 	v.mu.Lock()
@@ -141,7 +147,6 @@ func (v *Voter) voterStatus() voterStatus {
 	if v.disk != nil {
 		s.Seat = v.disk.id
 		s.Term = v.disk.state().Term
-		s.Commit = v.disk.state().Commit
 		if end := v.disk.end(); s.End.behind(end) {
 			s.End = end
 		}
@@ -203,6 +208,9 @@ func (v *Voter) attend(ctx context.Context) error {
 	}
 	v.wait(cmp.Or(v.WaitingFor(), awaitingAnswers))
 	passed := v.barrier.raise(ctx, v.Barrier)
+	if v.isNoted && uint64(summary.Mark.Position) >= v.disk.base().Index {
+		return v.carryOn(ctx, passed)
+	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(passed, stop)() // a voter that is down would hold up the comparison for a second
@@ -221,13 +229,22 @@ func (v *Voter) attend(ctx context.Context) error {
 	if disk == nil {
 		disk = blankSeat(v.Dir, seat.ID)
 	}
-	v.isCold = true
-	v.wasCold.Store(true)
-	defer func() { v.isCold = false }()
 	if err := v.resume(disk, c); err != nil {
 		return err
 	}
-	return v.sit(ctx, disk, c.minLog)
+	return v.sit(ctx, disk)
+}
+
+// carryOn puts a seat that matches its note back to work, as if it had only been paused. Others who can commit without it
+// are given a moment to do so, since that rests on nothing of this machine's, and the box may have run on another meanwhile.
+func (v *Voter) carryOn(ctx, passed context.Context) error {
+	if len(v.Replica.Catalog.Summary().VoterSet.Voters()) >= MinVoters && !sleep.For(passed, barrierGrace) {
+		return v.retake(ctx)
+	}
+	if err := v.rebase(v.disk, v.disk.state()); err != nil {
+		return err
+	}
+	return v.sit(ctx, v.disk)
 }
 
 // sitAfresh takes a seat with nothing in its log but a catalogue.
@@ -236,7 +253,7 @@ func (v *Voter) sitAfresh(ctx context.Context, id uint64, summary catalog.Summar
 	if err != nil {
 		return err
 	}
-	return v.sit(ctx, disk, logEnd{})
+	return v.sit(ctx, disk)
 }
 
 func (v *Voter) wait(what string) {
@@ -260,11 +277,12 @@ func (v *Voter) retire() error {
 	defer v.mu.Unlock()
 	disk := v.disk
 	v.disk = nil
-	return disk.remove()
+	v.isNoted = false
+	return errors.Join(disk.forgetNote(v.NoteDir), disk.remove())
 }
 
 // sit takes part in Raft until the seat is lost, or gives way to the first three, or ctx ends.
-func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
+func (v *Voter) sit(ctx context.Context, disk *seatDisk) error {
 	sitting, rise := context.WithCancel(ctx)
 	var founders []catalog.Seat
 	var beside sync.WaitGroup
@@ -273,7 +291,7 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 		founders = v.awaitFounders(sitting)
 		rise()
 	})
-	err := v.runRaft(sitting, disk, minLog)
+	err := v.runRaft(sitting, disk)
 	rise()
 	beside.Wait()
 	if founders != nil {
@@ -282,18 +300,17 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk, minLog logEnd) error {
 	return err
 }
 
-func (v *Voter) runRaft(ctx context.Context, disk *seatDisk, minLog logEnd) error {
+func (v *Voter) runRaft(ctx context.Context, disk *seatDisk) error {
 	v.Log.Info("taking a seat among the voters", "seat", disk.id)
 	v.barrier.drop() // it says nothing of what this box does from now on
+	overdue := v.isNoted
+	if err := v.adopt(disk); err != nil {
+		return err
+	}
 	defer v.node.Store(nil)
-	for overdue := false; ; overdue = true {
-		n, err := newNode(v, disk, minLog)
+	for ; ; overdue = true {
+		n, err := newNode(v, disk)
 		v.mu.Lock()
-		if v.disk != disk {
-			v.Close()
-			v.disk = disk
-			v.nextID = newSeatID()
-		}
 		v.waitingFor = ""
 		v.node.Store(n)
 		v.mu.Unlock()
@@ -301,7 +318,7 @@ func (v *Voter) runRaft(ctx context.Context, disk *seatDisk, minLog logEnd) erro
 			return err
 		}
 		if overdue {
-			// It has waited out an election already, and its first try may only teach it the others' terms.
+			// It has waited for a leader already, and its first try may only teach it the others' terms.
 			_ = n.raft.Campaign()
 		}
 		if err := n.run(ctx); !errors.Is(err, errOutdated) {
@@ -311,8 +328,27 @@ func (v *Voter) runRaft(ctx context.Context, disk *seatDisk, minLog logEnd) erro
 		if err := v.rebase(disk, disk.state()); err != nil {
 			return err
 		}
-		minLog = *n.minLog.Load()
 	}
+}
+
+// adopt makes a seat that may vote this box's own. Whatever cleared it is spent.
+func (v *Voter) adopt(disk *seatDisk) error {
+	v.isNoted = false
+	v.vouched.Store(false)
+	v.forgetOldDisk()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var err error
+	if v.disk != disk {
+		if v.disk != nil {
+			err = v.disk.forgetNote(v.NoteDir)
+		}
+		v.Close()
+		v.disk = disk
+		v.nextID = newSeatID()
+	}
+	disk.noteDir = v.NoteDir
+	return errors.Join(err, disk.note())
 }
 
 func trusted(members []roster.Member) []roster.Member {

@@ -64,7 +64,7 @@ func (n *node) save(batch []raftpb.Message) (responses []raftpb.Message, err err
 		mustSync = mustSync || f.Base != nil || raft.MustSync(n.disk.state(), was, len(f.Entries))
 	}
 	if mustSync {
-		err = n.voter.sync(n.disk.file)
+		err = n.voter.sync(n.disk)
 	}
 	return responses, err
 }

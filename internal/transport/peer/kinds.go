@@ -29,6 +29,9 @@ const (
 // The newest format of the ledger that a box's build knows.
 const KindLedgerFormat Kind = 130
 
+// A voter's log, for one that has restarted.
+const KindLedgerLend Kind = 35
+
 // The ledger's word on one name.
 const KindLedgerConsult Kind = 36
 

@@ -1,0 +1,51 @@
+// Package volatile finds a folder that is in memory: it outlasts a process, and no reboot or image of a disk.
+package volatile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// keptFor is how long a file stays that nobody has written. Without a limit, boxes that are gone would leave theirs until the next reboot.
+const keptFor = 24 * time.Hour
+
+// Dir returns this user's folder, which it makes if need be.
+func Dir() (string, error) { return dirIn("/dev/shm") }
+
+func dirIn(parent string) (string, error) {
+	dir := filepath.Join(parent, "tidewater-"+strconv.Itoa(os.Geteuid()))
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	var stat unix.Stat_t
+	var system unix.Statfs_t
+	if err := errors.Join(unix.Lstat(dir, &stat), unix.Statfs(dir, &system)); err != nil {
+		return "", fmt.Errorf("look at %s: %w", dir, err)
+	}
+	// Anyone may make a file in the parent, and so could have made this first.
+	if stat.Mode != unix.S_IFDIR|0o700 || int(stat.Uid) != os.Geteuid() {
+		return "", fmt.Errorf("%s is not a folder of this user's alone", dir)
+	}
+	if system.Type != unix.TMPFS_MAGIC {
+		return "", fmt.Errorf("%s is not on a tmpfs", dir)
+	}
+	removeUnwritten(dir)
+	return dir, nil
+}
+
+// removeUnwritten does its best. What it leaves costs a page of memory each.
+func removeUnwritten(dir string) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > keptFor {
+			_ = os.Remove(filepath.Join(dir, file.Name()))
+		}
+	}
+}
