@@ -35,6 +35,9 @@ func (b *box) identify(ctx context.Context) (err error) {
 	}
 	var notes identity.Notes
 	b.credentials, err = identity.Load(cfg.CredentialsDir)
+	if errors.Is(err, identity.ErrNotEnrolled) {
+		b.credentials, err = enrol.Applicant{Dir: cfg.CredentialsDir, Member: roster.Member{Box: cfg.Name}, Through: cfg.Join, Dial: b.dial, Log: b.log}.Reclaim(ctx)
+	}
 	if err == nil {
 		b.self = b.credentials.Self()
 		if cmp.Or(cfg.Name, b.self.Box) != b.self.Box || cmp.Or(cfg.Site, b.self.Site) != b.self.Site {

@@ -3,7 +3,13 @@ package enrol
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -13,8 +19,6 @@ import (
 
 // restarted is a register whose box has kept the date through a restart, and has heard from no leader since.
 type restarted struct{ *network }
-
-func (restarted) HasLeader() bool { return false }
 
 func (restarted) Admit(context.Context, roster.Member, roster.Admission) error {
 	return object.Refuse(object.NotNow, "there is no leader")
@@ -36,84 +40,8 @@ func applicant(t *testing.T, server *Server) func(roster.Box, ed25519.PrivateKey
 	}
 }
 
-func TestATrustedBoxThatIsEnrolledAlreadyIsGrantedWithNoLeader(t *testing.T) {
+func TestNoSecretIsGrantedAgainWithNoLeader(t *testing.T) {
 	n := newNetwork(t)
-	server := n.enroller(n.founder)
-	token := n.invite(identity.Invitation{Trusted: true})
-	apply := applicant(t, server)
-	key := must(identity.BoxKey(t.TempDir()))
-	otherKey := must(identity.BoxKey(t.TempDir()))
-	apply("quay-1", key, token) // and it stops before it has saved the answer
-
-	server.Register = leaderless{restarted{n}}
-	if got := apply("quay-1", key, token); got.Grant == nil || got.Grant.Secret == nil {
-		t.Errorf("applying again gave %+v", got)
-	}
-	for who, got := range map[string]answer{
-		"another key":      apply("quay-1", otherKey, token),
-		"a new box":        apply("quay-2", otherKey, token),
-		"an expired token": apply("quay-1", key, n.invite(identity.Invitation{Trusted: true, Expires: time.Now().Add(-time.Hour)})),
-	} {
-		if got.Grant != nil {
-			t.Errorf("%s was granted", who)
-		}
-	}
-}
-
-func TestAnOrdinaryOneIsTooButOnlyByTheOnlyVoter(t *testing.T) {
-	n := newNetwork(t)
-	server := n.enroller(n.founder)
-	ordinary := n.invite(identity.Invitation{})
-	key := must(identity.BoxKey(t.TempDir()))
-	otherKey := must(identity.BoxKey(t.TempDir()))
-	apply := applicant(t, server)
-	apply("quay-1", key, ordinary) // and it stops before it has saved the answer
-
-	server.Register = leaderless{restarted{n}}
-	if got := apply("quay-1", key, ordinary); got.Grant == nil || got.Grant.Secret != nil {
-		t.Errorf("applying again gave %+v", got)
-	}
-	if apply("quay-1", otherKey, ordinary).Grant != nil {
-		t.Error("another key was granted")
-	}
-	if apply("quay-1", key, n.invite(identity.Invitation{Trusted: true})).Grant != nil {
-		t.Error("it was granted trust")
-	}
-
-	server.Register = n
-	apply("quay-2", otherKey, n.invite(identity.Invitation{Trusted: true}))
-	server.Register = leaderless{restarted{n}}
-	if apply("quay-1", key, ordinary).Grant == nil {
-		t.Error("it was refused by an only voter, because a second trusted box had begun to join")
-	}
-	n.otherVoters = []roster.Box{"quay-2"}
-	if apply("quay-1", key, ordinary).Grant != nil {
-		t.Error("it was granted by a box that does not wait for it")
-	}
-}
-
-func TestAHalfJoinedBoxIsGrantedByOneThatKeptTheDateThroughARestart(t *testing.T) {
-	for _, trusted := range []bool{false, true} {
-		n := newNetwork(t)
-		server := n.enroller(n.founder)
-		token := n.invite(identity.Invitation{Trusted: trusted})
-		apply := applicant(t, server)
-		key := must(identity.BoxKey(t.TempDir()))
-		apply("quay-1", key, token) // and it stops before it has saved the answer
-
-		server.Register = restarted{n}
-		if got := apply("quay-1", key, token); got.Grant == nil {
-			t.Errorf("applying again, trusted %v, gave %+v", trusted, got)
-		}
-		if apply("quay-2", must(identity.BoxKey(t.TempDir())), token).Grant != nil {
-			t.Error("a new box was granted with no leader")
-		}
-	}
-}
-
-func TestOneOfSeveralVotersGrantsNothingAgainWithNoLeader(t *testing.T) {
-	n := newNetwork(t)
-	n.otherVoters = []roster.Box{"pier-1", "pier-2"}
 	server := n.enroller(n.founder)
 	apply := applicant(t, server)
 	token := n.invite(identity.Invitation{Trusted: true})
@@ -123,7 +51,7 @@ func TestOneOfSeveralVotersGrantsNothingAgainWithNoLeader(t *testing.T) {
 	for after, register := range map[string]Register{"a restart": restarted{n}, "a reboot": leaderless{restarted{n}}} {
 		server.Register = register
 		if apply("quay-1", key, token).Grant != nil {
-			t.Errorf("after %s, it was given the network's keys by a box that does not wait for it", after)
+			t.Errorf("after %s, it was given the network's keys", after)
 		}
 	}
 }
@@ -149,17 +77,79 @@ func TestWithALeaderAHalfJoinedBoxStillNeedsTheLedgersWord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate(t *testing.T) {
-	n := newNetwork(t)
-	server := n.enroller(n.founder)
-	apply := applicant(t, server)
-	token := n.invite(identity.Invitation{Trusted: true})
-	key := must(identity.BoxKey(t.TempDir()))
-	apply("quay-1", key, token)
-	n.otherVoters = []roster.Box{"quay-1"}
-
-	server.Register = leaderless{restarted{n}}
-	if apply("quay-1", key, token).Grant == nil {
-		t.Skip("known bug: voter-without-certificate-waits-for-a-leader: its grant needs a leader, and a leader needs its vote")
+// loseCertificate has a box join and then lose its certificate, and returns it as it would start again: with no token, and the ledger with no leader.
+func (n *network) loseCertificate(name roster.Box, trusted bool) Applicant {
+	a := Applicant{Dir: n.t.TempDir(), Dial: n.dial, Log: slog.New(slog.DiscardHandler)}
+	joining := a
+	joining.Member = roster.Member{Box: name, Site: "quay", Addr: "quay:1"}
+	joining.Token = n.invite(identity.Invitation{Trusted: trusted})
+	joining.Through = "depot-1:1"
+	must(joining.Join(n.t.Context()))
+	if err := os.Remove(filepath.Join(a.Dir, "box.crt")); err != nil {
+		n.t.Fatal(err)
 	}
+	server := n.enroller(n.founder)
+	server.Register = leaderless{restarted{n}}
+	n.hosts["depot-1:1"] = func(conn *tls.Conn) { server.Receive(context.Background(), conn) }
+	return a
+}
+
+func TestAMemberThatHasLostItsCertificateGetsItBackWithNoLeaderAndNoToken(t *testing.T) {
+	for _, trusted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetwork(t)
+			a := n.loseCertificate("quay-1", trusted)
+			must(a.Reclaim(t.Context()))
+			if self := must(identity.Load(a.Dir)).Self(); self.Box != "quay-1" || self.Site != "quay" || self.Trusted != trusted {
+				t.Errorf("it is now %+v", self)
+			}
+		})
+	}
+}
+
+func TestOnlyAMemberThatHasAllElseGetsItsCertificateBack(t *testing.T) {
+	for who, change := range map[string]func(*network, *Applicant) error{
+		"one that has left the roster": func(n *network, _ *Applicant) error {
+			n.members = n.members[:1]
+			return nil
+		},
+		"one that wants another name": func(_ *network, a *Applicant) error {
+			a.Member.Box = "quay-2"
+			return nil
+		},
+		"one with another key": func(_ *network, a *Applicant) error {
+			err := os.Remove(filepath.Join(a.Dir, "box.key"))
+			must(identity.BoxKey(a.Dir))
+			return err
+		},
+		"one that lacks the network's keys": func(_ *network, a *Applicant) error { return os.Remove(filepath.Join(a.Dir, "authority.key")) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetwork(t)
+			a := n.loseCertificate("quay-1", true)
+			if err := change(n, &a); err != nil {
+				t.Fatal(err)
+			}
+			_, reclaimErr := a.Reclaim(t.Context())
+			_, loadErr := identity.Load(a.Dir)
+			if !errors.Is(reclaimErr, identity.ErrNotEnrolled) || !errors.Is(loadErr, identity.ErrNotEnrolled) {
+				t.Errorf("%s got %v, and then loads with %v", who, reclaimErr, loadErr)
+			}
+		})
+	}
+}
+
+func TestReclaimingNeedsTheKeyAndGivesNoSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		key := must(identity.BoxKey(n.loseCertificate("quay-1", true).Dir))
+		app := application{Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, []byte("challenge")), Reclaims: true}
+		server := n.enroller(n.founder)
+		if got := server.answer(t.Context(), app, []byte("challenge")).Grant; got == nil || got.Secret != nil || got.AuthoritySeed != nil {
+			t.Errorf("it was given %+v", got)
+		}
+		if server.answer(t.Context(), app, []byte("another connection's")).Grant != nil {
+			t.Error("a proof was good twice")
+		}
+	})
 }

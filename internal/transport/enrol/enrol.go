@@ -35,6 +35,8 @@ type application struct {
 	// Proof is Key's signature on the connection's challenge. Without it, anyone with
 	// a token could rewrite a member's entry by quoting that member's public key.
 	Proof []byte `cbor:"4,keyasint,omitempty"`
+	// Reclaims asks only for the certificate of the member that has Key, and needs no Token.
+	Reclaims bool `cbor:"64,keyasint,omitempty"`
 }
 
 // An answer with no grant and no reason is a referral to the trusted boxes among its seeds.

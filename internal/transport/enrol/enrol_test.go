@@ -34,9 +34,8 @@ func must[T any](v T, err error) T {
 
 // A network is enrolment servers that share one register, at addresses of the form name:1.
 type network struct {
-	t           testing.TB
-	founder     *identity.Credentials
-	otherVoters []roster.Box // besides the founder
+	t       testing.TB
+	founder *identity.Credentials
 
 	mu      sync.Mutex
 	hosts   map[string]func(*tls.Conn)
@@ -64,12 +63,6 @@ func (n *network) Roster() *roster.Roster {
 func (n *network) Date() (time.Time, bool) { return time.Now(), true }
 func (n *network) Latest() time.Time       { return time.Now() }
 func (n *network) Now() time.Time          { return time.Now() }
-
-func (n *network) HasLeader() bool { return true }
-
-func (n *network) Voters() []roster.Box {
-	return append([]roster.Box{n.founder.Self().Box}, n.otherVoters...)
-}
 
 func (n *network) Revoked(box roster.Box) bool { return box == n.revoked }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,7 +53,7 @@ func (a Applicant) Join(ctx context.Context) (*identity.Credentials, error) {
 	defer cancel()
 	complaint := ""
 	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
-		got, err := a.apply(ctx, token, key)
+		got, err := a.apply(ctx, a.Through, token.Identify, key, application{Token: a.Token, Member: a.Member})
 		if err == nil {
 			return identity.Accept(a.Dir, *got.Grant, identity.Notes{Seeds: got.Seeds})
 		}
@@ -71,15 +72,18 @@ func (a Applicant) Join(ctx context.Context) (*identity.Credentials, error) {
 	}
 }
 
-// apply visits the box that the operator named, and then, if that is an ordinary one, a box that it refers to.
-func (a Applicant) apply(ctx context.Context, token identity.Token, key ed25519.PrivateKey) (answer, error) {
-	got, host, err := a.visit(ctx, a.Through, token, key)
+// An identifier says which box of the network has a chain of certificates.
+type identifier func([]*x509.Certificate) (roster.Member, error)
+
+// apply visits a box, and then, if that is an ordinary one, a box that it refers to.
+func (a Applicant) apply(ctx context.Context, addr string, identify identifier, key ed25519.PrivateKey, app application) (answer, error) {
+	got, host, err := a.visit(ctx, addr, identify, key, app)
 	if err == nil && !host.Trusted {
 		if len(got.Seeds) == 0 {
 			return got, fmt.Errorf("%s knows of no trusted box yet", host.Box)
 		}
 		referred := got.Seeds[rand.IntN(len(got.Seeds))]
-		got, host, err = a.visit(ctx, referred.Addr, token, key)
+		got, host, err = a.visit(ctx, referred.Addr, identify, key, app)
 		if err != nil {
 			return got, fmt.Errorf("referred to %s: %v", referred.Box, err) // another referral may do better
 		}
@@ -95,7 +99,7 @@ func (a Applicant) apply(ctx context.Context, token identity.Token, key ed25519.
 	return got, nil
 }
 
-func (a Applicant) visit(ctx context.Context, addr string, token identity.Token, key ed25519.PrivateKey) (got answer, host roster.Member, err error) {
+func (a Applicant) visit(ctx context.Context, addr string, identify identifier, key ed25519.PrivateKey, app application) (got answer, host roster.Member, err error) {
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 	socket, err := a.Dial(ctx, addr)
@@ -107,9 +111,9 @@ func (a Applicant) visit(ctx context.Context, addr string, token identity.Token,
 	conn := tls.Client(socket, &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		NextProtos:         []string{mesh.JoinProtocol},
-		InsecureSkipVerify: true, // the token, not a host name, says whom to believe
+		InsecureSkipVerify: true, // identify, not a host name, says whom to believe
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			host, err = token.Identify(state.PeerCertificates)
+			host, err = identify(state.PeerCertificates)
 			if err != nil {
 				return object.Refuse(object.Unauthenticated, "%v", err)
 			}
@@ -122,15 +126,17 @@ func (a Applicant) visit(ctx context.Context, addr string, token identity.Token,
 		}
 		return got, host, err
 	}
-	var app application
+	var shown application // an ordinary box sees none of it
 	if host.Trusted {
 		asked, err := challenge(conn)
 		if err != nil {
 			return got, host, err
 		}
-		app = application{Token: a.Token, Member: a.Member, Key: key.Public().(ed25519.PublicKey), Proof: ed25519.Sign(key, asked)}
+		shown = app
+		shown.Key = key.Public().(ed25519.PublicKey)
+		shown.Proof = ed25519.Sign(key, asked)
 	}
-	if err := cbor.NewEncoder(conn).Encode(app); err != nil {
+	if err := cbor.NewEncoder(conn).Encode(shown); err != nil {
 		return got, host, err
 	}
 	err = receive(conn, &got)

@@ -2,13 +2,11 @@ package enrol
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"strconv"
 	"time"
 
@@ -30,8 +28,6 @@ const (
 type Register interface {
 	Roster() *roster.Roster
 	Revoked(roster.Box) bool
-	Voters() []roster.Box
-	HasLeader() bool
 	// Admit adds a member. It refuses a name that was revoked or has another key, and a token that was ended or is used up.
 	Admit(context.Context, roster.Member, roster.Admission) error
 	// Date is the date by the voters' clocks, or a lower bound if it isn't current. Trust is granted by no other.
@@ -73,14 +69,18 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 		}
 		return answer{Seeds: trusted}
 	}
-	member, err := d.vet(app, challenge)
-	_, dated := d.Register.Date()
-	canAdmit := dated && d.Register.HasLeader() // a box keeps the date through a restart, and not its leader
-	switch {
-	case !canAdmit && err == nil && d.isHalfJoined(member):
-	case !dated:
+	if app.Reclaims {
+		grant, err := d.recertify(app, challenge)
+		if err != nil {
+			return refusing(err)
+		}
+		return answer{Grant: &grant}
+	}
+	if _, dated := d.Register.Date(); !dated {
 		return answer{Reason: object.NotNow, Detail: "the date isn't known yet: the ledger has no leader, or no majority of its voters' clocks agree"}
-	case err == nil:
+	}
+	member, err := d.vet(app, challenge)
+	if err == nil {
 		token, _ := identity.ParseToken(app.Token) // vet has found it genuine
 		err = d.Register.Admit(ctx, member, token.Admission())
 	}
@@ -89,23 +89,15 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 		grant, err = d.Credentials.Grant(member, app.Key, d.Register.Now())
 	}
 	if err != nil {
-		refusal := object.AsRefusal(err)
-		return answer{Reason: refusal.Reason, Detail: refusal.Detail}
+		return refusing(err)
 	}
 	d.Log.Info("a box has joined", "name", member.Box, "in", member.Site, "trusted", member.Trusted)
 	return answer{Grant: &grant, Seeds: Seeds(member, d.Register.Roster())}
 }
 
-// isHalfJoined reports whether an applicant's own key is in the roster already, as that of a box for which an only voter may wait. It was granted
-// everything once, and stopped before it had saved that. It can't answer until it has joined, so it can't be made to wait for a leader.
-// One of several voters waits for no such box, and may have missed its revocation.
-func (d *Server) isHalfJoined(m roster.Member) bool {
-	enrolled, known := d.Register.Roster().Lookup(m.Box)
-	return known && enrolled.Key == m.Key && d.isOnlyVoter()
-}
-
-func (d *Server) isOnlyVoter() bool {
-	return slices.Equal(d.Register.Voters(), []roster.Box{d.Credentials.Self().Box})
+func refusing(err error) answer {
+	refusal := object.AsRefusal(err)
+	return answer{Reason: refusal.Reason, Detail: refusal.Detail}
 }
 
 // vet returns the member that an application may become. Its role is the token's to decide.
@@ -121,8 +113,8 @@ func (d *Server) vet(app application, challenge []byte) (roster.Member, error) {
 	if d.Register.Latest().After(invitation.Expires) {
 		return m, object.Refuse(object.Unauthenticated, "the join token may have just expired, and the clock of %s is too far off to tell; make another with `tidewater invite`", d.Credentials.Self().Box)
 	}
-	if len(app.Key) != ed25519.PublicKeySize || !ed25519.Verify(app.Key, challenge, app.Proof) {
-		return m, object.Refuse(object.Unauthenticated, "the box has not shown that the key is its own")
+	if err := app.checkProof(challenge); err != nil {
+		return m, err
 	}
 	if err := errors.Join(identity.CheckLabel("box", string(m.Box)), identity.CheckLabel("site", string(m.Site)), CheckAddr(m.Addr)); err != nil {
 		return m, object.Refuse(object.Malformed, "%v", err)
