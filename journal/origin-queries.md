@@ -21,9 +21,11 @@ question to a trusted one covers the key's record too.
 
 ## Making way
 
-With queries strictly first, a full bucket, which is a cache's usual state, would keep only one: each would push out the one before.
-So they make way first down to a sixteenth of the quota, which is also the most that a flood can take from plain keys.
-`TestAFullBucketStillKeepsAFewQueries` has both sides. The sixteenth is a guess, and was not tuned.
+Answers to queries make way strictly first, so no flood of them takes more from plain keys than the room for one answer.
+The cost is that a bucket which plain keys have filled keeps about one, and commits two a second.
+
+The rival kept a sixteenth of the quota in which they made way last ([the patch](origin-queries-reserve.patch)). In a full bucket of 16 MB it kept the last 10 answers of 100 KB,
+and gave up 1 MB of plain keys for good. It was set aside because the outside interface promises that they go first.
 
 ## Rates
 

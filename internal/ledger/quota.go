@@ -173,7 +173,7 @@ func (l *Ledger) RoomForFetched(bucket string) int64 {
 func (l *Ledger) RoomForQueries(bucket string) int64 {
 	room := l.RoomForFetched(bucket)
 	own := l.catalog.Usage(bucket)
-	return max(room-(own.PulledBytes-own.Queries.Bytes), room/catalog.QuotaToQueries)
+	return room - (own.PulledBytes - own.Queries.Bytes)
 }
 
 // MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.

@@ -8,10 +8,6 @@ import (
 
 // Any reader can make up queries, so an origin's answers to those make way before its plain keys do. They are listed apart for that.
 
-// QuotaToQueries is how much larger a quota is than the part of it in which such answers make way last instead. Without
-// that, each in a full bucket would push out the one before, and a page's "app.js?v=2" would be fetched at every read.
-const QuotaToQueries = 16
-
 // QueryUsage is the part of a bucket's pulled records that answer queries.
 type QueryUsage struct {
 	Bytes   int64 `cbor:"1,keyasint,omitempty"`
@@ -77,14 +73,10 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 		})
 	}
 	isOver := func() bool { return u.Bytes > quotaBytes || u.PulledRecords > maxPulledRecords }
-	hasManyQueries := func() bool {
-		return u.Queries.Bytes > quotaBytes/QuotaToQueries || u.Queries.Records > maxPulledRecords/QuotaToQueries
-	}
 	switch {
 	case s.mayEvict(bucket):
-		take(true, func() bool { return isOver() && hasManyQueries() })
-		take(false, isOver)
 		take(true, isOver)
+		take(false, isOver)
 	case u.Queries.Records > 0 && !s.releasesHeld():
 		take(true, func() bool { return true }) // with the origin gone, nothing can read them
 	}

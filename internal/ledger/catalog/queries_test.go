@@ -23,7 +23,7 @@ func TestAFloodOfQueriesPushesOutOnlyQueries(t *testing.T) {
 	s.fetchesAgain(queryOf("times", 37), false)
 }
 
-func TestAFullBucketStillKeepsAFewQueries(t *testing.T) {
+func TestQueriesTakeNoMoreFromAFullBucketThanTheRoomForOne(t *testing.T) {
 	s := newSite(t, "https://old.example", 16*megabyte)
 	for i := range 16 {
 		s.answers(s.pull(fmt.Sprint("map", i), megabyte), 0)
@@ -31,9 +31,9 @@ func TestAFullBucketStillKeepsAFewQueries(t *testing.T) {
 	for i := range 100 {
 		s.answers(s.pull(queryOf("app.js", i), megabyte/10), 0)
 	}
-	s.fetchesAgain(queryOf("app.js", 91), false)
+	s.fetchesAgain(queryOf("app.js", 99), false)
 	s.fetchesAgain(queryOf("app.js", 0), true)
-	s.fetchesAgain("map2", false)
+	s.fetchesAgain("map1", false)
 	s.answers(s.put("all", 16*megabyte), 0)
 }
 
