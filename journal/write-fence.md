@@ -49,6 +49,9 @@ Other choices:
 | the same, with half-second pauses | 8 | 0.11, 0.19 s | 8 | 0.11, 0.36 s |
 | 16 at each of five boxes | 403 | 0.18, 0.52 s | 259 | 0.32, 0.48 s |
 
+A second run, on a later commit with other changes to the acknowledgement, was the same for one client at each box (slowest 0.40 s). It was worse for the crowds:
+376 a second and 1.6 s at one box, and 181 and 0.75 s at five. The cause was not looked for.
+
 The last of 600 unanswered writes was the newest 0.8 s after it was sent, and of 1,500 in 1.5 s. The line committed every one, at about 12 a second.
 ffmpeg, through a pause of 6 s, kept all 28 segments and its playlists' order, with `-http_persistent` and without. Without, 10 of its 28 playlists were overtaken.
 
