@@ -93,6 +93,25 @@ func TestARecoveryTakesATrustedBoxsSnapshotIfNoLogReachesBack(t *testing.T) {
 	})
 }
 
+func TestARecoveryJoinsAnOrdinaryBoxsEntriesToATrustedBoxsSnapshot(t *testing.T) {
+	simulate(t, sixTrustedAndTwoOrdinary, func(n *network) {
+		behind, _ := leaveOneBehind(n)
+		survivor := without(n.status().Voters, n.status().Leader)[0]
+		n.trimLogs([]roster.Box{survivor, "s7-0"})
+		n.seen(time.Minute, n.publish(n.status().Leader, "maps/later"), n.alive())
+		n.Isolate(survivor)
+		last := n.publish(n.status().Leader, "maps/last")
+		n.seen(10*time.Second, last, []roster.Box{"s7-0"})
+		n.kill(without(n.alive(), survivor, "s7-0")...)
+		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from == behind || to == behind })
+		n.Heal()
+		if r := n.search(behind); r.Source != "s7-0" || len(r.Unobtained) > 0 {
+			n.Errorf("the report is %+v", r)
+		}
+		expectRecovered(n, behind, last)
+	})
+}
+
 func TestARecoveryTakesNoCatalogueFromAnOrdinaryBoxAndSaysThatItHasMore(t *testing.T) {
 	simulate(t, sixTrustedAndTwoOrdinary, func(n *network) {
 		behind, missed := leaveOneBehind(n)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -28,10 +29,25 @@ const (
 
 // A head is a box's answer. Its mark is signed, or only a position on a trusted box's word, or zero.
 type head struct {
-	box                   roster.Box
-	mark                  chain.Mark
-	answered, otherLedger bool
-	led                   bool
+	box     roster.Box
+	mark    chain.Mark
+	trusted bool
+	// The rest are as in a follow.Offer.
+	answered, otherLedger, led bool
+}
+
+// betterSourceFirst puts the latest epoch first. Within one, a trusted box's snapshot may be what an ordinary box's log goes on from.
+func betterSourceFirst(a, b head) int {
+	byEpoch := cmp.Compare(object.Epoch(b.mark.Position), object.Epoch(a.mark.Position))
+	switch {
+	case byEpoch != 0:
+		return byEpoch
+	case a.trusted && !b.trusted:
+		return -1
+	case b.trusted && !a.trusted:
+		return +1
+	}
+	return cmp.Compare(b.mark.Position, a.mark.Position)
 }
 
 // askHeads returns the heads of those of some boxes that answer, and keep this ledger.
@@ -69,10 +85,10 @@ func (s *Search) askHead(ctx context.Context, net peer.Network, box roster.Box) 
 	ctx, cancel := context.WithTimeout(ctx, headTime)
 	defer cancel()
 	offer, err := follow.FetchHead(ctx, net, box, s.best.Load().Origin())
-	h := head{box: box, answered: err == nil, otherLedger: offer.OtherLedger, led: offer.Led}
+	h := head{box: box, trusted: s.isTrusted(box), answered: err == nil, otherLedger: offer.OtherLedger, led: offer.Led}
 	if s.cfg.Signer.Verify(chain.Committed(offer.Run.Head), offer.Run.Seal) {
 		h.mark = offer.Run.Head
-	} else if s.isTrusted(box) { // it has had no entry since a snapshot
+	} else if h.trusted { // it has had no entry since a snapshot
 		h.mark.Position = offer.Position
 	}
 	return h
@@ -127,7 +143,7 @@ func (s *Search) takeEntries(ctx context.Context, net peer.Network, h head) (par
 
 // takeSnapshot asks only a trusted box, since no other can make one.
 func (s *Search) takeSnapshot(ctx context.Context, net peer.Network, h head) (parted bool, _ error) {
-	if !s.isTrusted(h.box) {
+	if !h.trusted {
 		return false, chain.ErrForgotten
 	}
 	c, err := s.openScratch(func(string) error { return nil })

@@ -5,7 +5,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -208,7 +207,7 @@ func (s *Search) Ask(ctx context.Context, net peer.Network) error {
 			return ctx.Err()
 		}
 		heads := s.askHeads(ctx, net, boxes)
-		slices.SortStableFunc(heads, func(a, b head) int { return cmp.Compare(b.mark.Position, a.mark.Position) })
+		slices.SortStableFunc(heads, betterSourceFirst)
 		for _, h := range heads {
 			s.takeFrom(ctx, net, h)
 		}

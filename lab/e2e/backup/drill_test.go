@@ -34,7 +34,8 @@ func (n network) startLoad() *load {
 		writers.Wait()
 	}
 	n.t.Cleanup(l.stop)
-	for w, b := range slices.Concat(n.Boxes, n.Boxes) {
+	trusted := n.Where(func(b *harness.Box) bool { return !b.Ordinary })
+	for w, b := range slices.Repeat(trusted, 4) {
 		writers.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
 				l.write(b, w, i)
@@ -45,7 +46,7 @@ func (n network) startLoad() *load {
 }
 
 func (l *load) write(b *harness.Box, writer, round int) {
-	adds := writer%3 == 0
+	adds := writer%4 == 0
 	name := fmt.Sprint("churned/", writer)
 	if adds {
 		name = fmt.Sprint("added/", writer, "-", round)
@@ -93,7 +94,7 @@ func (n network) settings() string {
 }
 
 func TestABackupUnderLoadBringsEverythingBackOnceEveryDiskIsDestroyed(t *testing.T) {
-	n := start(t, 3, 2)
+	n := start(t, 3, 2, "--trusted", "1")
 	first := n.Boxes[0]
 	dir := filepath.Join(t.TempDir(), "backup")
 	n.run("bucket", "staff", "--private", "--quota", "50MB")
