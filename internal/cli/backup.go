@@ -35,7 +35,7 @@ A backup has the bytes of private buckets, and none of the network's keys. So al
 			r, err := backup.Take(cmd.Context(), in.newAdminPorts(), store, backup.Options{Verify: verify, Progress: progress.update})
 			progress.end()
 			if err != nil {
-				return in.advise(err)
+				return in.adviseOnTransfer(cmd, err)
 			}
 			result := map[string]any{
 				"snapshot": r.Snapshot.Name, "position": r.Snapshot.Position, "versions": r.Files, "bytes": r.Bytes,
@@ -113,7 +113,7 @@ func (in *invocation) restoreFiles(cmd *cobra.Command, store backup.Store) error
 	r, err := backup.RestoreFiles(cmd.Context(), store, in.newAdminPorts(), progress.update)
 	progress.end()
 	if err != nil {
-		return in.advise(err)
+		return in.adviseOnTransfer(cmd, err)
 	}
 	err = in.show(map[string]any{"versions": r.Files, "bytes": r.Bytes, "short": len(r.Short)}, func(w io.Writer) {
 		fmt.Fprintf(w, "restored %d versions, %s\n", r.Files, size(r.Bytes))
@@ -122,6 +122,13 @@ func (in *invocation) restoreFiles(cmd *cobra.Command, store backup.Store) error
 		}
 	})
 	return cmp.Or(DescribeFailures("these versions are still short of their floor", r.Short), err)
+}
+
+func (in *invocation) adviseOnTransfer(cmd *cobra.Command, err error) error {
+	if cmd.Context().Err() != nil {
+		return errors.New("interrupted; run it again, and it goes on from what has been copied")
+	}
+	return in.advise(err)
 }
 
 // DescribeFailures is an error that names the first few versions, and why each failed. It is nil if there are none.

@@ -126,6 +126,10 @@ func RestoreFiles(ctx context.Context, store Store, target Target, progress Prog
 		if err != nil {
 			return r, err
 		}
+		short = slices.DeleteFunc(short, func(f File) bool {
+			_, wasShort := outcomes[f]
+			return pass > 0 && !wasShort // it was published meanwhile, and its holders may not all have heard
+		})
 		wanted := slices.DeleteFunc(slices.Clone(short), func(f File) bool { return isStoresFault(outcomes[f]) })
 		if len(wanted) == 0 || pass == maxPasses {
 			return summarise(outcomes, short), nil
