@@ -42,7 +42,7 @@ Six boxes in three sites on three cores of an AMD EPYC, with the test and the li
 | 20,000 of 10 KB | 13.6 s | 0.83 s | 0.55 s | 2.3 s | 112 s, 181 a second |
 | 40 of 50 MB | 7.0 s, 284 MB/s | 0.37 s, for one more | 0.13 s | 1.9 s | 31 s, 65 MB/s |
 
-A restore is four to eight times slower than a backup, except of the fewest. At that pace two million small versions would take three hours. Every byte crosses one box's uplink up to three times,
+A restore is three to eight times slower than a backup. At that pace two million small versions would take three hours. Every byte crosses one box's uplink up to three times,
 and on new machines each copy also needs a name in the ledger, of which one box may ask for 100 a second. Neither limit was measured.
 Each run imports the whole catalogue into a temporary file, and lists the whole store.
 

@@ -8,7 +8,7 @@
 
 **Fix.** If there has been a recovery or a restore since the file was staged, the ledger notes its upload as it releases the record. Holders then set the file aside, also if they hear of it by a snapshot.
 
-Voters that are put back from images leave no sign but an election. So a file that has waited through any election is [kept in doubt](../../docs/guides/recovery.md#files-in-doubt) for 30 days more, like an upload that one cut short.
+Voters that are put back from images leave no sign but an election. So a file that has waited through any election is [kept in doubt](../../docs/guides/lost-and-found.md) for 30 days more, like an upload that one cut short.
 What becomes of those after that, if no sign is given, is [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md).
 
 **Test.** `TestAStagedFileIsNotTakenForAbandonedIfItsDeployMayHaveBeenLost` in `internal/ledger`, and `TestAStagedFileWhoseDeployMayHaveBeenGivenUpIsSetAside` in `internal/custody/repair`, which fail without the fix.
