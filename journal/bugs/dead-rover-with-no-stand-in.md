@@ -12,7 +12,7 @@ The ledger's rules are unchanged, and a claim has no say in where that copy goes
 **Test.** `TestDemandDrawsAFloorCopyThoughEveryLiveNameIsOlderThanTheDeadRover` in `internal/read/delivery` fails without the fix.
 `TestAHolderDoesNotMakeWayWhileTheFloorIsShort` and `TestAThiefGainsNoSecondCopyByHavingAHolderMakeWay` are in `internal/custody/repair`.
 The thief's test at first asserted only lineages. It now also counts the real copies after a further death, with each box as the second thief in turn, and with the thieves kept from being chosen by chance. The count fails if the
-stand-in does not become a junior. `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` counts them with nobody kept out. It is expected to fail, as [holder-sponsors-accomplices](holder-sponsors-accomplices.md), and did in 24 plays of 112.
+stand-in does not become a junior. `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` counted them with nobody kept out. It failed in 24 plays of 112, as [holder-sponsors-accomplices](holder-sponsors-accomplices.md), and was replaced when keepers ended that.
 
 **Cost.** One more move of each such version that is in demand, and one more time to earn it: up to 30 minutes in all with the usual `--idle-after`.
 While a version has four live names and the rover's is the newest, a claim goes to the others too.

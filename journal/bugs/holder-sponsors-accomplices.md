@@ -18,19 +18,12 @@ That is an ordinary move, and a count now has only fewer witnesses to choose fro
 Thieves could still better their odds. They can no longer do so [by claiming demand](claimed-demand-draws-the-floor.md), [by being site-mates](stolen-site-stands-in-for-itself.md), or
 [by choosing whom to name](thieves-steer-a-stand-in.md).
 
-**Open.** Honest holders can still choose a stolen box by chance, and no rule can prevent that. Until the last honest copy has gone, a stolen box can do all that an honest one does, and keep the bytes too.
-So a rule chooses among the stolen and the honest alike, and a version must come to rest on exactly three boxes. With eight boxes, one stolen holder and two more stolen among the other five, the first stand-in
-is stolen for two placings of the thieves in five, whatever the rule. The second death then takes the last real copy. With the accomplices picked at random, the version was lost in 128 runs of 300, which is that.
-The brief's promises are for boxes that crash, pause, restart or are cut off. SECURITY.md promises only that honest holders choose each stolen box, or two stolen ones the third.
+**What that left.** Honest holders can still choose a stolen box by chance, and no rule of choosing can prevent that. With eight boxes, one stolen holder and two more stolen at random, the version was lost in 128 runs of 300.
+A fix was thought impossible, because a version had to rest on exactly three boxes, and trusted disks were taken to be too small for a copy of everything.
 
-So no fix is left to try. These were weighed, and each fails for that reason or gives up a promise:
+**Ended by [keepers](../keepers.md).** Trusted boxes keep two more copies outside the floor, challenge the holders, and take the place of any that can't show its copy.
 
-- **Have a holder prove that it has the bytes.** A thief keeps them until the last honest copy has gone. That would pass the tests below, whose thieves keep nothing, and save no version.
-- **Choose in another way,** by lot, by a trusted box or by good conduct. No chooser knows more than the stolen boxes let it see.
-- **Keep more copies.** A version must rest on exactly three, and with any number as many thieves do the same.
-- **Keep one copy on a trusted box.** Trusted disks would then bound the whole network's, and in the test below the only trusted box is one of the two that die.
-
-One case was against that, and has been mended. A holder counted all of its own lineage. So if it had chosen a stolen box by chance, and the other holder was dead too, it counted an accomplice that this box named.
+Two faults in lineages were mended on the way. A holder counted all of its own lineage. So if it had chosen a stolen box by chance, and the other holder was dead too, it counted an accomplice that this box named.
 The record now says who sponsored each junior, so a lineage is a tree. A holder takes its own word and that of the boxes above it, and counts one name of each other branch.
 Where four copies result, those stay that all three would count.
 
@@ -39,7 +32,8 @@ the place stays *vacant* for as long as several branches stand on it. So nobody 
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
-`TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy` is the test that first showed the bug. It still does, as chance has it, and is expected to fail. So is `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance`.
+`TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutKeepers` and `TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutKeepers`, in `internal/custody/keep`, vary the thieves, and fail unless those can win without keepers.
+`TestKeepersServeAndRebuildVersionsWhoseHoldersWereAllStolen` in `lab/faults` has three thieves on real processes.
 `TestALastHolderDoesNotCountWhomItsStandInHasNamed` failed before lineages were trees, and `TestAHolderDoesNotCountWhomItsFellowStandInHasNamed` before there were vacancies.
 One row of the test in `catalog` now has a vacancy at the head of the same lineage. `TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies` shows that honest boxes still come to rest,
 and `lineage_test.go` in `internal/object` that an earlier build still reads the same lineages.
@@ -53,7 +47,7 @@ A vacancy is listed like a box, under a name that no box can have.
 **Attack.** An independent tester put networks of 11 and 13 real, honest boxes, all but three ordinary, through deaths, drains, moves, cuts, broken links and revocations, and every version came back to three copies.
 The fix caused two new faults: [a death during an upgrade](upgrade-splits-lineages.md) from 903b918 left versions on four boxes, or copied and deleted over and over, and five dead holders that were not revoked
 [filled a lineage and stopped a drain](full-lineage-stops-a-drain.md). Two more were found by reading: [builds named different holders](lineages-split-the-holders.md), and [the lot was cut short](lot-cut-short.md). All four have been fixed.
-The test [as it was before the fix](../audits/changed-tests-repair.md#lineages-and-two-new-fault-scenarios) still loses the version in 73 runs of 100, so the bug is narrowed, and not gone.
+The test [as it was before the fix](../audits/changed-tests-repair.md#lineages-and-two-new-fault-scenarios) still lost the version in 73 runs of 100, before keepers.
 A later check of trees and vacancies put nine networks of 9 to 11 real, honest boxes, all but three ordinary, through about 180 deaths, returns, drains, revocations, wipes, cuts and spells of demand. Six began on bfbcca63 and were upgraded on the way.
 Every version came to rest on three boxes, and none was copied and deleted over and over. Most deaths were made good in about 50 s. Thirteen took 77 to 137 s: nine were of boxes that had been away before, whose grace is doubled, and four fell in a stall of the test machine, and were not tried again.
-`TestALastHolderDoesNotCountWhomItsStandInHasNamed` fails if a holder takes the word of its whole lineage. The changed row in `catalog` is as strict as it was. No thief was tried on real boxes.
+`TestALastHolderDoesNotCountWhomItsStandInHasNamed` fails if a holder takes the word of its whole lineage. The changed row in `catalog` is as strict as it was.

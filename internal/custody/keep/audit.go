@@ -213,16 +213,17 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 		s.unprovedSince = time.Now()
 	}
 	unproved := time.Since(s.unprovedSince)
-	isLost := unproved >= custody.GraceWithNoneLeft || unproved >= confirmAfter && len(e.silent) == 0
+	isLost := unproved >= custody.GraceWithNoneLeft || unproved >= confirmAfter && len(e.silent)+len(e.busy) == 0
 	if !isLost && len(liars) == 0 {
 		return false
 	}
 	k.distrust(rec, liars)
 	off := liars
 	if isLost {
-		off = slices.Concat(e.failed, e.lack) // a thief may say that to a keeper, and the opposite to other holders
+		off = slices.Concat(e.failed, e.lack, e.busy) // a thief may say that to a keeper, and the opposite to other holders
 	}
-	err = k.rebuild(ctx, rec, slices.DeleteFunc(off, func(box roster.Box) bool { return box == k.self.Box }))
+	trusted := custody.Boxes(custody.TrustedAmong(off, k.cfg.Ledger.Roster())) // one may be making its own copy this moment
+	err = k.rebuild(ctx, rec, slices.DeleteFunc(off, func(box roster.Box) bool { return slices.Contains(trusted, box) }))
 	if err != nil {
 		k.cfg.Log.Warn("can't rebuild a floor from this box's copy", "name", rec.Name, "version", v, "err", err)
 	}

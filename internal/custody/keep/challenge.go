@@ -40,8 +40,8 @@ func (k *Keeper) answerChallenge(_ context.Context, c challenge) (response, erro
 
 // evidence sorts a version's holders by what they did with a challenge.
 type evidence struct {
-	// proved gave the right answer, and lack said that they have no copy. failed are running, and did neither.
-	proved, lack, failed, silent []roster.Box
+	// proved gave the right answer, lack said that they have no copy, and busy that they have no time. failed are running, and did none of those.
+	proved, lack, busy, failed, silent []roster.Box
 }
 
 // challengeHolders fails if this box has no copy to compare theirs with.
@@ -65,7 +65,7 @@ func (k *Keeper) challengeHolders(ctx context.Context, rec object.Record) (e evi
 		}
 		asks.Go(func() {
 			said, err := call[response](ctx, k.cfg.Net, box, peer.KindChallenge, c, askTimeout)
-			_, isRefusal := errors.AsType[*object.Refusal](err)
+			refusal, isRefusal := errors.AsType[*object.Refusal](err)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -75,6 +75,8 @@ func (k *Keeper) challengeHolders(ctx context.Context, rec object.Record) (e evi
 				e.lack = append(e.lack, box)
 			case err != nil && (m.Trusted || !isRefusal || errors.Is(err, peer.ErrUnreachable)):
 				e.silent = append(e.silent, box)
+			case isRefusal && refusal.Detail == object.AsRefusal(peer.ErrBusy).Detail:
+				e.busy = append(e.busy, box)
 			default:
 				e.failed = append(e.failed, box)
 			}

@@ -47,7 +47,11 @@ func (s *Shelf) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	if known {
 		return hashes, nil
 	}
-	shared, err, _ := s.hashing.Do(string(rec.Upload[:]), func() (any, error) { return s.hash(rec) })
+	shared, err, _ := s.hashing.Do(string(rec.Upload[:]), func() (any, error) {
+		s.hashers <- struct{}{}
+		defer func() { <-s.hashers }()
+		return s.hash(rec)
+	})
 	if err != nil {
 		return nil, err
 	}

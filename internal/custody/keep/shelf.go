@@ -24,6 +24,8 @@ const (
 	incomingPrefix = "incoming-"
 	// hashLists is how many versions' chunk hashes are remembered. Kept copies are seldom read, and hashing one again costs only a pass over it.
 	hashLists = 64
+	// maxHashing is how many may be hashed for readers at once.
+	maxHashing = 2
 )
 
 // A Shelf is a trusted box's kept copies: one plain file each, under kept/. It decides nothing, except what goes when the floor needs room.
@@ -34,6 +36,8 @@ type Shelf struct {
 	incoming atomic.Uint64 // numbers the files on their way in
 	hashes   *lru.Cache[object.UploadID, object.ChunkHashes]
 	hashing  singleflight.Group
+	// hashers are slots for that, since any box may ask for a chunk of any copy.
+	hashers chan struct{}
 	// losses counts the copies that have rotted or made way, so that other keepers can tell when to look again.
 	losses atomic.Uint64
 	// rotted and sought have the versions whose copies were found bad, and those that a reader came here for.
@@ -70,6 +74,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		budget:   budget,
 		rotted:   make(chan object.Version, queued),
 		sought:   make(chan object.Version, queued),
+		hashers:  make(chan struct{}, maxHashing),
 		changing: make(chan struct{}, 1),
 		copies:   map[object.UploadID]*keptCopy{},
 	}

@@ -1,6 +1,7 @@
 package keep_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // repairTime is several times what a repair may take.
@@ -201,6 +204,33 @@ func TestHonestHoldersThatRestartOrRotAreNotDistrusted(t *testing.T) {
 		for _, box := range keepers {
 			if s := n.Box(box).Keeper.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
 				t.Errorf("%s says %+v", box, s)
+			}
+		}
+	})
+}
+
+func TestAHolderThatIsTooBusyForAChallengeIsNotTakenForAThief(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		busy := rec.Holders[0]
+		steal(n, busy)
+		n.Box(busy).Net.Handle(peer.KindChallenge, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, peer.ErrBusy })
+		time.Sleep(repairTime)
+		for _, box := range keepers {
+			if s := n.Box(box).Keeper.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
+				t.Errorf("%s says %+v", box, s)
+			}
+		}
+	})
+}
+
+func TestAnOrdinaryBoxCanNeitherOrderNorSurveyKeptCopies(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		for _, kind := range []peer.Kind{peer.KindKeep, peer.KindKeptSurvey, peer.KindChallenge} {
+			_, err := n.Box(rec.Holders[0]).Net.Call(t.Context(), keepers[1], peer.Message{Kind: kind, Body: wire.Encode(map[int]any{})})
+			if err == nil || object.AsRefusal(err).Reason != object.Forbidden {
+				t.Errorf("a message of kind %d got %v", kind, err)
 			}
 		}
 	})
