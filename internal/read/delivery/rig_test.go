@@ -60,6 +60,9 @@ type layout struct {
 	liveness func(roster.Box) *liveness.Detector
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
+	// keeper, if set, is trusted, and has kept as its kept copy of the first version.
+	keeper roster.Box
+	kept   []byte
 }
 
 func scenario(t *testing.T, l layout, play func(*rig)) {
@@ -76,7 +79,8 @@ func scenario(t *testing.T, l layout, play func(*rig)) {
 		for s := range l.sites {
 			for b := range l.boxes {
 				site := string(rune('a' + s))
-				nets = append(nets, r.world.Add(roster.Member{Box: roster.Box(site + strconv.Itoa(b)), Site: roster.Site(site)}))
+				name := roster.Box(site + strconv.Itoa(b))
+				nets = append(nets, r.world.Add(roster.Member{Box: name, Site: roster.Site(site), Trusted: name == l.keeper}))
 			}
 		}
 		r.members = r.world.Roster()
@@ -112,7 +116,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 	if l.liveness != nil {
 		detector = l.liveness(net.Self().Box)
 	}
-	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: storetest.Dir(r.t, dir), Notes: storetest.Dir(r.t, dir), Budget: b.budget, Floor: b.floor, IdleAfter: l.idle})
+	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: storetest.Dir(r.t, dir), Notes: storetest.Dir(r.t, dir), Budget: b.budget, Floor: b.floor, Kept: r.shelfOf(net.Self(), b, l.kept), IdleAfter: l.idle})
 	b.Attach(custodyAt{rig: r, box: net.Self().Box})
 	r.boxes[net.Self().Box] = b
 	return b

@@ -38,6 +38,8 @@ type Catalog interface {
 // A Locator knows where floor copies are, and has the last word on whether any copy is in reach.
 type Locator interface {
 	Holders(object.Record) []roster.Box
+	// Rescuer is the keeper that a search has lately turned to, because the floor failed.
+	Rescuer(object.Record) (roster.Box, bool)
 	Find(context.Context, locate.Want) ([]roster.Box, error)
 }
 
@@ -177,7 +179,7 @@ func (f *Fetcher) tick() {
 }
 
 func (f *Fetcher) search(s machine.Search) {
-	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed, Misled: s.Misled})
+	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed, Failed: s.Failed})
 	sources := f.describe(nil, boxes, machine.NoReferral)
 	if err == nil && len(sources) == 0 {
 		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")
@@ -252,6 +254,9 @@ func (f *Fetcher) machineTime(t time.Time) time.Duration { return max(0, t.Sub(f
 
 // Sources has the site's floor holders before its leads. A site with a floor copy needs no lead.
 func (v view) Sources(rec object.Record, chunk int) []machine.Source {
+	if keeper, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
+		return v.describe(nil, []roster.Box{keeper}, machine.Holder)
+	}
 	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
 	for _, m := range v.Scent.Leads(rec.Name, rec.PieceOf(chunk).Index) {
 		sources = v.describe(sources, []roster.Box{m.Box}, machine.Lead)

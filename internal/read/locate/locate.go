@@ -76,12 +76,15 @@ type Locator struct {
 	// vouched has when a floor holder last said that it had a version.
 	vouched *lru.Cache[object.Version, time.Time]
 	canvass allowance
+	// rescues has the keepers that were lately turned to.
+	rescues *lru.Cache[object.Version, rescue]
 }
 
 // New makes a Locator, and has it answer other boxes.
 func New(cfg Config) *Locator {
 	l := &Locator{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Hour)}
 	l.vouched, _ = lru.New[object.Version, time.Time](maxVouched) // fails only for a size below one
+	l.rescues, _ = lru.New[object.Version, rescue](maxVouched)
 	cfg.Net.Handle(peer.KindHave, l.serve)
 	return l
 }
@@ -177,8 +180,8 @@ type Want struct {
 	Also []roster.Box
 	// Late is set if those have just said so, to a read that has no time left to try any others first.
 	Late bool
-	// Misled is set if a box has said that it has them, and not sent them. The keepers are then asked first.
-	Misled bool
+	// Failed are boxes that should have sent them, and did not. If there are any, a keeper's word goes before the floor's.
+	Failed []roster.Box
 }
 
 // A Finding is the result of a Search.
@@ -217,18 +220,11 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		runs[i] = wants[i].chunks()
 	}
 	// To join a search with older evidence would mean making another after it, and a read has time for only one.
-	key := fmt.Sprint(scope, wants[0].Also, wants[0].Misled, int64(since.Sub(l.born)/evidenceSlack), string(wire.Encode(runs)))
+	key := fmt.Sprint(scope, wants[0].Also, wants[0].Failed, int64(since.Sub(l.born)/evidenceSlack), string(wire.Encode(runs)))
 	search := func() (any, error) {
 		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
-		if wants[0].Misled {
-			s.askKeepers(true)
-			s.wait(0)
-		}
-		s.askAllKnown()
-		s.wait(l.Liveness.Patience() / 2)
-		s.askKeepers(s.pending == 0)
-		s.wait(0)
+		s.askFloorThenKeepers()
 		if scope != likely {
 			s.askRestOfSite()
 			s.wait(0)

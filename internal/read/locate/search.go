@@ -30,10 +30,10 @@ type search struct {
 	pending int // replies that are awaited, which those to a second chance are not
 	asked   map[boxAndWant]bool
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
-	silent          []roster.Box
-	putOff          []inquiry
-	mateBusy        bool
-	hasAskedKeepers bool
+	silent   []roster.Box
+	putOff   []inquiry
+	mateBusy bool
+	keepers  keepersAsked
 }
 
 // An inquiry is a question, and the reply that it will fill in.
@@ -66,6 +66,7 @@ type reply struct {
 	hops int
 	// isSecondChance is set if the reply is not awaited, as when the box has already ignored a question that counts.
 	isSecondChance bool
+	isKeeper       bool
 	answer
 	err error
 }
@@ -194,7 +195,7 @@ func (s *search) askThoseBack() {
 // wait takes replies until the best is found or all are in, or until the box has listened for limit, if that is not zero.
 func (s *search) wait(limit time.Duration) {
 	began := time.Now()
-	for s.pending > 0 && !s.found(0) {
+	for s.pending > 0 && (!s.found(0) || s.awaitsKeepers()) {
 		var look <-chan time.Time
 		if limit > 0 {
 			left := limit - s.Liveness.Since(began)
@@ -211,6 +212,7 @@ func (s *search) wait(limit time.Duration) {
 				s.pending--
 			}
 			s.learn(r)
+			s.noteKeeper(r)
 		case <-look:
 			s.askThoseBack()
 		case <-s.ctx.Done():
@@ -291,6 +293,9 @@ func (s *search) finding() Finding {
 			f.Boxes = e.whole
 			if len(f.Boxes) == 0 {
 				f.Boxes = s.unexpected(i)
+			}
+			if i == 0 && s.keepers.with != "" {
+				f.Boxes = []roster.Box{s.keepers.with}
 			}
 			break
 		}

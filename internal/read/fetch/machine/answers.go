@@ -172,6 +172,7 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 		return object.Record{}, false
 	}
 	m.close(j, a)
+	a.refused = true
 	j.point(instead)
 	again := a.Source
 	switch why {
@@ -217,12 +218,23 @@ func (m *Machine) strand(j *job, now time.Duration) {
 		m.end(j)
 	} else if j.searching == 0 {
 		j.searching = now
-		s := Search{Record: j.rec, Chunk: j.near, Misled: j.misled, began: now}
+		s := Search{Record: j.rec, Chunk: j.near, Failed: m.failedBy(j), began: now}
 		for _, source := range j.pointed[:min(len(j.pointed), maxPointedInSearch)] {
 			s.Pointed = append(s.Pointed, source.Box)
 		}
 		m.out.Searches = append(m.out.Searches, s)
 	}
+}
+
+// failedBy lists the boxes that seem to be running and have not sent a job's chunk, though they never said that they lack it, or a search found them.
+func (m *Machine) failedBy(j *job) (boxes []roster.Box) {
+	for _, a := range j.attempts {
+		isExcused := a.Role == Lead || a.refused && !j.found || m.view.Contact(a.Box).Suspect
+		if !isExcused && !slices.Contains(boxes, a.Box) {
+			boxes = append(boxes, a.Box)
+		}
+	}
+	return boxes
 }
 
 // givesUpAt is when a job's first waiter is refused, or zero for never. Only a read that has been misled has such

@@ -55,7 +55,7 @@ var ErrWithheld = object.Refuse(object.NotNow, "the boxes that say that they hav
 type attempt struct {
 	Source
 	sent, renewed, due time.Duration
-	open               bool
+	open, refused      bool
 	flight             flight // for another site
 }
 

@@ -125,8 +125,8 @@ type Search struct {
 	Chunk  int
 	// Pointed are the boxes that others have named for it.
 	Pointed []roster.Box
-	// Misled is set if a box that an earlier search found did not send it.
-	Misled bool
+	// Failed are those that should have sent it, and did not.
+	Failed []roster.Box
 	began  time.Duration
 }
 
