@@ -32,7 +32,7 @@ func (c challenge) digest(chunk []byte) object.Hash {
 
 func (k *Keeper) answerChallenge(_ context.Context, c challenge) (response, error) {
 	chunk, err := k.cfg.Floor.Chunk(c.Record, c.Chunk)
-	if err != nil {
+	if err != nil || !k.cfg.Floor.Has(c.Record) { // a rotten copy still yields its good chunks
 		return response{}, nil
 	}
 	return response{Digest: c.digest(chunk)}, nil
