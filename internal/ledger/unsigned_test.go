@@ -10,10 +10,10 @@ import (
 
 func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *testing.T) {
 	s := newShelf(t, Retention{})
-	s.do(catalog.Command{Op: catalog.OpTick})
+	holder := roster.Member{Box: "pier-1", DiskBytes: 400}
+	s.do(catalog.Command{Op: catalog.OpEnrol, Member: holder})
 	s.do(catalog.BeginFormat(catalog.Format4, 1))
 	l := &Ledger{catalog: s.Catalog}
-	holder := roster.Member{Box: "pier-1", DiskBytes: 400}
 	name := lostFoundName(unsignedFolder(holder), "", Provenance{})
 	adopted := s.do(catalog.Command{Op: catalog.OpAdopt, Until: 1, Record: object.Record{Name: name, Upload: object.UploadID{1}, Size: 60}})
 

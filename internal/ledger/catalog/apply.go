@@ -97,7 +97,7 @@ func (s *step) apply(c Command) {
 	}
 	switch c.Op {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
-		s.Upgraded = s.Upgraded || s.Format == 0 && s.Tick > 0
+		s.Upgraded = s.Upgraded || s.Format == 0 && s.hasMembers()
 		s.Format = max(s.Format, c.Format)
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)

@@ -81,6 +81,9 @@ func (s *step) keepVerdicts(expired []string) {
 	}
 }
 
+// hasMembers is false at a new network's format entry, which comes before its first box's enrolment.
+func (s *step) hasMembers() bool { return len(s.enrolled) > 0 || len(s.members.roster.Members()) > 0 }
+
 // checkOwnBucket refuses a request that would add to object.LostFound, or change its settings.
 func (c Command) checkOwnBucket() error {
 	switch {
