@@ -85,6 +85,7 @@ func TestADiscoveredBoxGetsNoTokenAndNoPlainHTTP(t *testing.T) {
 		t.Errorf("%q answered", box)
 	}
 	c.Delete(t.Context(), "b/k")
+	c.Get(t.Context(), "lost+found/b/k@1-00", ReadOptions{})
 	for range c.List(t.Context(), "b/") {
 	}
 	if !slices.Equal(slices.Compact(tn.tokens), []string{"quay0"}) {

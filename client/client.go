@@ -40,7 +40,7 @@ type Config struct {
 	// Boxes are base URLs, such as "http://10.0.0.7:8080". The first is asked first. Each Client puts the others
 	// in an order of its own, so that the readers of a box that dies are shared among them.
 	Boxes []string
-	// Token is needed to publish, delete and list. It is sent only to Boxes, and never with a read.
+	// Token is needed to publish, delete and list. It is sent only to Boxes, and with no read but of lost+found.
 	Token string
 	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512 short
 	// and 128 long ones at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.

@@ -124,9 +124,16 @@ type read struct {
 
 var errOvertaken = errors.New("a concurrent read saw a newer version")
 
+// needsToken is true of the network's own bucket, for which no link can be signed.
+func (r *read) needsToken() bool { return strings.HasPrefix(r.name, "lost+found/") }
+
 func (r *read) run(ctx context.Context) error {
+	boxes := r.client.forReads
+	if r.needsToken() {
+		boxes = r.client.boxes.forToken
+	}
 	for range rounds {
-		err := r.client.failOver(ctx, r.client.forReads, r.attempt)
+		err := r.client.failOver(ctx, boxes, r.attempt)
 		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
 		isStaleDeletion := errors.Is(err, ErrStale) && errors.Is(err, ErrNotFound)
 		if !isStaleDeletion || r.client.note(r.deleted, r.deletion) {
@@ -237,6 +244,9 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, strin
 	}
 	if r.opts.Signature != "" {
 		req.URL.RawQuery = r.opts.Signature + "&" + req.URL.RawQuery
+	}
+	if r.needsToken() {
+		req.Header.Set("Authorization", "Bearer "+r.client.cfg.Token)
 	}
 	req.Header.Set("Accept-Encoding", "identity") // or net/http would unpack an object published gzipped
 	if r.opts.Wait >= time.Second {
