@@ -50,6 +50,18 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{alertname="TidewaterVoteWithheld"}', value: 1}]
 
+  - name: too few voters page only if they stay so
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_ledger_voters{instance="a"}', values: 1x4 3x5 2x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 23m
+        exp_samples: [{labels: '{alertname="TidewaterTooFewVoters"}', value: 1}]
+
   - name: a clock raises a ticket only if it stays wrong
     interval: 1m
     input_series:

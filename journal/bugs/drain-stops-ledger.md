@@ -11,7 +11,7 @@ last trusted box was let go. A box with an empty disk said that it had left, hav
 **Fix.** A box now loses its seat before it leaves the roster, and the drain succeeds only when the box's own ledger, caught up,
 says both. The last trusted box is refused before any copy moves. A drain can't be called off during its last step.
 
-**Test.** `TestTheLastTrustedBoxIsNotDrained` and `TestABoxWithAnEmptyDiskDoesNotSayThatItHasLeft` in `internal/box`, which fail
+**Test.** `TestOneOfOnlyThreeTrustedBoxesIsNotDrained` and `TestABoxWithAnEmptyDiskDoesNotSayThatItHasLeft` in `internal/box`, which fail
 without the fix. The case passes in all four modes.
 
 **Cost.** None beyond that fix's.

@@ -7,16 +7,9 @@ The same came of cutting its links to two of the others (`half-cut-voter-blocks-
 
 **Cause.** A voter that has restarted supports no log that is worse than the best it was shown. The last leader had the best, and went on showing it, but could never take its seat.
 
-**Fix.** After 6 s with no leader, a voter compares logs with any one answer left out, if the rest are enough. That is what it would do if that box were silent.
+**Fix.** A voter that has restarted copies the best log before it sits, and can then be elected itself. The owner lends it from memory: see [three to five voters](../three-to-five-voters.md).
+A first fix left that log out after 6 s, if the rest were enough. With three voters they never were.
 
-**Open.** If the rest are too few, as with three voters, that log may have the only copy of a committed entry. They wait until its box is mended:
-see [three-voters-and-a-restart](three-voters-and-a-restart.md).
+**Test.** `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite`, `TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther` and `TestALogOfManyMessagesIsLentWhole` in `internal/ledger`.
 
-**Test.** `TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther` in `internal/ledger`, which fails both ways without the fix.
-`TestAClearanceAlwaysCoversWhatWasCommitted` in `internal/ledger/voting` now checks the lowered bound too. `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` is expected to fail.
-
-**Cost.** An election that takes over 6 s outlives one old disk, as promised, where five answers might have outlived two.
-
-**Attack.** An independent tester reran both cases (eight outages), and those of two-old-disks-fork and restored-voters-fork with one variation each. In seven
-more outages the last leader was half cut off, and in five of them another voter's disk was old or empty. Publishing always went on within 10 s, no number was
-given twice, and the last 300 publishes before each were there.
+**Cost.** None.

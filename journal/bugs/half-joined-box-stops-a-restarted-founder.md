@@ -19,3 +19,5 @@ The changed test is as strict for the new rule: it still fails if any trusted bo
 On real boxes, a restarted voter with no majority gave nothing to another key, another name, or a box that it knew to be revoked. With a leader, an ended token and a revoked box were refused.
 But that voter gave a half-joined trusted box its grant, with the network's keys, after its token had been ended, and also after **the box had been revoked** while the voter was down, each in 2 runs of 2.
 The build before refused both after a restart, and granted both after a reboot, so the fix widens an old gap. It takes the box's own key and a token that has not expired. Once the other voters were back, the revoked box's certificate was refused, but it kept the keys.
+
+**Since.** That fix and its tests are gone. The first box of a new network [waits for nobody](../three-to-five-voters.md).

@@ -18,3 +18,5 @@ fix. The case prints "it joined".
 
 **Attack.** An independent check read who gets a grant with no leader, and found nobody who had not been given one before.
 It saw the test fail with the fix taken out, and the case pass.
+
+**Since.** That fix and its test are gone. The first box of a new network [waits for nobody](../three-to-five-voters.md).

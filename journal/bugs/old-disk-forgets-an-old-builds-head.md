@@ -19,3 +19,5 @@ Another check judged the test with ten looks. It is stricter than its first form
 It failed three runs of three with polling taken out, with a polled head forgotten after its round, and with that head not weighed. The first form catches only the last of those.
 The form with one look for the later entries catches all three. Beside that one it is stricter about waiting, and looser only in letting nine looks give another reason.
 Both passed 170 runs of 170, so the failure with one look was not seen again.
+
+**Since.** No box polls those builds. `TestAnOnlyVoterThatWasShownALaterHeadWaitsThoughOnlyABoxThatIsBehindAnswersNow` checks the same of any other.

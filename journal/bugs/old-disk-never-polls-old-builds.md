@@ -14,3 +14,5 @@
 
 **Attack.** An independent check saw the test fail without the fix. On real boxes a recovered sole voter, restarted five times, took a write within 0.5 s, but once after 3.4 s with a box paused (at most 1.4 s on `3bf9247d`). It did not rerun the case with old builds.
 The fix loosened `TestACopyOfARecoveredDiskDoesNotLeadOldBuildsThatAreFurtherOn` to take any reason for waiting. That is less strict: with all polling taken out it passed, where the old assertion failed, though two other tests caught that. The old assertion passed 140 runs of 140 with the fix, so it was not shown to be wrong.
+
+**Since.** No box polls those builds, and these tests are gone with that code.

@@ -12,7 +12,7 @@ birth and the machine's boot, and which the next start removes. At any other sta
 site has shown how far it has got. If that is further, it does not lead: see [restored-voters-fork](restored-voters-fork.md).
 
 **Test.** `TestACopyOfARecoveredDiskDoesNotLeadAlone` in `internal/ledger`, and
-`TestTheStartAfterAForcedRecoveryNeedsNoOtherBoxButTheNextDoes` in `internal/box`, which fail without the fix. The case prints "it
+`TestARecoveredBoxLeadsAloneAgainButACopyOfItsDiskOnlyIfItIsVouchedFor` in `internal/box`, which fail without the fix. The case prints "it
 waited, and caught up".
 
 **Cost.** A recovered box that is restarted while it is still the only voter, with no other site in reach, waits. It could not
@@ -21,3 +21,5 @@ have taken a publish there anyway.
 **Attack.** An independent check played 120 random aftermaths of a forced recovery in simulated time: lost voters that ran on or came back,
 old and empty disks, and restarts of the recovered box and of all. Every box followed the new epoch, and none was taken for a rival. The
 guide now says what to do if the recovered box restarts when no other site is left.
+
+**Since.** A recovered box [takes no write until it has seated three](../three-to-five-voters.md), and a copy of its disk does not lead: `TestACopyOfARecoveredDiskDoesNotLeadBoxesThatAreAsOld`.

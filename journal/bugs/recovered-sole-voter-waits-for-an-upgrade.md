@@ -15,3 +15,5 @@
 **Attack.** An independent check started such a voter from old copies, among real boxes of `903b918`. It caught up where it could, and waited where only its data folder was old.
 From a whole image it led, said 404 for acknowledged names, and gave out a lower version number (`old-disk-forgets-an-old-builds-head`). A polled head that is further on blocks one round only, so a later round that asks only boxes that are behind clears the voter.
 It waited before this fix, and it waits among boxes of this build.
+
+**Since.** No box polls those builds, and these tests are gone with that code.

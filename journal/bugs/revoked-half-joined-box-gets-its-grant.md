@@ -18,3 +18,5 @@ With a leader both were refused, and a box in good standing was granted. The thr
 By reading, a voter waits for a box that does not vote only when it is the sole voter, by the same test that the grant uses, and a box that stopped while joining has no vote.
 **One thing got worse.** One of two voters had its `box.crt` removed by hand, kept its key, and applied again with a good token. It got no grant, so there was no leader for the 20 s that it was watched, in 2 runs of 2.
 With the fix taken out, a publish passed within 3 s, in 2 of 2. With three voters, or with the file left alone, it passed with the fix too.
+
+**Since.** No box grants a secret with no leader, which `TestNoSecretIsGrantedAgainWithNoLeader` checks. A lost certificate needs no grant.

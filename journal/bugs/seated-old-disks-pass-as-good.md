@@ -9,12 +9,9 @@ voter's. It then died, or could not be elected. The other four elected one of th
 **Cause.** A voter stopped saying that its disk was old as soon as it sat, though it had yet to catch up. Logs are compared again while there
 is no leader. Those comparisons saw four good disks, and so did without the fifth voter's log.
 
-**Fix.** A voter says that its disk is old until it has caught up in its seat. That is when the file of
-[restart-hides-an-old-disk](restart-hides-an-old-disk.md) goes, and one function now does both.
+**Fix.** A voter sits only once it has copied the best log, so its disk is then as good as any. Until then it says that its disk is old.
 
-**Test.** `TestTakingASeatDoesNotMakeAnOldDiskGood` in `internal/ledger`, which fails both ways without the fix.
+**Test.** `TestOldDisksSitOnlyWithTheBestLog` in `internal/ledger`.
 
-**Cost.** With two old disks and no leader, the others wait for the voter that showed the best log, even if it then dies or can't be elected.
-
-**Attack.** An independent tester killed all five voters eight times, put one or two back on old ledgers, and killed the new leader soon after its first write. Writes
+**Attack,** on an earlier fix. An independent tester killed all five voters eight times, put one or two back on old ledgers, and killed the new leader soon after its first write. Writes
 resumed within about 3 s, and none of 104 publishes was lost. The loss itself was not staged on real boxes, but the test fails without the fix.

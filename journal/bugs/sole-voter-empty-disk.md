@@ -6,14 +6,13 @@
 
 **Cause.** A voter that has lost its seat's file waits for a leader to catch it up, and there can be none.
 
-**Open.** A fix was built, and undone. The only voter took its seat afresh once it had all that its `progress` file said that it had. An independent tester
-then showed `sole-voter-old-credentials-fork`: with credentials from a copy, or after a reboot, that file is behind. The box led from the first lagging boxes that it met, and gave
-16 version numbers twice. To be sure it would have to hear from all but one of a roster that it can't know to be the newest. A forced recovery loses nothing here, and gives no number twice.
+**A fix that failed.** The only voter took its seat afresh once it had all that its `progress` file said that it had. With credentials from a copy, or after
+a reboot, that file is behind: the box led from the first lagging boxes that it met, and gave 16 version numbers twice.
 
-**Test.** `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` in `internal/ledger` is expected to fail.
-`TestTheOnlyVoterOnAnEmptyDiskDoesNotLeadByAnOldRecordOfItsProgress` fails with that fix put back.
+**Fix.** No ledger takes a write with one voter: see [three to five voters](../three-to-five-voters.md). The first box of a new network, which has nothing to lose, sits again on an empty disk.
+A network that an earlier release left with one voter has an alert, and until it has more still needs a recovery, which loses nothing that was acknowledged.
 
-**Cost.** None.
+**Test.** `TestANewNetworkTakesOnlyEnrolmentsUntilItHasThreeTrustedBoxesInTwoSites` and `TestTheFirstBoxMayRestartOrLoseItsDiskBeforeTheNetworkHasFormed` in `internal/ledger`.
+`TestTheOnlyVoterOnAnEmptyDiskDoesNotLeadByAnOldRecordOfItsProgress` fails with the first fix put back.
 
-**Attack.** An independent tester showed that fork on real boxes, twice with credentials from a copy and once after a reboot. With the fix undone, the box waits
-in both cases.
+**Cost.** A network needs three trusted boxes.

@@ -7,18 +7,15 @@ three were enough, and the restarted box's `/readyz` said only "ready".
 
 **Cause.** A voter that restarts with no leader votes only once four of the five have shown their logs.
 
-**Open.** No rule can do better and still survive one old disk. Call the two that ran on A and B, the one that restarted C, and
+**Fix.** The dead lose their seats after 8 s, down to three, and a restart within one boot votes at once: see [three to five voters](../three-to-five-voters.md).
+
+**What no rule can mend** is a *reboot* before the seats have gone. Call the two that ran on A and B, the one that rebooted C, and
 the silent ones D and E. In one history D and E are dead, and C was off for five seconds. In another, C, D and E were cut off from
 A and B in those seconds, elected a leader, and acknowledged a publish; then C's machine was put back from an image of just
 before. A, B and C see exactly the same messages and the same disks in both. If they commit in the first, they commit in the
-second, and give that version number again. `progress` can't tell them apart, since it goes back with the machine. So the rule
-stays. GUARANTEES.md and the guide to upgrading now state it, and `/readyz`, which must say 200 while the box serves, adds that
-its vote is withheld. A spare trusted box ends the exposure 8 s after the two have died.
+second, and give that version number again. So publishes are refused, reads go on, and the operator may give `tidewater vouch`.
 
-**Test.** `TestThreeVotersPublishThoughOneOfThemHasRestarted` in `internal/ledger` is expected to fail, and the case still fails.
-`TestAVoterWithAnOldOrEmptyDiskCannotLoseARecord` is the second history.
+**Test.** In `internal/ledger`: `TestDeadVotersLoseTheirSeatsWithNoSpareSoTheRestMayRestart`, `TestThreeOfFiveVotersPublishThoughOneHasRestartedWithinItsBoot`,
+`TestAfterARebootTheThirdOfFiveVotersWaitsUntilAnOperatorVouchesForItsDisk`, and for the second history `TestADiskThatIsPutBackWithinOneBootIsNotTakenForTheBoxsOwn`.
 
-**Cost.** None.
-
-**Attack.** An independent check went through the proof, and found no gap, given that a machine may be put back whole and that safety may
-not rest on how long a box was away. The case still fails.
+**Cost.** Once the seats have gone, the two that were away can't stand in for two more that fail.

@@ -6,6 +6,8 @@
 
 **Cause.** Its grant needs a leader, and a leader needs its vote.
 
-**Open.** No fix was tried. To give a voter its grant with no leader would also give it to one whose revocation the other box had missed. The fix stays, since handing out the network's keys was worse.
+**Fix.** A certificate is public, and says only what the roster does. Any trusted box certifies a member's own key again, with no token and no leader, as it does
+for a renewal. It hands over no secret, so a box whose revocation it has missed gains nothing that a renewal would not give it.
 
-**Test.** `TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate` in `internal/transport/enrol` is expected to fail.
+**Test.** `TestAVoterThatTheLedgerCannotDoWithoutGetsItsLostCertificateBack` in `internal/box`. In `internal/transport/enrol`,
+`TestOnlyAMemberThatHasAllElseGetsItsCertificateBack` and `TestReclaimingNeedsTheKeyAndGivesNoSecret`.

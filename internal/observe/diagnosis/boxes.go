@@ -141,7 +141,7 @@ func wordingOf(k kind) wording {
 		notVoting: {
 			one:    "is not voting yet",
 			many:   "are not voting yet",
-			advice: "Restart no other voter until it is.",
+			advice: "Restart no other voter until it is. If it waits for voters that are gone, see: tidewater vouch --help",
 		},
 		overloaded: {
 			one:    "is short of CPU",
