@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ func TestAnOperatorSetsUpThreeSitesWithInitAndServe(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	var listeners []string
-	for _, site := range []string{"depot", "quay", "arena", "mall"} {
+	for _, site := range []string{"depot", "quay", "arena", "pier", "mall"} {
 		listeners = append(listeners, site+"/http", site+"/admin", site+"/peer")
 	}
 	lease, err := ports.Reserve(dir, listeners)
@@ -53,6 +54,9 @@ func TestAnOperatorSetsUpThreeSitesWithInitAndServe(t *testing.T) {
 	}
 	start("quay", join("quay", "depot", harness.MustRun(t, "invite", "--credentials", credentials("depot"), "--trusted")))
 	arena := start("arena", join("arena", "quay", harness.MustRun(t, "invite", "--credentials", credentials("depot"))))
+	harness.Must(t, depot.Put("maps/early", []byte("two voters are too few")).Refuses(http.StatusServiceUnavailable))
+	harness.Must(t, arena.Get("maps/early").Refuses(http.StatusServiceUnavailable))
+	start("pier", join("pier", "depot", harness.MustRun(t, "invite", "--credentials", credentials("depot"), "--trusted")))
 
 	harness.MustRun(t, "init", "--credentials", credentials("rival"), "--name", "rival-1", "--site", "rival")
 	if output, err := harness.Run(t, join("mall", "depot", harness.MustRun(t, "invite", "--credentials", credentials("rival")))...); err == nil || !strings.Contains(output, "another network") {
@@ -72,8 +76,8 @@ func TestAnOperatorSetsUpThreeSitesWithInitAndServe(t *testing.T) {
 	if got, err := os.ReadFile(out); err != nil || !bytes.Equal(got, content) {
 		t.Errorf("get wrote %d bytes that are not those put: %v", len(got), err)
 	}
-	if where := harness.MustRun(t, "where", "--admin-url", depot.AdminURL, "--token", keys.Token, "maps/line"); !strings.Contains(where, arena.Name) {
-		t.Errorf("where leaves out %s:\n%s", arena.Name, where)
+	if where := harness.MustRun(t, "where", "--admin-url", depot.AdminURL, "--token", keys.Token, "maps/line"); strings.Count(where, "floor") < 3 {
+		t.Errorf("where leaves out a floor copy:\n%s", where)
 	}
 	if a := arena.Put("maps/line", []byte("x")); a.Status < 400 || a.Status > 499 {
 		t.Errorf("a publish at an ordinary box got %d (%v)", a.Status, a.Err)

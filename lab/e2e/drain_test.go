@@ -114,20 +114,22 @@ func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {
 
 func TestADrainWithNowhereToGoCanBeCalledOff(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, 3, 1)
-	kept := n.Boxes[0].Publish("maps/kept", []byte("one of three"))
-	leaving := n.Boxes[1]
+	n := harness.Start(t, 4, 1)
+	n.Boxes[3].Kill() // so the roster has enough trusted boxes, and the floor has no room
+	live := n.Boxes[:3]
+	kept := publishSoon(t, live[0], "maps/kept")
+	leaving := live[1]
 	drained := drain(leaving)
 	harness.Within(t, harness.VisibleIn, "two boxes are too few", func() error {
-		return n.Boxes[0].Put("maps/refused", []byte("one of two")).Refuses(http.StatusServiceUnavailable)
+		return live[0].Put("maps/refused", []byte("one of two")).Refuses(http.StatusServiceUnavailable)
 	})
 
 	harness.MustRun(t, "drain", leaving.Name, "--cancel", "--dir", n.Dir)
 	harness.Must(t, (<-drained).Refuses(http.StatusServiceUnavailable))
 	harness.Within(t, harness.VisibleIn, "publishes are taken again", func() error {
-		return n.Boxes[0].Put("maps/taken", []byte("three again")).Has(http.StatusCreated)
+		return live[0].Put("maps/taken", []byte("three again")).Has(http.StatusCreated)
 	})
-	harness.Must(t, harness.OnFloor(n.Boxes, kept))
+	harness.Must(t, harness.OnFloor(live, kept))
 }
 
 func TestDevStartsAgainWithoutTheBoxesThatHaveLeft(t *testing.T) {

@@ -55,38 +55,6 @@ func TestABoxOnAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	harness.AwaitVisible(t, n.Boxes, kept, time.Now())
 }
 
-func TestAFirstBoxIsReadyAloneUnlessItsCredentialsAreACopy(t *testing.T) {
-	t.Parallel()
-	n := harness.Start(t, 3, 1)
-	for _, b := range n.Boxes {
-		b.Kill()
-	}
-	box := n.Boxes[0]
-	backup := filepath.Join(t.TempDir(), "backup")
-	box.Wipe()
-	harness.Must(t, os.RemoveAll(box.Credentials()))
-	harness.MustRun(t, "init", "--credentials", box.Credentials(), "--name", box.Name, "--site", box.Site)
-	harness.Must(t, os.CopyFS(backup, os.DirFS(box.Credentials())))
-	for range 2 {
-		box.Start()
-		box.AwaitReady()
-		harness.Must(t, harness.Do("GET", box.URL+"/maps/line", nil).Has(http.StatusServiceUnavailable))
-		box.Kill()
-	}
-
-	box.Wipe()
-	harness.Must(t, os.RemoveAll(box.Credentials()))
-	harness.Must(t, os.CopyFS(box.Credentials(), os.DirFS(backup)))
-	for range 2 { // a restart settles nothing
-		box.Start()
-		harness.Within(t, electedIn, "the box listens", func() error { return box.Get("maps/line").Err })
-		for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) {
-			harness.Must(t, harness.Do("GET", box.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable))
-		}
-		box.Kill()
-	}
-}
-
 func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 1)
@@ -100,7 +68,7 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	n.Cut(first.Site)
 	first.Start()
 	harness.Within(t, electedIn, "the box listens", func() error { return first.Get(o.Name).Err })
-	// Whatever it took now would be lost with its ledger, or would make it keep that ledger.
+	// Whatever it took now would be lost with its ledger.
 	harness.Must(t, first.Delete("maps/other").Refuses(http.StatusServiceUnavailable))
 	if out, err := harness.Run(t, "retain", "maps", "--days", "30", "--admin-url", first.AdminURL, "--token", first.Token); err == nil {
 		t.Errorf("it confirmed a setting: %s", out)
@@ -108,7 +76,6 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	for range 3 {
 		harness.Must(t, first.Get(o.Name).Refuses(http.StatusServiceUnavailable))
 	}
-	harness.Must(t, harness.Do("GET", first.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable))
 
 	n.Heal()
 	harness.Within(t, harness.RepairedIn, "the box takes up the network's ledger", func() error {
@@ -121,8 +88,8 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	alerting := n.Where(func(b *harness.Box) bool {
 		return bytes.Contains(harness.Do("GET", b.AdminURL+"/metrics", nil).Body, []byte("tidewater_ledger_rival 1"))
 	})
-	if log, _ := os.ReadFile(first.Log); len(alerting) == 0 || !bytes.Contains(log, []byte("two ledgers")) {
-		t.Errorf("the second ledger should show in the first box's log, and in a metric; %v have the metric", alerting)
+	if len(alerting) > 0 {
+		t.Errorf("%v took it for a second ledger", alerting)
 	}
 	harness.AwaitVisible(t, n.Boxes, publishSoon(t, first, "maps/next"), time.Now())
 }
