@@ -41,7 +41,7 @@ type Target struct {
 	Absence, Deletion object.Version
 	// Since is a position from which the site's settings and release have led the path this way.
 	Since object.Version
-	// Route is the rule that applied, or the redirect of a Slash.
+	// Route is the path's rule, or the redirect of a Slash.
 	Route rules.Route
 	// ErrorPage, if set, is the body for Missing or Withheld, and goes with Status.
 	ErrorPage object.Name
@@ -74,7 +74,6 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 		return t
 	}
 	if !t.Route.Force && s.findPage(&t, path, find) {
-		t.Route = rules.Route{}
 		if t.Name != own {
 			s.spell(&t, path)
 		}
@@ -83,13 +82,12 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 
 	t.Kind = Missing
 	t.Status = notFound
-	ruled, _ := url.PathUnescape(strings.TrimPrefix(t.Route.Path, "/")) // the rules have escaped it
 	switch {
 	case t.Route.Status == rules.Rewrite:
-		s.fallBack(&t, ruled, find)
+		s.fallBack(&t, pathOf(t.Route), find)
 	case t.Route.Status != 0:
 		t.Status = t.Route.Status
-		t.ErrorPage = s.Document(ruled)
+		t.ErrorPage = s.Document(pathOf(t.Route))
 	case s.Fallback != "" && wantsPage():
 		s.fallBack(&t, s.Fallback, find)
 	}
@@ -100,6 +98,11 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 		t.ErrorPage = object.Name(s.Name(object.NotFoundPage))
 	}
 	return t
+}
+
+func pathOf(route rules.Route) string {
+	path, _ := url.PathUnescape(strings.TrimPrefix(route.Path, "/")) // the rules have escaped it
+	return path
 }
 
 func isRedirect(route rules.Route) bool { return route.Status != 0 && !route.ServesFile() }
@@ -180,14 +183,15 @@ func (t *Target) pass(f File) {
 }
 
 // spell sends a client to the URL at which a page's relative links work: a folder's ends in a slash, and a file's doesn't.
-// If a rule redirects that URL, perhaps back here, the page is served where it was asked for.
+// If a rule redirects that URL, perhaps back here, or rewrites this one to the page, the page is served where it was asked for.
 func (s *Site) spell(t *Target, path string) {
 	t.Kind = Page
 	proper, hasSlash := strings.CutSuffix(path, "/")
 	if !hasSlash && t.Name == s.Document(path+"/") {
 		proper += "/"
 	}
-	if proper == path || isRedirect(s.Route(proper)) {
+	isRewritten := t.Route.Status == rules.Rewrite && s.Document(pathOf(t.Route)) == t.Name
+	if proper == path || isRewritten || isRedirect(s.Route(proper)) {
 		return
 	}
 	escaped := strings.ReplaceAll(url.PathEscape(proper), "%2F", "/")

@@ -87,6 +87,9 @@ func TestWhereAPathLeads(t *testing.T) {
 		"rules that spell otherwise make no loop": {scene: scene{files: export, redirects: "/help/ /help 301\n/about /about/ 301"}, leads: map[string]string{
 			"/help/": "to /help", "/help": "help/index.html", "/about": "to /about/", "/about/": "about.html",
 		}},
+		"a rule serves a folder in place": {scene: scene{files: export, redirects: "/* /:splat/index.html 200"}, leads: map[string]string{
+			"/help": "help/index.html", "/about/": "to /about",
+		}},
 		"a rule hides the extension": {scene: scene{files: export, redirects: "/about.html /about 301"}, leads: map[string]string{
 			"/about.html": "to /about", "/about": "about.html",
 		}},
