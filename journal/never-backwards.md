@@ -91,5 +91,6 @@ refused all of them in every column.
 | each in its own folder, near 1,000 | 0 | 0 | 0 | 204 | 1,000 |
 | each in its own folder, near a billion | 0 | 0 | 475 | 934 | 1,000 |
 
-The price is size: under 1,000 bytes, from 240. The fields have a fixed width, so a hit decodes only its own, in 0.4 µs
-with a full cookie on a busy machine (`-bench .`).
+The price is size: under 1,000 bytes, from 240.
+
+Requests in flight together need more than one cookie: see [the bounded cookie](bounded-cookie.md).

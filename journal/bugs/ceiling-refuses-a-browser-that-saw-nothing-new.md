@@ -7,8 +7,6 @@ It took a first burst of 130, or 70 beside 60 cookies of the site's own, or 190 
 
 **Cause.** A jar that might have lost parts was held to a round position for every name. That could be past the cut, and so be given up by the recovery.
 
-**Fix.** That fix was undone. A closer position made this rarer, but [could not end it](browser-drops-cookies.md).
+**A limit.** That fix was undone, and the wrong answer came back. Now [a request with 140 cookies is held to the leader's position](../bounded-cookie.md), and no smaller one is. A jar that has dropped cookies is the jar of a browser that never had them, so no box can tell the two apart.
 
-**Test.** `TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, which fails with that fix. On real boxes Chromium is served in all four ways, after the recovery too.
-
-**Cost.** The wrong answer of [browser-drops-cookies](browser-drops-cookies.md) is back, as it was.
+**Test.** `TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, below 140 cookies.

@@ -7,13 +7,7 @@ It would be refused until it forgot them. A browser [drops some](browser-drops-c
 
 **Cause.** Each answer with news sets a cookie of its own, and only a later request lets a box fold them.
 
-**Open.** The answers of a burst know nothing of each other, and may come from different boxes. If they had fewer names for their cookies than there are answers, two would share one, and the
-later would erase the other's news: the wrong answer of browser-mixes-releases, in place of a refusal. So the cookies can't be bounded. A box could read the first 32 KiB of such a request, and fold
-those in its refusal, so that a few tries would free the client. That needs both HTTP servers to pass on headers that they now reject unread, and was not built.
+**A limit.** The answers of a burst know nothing of each other. If they had fewer names for their cookies than there are answers, one would erase another's news. So no server can bound a jar that has no limit.
+[Smaller cookies](../bounded-cookie.md) moved it from about 540 new names in flight to about 850. It is a line in the reference.
 
-Since each cookie [names its ledger](new-epoch-hides-a-lost-version.md), it is about 16 bytes longer, so some 540 answers would do it, where 730 did. The refusal that makes room now exists,
-[for curl](parallel-curl-goes-backwards.md), which cuts its own header short. For any other client the servers would have to.
-
-**Test.** `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` in `internal/auth/session`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `TestAfterABurstAJarSettlesAndIsSentNothingMore` in `internal/auth/session`, with 800.

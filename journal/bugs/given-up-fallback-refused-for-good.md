@@ -7,14 +7,7 @@ The refusal said to publish the route's name, which never existed. The same clie
 
 **Cause.** A given-up version's record is gone, so nothing says whether it was the page's or the fallback's. Without a cookie it is taken for the page's.
 
-**Fix.** A tag whose number is a fallback's own ends in `-f`, and is not taken for a page's.
+**Fix.** A tag whose number is a fallback's own ends in `-f`, and is not taken for a page's. Our clients [send back their last tag](../site-paths.md#clients).
+A bare number is still refused: two ledgers that gave it up, one as the fallback's and one as a page's, have the same records afterwards. That is a line in the reference.
 
-**Open.** No fix is possible for a client that sends only `Tidewater-Min-Version`. Take two ledgers that gave up the same number, one of the fallback and one of a page at that address. After the recovery
-they have the same records, and their clients send the same request. The second must be refused, so the first is too. It is served once it stops sending that version.
-
-**Test.** `TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` in `internal/frontend/web`, which fails without the fix. `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` is expected to fail.
-
-**Cost.** A route's tag is no longer spelt as the fallback's own, though the two still match. A box of an earlier build is bound by such a tag, but answers it with 200 in place of 304.
-
-**Attack.** An independent tester had a real recovery give up a fallback, a page's new version and a new page. Each tag and number was refused, and once the fallback was
-published again only the route's tag was served. Its test fails without the suffix.
+**Test.** `TestARouteIsServedOnceItsGivenUpFallbackIsPublishedAgain` and `TestAGivenUpFallbacksNumberIsServedOnlyWithItsTag` in `internal/frontend/web`.

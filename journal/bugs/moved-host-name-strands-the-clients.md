@@ -6,9 +6,6 @@
 
 **Cause.** The clients keep one number for a path, and only a stand-in is ranked by when it became the path's answer.
 
-**Open.** No fix was built. Every file that is older than its bucket's host name could be ranked as a stand-in is. But that is most files of an ordinary site, and the Go client would make two requests for each read of them.
-A new client, or a publish of the file, ends it. Browsers and cookies are not refused, [nor led back](browser-goes-back-to-an-old-rewrite.md).
+**Fix.** The clients [send back their last `ETag`](../site-paths.md#clients), which has the position from which the path has led to its answer.
 
-**Test.** `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket` and `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` in `internal/frontend/web`, which are expected to fail.
-
-**Cost.** None.
+**Test.** `TestAClientFollowsAHostNameToAnOlderBucket` and `TestAClientFollowsAFolderToAnOlderIndex` in `internal/frontend/web`.

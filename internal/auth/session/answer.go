@@ -37,7 +37,7 @@ func (j *Jar) SetCookies() (headers []string) {
 	j.lost.settleBy(&j.Shown)
 	lost := j.lost.Text()
 	if lost != "" && lost != j.lostAsSent {
-		headers = append(headers, j.set(j.network.wholeName+lostSuffix, lost))
+		headers = append(headers, j.network.wholeName+lostSuffix+"="+lost+j.attributes())
 	}
 	if len(headers)+len(news)+len(ends) == 0 && j.confirmed == 0 {
 		return nil
@@ -45,13 +45,15 @@ func (j *Jar) SetCookies() (headers []string) {
 	j.Seen.merge(j.Shown)
 	j.Seen.marks = slices.DeleteFunc(j.Seen.marks, j.isRivals)
 	canary := j.nextCanary(ends)
-	whole := j.set(j.network.wholeName, j.Seen.Text()+j.afterWhole(lost, news, canary))
+	whole := j.network.wholeName + "=" + j.Seen.Text() + j.afterWhole(lost, news, canary) + j.attributes()
 	if j.confirmed != 0 {
 		news = append(news, note{key: confirmedKey, version: j.confirmed})
+	} else {
+		for group := range slices.Chunk(ends, groupNotes) {
+			news = append(news, sealOf(group))
+		}
 	}
-	for group := range slices.Chunk(ends, groupNotes) {
-		news = append(news, sealOf(group))
-	}
+	headers = withRoom(headers, len(news)+len(ends)+2)
 	for _, n := range news {
 		if !j.keepsEnded {
 			headers = append(headers, j.setNote(n))
@@ -63,7 +65,9 @@ func (j *Jar) SetCookies() (headers []string) {
 		how = emptying
 	}
 	for _, n := range ends {
-		headers = append(headers, n.name()+how)
+		if n.key != confirmedKey || n.version != j.confirmed { // this answer has set that one
+			headers = append(headers, n.name()+how)
+		}
 	}
 	// A simple client may keep only an answer's first cookie, or its last. And a browser must not have the canary before the ending.
 	if len(j.notes) == 0 && len(headers) > 0 {
@@ -76,12 +80,12 @@ func (j *Jar) SetCookies() (headers []string) {
 	return headers
 }
 
-// news gives the notes for what is shown, unless it has one, or a pair in the whole, which came with one.
+// news gives the notes for what is shown, unless it has one, or a pair in the whole, which came with one, or is being confirmed.
 // Cells don't count: they may cover it by chance, and an answer in flight may overwrite them.
 func (j *Jar) news() (news []note) {
 	for _, p := range j.Shown.pairs {
-		if p.version > j.Seen.pairAt(p.key) {
-			news = append(news, note{key: string(p.key[:]), version: p.version})
+		if p.version > max(j.Seen.pairAt(p.key), j.confirmed) {
+			news = append(withRoom(news, maxNotes), note{key: string(p.key[:]), version: p.version})
 		}
 	}
 	if len(news) <= maxNotes && j.Shown.cells == nil {
@@ -95,15 +99,21 @@ func (j *Jar) news() (news []note) {
 }
 
 // notesToEnd are whole groups of the oldest. A full jar stays so until it is confirmed, since that is the only sign of what it may have lost.
+// The confirmation covers all its notes, so then answers in flight end different ones, and keep up with any number of them.
 func (j *Jar) notesToEnd(news int) []note {
-	if j.keepsEnded || j.IsFull() {
-		return nil
-	}
-	groups := min(len(j.notes)/groupNotes-1, maxGroups)
+	count := min(len(j.notes)/groupNotes-1, maxGroups) * groupNotes
 	if news > 1 {
-		groups = min(groups, 1)
+		count = min(count, groupNotes)
 	}
-	return j.notes[:max(groups, 0)*groupNotes]
+	switch {
+	case j.keepsEnded || j.IsFull() || count <= 0:
+		return nil
+	case j.confirmed != 0:
+		lot := hash(j.Shown.Text()+j.whole)>>32 + uint64(j.confirmed)
+		first := int(lot%uint64(len(j.notes)/count+1)) * count
+		return j.notes[min(first, len(j.notes)-count):][:count]
+	}
+	return j.notes[:count]
 }
 
 // nextCanary stands for a note that is ended, nonce and all. No late answer can bring that back, so only the jar itself can have.
@@ -150,11 +160,11 @@ func (j *Jar) afterWhole(lost string, news []note, canary string) string {
 	return separator + separator + ids.String() + separator + canary
 }
 
-// set keeps a cookie for a year, on every path, and away from scripts.
-func (j *Jar) set(name, value string) string {
-	header := name + "=" + value + "; Path=/; Max-Age=31536000; HttpOnly"
+// attributes keep a cookie for a year, on every path, and away from scripts.
+func (j *Jar) attributes() string {
+	const always = "; Path=/; Max-Age=31536000; HttpOnly"
 	if j.network.HTTPS {
-		return header + "; Secure"
+		return always + "; Secure"
 	}
-	return header
+	return always
 }

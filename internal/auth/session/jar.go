@@ -16,7 +16,7 @@ import (
 //     list, because an earlier whole came later, holds every name to the group's highest version.
 //
 // A browser that has too many cookies drops the oldest, and curl leaves some out. So a client that sends nearly as many is
-// held to the leader's position. Only the oldest notes are ever ended, so an answer that comes late can't hide that one was dropped.
+// held to the leader's position. Until then only its oldest notes are ended, so an answer that comes late can't hide that one was dropped.
 
 const (
 	// CookiePrefix begins the names of every network's cookies, other than its notes.
@@ -90,7 +90,7 @@ func (j *Jar) take(cookie string) {
 		j.notes = append(j.notes, note{cookie: cookie})
 	default:
 		if n, ok := parseNote(cookie, name); ok {
-			j.notes = append(slices.Grow(j.notes, 2*groupNotes-min(len(j.notes), 2*groupNotes)), n)
+			j.notes = append(withRoom(j.notes, 2*groupNotes), n)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package session
 
 import (
 	"math/rand/v2"
-	"strconv"
 	"strings"
 
 	"harborline.example/tidewater/internal/object"
@@ -113,14 +112,18 @@ func sealOf(group []note) (seal note) {
 
 // setNote gives the header for a key and a version. A browser that is short of room drops notes before the site's own cookies.
 func (j *Jar) setNote(n note) string {
-	text := spell([]byte(n.key), uint64(n.version), widthOf(n.version))
-	cases := uint64(1 << (caseDigits * caseBits)) // so that leading zeros are spelt
-	for i, c := range text {
+	var room [noteHead + len(confirmedKey) + maxWidth + 1 + tenureDigits + nonceDigits]byte
+	text := spell(append(room[:noteHead], n.key...), uint64(n.version), widthOf(n.version))
+	var cases [caseDigits]byte
+	for i, c := range text[noteHead:] {
 		if 'A' <= c && c <= 'Z' {
-			cases ^= 1 << (i % (caseDigits * caseBits))
+			cases[i%caseDigits] ^= 1 << (i / caseDigits % caseBits)
 		}
 	}
-	name := j.network.notePrefix + strconv.FormatUint(cases, 1<<caseBits)[1:] + string(text)
-	value := spell(spell(nil, j.Seen.tenureAt(n.version), tenureDigits), rand.Uint64(), nonceDigits)
-	return j.set(name, string(value)) + "; Priority=Low"
+	for i, bits := range cases {
+		text[noteHead-caseDigits+i] = digits[bits] // the first 32 have no small letter
+	}
+	copy(text, j.network.notePrefix)
+	text = spell(spell(append(text, '='), j.Seen.tenureAt(n.version), tenureDigits), rand.Uint64(), nonceDigits)
+	return string(text) + j.attributes() + "; Priority=Low"
 }

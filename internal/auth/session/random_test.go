@@ -49,16 +49,22 @@ type trial struct {
 	fault        error
 }
 
-func try(k kind, seed uint64) *trial {
+func newTrial(k kind, seed uint64) *trial {
 	r := &trial{kind: k, random: rand.New(rand.NewPCG(seed, 1)), names: []int{30, 300, 5000}[seed%3], newest: map[object.Name]object.Version{}}
 	r.position = 1 << (10 + r.random.IntN(32))
 	r.history = ledger{position: math.MaxInt64, elections: []object.Version{r.position / 3, r.position / 2, r.position - 9, r.position + 30}}
+	return r
+}
+
+func try(k kind, seed uint64) *trial {
+	r := newTrial(k, seed)
 	if r.isCurl && r.atOnce > 1 && seed%4 == 1 {
 		r.take("the-sites-own-cookie-with-a-long-name=" + strings.Repeat("x", 5000))
 	}
 	widths := [][]int{{1, 3, 6, 20}, {1, 6, 40, 100, 200, 400}}[seed%2]
 	for range 4 {
-		r.load(min(r.atOnce, widths[r.random.IntN(len(widths))]))
+		atOnce := min(r.atOnce, widths[r.random.IntN(len(widths))])
+		r.load(atOnce, max(atOnce, 60)+r.random.IntN(60))
 	}
 	for len(r.late) > 0 {
 		r.land(&r.late)
@@ -66,8 +72,8 @@ func try(k kind, seed uint64) *trial {
 	return r
 }
 
-func (r *trial) load(atOnce int) {
-	for range max(atOnce, 60) + r.random.IntN(60) {
+func (r *trial) load(atOnce, reads int) {
+	for range reads {
 		for len(r.flying) >= atOnce {
 			r.land(&r.flying)
 		}
@@ -163,6 +169,18 @@ func TestNoKindOfJarForgetsAnythingOrOutgrowsItsBytes(t *testing.T) {
 				t.Error("no history had an eviction")
 			}
 		})
+	}
+}
+
+func TestAJarStaysBoundedHoweverLongItKeepsManyRequestsInFlight(t *testing.T) {
+	for _, name := range []string{"Chromium", "no limit"} {
+		for _, atOnce := range []int{40, 100, 400} {
+			r := newTrial(kinds()[name], 2)
+			r.load(atOnce, 3000)
+			if r.fault != nil {
+				t.Errorf("%s, with %d at once: %v", name, atOnce, r.fault)
+			}
+		}
 	}
 }
 

@@ -114,12 +114,15 @@ func (v *Versions) raise(k key, version object.Version) {
 	if i := v.find(k); i >= 0 {
 		v.pairs[i].version = max(v.pairs[i].version, version)
 	} else if version != 0 {
-		v.pairs = append(v.pairs, pair{key: k, version: version})
+		v.pairs = append(withRoom(v.pairs, maxNotes), pair{key: k, version: version})
 	}
 	if len(v.pairs) > maxPairs {
 		v.fold(maxPairs / 2)
 	}
 }
+
+// withRoom spares a read the allocations by which a list would grow from nothing.
+func withRoom[T any](list []T, usual int) []T { return slices.Grow(list, max(usual-len(list), 0)) }
 
 func (v *Versions) raiseCell(i int, version object.Version) {
 	if v.cells == nil {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -37,8 +38,13 @@ func (j *judge) cookieRulesOut(r *Read, due *Write) bool {
 	if seen[r.Name] > due.Version {
 		return true
 	}
-	// The box can vouch for the version due as far as it has heard, and only up to the name's next.
 	good := j.position(r)
+	// A deleted file's name may have become a folder, so a service is told that it is missing only by a box that has all that its client has seen.
+	isAhead := slices.ContainsFunc(slices.Collect(maps.Values(seen)), func(version uint64) bool { return version > good })
+	if r.Method == Call && due.Kind != Put && isAhead {
+		return true
+	}
+	// The box can vouch for the version due as far as it has heard, and only up to the name's next.
 	for _, w := range j.writes[r.Name] {
 		if w.Version > due.Version {
 			good = min(good, w.Version-1)

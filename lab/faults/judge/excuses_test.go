@@ -53,10 +53,24 @@ func TestACookieExcusesARefusalOnlyByWhatItHasSeen(t *testing.T) {
 			}
 		}
 	}
+	// ofADeletedFile makes the refusal one of a name whose deletion the box has.
+	ofADeletedFile := func(method string, newNames int) func(*Record) {
+		return func(r *Record) {
+			r.Writes = append(r.Writes, Write{Kind: Put, Name: "a/courier.wasm", Box: "s0-0", Span: at(0, 1), Status: 201, Version: 2})
+			r.Holdings = append(r.Holdings, held(3, "s0-0", 0), held(3, "s1-0", 0), held(3, "s2-1", 0))
+			r.Writes = append(r.Writes, Write{Kind: Delete, Name: "a/gone", Box: "s0-0", Span: at(1, 2), Status: 204, Version: 3})
+			sawNewNames(newNames)(r)
+			r.Reads[len(r.Reads)-1].Name = "a/gone"
+			r.Reads[len(r.Reads)-1].Method = method
+		}
+	}
 	play(t, blameless, map[string]scene{
-		"it has seen nothing newer": {Visible, sawNewNames(0)},
-		"it has seen a few others":  {Visible, sawNewNames(namesInACookie)},
-		"it has seen too many":      {"", sawNewNames(namesInACookie + 1)},
+		"a call looks for a deleted file": {Visible, ofADeletedFile(Call, 0)},
+		"and its client is ahead":         {"", ofADeletedFile(Call, 1)},
+		"and a plain read's is":           {Visible, ofADeletedFile("", 1)},
+		"it has seen nothing newer":       {Visible, sawNewNames(0)},
+		"it has seen a few others":        {Visible, sawNewNames(namesInACookie)},
+		"it has seen too many":            {"", sawNewNames(namesInACookie + 1)},
 		"the fault is elsewhere": {Visible, func(r *Record) {
 			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: at(18, 100)}}
 			secondRead(r, Read{Status: 503})

@@ -73,7 +73,7 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 		t.Kind = Redirect
 		return t
 	}
-	if !t.Route.Force && s.findPage(&t, path, find) {
+	if !t.Route.Force && s.findPage(&t, path, own, find) {
 		if t.Name != own {
 			s.spell(&t, path)
 		}
@@ -109,15 +109,15 @@ func isRedirect(route rules.Route) bool { return route.Status != 0 && !route.Ser
 
 // findPage reports whether a path has a file, under its own name or a clean URL's, and makes that the target's.
 // A page that the release has dropped yields to one that it has, or about.html would hide about/index.html for a day.
-func (s *Site) findPage(t *Target, path string, find Finder) bool {
-	own := find(s.Document(path))
+func (s *Site) findPage(t *Target, path string, name object.Name, find Finder) bool {
+	own := find(name)
 	if own.Exists && !(s.IsFolder(path) && s.isDropped(own)) {
 		t.take(own)
 		return true
 	}
 	files := []File{own}
-	for _, name := range s.cleanNames(path) {
-		f := find(name)
+	for _, clean := range s.cleanNames(path) {
+		f := find(clean)
 		if f.IsPulled {
 			continue // the origin has its own idea of its URLs, and must not depend on what else has been read
 		}
@@ -210,7 +210,7 @@ func (s *Site) fallBack(t *Target, path string, find Finder) {
 	case s.HasOrigin:
 		t.Kind = Fallback
 		t.take(find(name))
-	case s.findPage(t, path, find):
+	case s.findPage(t, path, name, find):
 		t.Kind = Fallback
 	}
 }
