@@ -95,6 +95,8 @@ type run struct {
 
 	// reached is its position over time, as seen at each tick.
 	reached []progress
+	// sawReleased has the versions whose releases it has applied.
+	sawReleased []*version
 
 	// remains are the ledger's files as they were when the run was killed.
 	remains []leftFile

@@ -107,6 +107,7 @@ func (s *sim) noteChange(r *run, c ledger.Change) {
 	v := s.note(r, c.Record)
 	if c.Released {
 		v.released = true
+		r.sawReleased = append(r.sawReleased, v)
 		if !v.releaseAsked {
 			s.broken(saved, "%s released version %d, which nobody asked for", r.Box, v.Version)
 		}

@@ -22,11 +22,12 @@ func (v *version) isKeptBy(b *box) bool {
 func (s *sim) hasOrdinaryBoxes() bool { return len(s.trusted()) < len(s.boxes) }
 
 // mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version,
-// or that of one whose release it missed.
+// or that of one whose release it missed. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
 func (s *sim) mayKeep(b *box, path string) bool {
 	isOfLive := slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, keptPath(v)) && v.isKeptBy(b) })
 	isOfReleased := slices.ContainsFunc(s.history.order, func(v *version) bool {
-		return v.released && strings.HasPrefix(path, "released/") && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
+		wasMissed := v.released && !slices.Contains(b.run.sawReleased, v)
+		return wasMissed && strings.HasPrefix(path, "released/") && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
 	})
 	return b.Trusted && s.hasOrdinaryBoxes() && (isOfLive || isOfReleased)
 }

@@ -129,6 +129,13 @@ func (s *Shelf) writeNote(h heldFile, was object.Record) error {
 	return errors.Join(err, out.Close())
 }
 
+// shareWithDemand holds them to half of the room that is to spare. A live stream would otherwise take it all from demand copies.
+func (s *Shelf) shareWithDemand() {
+	spare := s.room()
+	held := spare - s.budget.KeptRoom()
+	s.dropHeld(held - spare/2)
+}
+
 // dropHeld deletes the oldest until so many bytes are free, and returns how many are.
 func (s *Shelf) dropHeld(need int64) (freed int64) {
 	for freed < need {

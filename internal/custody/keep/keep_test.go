@@ -455,6 +455,25 @@ func TestWhatARuleReleasedMakesWayForKeptCopies(t *testing.T) {
 	})
 }
 
+func TestWhatARuleReleasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
+	const small = 800_000
+	scenarioOf(t, members(small, small, small), func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		for range 30 {
+			rec := publish(t, n, 10_000)
+			time.Sleep(soon)
+			n.Log.Release(rec, true)
+		}
+		time.Sleep(soon)
+		for _, box := range keepers {
+			const offered = small / 8
+			if kept := n.Box(box).Floor.Usage().Kept; kept == 0 || kept > offered/2 {
+				t.Errorf("%s holds %d bytes", box, kept)
+			}
+		}
+	})
+}
+
 func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		fork := n.Fork()

@@ -68,12 +68,13 @@ func (k *Keeper) Releasing(rec object.Record) {
 // ledgerMs is the ledger's own time, which no one box's clock can move.
 func (k *Keeper) ledgerMs() int64 { return k.cfg.Ledger.Age(object.Record{}).Milliseconds() }
 
-// collect deletes the copies that a publisher has released, and holds those that a rule has. If the disk won't, a sweep finds them again.
+// collect deletes the copies that a publisher has released, and holds those that a rule has. If the disk won't, the next call tries again.
 func (k *Keeper) collect() {
 	k.releases.mu.Lock()
 	released := k.releases.kept
 	k.releases.kept = nil
 	k.releases.mu.Unlock()
+	var left []release
 	for _, r := range released {
 		if r.isHeld {
 			k.shelf.hold(r.rec, k.ledgerMs())
@@ -81,9 +82,12 @@ func (k *Keeper) collect() {
 			k.shelf.remove(r.rec.Upload)
 		}
 		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft {
-			k.needsSweep.Store(true)
+			left = append(left, r)
 		}
 	}
+	k.releases.mu.Lock()
+	defer k.releases.mu.Unlock()
+	k.releases.kept = append(k.releases.kept, left...)
 }
 
 // tidy frees what has been released or held long enough, and gives demand copies their room back when the floor has grown.
@@ -95,6 +99,7 @@ func (k *Keeper) tidy(ctx context.Context) {
 		}
 		k.membership()
 		k.shelf.makeWay(-k.shelf.budget.KeptRoom())
+		k.shelf.shareWithDemand()
 		for len(k.shelf.rotted) > 0 {
 			v := <-k.shelf.rotted
 			k.cfg.Log.Warn("a kept copy is corrupt, and will be replaced", "version", v)
@@ -103,7 +108,7 @@ func (k *Keeper) tidy(ctx context.Context) {
 	}
 }
 
-// scrub finds rot in the kept copies, which nobody reads.
+// scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no entry tells when other keepers make one a surplus.
 func (k *Keeper) scrub(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
 		var versions []object.Version
@@ -113,9 +118,8 @@ func (k *Keeper) scrub(ctx context.Context) {
 		})
 		for _, v := range versions {
 			rec, found := k.cfg.Ledger.Lookup(v)
-			isBad := found && k.shelf.verify(rec) != nil
-			// No entry tells that a bad copy has been replaced, or that a trusted holder has its floor copy back.
-			if isBad || len(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())) > 0 {
+			if found {
+				_ = k.shelf.verify(rec) // the shelf reports what it finds
 				k.lookSoon(v, changed)
 			}
 			if !sleep.For(ctx, time.Duration(max(rec.Size, leastScrubBytes))*time.Second/scrubBytesPerS) {

@@ -85,18 +85,23 @@ func (b *Budget) ReserveFloor(n int64) error {
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
 	b.clearKeptLocked()
-	for try := 0; b.freeLocked() < 0; try++ {
-		if try == reclaimTries {
-			b.usage.Floor -= n
-			return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)
-		}
+	if !b.reclaimLocked() {
+		b.usage.Floor -= n
+		return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)
+	}
+	return nil
+}
+
+// reclaimLocked has demand copies make way in an overdrawn budget, and reports whether they did. It lets go of the lock meanwhile.
+func (b *Budget) reclaimLocked() bool {
+	for try := 0; try < reclaimTries && b.freeLocked() < 0; try++ {
 		reclaim := b.reclaim
 		need := -b.freeLocked()
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()
 	}
-	return nil
+	return b.freeLocked() >= 0
 }
 
 // Unwritten adds to the reserved bytes that have yet to reach the disk or, if n is negative, takes from them.

@@ -43,16 +43,9 @@ func (b *Budget) ReserveKept(n int64) bool {
 		return false
 	}
 	b.usage.Kept += n
-	for try := 0; b.freeLocked() < 0; try++ {
-		if try == reclaimTries {
-			b.usage.Kept -= n
-			return false
-		}
-		reclaim := b.reclaim
-		need := -b.freeLocked()
-		b.mu.Unlock()
-		reclaim(need)
-		b.mu.Lock()
+	if !b.reclaimLocked() {
+		b.usage.Kept -= n
+		return false
 	}
 	return true
 }

@@ -86,8 +86,8 @@ func metric(boxes []*harness.Box, series string) (sum float64) {
 	return sum
 }
 
-// A footprint is what the stream takes up in the whole network.
-type footprint struct{ objectMB, ledgerMB, records float64 }
+// A footprint is what the stream takes up in the whole network. Keepers hold what has expired, and that is counted apart.
+type footprint struct{ objectMB, ledgerMB, records, releasedMB float64 }
 
 func (f *footprint) raise(n network) {
 	var now footprint
@@ -95,6 +95,8 @@ func (f *footprint) raise(n network) {
 		filepath.Walk(b.DataDir, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && strings.HasPrefix(path, filepath.Join(b.DataDir, "ledger")) {
 				now.ledgerMB += float64(info.Size()) / 1e6
+			} else if err == nil && filepath.Dir(path) == filepath.Join(b.DataDir, "released") {
+				now.releasedMB += float64(info.Size()) / 1e6
 			} else if err == nil && !info.IsDir() {
 				now.objectMB += float64(info.Size()) / 1e6
 			}
@@ -102,9 +104,10 @@ func (f *footprint) raise(n network) {
 		})
 	}
 	*f = footprint{
-		objectMB: max(f.objectMB, now.objectMB),
-		ledgerMB: max(f.ledgerMB, now.ledgerMB),
-		records:  max(f.records, metric(n.Boxes[:1], "ledger_records")),
+		objectMB:   max(f.objectMB, now.objectMB),
+		ledgerMB:   max(f.ledgerMB, now.ledgerMB),
+		records:    max(f.records, metric(n.Boxes[:1], "ledger_records")),
+		releasedMB: max(f.releasedMB, now.releasedMB),
 	}
 }
 
@@ -164,12 +167,15 @@ func TestALiveStreamInAPrivateBucket(t *testing.T) {
 
 	// Every site but the encoder's needs each byte once. All else that crosses, floor copies included, counts against it.
 	crossings := (metric(n.Boxes, uplinks) - sentBefore) / float64(segmentBytes*int(*streamFor/segmentTime)*(sites-1))
-	t.Logf("each byte crossed each uplink %.2f times; peaks of {MB of objects, MB of ledger, records} by thirds: %.1f", crossings, peaks)
+	t.Logf("each byte crossed each uplink %.2f times; peaks of {MB of objects, MB of ledger, records, MB released} by thirds: %.1f", crossings, peaks)
 	if crossings < 1 || crossings > 1.5 {
 		t.Error("that is not about once")
 	}
 	if peaks[2].objectMB > 1.25*peaks[1].objectMB { // with no expiry it would be 1.5
 		t.Error("the disks are not flat")
+	}
+	if twice := 2 * float64(segmentBytes*int(*streamFor/segmentTime)) / 1e6; peaks[2].releasedMB == 0 || peaks[2].releasedMB > twice {
+		t.Errorf("keepers should hold some of the stream, and not over %.1f MB", twice)
 	}
 	if most := float64(3 * (expiry + expiryLag) / segmentTime); peaks[2].records > most { // segments, their deletions, and playlists
 		t.Errorf("the catalogue has over %v records", most)
