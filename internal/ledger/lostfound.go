@@ -174,7 +174,7 @@ func unsignedFolder(holder roster.Member) string {
 
 // lostFoundName is "lost+found/BUCKET/KEY@POSITION-ID": the name that an upload was meant for, where it was in its own history, and its id.
 func lostFoundName(folder string, meant object.Name, p Provenance) object.Name {
-	meant = object.Name(strings.TrimPrefix(string(meant), object.LostFound+"/"))
+	meant = object.Name(strings.TrimPrefix(string(meant.WithoutQuery()), object.LostFound+"/"))
 	if _, err := object.ParseName(string(meant)); err != nil {
 		meant = ""
 	}

@@ -149,6 +149,7 @@ func (c *call) listBuckets() error {
 		return err
 	}
 	made := c.creationDates()
+	delete(made, object.LostFound) // AWS's clients reject its name, so a script that goes over all buckets would stop there
 	type bucket struct{ Name, CreationDate string }
 	var result struct {
 		Owner                     owner
