@@ -12,7 +12,7 @@ And an uncommitted tail [brought back publishes whose bytes were gone](bugs/reco
 | Ask every box for its signed head, and drop the tail. Acknowledge as before. | The same check still lost 2 publishes, in one run: their commit was known only to the two that died. |
 | That, and [acknowledge only what is signed on three disks](signed-acknowledgement.md) | **Chosen.** The check lost none. Asking nine boxes and fetching 2,100 entries took 0.6 s. |
 
-The command connects with the stopped box's own certificate, and uses the ordinary poll and snapshot messages, so boxes of the release before answer it too.
+The command connects with the stopped box's own certificate, and uses the ordinary poll and snapshot messages, so boxes of the release before answer it too, as one run on six of those showed.
 To have the box do this at its next start would need no mesh in the command, but the operator would learn who was silent only after the epoch had begun.
 A look with no `--force` runs the same code on a copy of the ledger, so it can't say one thing and do another.
 

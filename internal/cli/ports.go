@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,22 +51,37 @@ func (p *adminPorts) choose(ctx context.Context) (string, error) {
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
-	err := errors.New("this command needs --admin-url, the address of a trusted box's admin port")
 	for began := time.Now(); !p.isGood.Load(); {
-		mayMend := false
-		for range p.adminURLs {
-			err = p.probe(ctx)
-			if err == nil {
-				return p.base(), nil
-			}
-			mayMend = mayMend || isTransient(err) && (p.network != "" || !unreachable(err))
-			p.chosen = (p.chosen + 1) % len(p.adminURLs)
-		}
-		if !mayMend || time.Since(began) > retryTime || !sleep.For(ctx, retryPause) {
+		err := p.probeEach(ctx)
+		mayMend := isTransient(err) && (p.network != "" || !unreachable(err))
+		if err != nil && (!mayMend || time.Since(began) > retryTime || !sleep.For(ctx, retryPause)) {
 			return "", backup.Fatal(err)
 		}
 	}
 	return p.base(), nil
+}
+
+// probeEach stops at the first box that works. If none does, it gives the failure that says most.
+func (p *adminPorts) probeEach(ctx context.Context) error {
+	var passing, lasting, silence error
+	for range p.adminURLs {
+		err := p.probe(ctx)
+		switch {
+		case err == nil:
+			return nil
+		case unreachable(err):
+			silence = err
+		case isTransient(err):
+			passing = err
+		default:
+			lasting = cmp.Or(lasting, err)
+		}
+		p.chosen = (p.chosen + 1) % len(p.adminURLs)
+	}
+	if p.network != "" { // the token was good, so a box that is down may only be restarting
+		return cmp.Or(passing, silence, lasting)
+	}
+	return cmp.Or(passing, lasting, silence, errors.New("this command needs --admin-url, the address of a trusted box's admin port"))
 }
 
 func (p *adminPorts) base() string { return strings.TrimSuffix(p.adminURLs[p.chosen], "/") }
@@ -88,7 +104,7 @@ func (p *adminPorts) probe(ctx context.Context) error {
 	return nil
 }
 
-// request is given up once it has moved no bytes for patience. After a failure, the box is probed before it is asked again.
+// request is given up if the box falls silent. After a failure, the box is probed before it is asked again.
 func (p *adminPorts) request(ctx context.Context, method, path string, body io.Reader, bodyBytes int64) (io.ReadCloser, error) {
 	base, err := p.choose(ctx)
 	if err != nil {

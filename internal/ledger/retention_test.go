@@ -10,7 +10,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -298,15 +297,4 @@ func TestAnExpiryDoesNotEndTheDeletionOfAnOriginsObjectUntilItIsPurged(t *testin
 	s.wait(2 * time.Hour)
 	s.wait(2 * time.Hour)
 	s.remembers("b/the-origins", false)
-}
-
-func (s shelf) publishUpload(name object.Name, id byte) object.Record {
-	r, _ := s.Lookup(s.do(catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: name, Size: 1, Upload: object.UploadID{id}}}))
-	return r
-}
-
-func (s shelf) tickFor(d time.Duration) {
-	for range d / voting.LedgerTick {
-		s.do(catalog.Command{Op: catalog.OpTick})
-	}
 }

@@ -352,8 +352,6 @@ func TestAVoterThatHasTheLongestLogAndCannotBeElectedBarsNoOther(t *testing.T) {
 	}
 }
 
-var threeVotersAndTwoOthers = shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}
-
 func TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
