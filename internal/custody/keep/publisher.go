@@ -53,7 +53,7 @@ func (k *Keeper) keepElsewhere(ctx context.Context, rec object.Record) error {
 			return nil
 		case unfetched:
 			refusal := object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get it from its holders: publish it again", rec.Version)
-			return &api.Unanswered{Err: refusal, Settle: func(context.Context) error { return nil }}
+			return &api.Unanswered{Err: refusal, Settle: func(ctx context.Context) error { return k.keepElsewhere(ctx, rec) }}
 		}
 	}
 	return nil

@@ -56,26 +56,26 @@ func (c *call) completeUpload() error {
 		return err
 	}
 	id := c.query.Get("uploadId")
-	rec, done := c.completed(id, order.Part)
-	if !done {
-		err = c.Parts.Finish(c.name, id, func(plan *parts.Plan, stored map[int]parts.Part) error {
-			if err := c.dispelDoubt(plan); err != nil {
-				return err
-			}
-			chosen, err := chooseParts(order.Part, stored)
-			if err != nil {
-				return err
-			}
-			plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
-			since := c.Catalog.Position()
-			rec, err = c.publishParts(*plan, chosen, checksum)
-			if unanswered, ok := errors.AsType[*api.Unanswered](err); ok {
-				plan.Doubt = &parts.Doubt{Since: since, Settle: unanswered.Settle}
-			}
+	var rec object.Record
+	var done bool
+	err = c.Parts.Finish(c.name, id, func(plan *parts.Plan, stored map[int]parts.Part) error {
+		if err := c.dispelDoubt(plan); err != nil {
 			return err
-		})
-	}
-	// An earlier try, of which this box has yet to hear, would also have taken the parts or spoilt the condition.
+		}
+		chosen, err := chooseParts(order.Part, stored)
+		if err != nil {
+			return err
+		}
+		plan.FullChecksum = plan.FullChecksum || c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT"
+		since := c.Catalog.Position()
+		rec, err = c.publishParts(*plan, chosen, checksum)
+		if unanswered, ok := errors.AsType[*api.Unanswered](err); ok {
+			plan.Doubt = &parts.Doubt{Since: since, Settle: unanswered.Settle}
+		}
+		return err
+	})
+	// An earlier try would also have taken the parts or spoilt the condition. This box may have yet to hear of it, or be one of
+	// too few that have. A write sees to both.
 	if err != nil && (fault.Of(err).Status == http.StatusNotFound || fault.Of(err).Status == http.StatusPreconditionFailed) {
 		if err := c.catchUp(); err != nil {
 			return err
