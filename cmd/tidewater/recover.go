@@ -63,7 +63,7 @@ func (r *recoverer) addFlags(cmd *cobra.Command) {
 	f.BoolVar(&r.order.Force, "force", false, "go ahead")
 	// Lets a recovery go ahead past a box that shows entries and won't give them. Off, since those were acknowledged. Turn it on if
 	// that box may be stolen, or you can do without them. The gain was not measured: journal/recovery.md.
-	f.BoolVar(&r.order.GiveUp, "give-up", false, "go ahead though a box in reach has entries that can't be fetched and verified")
+	f.BoolVar(&r.order.GiveUp, "give-up", false, "go ahead though a box in reach, or the backup, has entries that can't be kept")
 	f.Uint64Var(&r.order.Epoch, "epoch", 0, "the new epoch's `number`, if there was a recovery that no box in reach knows of (default: the next)")
 	f.StringVar(&r.cfg.Proxy, "proxy", "", "`HOST:PORT` of a SOCKS5 proxy through which to dial other boxes (default: as the box last ran)")
 }
@@ -83,6 +83,8 @@ func (r *recoverer) run(cmd *cobra.Command) (box.Recovery, error) {
 	switch {
 	case errors.Is(err, box.ErrUnobtained):
 		return found, fmt.Errorf("%w. Try again, see docs/guides/recovery.md, or do without them with --give-up", err)
+	case errors.Is(err, box.ErrLacksBackup):
+		return found, fmt.Errorf("%w. To keep the snapshot's instead, stop the other boxes and move %s aside. To do without it, add --give-up", err, r.cfg.LedgerDir())
 	case err != nil:
 		return found, err
 	}
@@ -114,7 +116,7 @@ func describeSearch(out io.Writer, r recovery.Report) {
 		}
 	}
 	list("Silent, and may have more: %s", names(r.Silent))
-	list("Still hear from a leader, so a recovery may not be needed: %s", names(r.Led))
+	list("Still hear from a leader, so a recovery may not be needed, and would give up what is written from now on: %s", names(r.Led))
 	list("Have another history, which is given up: %s", positions(r.Parted))
 	list("Have more, which could not be fetched and verified: %s", positions(r.Unobtained))
 }

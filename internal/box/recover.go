@@ -30,7 +30,7 @@ type RecoveryOrder struct {
 	FromDisk string
 	// FromBackup, if set, writes a catalogue that this network has signed to a file.
 	FromBackup func(network string, signer chain.Signer, path string) error
-	// GiveUp goes ahead though a box in reach has entries that can't be had.
+	// GiveUp goes ahead though a box in reach, or the backup, has entries that can't be kept.
 	GiveUp bool
 }
 
@@ -42,6 +42,9 @@ type Recovery struct {
 
 // ErrUnobtained stops a recovery that would give up entries which a box in reach has. The Recovery names the boxes.
 var ErrUnobtained = errors.New("some boxes have entries that could not be fetched and verified")
+
+// ErrLacksBackup stops a restore that would leave out some of its own snapshot.
+var ErrLacksBackup = errors.New("that history parts from the backup's, so it lacks some of what the snapshot has")
 
 // Recover opens a new epoch on the stopped box whose directories cfg names, after the longest history that it can find.
 func Recover(ctx context.Context, cfg Config, order RecoveryOrder) (Recovery, error) {
@@ -129,6 +132,9 @@ func (b *box) recover(ctx context.Context, files ledger.Config, order RecoveryOr
 	}
 	if len(r.Unobtained) > 0 && !order.GiveUp {
 		return r, ErrUnobtained
+	}
+	if r.LacksBackup && !order.GiveUp {
+		return r, ErrLacksBackup
 	}
 	if _, err := ledger.Recoverer(search.Catalog(), files.Self); err != nil {
 		return r, err

@@ -54,6 +54,8 @@ type Report struct {
 	Parted []Head
 	// Unobtained have a signed head beyond Position, and did not give all that leads to it.
 	Unobtained []Head
+	// LacksBackup says that a backup was offered, and has entries which the history that was chosen has not.
+	LacksBackup bool
 }
 
 // A Search holds the best history so far. Only Catalog may be called beside its other methods.
@@ -61,6 +63,7 @@ type Search struct {
 	cfg    Config
 	report Report
 	own    *candidate
+	backup *candidate
 	best   atomic.Pointer[candidate]
 	// opened are closed with the Search.
 	opened []*candidate
@@ -97,6 +100,7 @@ func (s *Search) Report() Report {
 	r.Records = summary.Records
 	r.LatestEpoch = max(r.LatestEpoch, object.Epoch(r.Position))
 	r.Unobtained = slices.DeleteFunc(slices.Clone(r.Unobtained), func(h Head) bool { return h.Position <= r.Position })
+	r.LacksBackup = s.backup != nil && !contains(s.best.Load(), s.backup)
 	return r
 }
 
@@ -108,6 +112,7 @@ func (s *Search) noteEpoch(position object.Version) {
 func (s *Search) AddBackup(load func(path string) error) error {
 	c, err := s.openScratch(func(dir string) error { return load(catalogIn(dir)) })
 	if err == nil {
+		s.backup = c
 		s.offer(c, "the backup")
 	}
 	return err
