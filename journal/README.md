@@ -47,7 +47,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
 - [buffers-and-timers](buffers-and-timers.md): a quarter of the garbage, and far less CPU saved than the profile promised
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
-- [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version
+- [bounded-cookie](bounded-cookie.md): notes that nothing can lower, seals, and no memory at the box
+- [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version. **Replaced** in part by bounded-cookie.
 - [doors](doors.md): what leaked by host names, listings, two parsers, DNS and a wrong clock
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
 - [after-an-overload](after-an-overload.md): held reads that outlasted a flood, and refusals that kept a box from the ledger
@@ -55,6 +56,12 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Keeping what was published
 
+- [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
+- [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
+- [signed-acknowledgement](signed-acknowledgement.md): a signed head on three disks, and what that costs a publish
+- [keepers](keepers.md): two copies where no thief can reach
+- [recovery](recovery.md), [backup](backup.md): the longest signed history in reach; increments, and their times
+- [fork-alarm](fork-alarm.md): proof of a fork stops new versions, and not the voters
 - [announcements](announcements.md): eight ways in which a box missed an unnamed copy or made too many, and an exchange that remembers nothing
 - [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing
 - [publish-chain](publish-chain.md): a large upload crosses its uplink once
@@ -79,6 +86,10 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### For publishers
 
+- [write-fence](write-fence.md): an abandoned write undoes no later one, and no publisher starves
+- [s3-reads](s3-reads.md): confirmed reads, the ledger's dates, and 8 s in place of a guard
+- [site-paths](site-paths.md): a pure resolver, one number for a site, and clean URLs
+- [origin-queries](origin-queries.md), [access-rules](access-rules.md): each answer kept apart; rules that would leak fail the deploy
 - [releases](releases.md): a folder in one step, and back
 - [compression](compression.md): once, on the way in
 - [private-buckets](private-buckets.md): signed links that any box can check and none can forge

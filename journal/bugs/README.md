@@ -5,83 +5,93 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## Still open
 
-[The README](../../README.md#known-issues) has these worst first. Each has a test that is expected to fail.
+[The known issues](../../docs/known-issues.md) has these by symptom. Each has a test that is expected to fail.
 
 | bug | what went wrong | mended | test |
 | --- | --- | --- | --- |
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
-| [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent | in part | `TestKnownIssueAWriteBehindADownloadGivesWayToOneConfirmedJustBefore` |
-| [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed | in part | `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` |
-| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some | in part | `TestKnownIssueABrowserThatDropsItsOldestCookiesForgetsNothing`, `TestKnownIssueSoTheyDoThroughAProxy` |
-| [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good | in part | `TestKnownIssueSoDoesOneOfAsManyAsABrowserKeeps`, `TestKnownIssueABurstThatAProxySpreadsOverManyBoxesLeavesCookiesThatItWillPass` |
-| [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | no | `TestKnownIssueABurstOfAnswersLeavesCookiesThatFitInARequest` |
-| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | no | `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
 | [cut-off-box-refuses-a-public-bucket](cut-off-box-refuses-a-public-bucket.md) | a client stops at the 401 of a box that has not heard that a bucket is public | no | `TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate` |
 | [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
-| [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed | in part | `TestDeadLinksInManyTopFoldersDoNotHoldBackOtherFiles` |
 | [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
 | [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
 | [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
 | [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [first-box-backup-leads-alone](first-box-backup-leads-alone.md) | one voter of five, put back from when it was the only one, led alone | in part | `TestNorWithABoxThatHasBeenOffSinceThatBackup` |
-| [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader | in part | `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
-| [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again | in part | `TestKnownIssueSoItIsToAClientThatSendsOnlyTheNumber` |
 | [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well | in part | `TestABurstIsNotSpentOnASilentBoxsIdleConnections`, `TestANewClientsWritesFollowAChangeToTheDefaultTransport` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung | in part | `TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
-| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest | in part | `TestKnownIssueAConnectionThatHasSpentItsPatienceKeepsNoOrder` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them | in part | `TestThreeStolenBoxesOfEightCannotTakeAVersionsLastCopy`, `TestAThiefThatHadAHolderMakeWayIsNotChosenAgainByChance` |
-| [interrupted-put-publishes-half-of-its-pipe](interrupted-put-publishes-half-of-its-pipe.md) | Ctrl-C could publish what a pipeline had written so far | in part | `TestAPipeWhoseProducerDiesAloneGivesNoBody` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies | in part | `TestKnownIssueSoTheyDoThroughAProxy` |
 | [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s | no | `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`, `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` |
 | [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history | no | `TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` |
-| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path | no | `TestKnownIssueAClientFollowsAHostNameToAnOlderBucket`, `TestKnownIssueAClientFollowsAFolderToAnOlderIndex` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
-| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on | in part | `TestKnownIssueABoxThatHasNotReachedACookiesTenureKnowsItForAnotherLedgers` |
-| [origin-creates-use-up-the-allowance](origin-creates-use-up-the-allowance.md) | create-only writes get readers refused | no | `TestReadersDoNotPayForAPublishersCreates` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
-| [origin-takedown-is-bypassed](origin-takedown-is-bypassed.md) | a deleted file of an origin is served under a doubled slash | no | `TestKnownIssueAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed`, `TestKnownIssueADoubledSlashReachesNoOtherNamesFile` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one | in part | `TestKnownIssueAWriteDeepInABacklogGivesWayToALaterOne` |
-| [power-cut-in-a-cut-forgets-five-seconds](power-cut-in-a-cut-forgets-five-seconds.md) | a box that lost power, and came back in a cut, served what it had said was deleted | in part | `TestKnownIssueASlowDiskShowsNoEntryBeforeItIsSynced`, `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` |
-| [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md) | after a plain power cut, trusted boxes said that they had been restored | in part | `TestKnownIssueNorDoesAVolumeThatIsLostWithNoReboot` |
-| [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one | in part | `TestKnownIssueTwoUnansweredWritesAreMisorderedIfTheLaterOnesConnectionWasOpenedFirst` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
-| [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions | in part | `TestKnownIssueARecoveryCommitsNoPublishThatWasCalledOff` |
-| [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once | in part | `TestKnownIssueAFileThatALiftedRuleReleasedIsKeptForGood` |
-| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut | no | `TestKnownIssueAnOldVersionIsServedInACutThoughTheNextWasReleased` |
 | [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back | no | `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` |
-| [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file | in part | as for backup-takes-a-publish-for-failed |
-| [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked | no | `TestKnownIssueBoxesFollowARecoveryOnAVoterThatWasRevoked` |
-| [s3-copy-changes-the-type](s3-copy-changes-the-type.md) | an S3 copy had another type than its source | in part | `TestKnownIssueAModifyInAPrivateBucketKeepsThePublishersCacheControl` |
-| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions | in part | `TestKnownIssueADownloadThatNeverAskedForTheSizeIsNotSplicedByAPublish`, `TestKnownIssueASecondHeadDoesNotHideThatARangeWasCutForWholeMebibytes`, `TestKnownIssueADownloadThatChangesBoxIsNotSpliced`, `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
-| [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version | in part | `TestKnownIssueABlockThatEndsWhereAnEarlierVersionDidIsServed`, `TestKnownIssueNorDoesOneDuringWhichAnotherProgramAskedForTheSize` |
-| [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version | no | `TestKnownIssueANewReadThatLooksLikeADownloadGetsTheNewVersion` |
-| [s3-mirror-misses-a-slow-upload](s3-mirror-misses-a-slow-upload.md) | a sync between buckets never copies a version that was being uploaded while it last ran | no | `TestKnownIssueAVersionIsNoOlderThanACopyOfTheOneBeforeIt` |
-| [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced | in part | `TestKnownIssueADownloadThatLooksLikeANewReadIsNotSpliced` |
-| [s3-tools-act-on-a-stale-head](s3-tools-act-on-a-stale-head.md) | in a cut, S3 tools act for good on a stale answer | in part | `TestKnownIssueAPublishersHeadDoesNotPassAReplacedVersionForTheNewest` |
-| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read | in part | `TestKnownIssueAClientRemembersAFolderOfWhichTheBoxCannotTell` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
-| [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk | no | `TestTheOnlyVoterVotesAgainOnAnEmptyDiskOnceItHasAllThatItHad` |
-| [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both | in part | `TestAStolenSiteOfThreeCannotHaveMoreOfItsBoxesCounted` |
 | [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away | no | `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` |
-| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back | no | `TestThreeVotersPublishThoughOneOfThemHasRestarted` |
-| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped | in part | `TestKnownIssueAWriteThatFindsTheLineFullIsRefusedUnheard` |
-| [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest | in part | as for unanswered-writes-dropped |
 | [unread-calls-pass-the-memory-bound](unread-calls-pass-the-memory-bound.md) | callers who don't read a service's answers can take a box past 300 MB | no | `TestStrangersDoNotStopTheRiders` |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
-| [voter-without-certificate-waits-for-a-leader](voter-without-certificate-waits-for-a-leader.md) | one of two voters that has lost its certificate can't join again | no | `TestKnownIssueOneOfTwoVotersIsGrantedAgainWhenItHasLostItsCertificate` |
-| [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger | in part | `TestAThiefThatKeptAHeadOfAnotherHistoryCannotStopTheLedger` |
 | [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box | no | `TestAWriteLeavesABoxThatClosesItsHandshakes` |
+
+## Ended with format 4
+
+These went with the mechanisms that caused them, or are left as a limit that no server could avoid. Older files may name tests that went with those mechanisms too.
+
+| bug | what went wrong |
+| --- | --- |
+| [abandoned-write-undoes-a-later-one](abandoned-write-undoes-a-later-one.md) | a write that its client had abandoned undid a later one, confirmed at another box |
+| [backdated-write-is-refused-for-an-earlier-confirmed-one](backdated-write-is-refused-for-an-earlier-confirmed-one.md) | a write that the box read late gave way to one confirmed before it was sent |
+| [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed |
+| [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some |
+| [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good |
+| [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry |
+| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get |
+| [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed |
+| [first-box-backup-leads-alone](first-box-backup-leads-alone.md) | one voter of five, put back from when it was the only one, led alone |
+| [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader |
+| [given-up-fallback-refused-for-good](given-up-fallback-refused-for-good.md) | a client that saw a given-up fallback at a route is refused it, though the fallback is published again |
+| [h2-streams-commit-out-of-order](h2-streams-commit-out-of-order.md) | of writes sent together in HTTP/2, an earlier one ended as the newest |
+| [holder-sponsors-accomplices](holder-sponsors-accomplices.md) | a stolen holder could have other stolen boxes named, and honest holders then counted them |
+| [interrupted-put-publishes-half-of-its-pipe](interrupted-put-publishes-half-of-its-pipe.md) | Ctrl-C could publish what a pipeline had written so far |
+| [look-alike-browsers-share-one-merge](look-alike-browsers-share-one-merge.md) | reopened browsers that were alike, and burst together, kept hundreds of cookies |
+| [moved-host-name-strands-the-clients](moved-host-name-strands-the-clients.md) | when a host name moves to a bucket whose file is older, the clients are refused that path |
+| [new-epoch-hides-a-lost-version](new-epoch-hides-a-lost-version.md) | after a forced recovery, a client that kept cookies went backwards once it had read on |
+| [origin-creates-use-up-the-allowance](origin-creates-use-up-the-allowance.md) | create-only writes get readers refused |
+| [origin-takedown-is-bypassed](origin-takedown-is-bypassed.md) | a deleted file of an origin is served under a doubled slash |
+| [pipelined-writes-are-overtaken](pipelined-writes-are-overtaken.md) | writes that lay behind others on a connection replaced a later one |
+| [power-cut-in-a-cut-forgets-five-seconds](power-cut-in-a-cut-forgets-five-seconds.md) | a box that lost power, and came back in a cut, served what it had said was deleted |
+| [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md) | after a plain power cut, trusted boxes said that they had been restored |
+| [preopened-connection-loses-a-confirmed-write](preopened-connection-loses-a-confirmed-write.md) | a write on a connection that was opened early was replaced by an earlier one |
+| [recovery-commits-a-publish-with-no-bytes](recovery-commits-a-publish-with-no-bytes.md) | a forced recovery committed publishes whose bytes were gone, and retention then deleted the last good versions |
+| [recovery-drops-what-a-survivor-has](recovery-drops-what-a-survivor-has.md) | a recovery gave up publishes that a living voter had |
+| [recovery-resumes-a-lifted-retention](recovery-resumes-a-lifted-retention.md) | a recovery brought back a rule that had been lifted, and it released versions at once |
+| [release-hides-old-version](release-hides-old-version.md) | releasing a middle version stops an older one from being served in a cut |
+| [restore-deletes-a-publish-under-way](restore-deletes-a-publish-under-way.md) | boxes that were all put back from backups deleted an acknowledged file |
+| [revoked-voters-cannot-be-recovered-to](revoked-voters-cannot-be-recovered-to.md) | no box follows a recovery on a voter that was revoked |
+| [s3-copy-changes-the-type](s3-copy-changes-the-type.md) | an S3 copy had another type than its source |
+| [s3-download-spliced](s3-download-spliced.md) | `aws s3 cp` exited 0 with a file made of two versions |
+| [s3-finished-download-holds-back-the-next](s3-finished-download-holds-back-the-next.md) | over S3, three kinds of honest reader were refused the newest version |
+| [s3-guard-refuses-a-reader](s3-guard-refuses-a-reader.md) | over S3, a new read that looks like the rest of a download is refused the new version |
+| [s3-mirror-misses-a-slow-upload](s3-mirror-misses-a-slow-upload.md) | a sync between buckets never copies a version that was being uploaded while it last ran |
+| [s3-neighbours-range-ends-the-guard](s3-neighbours-range-ends-the-guard.md) | another reader's range let a download be spliced |
+| [s3-tools-act-on-a-stale-head](s3-tools-act-on-a-stale-head.md) | in a cut, S3 tools act for good on a stale answer |
+| [service-folder-goes-missing-in-a-cut](service-folder-goes-missing-in-a-cut.md) | a cut-off box told a service that a folder was missing, below which its client had read |
+| [sole-voter-empty-disk](sole-voter-empty-disk.md) | the only voter never votes again after it comes back on an empty disk |
+| [stolen-site-stands-in-for-itself](stolen-site-stands-in-for-itself.md) | honest holders choose a stolen holder's site-mate for its copy, and then count both |
+| [three-bad-chunks-lose-a-version](three-bad-chunks-lose-a-version.md) | a different bad chunk in each copy lost a version |
+| [three-voters-and-a-restart](three-voters-and-a-restart.md) | with two voters dead, a restart of a third stops publishing until a fourth is back |
+| [unanswered-writes-dropped](unanswered-writes-dropped.md) | whole writes that only waited their turn were dropped |
+| [unanswered-writes-still-dropped](unanswered-writes-still-dropped.md) | writes that waited to be let in were dropped, and a burst lost its newest |
+| [voter-without-certificate-waits-for-a-leader](voter-without-certificate-waits-for-a-leader.md) | one of two voters that has lost its certificate can't join again |
+| [witness-of-another-history](witness-of-another-history.md) | a stolen box that kept a signed head of another history can stop the ledger |
 
 ## The reviews of `903b918`, and their cases
 
