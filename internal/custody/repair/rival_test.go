@@ -91,7 +91,7 @@ func TestAnotherHistorysFilesAreAdoptedAndRepairedAndComeBackWithIt(t *testing.T
 		}
 
 		n.Follow(n.Log, n.Names()...)
-		time.Sleep(3 * time.Minute)
+		time.Sleep(deadline)
 		for _, rec := range slices.Concat(kept, givenUp) {
 			n.ExpectFloor(rec)
 		}
