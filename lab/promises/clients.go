@@ -47,6 +47,8 @@ func hasJudgedFloor(name string) bool {
 	return !isPassing(name) && !strings.HasPrefix(name, copiedBucket)
 }
 
+func isPaid(name string) bool { return strings.HasPrefix(name, paidBucket+"/") }
+
 type dice struct{ *rand.Rand }
 
 func (d dice) chance(p float64) bool { return d.Float64() < p }
@@ -82,7 +84,7 @@ var (
 	offerNames   = series(shopBucket+"/offer/%d", 4)
 	copiedNames  = series(copiedBucket+"/source/%d", 3)
 	appNames     = []string{appIndex, "app/main.js", "app/style.css", "app/mid/logo"}
-	allNames     = slices.Concat(hotNames, slowNames, coldNames, deletedNames, racedNames, offerNames, copiedNames, []string{shopIndex}, appNames)
+	allNames     = slices.Concat(hotNames, slowNames, coldNames, deletedNames, racedNames, offerNames, copiedNames, []string{shopIndex}, stoodNames, pinnedNames, appNames)
 )
 
 // sizes gives the least and greatest size of a name's contents.
@@ -181,7 +183,7 @@ func (t *trial) put(name string, d dice) *Op {
 func (t *trial) readOf(name string, d dice) (*Op, extras) {
 	op := &Op{Kind: "get", Name: name}
 	x := extras{}
-	if strings.HasPrefix(name, paidBucket+"/") {
+	if isPaid(name) {
 		op.Link = "good"
 		x.link = t.goodLink
 	}
@@ -269,7 +271,12 @@ func (t *trial) startClients() {
 	t.loop(0.1, t.waiter)
 	t.loop(0.3, t.cataloguer)
 	t.loop(3, t.straggler)
-	t.loop(3, func(d dice) { t.join(&Op{S3: true, Roams: true}, d) })
+	t.loop(3, t.joiner)
+	t.loop(0.7, t.quitter)
+	t.loop(0.1, t.replacer())
+	t.loop(0.1, t.ranger)
+	t.loop(1.5, t.mover)
+	t.loop(1, t.inquirer)
 }
 
 // A rider reads the newest versions, one request at a time, and changes box at every read.
@@ -317,6 +324,7 @@ func (r *rider) readAt(b *box, name string, d dice) {
 	if op.S3 {
 		op.Accept = ""
 	}
+	maybeSign(op, d)
 	answered := make(chan struct{})
 	inTime := make(chan bool, 1)
 	r.clients.Go(func() {
@@ -369,6 +377,7 @@ func (t *trial) archivist(d dice) {
 	if op.Accept == "" {
 		op.S3 = d.chance(0.15)
 	}
+	maybeSign(op, d)
 	b := t.readerBox(d)
 	t.briefly(func() { t.do(op, b, x) })
 }

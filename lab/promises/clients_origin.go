@@ -4,9 +4,12 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -48,8 +51,11 @@ func startOrigin() (*origin, error) {
 	go func() {
 		for {
 			conn, err := listener.Accept()
-			if err != nil {
+			if errors.Is(err, net.ErrClosed) {
 				return
+			} else if err != nil {
+				time.Sleep(acceptPause)
+				continue
 			}
 			go o.answer(conn)
 		}
@@ -64,7 +70,7 @@ func (o *origin) answer(conn net.Conn) {
 	if err != nil {
 		return
 	}
-	file, ok := o.take(mirrorBucket+request.URL.Path, request.Method)
+	file, ok := o.take(mirrorBucket+request.URL.RequestURI(), request.Method)
 	if !ok {
 		fmt.Fprint(conn, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		return
@@ -160,6 +166,49 @@ func (t *trial) purger(d dice) {
 	}
 	time.Sleep(visibleIn * time.Second)
 	each(sample(d, t.net.Boxes, 4), 4, func(b *box) { t.do(&Op{Kind: "purged", Name: name, Want: changed}, b, extras{}) })
+}
+
+// An inquirer reads one key with several queries, each of which the origin answers in its own way.
+// Then all the answers change and the key is purged, or a publisher writes it. From 10 s later it reads them again.
+func (t *trial) inquirer(d dice) {
+	name := fmt.Sprint(mirrorBucket, "/times/", t.serial.Add(1), ".bin")
+	queries := []string{"", "stop=harbor", "stop=airport"}
+	wants := map[string]int{}
+	change := func() {
+		t.origin.mu.Lock()
+		defer t.origin.mu.Unlock()
+		for _, query := range queries {
+			c := t.library.make(name, sizeOf(name, d))
+			wants[query] = c.id
+			t.origin.files[strings.TrimSuffix(name+"?"+query, "?")] = &originFile{data: c.data, framing: byLength}
+		}
+	}
+	read := func(kind string) (served bool) {
+		served = true
+		for _, query := range sample(d, slices.Concat(queries, queries), 2*len(queries)) {
+			op := &Op{Kind: kind, Name: name, Query: query, Want: wants[query], Framing: byLength}
+			served = t.do(op, t.readerBox(d), extras{}).hasBytes() && served
+		}
+		return served
+	}
+	change()
+	if !read("pull") { // a fetch may still be under way
+		return
+	}
+	if d.chance(0.5) {
+		change()
+		if t.net.ask(t.writerBox(d), "POST", "/-/purge/"+name, nil, nil)/100 != 2 {
+			return
+		}
+	} else if put := t.do(t.put(name, d), t.writerBox(d), extras{}); put.acked() {
+		for _, query := range queries {
+			wants[query] = put.Sent
+		}
+	} else {
+		return
+	}
+	time.Sleep(visibleIn * time.Second)
+	read("purged")
 }
 
 // A settler has boxes learn that the origin redirects a name, or hasn't got it. It then publishes the name, and a rider who has

@@ -10,11 +10,11 @@ const (
 	partBytes = 5 << 20
 )
 
-// A joiner downloads in ranges, slowly, and joins them. As an S3 tool it keeps to one box, and sends no condition.
-// Otherwise it changes box at each range, and sends If-Match.
-func (t *trial) joiner(d dice) { t.join(&Op{S3: d.chance(0.7)}, d) }
-
-func (t *trial) join(op *Op, d dice) {
+// A joiner downloads in ranges, slowly, changes box at each, and joins them. It sends If-Match, but for some S3 tools.
+func (t *trial) joiner(d dice) {
+	op := &Op{S3: d.chance(0.7)}
+	op.Bare = op.S3 && d.chance(0.5)
+	maybeSign(op, d)
 	op.Kind = "join"
 	op.Name = partsName
 	b := t.readerBox(d)
@@ -23,7 +23,7 @@ func (t *trial) join(op *Op, d dice) {
 		op.T1 = t.rec.now()
 		t.rec.write(line{Op: op})
 	}()
-	head := &Op{Kind: "head", Name: op.Name, S3: op.S3}
+	head := &Op{Kind: "head", Name: op.Name, S3: op.S3, Signer: op.Signer}
 	if _, ok := t.askForPart(op, head, b, extras{}); !ok {
 		return
 	}
@@ -31,12 +31,11 @@ func (t *trial) join(op *Op, d dice) {
 	var file []byte
 	for from := 0; from < size; from += partBytes {
 		sleep(d, 0, 6)
-		ranged := &Op{Kind: "get", Name: op.Name, S3: op.S3, Began: head.Version, Range: fmt.Sprintf("bytes=%d-%d", from, min(from+partBytes, size)-1)}
+		ranged := &Op{Kind: "get", Name: op.Name, S3: op.S3, Signer: op.Signer, Range: fmt.Sprintf("bytes=%d-%d", from, min(from+partBytes, size)-1)}
 		x := extras{}
-		if !op.S3 || op.Roams {
-			b = t.readerBox(d)
-		}
-		if !op.S3 {
+		b = t.readerBox(d)
+		if !op.Bare {
+			ranged.Began = head.Version
 			x.etag = head.etag
 		}
 		part, ok := t.askForPart(op, ranged, b, x)

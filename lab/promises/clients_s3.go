@@ -216,9 +216,10 @@ func (t *trial) listByS3(op *Op, b *box) (listed []info) {
 	answer := t.callS3(b, s3Call{method: "GET", name: bucket, query: "prefix=" + url.QueryEscape(key) + "&versions="})
 	op.T1 = t.rec.now()
 	type entry struct {
-		Key       string
-		VersionID uint64 `xml:"VersionId"`
-		Size      int
+		Key          string
+		VersionID    uint64 `xml:"VersionId"`
+		Size         int
+		LastModified time.Time
 	}
 	var page struct {
 		IsTruncated           bool
@@ -228,19 +229,22 @@ func (t *trial) listByS3(op *Op, b *box) (listed []info) {
 		return nil
 	}
 	op.Status = answer.status
+	op.Dates = map[uint64]int64{}
 	for i, e := range slices.Concat(page.Version, page.DeleteMarker) {
 		if e.Key == key {
+			op.Dates[e.VersionID] = e.LastModified.UnixMilli()
 			listed = append(listed, info{Version: e.VersionID, Bytes: e.Size, Deleted: i >= len(page.Version)})
 		}
 	}
 	return listed
 }
 
-func (t *trial) signV4(request *http.Request) {
+func (t *trial) signV4(request *http.Request) { t.signWith(t.net.S3.s3Key, request) }
+
+func (t *trial) signWith(keys s3Key, request *http.Request) {
 	const payload = "UNSIGNED-PAYLOAD"
-	keys := t.net.S3
 	stamp := time.Now().UTC().Format("20060102T150405Z")
-	scope := stamp[:8] + "/" + keys.Region + "/s3/aws4_request"
+	scope := stamp[:8] + "/" + t.net.S3.Region + "/s3/aws4_request"
 	request.Header.Set("X-Amz-Date", stamp)
 	request.Header.Set("X-Amz-Content-Sha256", payload)
 	values := map[string]string{"host": request.URL.Host}

@@ -106,13 +106,16 @@ func (t *trial) mend() bool {
 	each(t.net.Boxes, len(t.net.Boxes), t.net.revive)
 	d := t.dice()
 	waiting := t.net.where(func(*box) bool { return true })
+	var publisher *box
 	if !until(90*time.Second, func() bool {
+		publisher = t.writerBox(d)
 		waiting = slices.DeleteFunc(waiting, t.net.ready)
-		return len(waiting) == 0 && t.do(t.put(hotNames[0], d), t.writerBox(d), extras{}).acked()
+		return len(waiting) == 0 && t.do(t.put(hotNames[0], d), publisher, extras{}).acked()
 	}) {
 		t.net.fault(Fault{Kind: "stuck", Note: fmt.Sprint("90 s after all was mended, no publish was taken, or these were not ready: ", namesOf(waiting))})
 		return false
 	}
+	t.recordVoters(publisher)
 	return true
 }
 

@@ -80,7 +80,7 @@ func (t *trial) fillDisks(d dice) {
 	usual := tight[0].flag("--disk-mb")
 	var limits sync.Map
 	t.restartWith(tight, "--disk-mb", func(b *box) string {
-		megabytes := bytesUnder(b, "floor", "encoded", "staging", "set-aside", "in-doubt")/megabyte + 2
+		megabytes := bytesUnder(b, "floor", "encoded", "staging")/megabyte + 2
 		limits.Store(b, megabytes*megabyte)
 		return fmt.Sprint(megabytes)
 	})
@@ -94,7 +94,7 @@ func (t *trial) fillDisks(d dice) {
 	for _, b := range tight {
 		t.net.kill(b) // so that its files hold still
 		limit, _ := limits.Load(b)
-		used := bytesUnder(b, "floor", "staging")
+		used := bytesUnder(b, "floor", "staging", "kept", "released")
 		b.setFlag("--disk-mb", usual)
 		t.net.fault(Fault{Kind: "full", Box: b.Name, T0: began, Used: used, Limit: limit.(int)})
 	}

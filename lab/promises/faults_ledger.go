@@ -169,8 +169,19 @@ func (t *trial) forceRecovery(d dice) {
 		return
 	}
 	t.net.revive(chosen)
+	if len(t.runningTrusted()) < 3 { // a new epoch takes no write with fewer
+		t.all(voters[1:3], t.net.revive)
+	}
 	t.awaitPublish([]*box{chosen}, "a forced recovery")
+	t.confirmRecovery(chosen)
 	sleep(d, 12, 16)
+}
+
+// confirmRecovery lets releases go on.
+func (t *trial) confirmRecovery(b *box) {
+	if !until(resumedIn, func() bool { return t.net.ask(b, "POST", "/v1/recovery/confirm", nil, nil)/100 == 2 }) {
+		t.net.fault(Fault{Kind: "stuck", Box: b.Name, Note: "the recovery could not be confirmed"})
+	}
 }
 
 // recordRecovery reports whether a recovery could be forced on a box.

@@ -22,6 +22,7 @@ type history struct {
 	*Record
 	ops       map[int]*Op
 	puts      map[int]*Op      // by content
+	lastPuts  map[string]*Op   // by name
 	deletions map[string][]*Op // by name; with the releases, since that of the newest makes one
 	down      map[string][]span
 	hung      map[string][]span  // when its disk hung, or it was being ordered out
@@ -33,6 +34,7 @@ type history struct {
 	versions  map[string][]*version
 	copies    map[int][]*floorCopy // the intact ones, by content
 	end       *Fault
+	adoptions []*Op
 
 	failedTries map[uploadID]bool // uploads of a content that another upload published
 }
@@ -77,7 +79,7 @@ func (v *version) began() float64 {
 func isApp(name string) bool { return strings.HasPrefix(name, appBucket+"/") }
 
 func newHistory(r *Record) *history {
-	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, deletions: map[string][]*Op{},
+	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, lastPuts: map[string]*Op{}, deletions: map[string][]*Op{},
 		down: map[string][]span{}, hung: map[string][]span{}, full: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
 		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}, failedTries: map[uploadID]bool{}}
 	slices.SortStableFunc(r.Ops, func(a, b *Op) int { return cmp.Compare(a.T0, b.T0) })
@@ -86,6 +88,9 @@ func newHistory(r *Record) *history {
 		h.ops[op.ID] = op
 		if op.Kind == "put" {
 			h.puts[op.Sent] = op
+			h.lastPuts[op.Name] = op
+		} else if op.Kind == "adopted" {
+			h.adoptions = append(h.adoptions, op)
 		} else if op.Kind == "delete" || op.Kind == "release" {
 			h.deletions[op.Name] = append(h.deletions[op.Name], op)
 		}

@@ -62,8 +62,8 @@ var rules = []rule{
 	{name: "origin", promises: "P41", says: "what comes from an origin is whole, and meant for all"},
 	{name: "purged", promises: "P41", says: "a purge holds within 10 s"},
 	{name: "rights", promises: "P45", says: "a token or a host name gives only what is its own"},
-	{name: "unawaited", promises: "P57 P67", says: "whole puts take effect in order, though nobody waits"},
-	{name: "joined", promises: "P7 P38", says: "the ranges of one download are of one version"},
+	{name: "unawaited", promises: "P57", says: "of puts that nobody waits for, the last takes effect, and all keep their order"},
+	{name: "joined", promises: "P7 P38", says: "ranges that are pinned by If-Match are of one version"},
 	{name: "listed", promises: "P38 P50", says: "a listing that succeeds lacks nothing that is 10 s old"},
 	{name: "command", promises: "P47 P50", says: "get and watch hand over whole versions, and never go backwards"},
 	{name: "quota", promises: "P42", says: "a bucket stays within its quota, and a box within its disk"},
@@ -74,12 +74,12 @@ var rules = []rule{
 	{name: "runaway", promises: "P43", says: "one that runs away fails within 10 s"},
 	{name: "stolen", promises: "P44", says: "a stolen box has no secret, can't publish, and can be shut out"},
 	{name: "epoch", promises: "P48", says: "every box follows a recovery that gave versions up"},
-	{name: "set-aside", promises: "P3 P48 P65", says: "the files of those versions are kept"},
+	{name: "found", promises: "P3 P48 P65", says: "those versions are in lost+found"},
 	{name: "in-parts", promises: "P15 P16 P38", says: "a download in parts goes on while its version is the newest"},
 	{name: "forward-origin", promises: "P52", says: "an origin's redirect or 404 takes no client back"},
 	{name: "rules", promises: "P56", says: "redirects, headers and 404.html come and go with their release"},
 	{name: "ready", promises: "P59", says: "a box that is said to be ready is running, and has caught up"},
-	{name: "synced", promises: "P4", says: "bytes and record are synced before the acknowledgement"},
+	{name: "synced", promises: "P4 P72", says: "bytes, records and orders are synced before the acknowledgement"},
 	{name: "unhurried", promises: "P29", says: "an outage under 20 s causes no copying"},
 	{name: "replaced", promises: "P29", says: "a holder that stays silent is replaced"},
 	{name: "rescued", promises: "P30", says: "with no floor copy left, a demand copy makes one"},
@@ -88,6 +88,15 @@ var rules = []rule{
 	{name: "unfooled", promises: "P51", says: "a thief makes no other box seem fresh, or deny a name"},
 	{name: "held", promises: "P58", says: "a read that prefers to wait is not refused sooner"},
 	{name: "position", promises: "P63", says: "a listing has every version up to its position"},
+	{name: "fenced", promises: "P67", says: "an abandoned put replaces nothing that was written after its client left"},
+	{name: "confirmed", promises: "P69", says: "a publisher's signed read is current, or refused"},
+	{name: "unspliced", promises: "P70", says: "a bare signed range gets 412 after an overwrite, or if pinned, and only then"},
+	{name: "dated", promises: "P71", says: "each version has one S3 date, later than the one before"},
+	{name: "jar", promises: "P73", says: "a client's cookies fit in 8 KB"},
+	{name: "seats", promises: "P74", says: "a network that takes writes has three to five voters"},
+	{name: "keepers", promises: "P75", says: "in the end trusted boxes in two sites have each version"},
+	{name: "adopted", promises: "P65", says: "lost+found is private, and has only uploads of unknown fate, once each"},
+	{name: "queried", promises: "P76", says: "each query gets the origin's answer to it, until a purge or a write covers all"},
 }
 
 // What a violation may be filed under. It is counted all the same.
@@ -97,27 +106,24 @@ const (
 
 	limitVouched    = "GUARANTEES 5: a disk that is lost just after it vouched"
 	limitStopsShort = "GUARANTEES 2: a transfer may stop short; here the rest had been out of reach for 10 s when it began"
-	limitCookie     = "GUARANTEES 3: a cookie that has seen about 60 names that are newer than the box"
+	limitCookie     = "reference/never-backwards: a cookie that has seen about 60 names that are newer than the box, or 140 cookies"
 	limitPublisher  = "GUARANTEES 4: only a box that reaches the publisher's box is owed the version"
 	limitBehind     = "GUARANTEES 4, limits 1, 2 and 7: a box that is behind, and can't catch up"
 	limitBusy       = "GUARANTEES 4, limits 7 and 8: overload"
-	limitRelease    = "GUARANTEES 4, limit 9: nothing from before a release stands in"
 	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
-	limitThirdVoter = "design/ledger: with two voters down, a third that restarts stops publishing"
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
-	limitGuard      = "reference/s3: a read that looks like the rest of another download is refused"
-	limitRoaming    = "reference/s3: a download that changes box needs If-Match"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.
 	cantKnowOf404  = "GUARANTEES 3, and unavoidable: the client threw away the ETag of a 404"
 	cantKnowClient = "GUARANTEES 3, and unavoidable: the client sent nothing to go by"
 	cantFinish     = "GUARANTEES 2, and unavoidable: the copies went out of reach, or were released, during the transfer"
+	cantJoin       = "reference/s3, and unavoidable: a download sent no If-Match, and each range was rightly answered"
 )
 
 func unavoidable(under string) bool {
-	return under == cantKnowOf404 || under == cantKnowClient || under == cantFinish
+	return under == cantKnowOf404 || under == cantKnowClient || under == cantFinish || under == cantJoin
 }
 
 type violation struct {
@@ -146,6 +152,7 @@ func judgeRecord(r *Record) *judge {
 	j.judgeTheft()
 	j.judgeWrites()
 	j.judgeCatalogue()
+	j.judgeCustody()
 	j.judgeReleases()
 	j.judgeDisks()
 	j.judgeHangs()
@@ -239,7 +246,7 @@ func (j *judge) printCounts() (vacuous string) {
 			if op.hasBytes() && op.Whole || op.Status == 304 {
 				answered++
 			}
-		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "syncs"}, op.Kind) {
+		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "syncs", "order-syncs", "voters", "adopted"}, op.Kind) {
 			writes++
 			if op.acked() {
 				acked++

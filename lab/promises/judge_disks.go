@@ -99,7 +99,9 @@ func (j *judge) judgeDisks() {
 		}
 		upload, _ := uploadOf(c)
 		file := [2]string{c.Box, c.File}
-		if j.failedTries[upload] {
+		if j.isAdopted(upload) {
+			continue // judgeAdopted counts its files
+		} else if j.failedTries[upload] {
 			leftOver[file] = c.What == "made" || c.What == "restored" || c.What == "rotted"
 			continue
 		}

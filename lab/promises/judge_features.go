@@ -17,8 +17,8 @@ func (j *judge) judgeFeatures() {
 		case "pull":
 			j.judgePull(op)
 		case "purged":
-			if op.hasBytes() && !j.holds("purged", op.Got == op.Want || op.Got != wrongBytes && op.Stale) {
-				j.fail("purged", broken, op, "it was purged 10 s before, and this is not what the origin has, nor marked stale")
+			if rule := ruleOfPull(op, "purged"); op.hasBytes() && !j.holds(rule, op.Got == op.Want || op.Got != wrongBytes && op.Stale) {
+				j.fail(rule, broken, op, "it was purged or written 10 s before, and this is neither the new content nor marked stale")
 			}
 		case "misuse":
 			if !j.holds("rights", !op.acked() && len(j.versions[op.Name]) == 0) {
@@ -28,6 +28,7 @@ func (j *judge) judgeFeatures() {
 			if op.Hurried {
 				j.judgeHurried(op)
 			}
+			j.judgeAbandoned(op)
 		case "leased":
 			j.judgeLease(op)
 		case "browse":
@@ -62,30 +63,57 @@ func (j *judge) judgeCopy(op *Op) {
 	}
 }
 
+func ruleOfPull(op *Op, withNoQuery string) string {
+	if op.Query != "" {
+		return "queried"
+	}
+	return withNoQuery
+}
+
 func (j *judge) judgePull(op *Op) {
-	switch {
-	case j.holds("origin", op.Status != 404 && (!op.hasBytes() || op.Got == op.Want)):
+	switch rule := ruleOfPull(op, "origin"); {
+	case j.holds(rule, op.Status != 404 && (!op.hasBytes() || op.Got == op.Want)):
 	case op.Status == 404:
-		j.fail("origin", broken, op, "the origin has it")
+		j.fail(rule, broken, op, "the origin has it")
 	case op.Want == 0:
-		j.fail("origin", broken, op, "the origin meant it for one reader")
+		j.fail(rule, broken, op, "the origin meant it for one reader")
 	default:
-		j.fail("origin", broken, op, "these are not the origin's bytes, which it sent by %s", op.Framing)
+		j.fail(rule, broken, op, "these are not the origin's bytes, which it sent by %s", op.Framing)
 	}
 }
 
-// judgeHurried relies on the load: only one client writes the name.
+// judgeHurried relies on the load: only one client writes the name. Its last put must take effect, and earlier ones may not.
 func (j *judge) judgeHurried(op *Op) {
 	v := j.versionOf(op)
 	during := span{op.T0 - visibleIn, op.T1 + visibleIn}
-	if j.calm(during) && j.running(op.Box, during) && !j.anyFull(during) && !j.holds("unawaited", v != nil) {
-		j.fail("unawaited", j.late(during), op, "it was sent whole, with no fault for 10 s before or after, and never published")
+	if j.lastPuts[op.Name] == op && j.calm(during) && !j.anyFull(during) && !j.holds("unawaited", v != nil) {
+		j.fail("unawaited", j.late(during), op, "it was the last, sent whole, with no fault for 10 s before or after, and never published")
 	}
 	if v == nil {
 		return
 	}
-	if before := j.asOf(op.Name, v.number-1); before != nil && !j.holds("unawaited", before.began() < op.T0) {
+	if before := j.asOf(op.Name, v.number-1); before != nil && before.writer != nil && before.writer.Hurried && !j.holds("unawaited", before.began() < op.T0) {
 		j.fail("unawaited", broken, op, "it became v%d, and the put that was sent after it v%d", v.number, before.number)
+	}
+}
+
+// judgeAbandoned holds a put that got no answer against the writes that began after its client had left. No fault excuses it.
+func (j *judge) judgeAbandoned(op *Op) {
+	const closedIn = 1 // second, since a request that times out is closed in the background
+	if op.Status != 0 || op.Torn || op.InParts {
+		return
+	}
+	left := op.T1
+	if !op.Hurried {
+		left += closedIn
+	}
+	v := j.versionOf(op)
+	i := slices.IndexFunc(j.versions[op.Name], func(later *version) bool {
+		return v != nil && later.number < v.number && later.began() > left && !later.writer.Hurried
+	})
+	if !j.holds("fenced", i < 0) {
+		undone := j.versions[op.Name][i]
+		j.fail("fenced", broken, op, "it became v%d, over v%d, which was sent to %s %.3f s after its client left", v.number, undone.number, undone.writer.Box, undone.began()-op.T1)
 	}
 }
 

@@ -4,12 +4,11 @@ package main
 
 import "slices"
 
-// Evening out the disks takes as long as there are bytes to move, and each move makes a fourth copy before it lets one go.
-// So a fourth copy may be seen at the end, if it is part of a move that is brief and new, and if the moves then come to rest.
+// An idle version settles at exactly three copies, so a moment must come, between the load's end and the last look, at which all have.
+// A move makes a fourth copy before it lets one go. One that begins after that moment may be seen at the last look, if it is brief and new.
 const (
-	moveWithin = 25  // from a version's fourth copy until it has three again
-	mostMoves  = 3   // of one version once the load has ended: one for each copy
-	restWithin = 900 // from the end, for a moment with no move under way
+	moveWithin = 25 // from a version's fourth copy until it has three again, and from the last look until none has four
+	mostMoves  = 3  // of one version once the load has ended: one for each copy
 )
 
 // A journey is what has become of one upload's copies.
@@ -35,13 +34,19 @@ func (j *judge) judgeMoves(kept func(content int) (label string, is bool)) {
 	end := j.end.T1
 	journeys := map[uploadID]*journey{}
 	moving := map[*journey]float64{} // since when
+	rested := false
 	for _, c := range j.Copies {
-		if c.T > end && len(moving) == 0 || c.T > end+restWithin {
+		if c.T > end && len(moving) == 0 || c.T > end+moveWithin {
 			break
+		}
+		rested = rested || c.T >= quiet && c.T <= end && len(moving) == 0
+		if c.T > end && !rested {
+			j.failAt("settled", broken, end, "some version had a fourth floor file at every moment from the load's end, at %.0f s, to the last look", quiet)
+			return
 		}
 		upload, _ := uploadOf(c)
 		label, isKept := kept(c.Content)
-		if !isKept || j.failedTries[upload] {
+		if !isKept || j.failedTries[upload] || j.isAdopted(upload) {
 			continue
 		}
 		if journeys[upload] == nil {

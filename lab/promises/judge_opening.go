@@ -30,6 +30,10 @@ func (j *judge) judgeOpening() {
 			if !j.holds("synced", j.isFloor(op.Boxes) && j.isFloor(op.Logged)) {
 				j.fail("synced", broken, op, "by its acknowledgement, its bytes had been synced on %v, and a record after them on %v", op.Boxes, op.Logged)
 			}
+		case "order-syncs":
+			if !j.holds("synced", j.isFloor(op.Logged)) {
+				j.fail("synced", broken, op, "by its acknowledgement, a record had been synced only on %v", op.Logged)
+			}
 		case "ride":
 			if !j.holds("bounded", op.hasBytes() && op.Whole && op.Got > 0) {
 				j.fail("bounded", j.late(span{op.T0, op.T1}), op, "strangers turned out a rider, or broke off one who was making progress")

@@ -10,6 +10,13 @@ import (
 	"strings"
 )
 
+const (
+	// jarBytes is what a stock nginx takes in one header.
+	jarBytes = 8 << 10
+	// fullJar is how many cookies a request has when it must be confirmed.
+	fullJar = 140
+)
+
 // A memory is what one client has been shown.
 type memory struct {
 	seen map[string]uint64
@@ -47,6 +54,8 @@ func (j *judge) judgeReads() {
 		}
 		j.judgeExistence(op)
 		j.judgeWait(op)
+		j.judgeConfirmed(op)
+		j.judgeRange(op)
 		j.judgeVisibility(op, m)
 		if op.Client != "" {
 			j.judgeForward(op, m)
@@ -56,6 +65,9 @@ func (j *judge) judgeReads() {
 
 func (j *judge) judgeForm(op *Op) {
 	took := span{op.T0, op.T1}
+	if op.Cookies > 0 && !j.holds("jar", op.JarBytes <= jarBytes) {
+		j.fail("jar", broken, op, "its %d cookies had %d bytes", op.Cookies, op.JarBytes)
+	}
 	if op.Flaw != "" {
 		j.fail("explicit", broken, op, "%s", op.Flaw)
 	} else if !j.holds("explicit", op.Whole || op.T1-op.T0 < patience.Seconds()-1 || !j.awake(op.Box, took)) {
@@ -245,8 +257,8 @@ type debt struct {
 	*version
 	news    string // why the box must know of it: "the publisher's box", "the box itself", or the name of a box in reach that did
 	holders []string
-	// Between it and the newest lies a deletion, so that nothing older is any use; or a version that was released.
-	pastDeletion, pastRelease bool
+	// Between it and the newest lies a deletion, so that nothing older is any use.
+	pastDeletion bool
 }
 
 // owed works out a read's debt, if the box and all that it needed were in reach for all of that time.
@@ -280,7 +292,6 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 		if d.news != "" && v.deleted || len(d.holders) > 0 {
 			return d
 		}
-		d.pastRelease = d.pastRelease || v.doomed <= during.to
 		newer = newer || !v.deleted && !j.keptFrom(op.Box, v, during.to)
 	}
 	return debt{}
@@ -345,7 +356,10 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 			j.fail("whole", cantFinish, op, "no one copy was in reach throughout")
 		}
 	}
-	if d.version == nil || !answered && j.mayBeOvertaken(op) || j.holds(rule, answered && number >= d.number || !answered && d.pastDeletion) {
+	if !answered && (j.mayBeOvertaken(op) || j.mayBeUnconfirmed(op, d, during) || op.Status == 412 && isBareRange(op)) {
+		return // judgeRange holds the last
+	}
+	if d.version == nil || j.holds(rule, answered && number >= d.number || !answered && d.pastDeletion) {
 		return
 	}
 	under := j.late(during)
@@ -358,12 +372,8 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 	switch {
 	case op.Link == "good" && op.Status == 503 && strings.Contains(op.Detail, "date"):
 		rule = "link"
-	case op.keepsCookies() && op.Status == 503 && newerNames >= 55:
+	case op.keepsCookies() && op.Status == 503 && (newerNames >= 55 || op.Cookies >= fullJar):
 		under = limitCookie
-	case strings.Contains(op.Detail, "a download from this address"):
-		under = limitGuard
-	case op.Status == 503 && d.pastRelease:
-		under = limitRelease
 	case under == starved:
 	case d.news != byPublisher && d.news != byItself:
 		under = limitPublisher

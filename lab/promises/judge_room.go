@@ -32,7 +32,7 @@ func (j *judge) judgeRoom() {
 	}
 	for _, f := range j.Faults {
 		if f.Kind == "full" && !j.holds("quota", f.Used <= f.Limit) {
-			j.failAt("quota", broken, f.T1, "%s has %d bytes of floor and staged files, and a budget of %d", f.Box, f.Used, f.Limit)
+			j.failAt("quota", broken, f.T1, "%s has %d bytes of floor, staged and kept files, and a budget of %d", f.Box, f.Used, f.Limit)
 		}
 	}
 }

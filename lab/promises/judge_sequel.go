@@ -15,10 +15,11 @@ func (j *judge) judgeSequel() {
 	s := &judge{history: newHistory(j.Sequel), checked: j.checked}
 	s.judgeBoxes()
 	s.judgeOrder()
+	s.judgeCustody()
 	if i := slices.IndexFunc(s.Faults, func(f *Fault) bool { return f.Kind == "recovery" }); i >= 0 && len(s.cuts) > 0 {
 		givenUp := span{s.cuts[0].from, s.Faults[i].T1}
 		s.judgeReadsAcross(givenUp)
-		s.judgeSetAside(givenUp)
+		s.judgeFound(givenUp)
 	}
 	j.violations = append(j.violations, s.violations...)
 }
@@ -61,13 +62,13 @@ func (j *judge) judgeEpoch(op *Op, givenUp span) {
 	}
 }
 
-func (j *judge) judgeSetAside(givenUp span) {
+func (j *judge) judgeFound(givenUp span) {
 	for _, op := range j.Ops {
 		if op.Kind != "put" || !op.acked() || !givenUp.overlaps(span{op.T0, op.T0}) {
 			continue
 		}
-		if !j.holds("set-aside", slices.ContainsFunc(j.Copies, func(c *Copy) bool { return c.What == "found" && c.Content == op.Sent })) {
-			j.fail("set-aside", broken, op, "it was given up, and no disk has its bytes")
+		if !j.holds("found", slices.ContainsFunc(j.Copies, func(c *Copy) bool { return c.What == "found" && c.Content == op.Sent })) {
+			j.fail("found", broken, op, "it was given up, and lost+found lacks it")
 		}
 	}
 }

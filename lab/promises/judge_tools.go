@@ -7,6 +7,7 @@ import "slices"
 // judgeTools holds the commands, and downloads in parts.
 func (j *judge) judgeTools() {
 	watched := map[string]uint64{}
+	dates := map[uint64]int64{}
 	for _, op := range j.Ops {
 		switch op.Kind {
 		case "fetch":
@@ -16,6 +17,7 @@ func (j *judge) judgeTools() {
 			watched[op.Client] = op.Version
 		case "list":
 			j.judgeListing(op)
+			j.judgeDates(op, dates)
 		case "join":
 			j.judgeJoin(op)
 		}
@@ -72,6 +74,9 @@ func (j *judge) judgeListing(op *Op) {
 		case listed:
 			j.fail("listed", broken, op, "v%d is another content, or was released 10 s before", v.number)
 			return
+		case op.S3 && v.acked < op.T0 && v.doomed > op.T1:
+			j.fail("confirmed", broken, op, "it lacks v%d, which was acknowledged %.2f s before", v.number, op.T0-v.acked)
+			return
 		case v.acked <= op.T0-visibleIn && v.doomed > op.T1:
 			j.fail("listed", broken, op, "it lacks v%d, which was acknowledged %.1f s before", v.number, op.T0-v.acked)
 			return
@@ -79,33 +84,17 @@ func (j *judge) judgeListing(op *Op) {
 	}
 }
 
-// judgeJoin requires a download that ended well to be all of one version. With no condition, that may be one that was published just after its HEAD's.
+// judgeJoin requires a download that ended well to be all of the version of its HEAD. With no If-Match that is the client's own work.
 func (j *judge) judgeJoin(op *Op) {
 	if !op.Whole {
 		return
 	}
-	number := op.Parts[0]
-	last := op.Parts[len(op.Parts)-1]
-	during := span{op.T0 - visibleIn, op.T1}
-	if v := j.version(op.Name, last); op.S3 && v != nil && v.number > number && during.overlaps(span{v.began(), j.publishedBy(op.Name, v)}) {
-		number = v.number
-	}
-	if v := j.version(op.Name, number); !j.holds("joined", op.Got > 0 && last == number && (v == nil || v.content == op.Got)) {
+	isOfOne := slices.Min(op.Parts) == slices.Max(op.Parts)
+	if v := j.version(op.Name, op.Parts[0]); !j.holds("joined", op.Got > 0 && isOfOne && (v == nil || v.content == op.Got)) {
 		under := broken
-		if op.Roams {
-			under = limitRoaming
+		if op.Bare && !isOfOne {
+			under = cantJoin
 		}
 		j.fail("joined", under, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)
 	}
-}
-
-// publishedBy is when a version was acknowledged, or was first read if that is sooner.
-func (j *judge) publishedBy(name string, v *version) float64 {
-	by := v.acked
-	for _, op := range j.Ops {
-		if op.Version == v.number && op.Name == name && op.hasBytes() {
-			by = min(by, op.T1)
-		}
-	}
-	return by
 }

@@ -76,11 +76,7 @@ func (j *judge) judgeWrites() {
 				continue // they must wait for a box that has what they lost
 			}
 			if (len(down) == 0 || len(down) <= 2 && len(left) >= 5) && !j.holds("recovers", op.acked()) {
-				under := j.late(during)
-				if len(down) == 2 && j.restartedWithout(down, trusted, op.T0) {
-					under = limitThirdVoter
-				}
-				j.fail("recovers", under, op, "nothing had changed for 10 s, with no cut, and these trusted boxes down: %v", down)
+				j.fail("recovers", j.late(during), op, "nothing had changed for 10 s, with no cut, and these trusted boxes down: %v", down)
 			}
 		}
 	}
@@ -95,21 +91,6 @@ func (j *judge) disksLostSinceAWrite(trusted map[string]bool, acked []*Op, at fl
 		}
 	}
 	return count
-}
-
-// restartedWithout is whether a trusted box has been started since it last reached either of those that are down.
-func (j *judge) restartedWithout(down []string, trusted map[string]bool, at float64) bool {
-	return slices.ContainsFunc(j.Faults, func(f *Fault) bool {
-		if f.Kind != "up" || f.Note != "" || !trusted[f.Box] || f.T1 > at {
-			return false
-		}
-		for from := f.T1 + 0.001; from < at; from++ {
-			if during := (span{from, from + 2}); j.reaches(f.Box, down[0], during) || j.reaches(f.Box, down[1], during) {
-				return false
-			}
-		}
-		return true
-	})
 }
 
 // judgeCondition relies on the load: names with If-Match are never deleted or released.
@@ -273,7 +254,7 @@ func (j *judge) judgeBoxes() {
 		case "panic":
 			j.failAt("alive", broken, f.T1, "%s logged: %s", f.Box, f.Note)
 		case "restless":
-			j.failAt("settled", broken, f.T1, "some upload had a fourth floor file at every look for %d s after the end", restWithin)
+			j.failAt("settled", broken, f.T1, "some upload had a fourth floor file at every look for %d s after the end", moveWithin)
 		case "stuck":
 			j.failAt("recovers", broken, f.T1, "%s %s", f.Box, f.Note)
 		}

@@ -41,9 +41,8 @@ type box struct {
 type network struct {
 	Token string
 	S3    struct {
-		AccessKey string `json:"access_key"`
-		SecretKey string `json:"secret_key"`
-		Region    string
+		s3Key
+		Region string
 	}
 	Boxes []*box
 

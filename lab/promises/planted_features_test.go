@@ -135,11 +135,15 @@ func TestRightAnswersToTheFeaturesAreNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
 		"pages in order, and then the fallback": browses(served(30), served(31), fallback, fallback),
 		"puts that nobody waits for":            hurries(map[uint64]int{30: 30, 31: 31}),
-		"a purged file, marked stale":           asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41, Stale: true}),
-		"a copy of the newest":                  asks("copy", "main/x", Op{Status: 200, Got: 20}),
-		"an origin that died is 502":            asks("pull", "mirror/1", Op{Status: 502, Want: 40}),
-		"a name expires in time":                asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 149}),
-		"a box is behind the release":           asks("leased", "leased1/logo", Op{Status: 404, Version: 29, Deployed: 30, Until: 170}),
+		"or only the last of them": func(p *planter) {
+			hurries(map[uint64]int{31: 31})(p)
+			p.disk(303, "deleted", 30, usual...)
+		},
+		"a purged file, marked stale": asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41, Stale: true}),
+		"a copy of the newest":        asks("copy", "main/x", Op{Status: 200, Got: 20}),
+		"an origin that died is 502":  asks("pull", "mirror/1", Op{Status: 502, Want: 40}),
+		"a name expires in time":      asks("leased", "leased1/logo", Op{Status: 404, Version: 31, Deployed: 30, Until: 149}),
+		"a box is behind the release": asks("leased", "leased1/logo", Op{Status: 404, Version: 29, Deployed: 30, Until: 170}),
 		"two old disks wait for a third box": func(p *planter) {
 			for _, box := range []string{"a1", "b0", "b1", "c0"} {
 				p.op(150, box, Op{Kind: "delete", Name: "main/x", Status: 401})

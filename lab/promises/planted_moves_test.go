@@ -2,7 +2,11 @@
 
 package main
 
-import "testing"
+import (
+	"cmp"
+	"slices"
+	"testing"
+)
 
 // move has the copy of a content go from one box to another in ten seconds.
 func (p *planter) move(at float64, content int, from, to string) {
@@ -22,6 +26,16 @@ func TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd(t *testing.T) {
 			p.disk(603, "made", 5, "b1")
 			p.disk(605, "deleted", 2, "b0")
 			p.disk(613, "deleted", 5, "b0")
+		}},
+		"brief moves overlap from the load's end to the last look": {"settled", func(p *planter) {
+			for i := range 11 {
+				p.put(300+float64(i), "main/y", uint64(30+i), usual...)
+			}
+			for i := range 11 {
+				p.disk(445+15*float64(i), "made", 30+i, "b1")
+				p.disk(465+15*float64(i), "deleted", 30+i, "b0")
+			}
+			slices.SortStableFunc(p.Copies, func(a, b *Copy) int { return cmp.Compare(a.T, b.T) })
 		}},
 		"an old fourth copy goes just after the end": {"settled", func(p *planter) {
 			p.disk(300, "made", 2, "b1")
@@ -95,7 +109,7 @@ func TestOnlyABriefNewMoveExcusesAFourthCopyAtTheEnd(t *testing.T) {
 		"or has two files on one box": {"settled", func(p *planter) {
 			p.Copies = append(p.Copies, &Copy{What: "made", T: 300, Box: "b0", File: "111.v11", Content: 111})
 		}},
-		"the wait for rest runs out": {"settled", func(p *planter) { p.fault(600+restWithin, Fault{Kind: "restless"}) }},
+		"the wait for rest runs out": {"settled", func(p *planter) { p.fault(600+moveWithin, Fault{Kind: "restless"}) }},
 		"a move takes a copy too many": {"floor", func(p *planter) {
 			p.move(595, 2, "b0", "b1")
 			p.disk(605, "deleted", 2, "c0")

@@ -209,7 +209,7 @@ var plants = []plant{
 		p.get(220, "c1", "main/x", served(2).stale())
 	}),
 	planted("old-served", broken, "a refusal in a cut, with a copy on a site-mate", answers(150, "main/x", unavailable)),
-	planted("old-served", limitRelease, "the same, past a released version", func(p *planter) {
+	planted("old-served", broken, "the same, past a released version", func(p *planter) {
 		p.put(50, "main/x", 12, outsideC...)
 		p.put(51, "main/x", 13, outsideC...)
 		p.write(52, Op{Kind: "release", Name: "main/x", Exact: 12})
@@ -227,7 +227,7 @@ var plants = []plant{
 	}),
 	planted("recovers", broken, "a calm network refuses a put", func(p *planter) { p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 503}) }),
 	planted("recovers", broken, "or says that it is malformed", func(p *planter) { p.op(300, "a0", Op{Kind: "put", Name: "main/x", Sent: 30, Status: 400}) }),
-	planted("recovers", limitThirdVoter, "or one with two voters dead, and a third restarted", func(p *planter) {
+	planted("recovers", broken, "or one with two voters dead, and a third restarted", func(p *planter) {
 		for _, box := range []string{"a1", "b0", "b1", "c0"} {
 			p.op(150, box, Op{Kind: "delete", Name: "main/x", Status: 401})
 		}
@@ -312,7 +312,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations

@@ -74,7 +74,7 @@ func bridged(box string) func(*planter) {
 	}
 }
 
-// givesUp has a sequel in which main/f is published as 50, and as 51 behind a cut. A recovery gives that up, and its file is set aside.
+// givesUp has a sequel in which main/f is published as 50, and as 51 behind a cut. A recovery gives that up, and it is in lost+found.
 func givesUp(spoil func(*planter)) func(*planter) {
 	return func(p *planter) {
 		s := &planter{}
@@ -132,7 +132,8 @@ var toolPlants = []plant{
 		p.ask(400, "c1", "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{20, 30, 30}, Got: 30})
 	}),
 	planted("joined", broken, "or its HEAD's bytes under a later number", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 2, T1: 203})),
-	planted("joined", limitRoaming, "a change of box splices one", asks("join", "main/x", Op{Status: 200, S3: true, Roams: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes})),
+	planted("joined", cantJoin, "one with no If-Match is spliced", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes})),
+	planted("joined", broken, "or is wrong, though all of one version", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{2, 2, 2}, Got: wrongBytes})),
 	planted("position", broken, "a stale listing lacks what its position covers", asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1}})),
 	planted("held", broken, "a cut refuses a patient read at once", answers(150, "main/y", Op{Status: 503, Waits: 12})),
 	planted("exact", broken, "a date hides a later version", answers(50, "main/x", Op{Status: 304, S3: true, ByDate: true, Version: 2, Held: 1})),
@@ -143,7 +144,7 @@ var toolPlants = []plant{
 	planted("joined", broken, "or one over S3", asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 2, 20}, Got: wrongBytes, T1: 113})),
 	planted("in-parts", broken, "a part of the newest version is refused", answers(50, "main/x", Op{Status: 412, Began: 2})),
 	planted("in-parts", broken, "or of the newest that a cut-off box can have heard of", answers(150, "main/x", Op{Status: 503, Began: 2})),
-	planted("in-parts", limitGuard, "or by the guard against splices",
+	planted("in-parts", broken, "or is taken for another download's",
 		answers(50, "main/x", Op{Status: 503, Began: 2, S3: true, Detail: "a download from this address may have begun with another version"})),
 
 	planted("quota", broken, "rivals overshoot", hoards(9000, 9000, 9000)),
@@ -160,7 +161,7 @@ var toolPlants = []plant{
 	planted("ordered", broken, "a number that was given up is given again", givesUp(func(s *planter) { s.write(740, Op{Kind: "put", Name: "main/g", Version: 51, Sent: 52}) })),
 	planted("kept", broken, "a recovery loses what came before it", givesUp(func(s *planter) { s.get(761, "b1", "main/x", Op{Status: 404, Exact: 1, Want: 1}) })),
 	planted("epoch", broken, "a box keeps to the old epoch", givesUp(func(s *planter) { s.get(761, "a1", "main/f", Op{Status: 200, Version: 51, Got: 51, Final: true}) })),
-	planted("set-aside", broken, "the files are deleted", givesUp(func(s *planter) {
+	planted("found", broken, "the files are deleted", givesUp(func(s *planter) {
 		s.Copies = slices.DeleteFunc(s.Copies, func(c *Copy) bool { return c.What == "found" })
 	})),
 }
@@ -172,7 +173,6 @@ func TestRightAnswersToServicesToolsAndThievesAreNotBlamed(t *testing.T) {
 		"a runaway is stopped":                          asksAt(300, "runaway", "spin", Op{Status: 504, T1: 306}),
 		"get fails in a cut":                            asks("fetch", "main/x", Op{Err: "exit status 1", Min: 20}),
 		"a cut-off box refuses a listing":               asks("list", "main/x", unavailable),
-		"an S3 download is all of a later version":      asksAt(109, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 20, T1: 113}),
 		"a part is refused after a publish":             answers(205, "main/x", Op{Status: 412, Began: 2}),
 		"a stale listing says how far it has got":       asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1, 2: 2}}),
 		"a patient read is refused when its time is up": answers(150, "main/y", Op{Status: 503, Waits: 12, T1: 162}),

@@ -18,6 +18,7 @@ type Record struct {
 	Ops    []*Op
 	Faults []*Fault
 	Copies []*Copy // in the order in which the kernel saw them, on all the disks
+	Kept   []*Copy // the intact files under kept/, in the end
 	Stalls []*Stall
 	Sequel *Record // what came after the end, if versions were then given up
 }
@@ -27,6 +28,7 @@ type Setup struct {
 	Seed    uint64
 	Command string
 	Sites   map[string]string // by box
+	Trusted []string
 }
 
 // An Op is one request and its answer.
@@ -36,7 +38,8 @@ type Op struct {
 	// or one of those with rules of their own: copy, browse (at a host name), pull and purged (through an origin) and leased (soon to expire);
 	// call, escape and runaway (of a service); fetch, watch and list (by a command); join (of ranges); forge and search (by a thief);
 	// misuse (of a token or a host name); rules (a release with some) and visit (to its site); boxes (that are ready);
-	// or, in the opening, syncs (what a put had synced), ride (in a flood) and summon (a call that is only demand).
+	// voters (as a box names them); adopted (what lost+found has in the end);
+	// or, in the opening, syncs and order-syncs (what a put or an order had synced), ride (in a flood) and summon (a call that is only demand).
 	Kind   string
 	Box    string  //
 	Name   string  // bucket/key, or only the bucket
@@ -65,7 +68,11 @@ type Op struct {
 	Garbled  string         `json:",omitempty"` // the header of an S3 put that is wrong
 	Waits    int            `json:",omitempty"` // Prefer: wait=
 	ByDate   bool           `json:",omitempty"` // Held is the version of the date in If-Modified-Since
-	Roams    bool           `json:",omitempty"` // an S3 download changes box at each range
+	Bare     bool           `json:",omitempty"` // an S3 download sends no If-Match
+	Signer   string         `json:",omitempty"` // of an S3 read: byPublishersKey or byReadersKey
+	Query    string         `json:",omitempty"` // for an origin
+	Cookies  int            `json:",omitempty"` // how many were sent
+	JarBytes int            `json:",omitempty"` // and their size
 	Files    map[string]int `json:",omitempty"` // the contents of a deploy, by name
 	InParts  bool           `json:",omitempty"` // by a multipart upload
 	Framing  string         `json:",omitempty"` // of the origin's answer
@@ -76,28 +83,30 @@ type Op struct {
 	ReadyAt  float64        `json:",omitempty"` // when the box was asked whether it was ready, and said so
 
 	// What came back.
-	Fallback bool           `json:",omitempty"` // the bytes are those of the site's fallback
-	Status   int            // 0 if nothing did
-	Err      string         `json:",omitempty"`
-	Detail   string         `json:",omitempty"` // a refusal's
-	Flaw     string         `json:",omitempty"` // what is malformed about the answer
-	Version  uint64         `json:",omitempty"`
-	Stale    bool           `json:",omitempty"`
-	Got      int            `json:",omitempty"` // the content that the bytes are of; wrongBytes; or 0 if they can't tell
-	Whole    bool           `json:",omitempty"`
-	Encoding string         `json:",omitempty"`
-	Digest   string         `json:",omitempty"` // of a whole br answer, which the standard library can't decode
-	Shared   bool           `json:",omitempty"` // a shared cache may keep it
-	Noted    bool           `json:",omitempty"` // the client took the answer in, before its next request
-	Listing  map[uint64]int `json:",omitempty"` // contents by version; 0 is a deletion
-	Position uint64         `json:",omitempty"` // a listing's
-	Service  uint64         `json:",omitempty"` // the version of the service that answered
-	Ran      int            `json:",omitempty"` // the content of the module that did
-	Parts    []uint64       `json:",omitempty"` // the versions of a download's HEAD and ranges
-	Source   string         `json:",omitempty"` // box, site or remote
-	Rules    int            `json:",omitempty"` // the content of the index, in the release whose rules these are
-	Boxes    []string       `json:",omitempty"` // that were named as ready, or had synced a put's bytes
-	Logged   []string       `json:",omitempty"` // and those that had then synced their ledgers
+	Fallback bool             `json:",omitempty"` // the bytes are those of the site's fallback
+	Status   int              // 0 if nothing did
+	Err      string           `json:",omitempty"`
+	Detail   string           `json:",omitempty"` // a refusal's
+	Flaw     string           `json:",omitempty"` // what is malformed about the answer
+	Version  uint64           `json:",omitempty"`
+	Stale    bool             `json:",omitempty"`
+	Got      int              `json:",omitempty"` // the content that the bytes are of; wrongBytes; or 0 if they can't tell
+	Whole    bool             `json:",omitempty"`
+	Encoding string           `json:",omitempty"`
+	Digest   string           `json:",omitempty"` // of a whole br answer, which the standard library can't decode
+	Shared   bool             `json:",omitempty"` // a shared cache may keep it
+	Noted    bool             `json:",omitempty"` // the client took the answer in, before its next request
+	Listing  map[uint64]int   `json:",omitempty"` // contents by version; 0 is a deletion
+	Dates    map[uint64]int64 `json:",omitempty"` // an S3 listing's, in milliseconds
+	Upload   string           `json:",omitempty"` // how the id of an adopted upload ends
+	Position uint64           `json:",omitempty"` // a listing's
+	Service  uint64           `json:",omitempty"` // the version of the service that answered
+	Ran      int              `json:",omitempty"` // the content of the module that did
+	Parts    []uint64         `json:",omitempty"` // the versions of a download's HEAD and ranges
+	Source   string           `json:",omitempty"` // box, site or remote
+	Rules    int              `json:",omitempty"` // the content of the index, in the release whose rules these are
+	Boxes    []string         `json:",omitempty"` // that were named as ready, or had synced a put's bytes
+	Logged   []string         `json:",omitempty"` // and those that had then synced their ledgers
 	etag     string
 	date     string
 	cookies  []*http.Cookie
@@ -141,7 +150,7 @@ type Fault struct {
 
 // A Copy is a change to the files under a box's floor/.
 type Copy struct {
-	// What is made or deleted (by the box); lost, rotted or restored (by the check); found (by a search); or mark, which is where an op was acknowledged.
+	// What is made or deleted (by the box); lost, rotted or restored (by the check); found (in lost+found, in the sequel); kept (under kept/, in the end); or mark, which is where an op was acknowledged.
 	What    string
 	T       float64
 	Box     string `json:",omitempty"`
@@ -162,6 +171,7 @@ type line struct {
 	Op    *Op    `json:",omitempty"`
 	Fault *Fault `json:",omitempty"`
 	Copy  *Copy  `json:",omitempty"`
+	Kept  *Copy  `json:",omitempty"`
 	Stall *Stall `json:",omitempty"`
 	// All the lines after this one are the sequel's.
 	Sequel bool `json:",omitempty"`
@@ -181,6 +191,8 @@ func (r *Record) add(l line) {
 		r.Faults = append(r.Faults, l.Fault)
 	case l.Copy != nil:
 		r.Copies = append(r.Copies, l.Copy)
+	case l.Kept != nil:
+		r.Kept = append(r.Kept, l.Kept)
 	case l.Stall != nil:
 		r.Stalls = append(r.Stalls, l.Stall)
 	}

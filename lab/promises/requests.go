@@ -84,6 +84,9 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	if x.link != "" {
 		query = append(query, x.link)
 	}
+	if op.Query != "" {
+		query = append(query, op.Query)
+	}
 	var body io.Reader
 	if op.Sent != 0 {
 		body = bytes.NewReader(t.library.get(op.Sent).data)
@@ -99,6 +102,8 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	set("Range", op.Range)
 	set("Accept-Encoding", op.Accept)
 	set("Cookie", x.cookie)
+	op.Cookies = len(request.Cookies())
+	op.JarBytes = len(x.cookie)
 	set("If-Modified-Since", x.date)
 	if op.Waits != 0 {
 		set("Prefer", fmt.Sprint("wait=", op.Waits))
@@ -119,7 +124,9 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	}
 	if op.Garbled != "" {
 		t.garble(request, op.Garbled)
-	} else if !op.wantsBytes() && op.S3 {
+	} else if op.Signer == byReadersKey {
+		t.signWith(t.readersKey, request)
+	} else if op.Signer == byPublishersKey || !op.wantsBytes() && op.S3 {
 		t.signV4(request)
 	} else if !op.wantsBytes() {
 		set("Authorization", "Bearer "+cmp.Or(x.token, t.net.Token))
@@ -271,36 +278,6 @@ func (t *trial) tear(name string, b *box, dice dice) {
 	}
 	op.T1 = t.rec.now()
 	t.rec.write(line{Op: op})
-}
-
-// hurry sends whole puts of a new name, and hangs up without waiting for an answer. Half the time more follow on a second connection.
-func (t *trial) hurry(dice dice) {
-	const nextAfter = 50 * time.Millisecond // a box dates a connection's last bytes to about 10 ms
-	name := fmt.Sprint(plainBucket, "/hurried/", t.serial.Add(1))
-	b := t.writerBox(dice)
-	t.sendAndHangUp(name, 2+dice.IntN(3), b, dice)
-	if dice.chance(0.5) {
-		time.Sleep(nextAfter)
-		t.sendAndHangUp(name, 1+dice.IntN(2), b, dice)
-	}
-}
-
-func (t *trial) sendAndHangUp(name string, puts int, b *box, dice dice) {
-	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(3 * time.Second))
-	for range puts {
-		op := t.put(name, dice)
-		op.Hurried = true
-		data := t.library.get(op.Sent).data
-		t.begin(op, b)
-		fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", name, t.net.Token, len(data), data)
-		op.T1 = t.rec.now()
-		t.rec.write(line{Op: op})
-	}
 }
 
 // release runs `tidewater deploy` with these files, or with none `tidewater rollback`.

@@ -3,11 +3,7 @@
 package main
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -63,6 +59,7 @@ func (t *trial) giveUp(d dice) {
 	sleep(d, 5, 8)
 	write(names[6:10], t.trustedBoxes)
 	t.mend()
+	t.confirmRecovery(chosen)
 	time.Sleep((visibleIn + 1) * time.Second)
 	t.over.Store(true)
 	t.clients.Wait()
@@ -81,18 +78,18 @@ func (t *trial) giveUp(d dice) {
 	t.searchForFiles(doomed)
 }
 
-// searchForFiles records which boxes still have the bytes of these puts, in their floor or set aside.
+// searchForFiles records which of these puts are in lost+found, once all are or the time is up.
 func (t *trial) searchForFiles(puts []*Op) {
-	for _, b := range t.net.Boxes {
-		for _, folder := range []string{"floor", "set-aside"} {
-			filepath.WalkDir(filepath.Join(b.DataDir, folder), func(path string, _ fs.DirEntry, _ error) error {
-				data, _ := os.ReadFile(path)
-				id := t.library.ofDigest(sha256.Sum256(data))
-				if slices.ContainsFunc(puts, func(op *Op) bool { return op.Sent == id }) {
-					t.rec.write(line{Copy: &Copy{What: "found", T: t.rec.now(), Box: b.Name, File: folder, Content: id}})
-				}
-				return nil
-			})
+	var found []*Op
+	until(repairedIn*time.Second, func() bool {
+		found = t.lostAndFound()
+		return !slices.ContainsFunc(puts, func(put *Op) bool {
+			return !slices.ContainsFunc(found, func(op *Op) bool { return op.Got == put.Sent })
+		})
+	})
+	for _, op := range found {
+		if op.Flaw == "" {
+			t.rec.write(line{Copy: &Copy{What: "found", T: op.T1, Box: op.Box, Content: op.Got}})
 		}
 	}
 }

@@ -92,6 +92,13 @@ func (t *trial) traceSyncs(d dice) {
 			files[op] = t.disks.filesOf(op.Sent)
 		}
 	}
+	var orders []*Op
+	for i := range 6 {
+		bucket := fmt.Sprint("traced", i)
+		op := t.order(&Op{Kind: "expire", Name: bucket}, t.writerBox(d), "PATCH", "/v1/buckets/"+bucket, map[string]any{"expire_after_ms": 3600_000})
+		orders = append(orders, op)
+		time.Sleep(time.Second) // so that no sync of this one is taken for the next's
+	}
 	stop()
 
 	epoch := float64(t.rec.began.UnixMicro()) / 1e6
@@ -106,6 +113,12 @@ func (t *trial) traceSyncs(d dice) {
 	for put, its := range files {
 		t.rec.write(line{Op: syncsOf(put, its, calls)})
 	}
+	for _, order := range orders {
+		if order.acked() {
+			logged := loggedBy(calls, span{order.T0, order.T1})
+			t.rec.write(line{Op: &Op{Kind: "order-syncs", Name: order.Name, Box: order.Box, T0: order.T0, T1: order.T1, Logged: logged}})
+		}
+	}
 }
 
 // syncsOf counts a sync of the ledger only if it began once three of the files were safe, since the record can't be made before.
@@ -119,13 +132,19 @@ func syncsOf(put *Op, files map[*box]string, calls map[*box][]diskCall) *Op {
 		}
 	}
 	slices.Sort(times)
+	op.Logged = loggedBy(calls, span{times[2], put.T1})
+	return op
+}
+
+// loggedBy gives the boxes that began and ended a sync of their ledgers in that time.
+func loggedBy(calls map[*box][]diskCall, during span) (boxes []string) {
 	for b := range calls {
 		isLedgers := func(path string) bool { return strings.HasPrefix(path, filepath.Join(b.DataDir, "ledger")+"/") }
-		if syncedAt(calls[b], times[2], isLedgers) <= put.T1 {
-			op.Logged = append(op.Logged, b.Name)
+		if syncedAt(calls[b], during.from, isLedgers) <= during.to {
+			boxes = append(boxes, b.Name)
 		}
 	}
-	return op
+	return boxes
 }
 
 // trace starts strace on every box, and reports whether all have attached.

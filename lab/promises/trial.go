@@ -29,6 +29,7 @@ type trial struct {
 	library      *library
 	trustedBoxes []*box
 	goodLink     string
+	readersKey   s3Key
 	firstApp     map[string]int
 
 	// Only the goroutine that plays the faults uses these.
@@ -57,7 +58,7 @@ func (t *trial) run() (err error) {
 	cleanUpWith(t.net.close)
 	everyBox := t.net.Boxes // those that will be retired too
 	t.trustedBoxes = t.net.where(func(b *box) bool { return !b.Ordinary })
-	setup := Setup{Seed: t.seed, Command: strings.Join(os.Args[1:], " "), Sites: map[string]string{}}
+	setup := Setup{Seed: t.seed, Command: strings.Join(os.Args[1:], " "), Sites: map[string]string{}, Trusted: namesOf(t.trustedBoxes)}
 	for _, b := range t.net.Boxes {
 		setup.Sites[b.Name] = b.Site
 	}
@@ -113,6 +114,8 @@ func (t *trial) stock() error {
 		t.net.ask(b, "PATCH", "/v1/buckets/"+shopBucket, map[string]any{"hosts": []string{shopHost}, "fallback": "index.html"}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+mirrorBucket, map[string]any{"origin": t.origin.url}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+ruledBucket, map[string]any{"hosts": []string{ruledHost}}, nil)/100 == 2 &&
+		t.net.ask(b, "PATCH", "/v1/buckets/"+pinnedBucket, map[string]any{"pinned_ranges": true}, nil)/100 == 2 &&
+		t.makeReadersKey(b) &&
 		t.release(t.firstApp, b).acked() &&
 		t.deployRules(d).acked() &&
 		t.do(t.put(tombstoneName, d), b, extras{}).acked() &&
@@ -185,7 +188,7 @@ func (t *trial) finalRead(name string, version uint64) (*Op, extras) {
 	}
 	op := &Op{Kind: "get", Name: name, Exact: version}
 	x := extras{}
-	if strings.HasPrefix(name, paidBucket+"/") {
+	if isPaid(name) {
 		op.Link = "good"
 		x.link = t.goodLink
 	}
@@ -212,25 +215,38 @@ func (t *trial) finish() {
 			t.readBack(name, 0, b, true)
 		}
 	})
-	until(time.Duration((quiet+settleWithin-t.rec.now())*float64(time.Second)), func() bool {
-		for id, holders := range t.disks.holders() {
-			c := t.library.get(id)
-			if !hasJudgedFloor(c.name) {
-				continue
-			}
-			if len(holders) < 3 && c.listed.Load() || !isApp(c.name) && (len(holders) > 3 || !c.listed.Load()) {
-				return false
-			}
-		}
-		return true
-	})
+	until(time.Duration((quiet+settleWithin-t.rec.now())*float64(time.Second)), func() bool { return t.isSettled() && t.isAtRest() })
 	t.disks.rescan()
+	for _, op := range t.lostAndFound() {
+		t.rec.write(line{Op: op})
+	}
+	t.recordKeptCopies()
 	t.net.fault(Fault{Kind: "end", T0: quiet})
-	if until(restWithin*time.Second, t.isAtRest) {
+	if until(moveWithin*time.Second, t.isAtRest) {
 		fmt.Printf("%6.1f s  at rest\n", t.rec.now())
 	} else {
 		t.net.fault(Fault{Kind: "restless"})
 	}
+}
+
+// isSettled is whether each version has its floor and its keepers, and nothing else is on the disks.
+func (t *trial) isSettled() bool {
+	adopted := map[int]bool{}
+	for _, op := range t.lostAndFound() {
+		adopted[op.Got] = true
+	}
+	kept := t.keptCopies()
+	for id, holders := range t.disks.holders() {
+		c := t.library.get(id)
+		if !hasJudgedFloor(c.name) {
+			continue
+		}
+		isWanted := c.listed.Load() || adopted[id]
+		if len(holders) < 3 && isWanted || !isApp(c.name) && !isWanted || c.listed.Load() && !isKeptTwice(slices.Concat(holders, kept[id])) {
+			return false
+		}
+	}
+	return true
 }
 
 // isAtRest is whether no move is under way.

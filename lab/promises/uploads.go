@@ -63,6 +63,11 @@ func surelyPublished(traces []*trace, order func(a, b *trace) int) *trace {
 	return slices.MaxFunc(traces, order)
 }
 
+// isAdopted is whether an upload is in lost+found in the end. It is then no copy of any name's version.
+func (h *history) isAdopted(upload uploadID) bool {
+	return slices.ContainsFunc(h.adoptions, func(op *Op) bool { return op.Got == upload.content && strings.HasSuffix(upload.id, op.Upload) })
+}
+
 func (h *history) readCopies() {
 	open := map[[2]string]*floorCopy{}
 	numbered := map[uploadID]bool{}
@@ -74,6 +79,9 @@ func (h *history) readCopies() {
 		}
 		if (c.What == "made" || c.What == "restored") && c.Content > 0 {
 			upload, hasVersion := uploadOf(c)
+			if h.isAdopted(upload) {
+				continue
+			}
 			numbered[upload] = numbered[upload] || hasVersion
 			open[key] = &floorCopy{span: span{c.T, never}, box: c.Box, upload: upload, ticket: ticketOf(c)}
 			h.copies[c.Content] = append(h.copies[c.Content], open[key])

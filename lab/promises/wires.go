@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -11,6 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 )
+
+// acceptPause follows a failure to accept a connection.
+const acceptPause = 50 * time.Millisecond
 
 // wires carry what boxes send each other, on its way to dev's relay, and so can make the cuts that dev can't.
 // A box is put on them by its --proxy.
@@ -36,8 +40,10 @@ func (w *wires) open(site, proxy string) string {
 	go func() {
 		for {
 			near, err := listener.Accept()
-			if err != nil {
-				return
+			if err != nil { // as when descriptors run out. To stop would be a cut that the record lacks.
+				fmt.Println("a wire could not accept a connection:", err)
+				time.Sleep(acceptPause)
+				continue
 			}
 			go w.connect(near, site, proxy)
 		}

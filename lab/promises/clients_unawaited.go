@@ -1,0 +1,62 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+// hurry sends whole puts of a new name, and hangs up without waiting for an answer. Half the time more follow on a second connection.
+func (t *trial) hurry(d dice) {
+	name := fmt.Sprint(plainBucket, "/hurried/", t.serial.Add(1))
+	b := t.writerBox(d)
+	t.sendAndHangUp(name, 2+d.IntN(3), b, 0, d)
+	if d.chance(0.5) {
+		t.sendAndHangUp(name, 1+d.IntN(2), b, 0, d)
+	}
+}
+
+// A quitter gives up on a put, at once or in mid-commit, and writes the name again. It prefers a box that is down or cut off for the first.
+func (t *trial) quitter(d dice) {
+	name := fmt.Sprint(plainBucket, "/abandoned/", t.serial.Add(1))
+	b := t.publisherBox(d)
+	if down := slices.DeleteFunc(slices.Clone(t.trustedBoxes), func(b *box) bool { return b.up.Load() }); len(down) > 0 && d.chance(0.7) {
+		b = pick(d, down)
+	}
+	if !t.sendAndHangUp(name, 1, b, pick(d, []time.Duration{0, d.seconds(0, 0.4)}), d) {
+		return
+	}
+	op := t.put(name, d)
+	op.S3 = d.chance(0.2)
+	other := t.writerBox(d)
+	t.briefly(func() { t.do(op, other, extras{}) })
+}
+
+// sendAndHangUp reports whether it could connect. Each put ends when the connection has been closed.
+func (t *trial) sendAndHangUp(name string, puts int, b *box, stay time.Duration, d dice) bool {
+	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
+	if err != nil {
+		return false
+	}
+	conn.SetDeadline(time.Now().Add(3 * time.Second))
+	var ops []*Op
+	for range puts {
+		op := t.put(name, d)
+		op.Hurried = true
+		data := t.library.get(op.Sent).data
+		t.begin(op, b)
+		fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", name, t.net.Token, len(data), data)
+		ops = append(ops, op)
+	}
+	time.Sleep(stay)
+	conn.Close()
+	for _, op := range ops {
+		op.T1 = t.rec.now()
+		t.rec.write(line{Op: op})
+	}
+	return true
+}

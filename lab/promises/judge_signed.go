@@ -1,0 +1,82 @@
+//go:build linux
+
+package main
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// The contract's times for ranges, in seconds.
+const (
+	rangesRefusedFor = 8
+	stoodFor         = 60
+)
+
+// judgeConfirmed holds a publisher's signed read to every write that was acknowledged before it began. No fault excuses it.
+func (j *judge) judgeConfirmed(op *Op) {
+	number, ok := shows(op)
+	if op.Signer != byPublishersKey || op.Exact != 0 || !ok {
+		return
+	}
+	i := slices.IndexFunc(j.versions[op.Name], func(v *version) bool { return v.number > number && v.acked < op.T0 })
+	if !j.holds("confirmed", i < 0) {
+		missed := j.versions[op.Name][i]
+		j.fail("confirmed", broken, op, "v%d was acknowledged %.2f s before", missed.number, op.T0-missed.acked)
+	}
+}
+
+// mayBeUnconfirmed is whether a publisher's signed read may get 503: a fault may have kept the leader from its box, or a newer version than it is owed.
+func (j *judge) mayBeUnconfirmed(op *Op, d debt, during span) bool {
+	if op.Signer != byPublishersKey || op.Exact != 0 || j.calm(during) || d.version == nil {
+		return false
+	}
+	isTrusted := func(box string) bool { return slices.Contains(j.Setup.Trusted, box) }
+	isNewer := func(v *version) bool { return v.number > d.number && v.began() < op.T1 }
+	return j.anyCut(during) || slices.ContainsFunc(j.downDuring(during), isTrusted) || slices.ContainsFunc(j.versions[op.Name], isNewer)
+}
+
+// isBareRange is whether a read is a signed range, not from the start, that nothing ties to a version.
+func isBareRange(op *Op) bool {
+	return op.Signer != "" && op.Range != "" && !strings.HasPrefix(op.Range, "bytes=0-") && op.Began == 0 && op.Exact == 0
+}
+
+// judgeRange requires 412 where it is surely due, and allows it only where it may be.
+func (j *judge) judgeRange(op *Op) {
+	if !isBareRange(op) || op.Status != 412 && !op.hasBytes() {
+		return
+	}
+	isPinned := strings.HasPrefix(op.Name, pinnedBucket+"/")
+	versions := j.versions[op.Name]
+	isDue := false
+	mayBeDue := false
+	for i := 1; i < len(versions); i++ {
+		old, v := versions[i-1], versions[i]
+		if v.began() > op.T1 {
+			continue
+		}
+		isJustAfter := v.began()-old.acked > stoodFor && op.T1 < v.began()+rangesRefusedFor
+		isDue = isDue || v.number == op.Version && (isPinned || isJustAfter && !old.deleted)
+		mayBeDue = mayBeDue || isPinned || v.acked-old.began() >= stoodFor && op.T0 <= v.acked+rangesRefusedFor
+	}
+	if op.hasBytes() && !j.holds("unspliced", !isDue) {
+		j.fail("unspliced", broken, op, "the range may have been meant for the version before; the box's clock is off by %d s", j.skew(op.Box, op.T0))
+	} else if op.Status == 412 && !j.holds("unspliced", mayBeDue) {
+		j.fail("unspliced", broken, op, "no version that had stood for a minute was replaced in the last 8 s; the box's clock is off by %d s", j.skew(op.Box, op.T0))
+	}
+}
+
+// judgeDates holds an S3 listing to itself, and to the dates that earlier ones gave.
+func (j *judge) judgeDates(op *Op, known map[uint64]int64) {
+	var before int64
+	for _, number := range slices.Sorted(maps.Keys(op.Dates)) {
+		date := op.Dates[number]
+		if was, ok := known[number]; !j.holds("dated", date > before && (!ok || was == date)) {
+			j.fail("dated", broken, op, "v%d is dated %d, the one before it %d, and an earlier listing said %d", number, date, before, was)
+			return
+		}
+		known[number] = date
+		before = date
+	}
+}
