@@ -42,6 +42,7 @@ type client struct {
 	id     int
 	memory judge.Memory
 	s3     bool // it reads at the S3 port
+	signs  bool // those reads that have no range, with a publisher's key
 	random *rand.Rand
 	http   *http.Client
 	seen   map[string]uint64
@@ -115,6 +116,12 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 	} else if seen != 0 && a.pinned == 0 && c.memory == judge.ETag {
 		r.Least = seen
 		request.Header.Set("If-None-Match", c.tags[a.name])
+	}
+	if c.signs && a.length == 0 && a.pinned == 0 {
+		r.Confirmed = true
+		if err := c.tr.signS3(request, nil); err != nil {
+			c.tr.t.Error(err)
+		}
 	}
 	r.From = c.tr.now()
 	answer := send(c.http, request)

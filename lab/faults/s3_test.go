@@ -54,9 +54,10 @@ func (tr *trial) s3Load() {
 		writers           = 2
 	)
 	workers := tr.newWorkers()
-	for _, memory := range slices.Repeat([]judge.Memory{judge.Nothing, judge.Header}, readersOfEachKind) {
+	for i, memory := range slices.Repeat([]judge.Memory{judge.Nothing, judge.Header}, readersOfEachKind+1) {
 		c := tr.newClient(memory)
 		c.s3 = true
+		c.signs = i < 2 // one more of each kind
 		workers.every(readPause, func() {
 			w := tr.anySaved(c.random)
 			a := ask{name: pick(c.random, pick(c.random, [][]string{republished, fickle, {w.Name}})), head: c.random.IntN(8) == 0}
@@ -102,17 +103,21 @@ func (c *client) writeByS3() {
 // signed makes one S3 request, on a connection of its own.
 func (tr *trial) signed(method, url string, body []byte, ifAbsent bool) harness.Answer {
 	request, _ := http.NewRequest(method, url, bytes.NewReader(body))
-	sum := fmt.Sprintf("%x", sha256.Sum256(body))
-	request.Header.Set("X-Amz-Content-Sha256", sum)
 	request.Close = true
 	if ifAbsent {
 		request.Header.Set("If-None-Match", "*")
 	}
-	keys := aws.Credentials{AccessKeyID: tr.S3.AccessKey, SecretAccessKey: tr.S3.SecretKey}
-	if err := sigv4.NewSigner().SignHTTP(context.Background(), keys, request, sum, "s3", tr.S3.Region, time.Now()); err != nil {
+	if err := tr.signS3(request, body); err != nil {
 		return harness.Answer{Err: err}
 	}
 	return send(&http.Client{Timeout: writePatience}, request)
+}
+
+func (tr *trial) signS3(request *http.Request, body []byte) error {
+	sum := fmt.Sprintf("%x", sha256.Sum256(body))
+	request.Header.Set("X-Amz-Content-Sha256", sum)
+	keys := aws.Credentials{AccessKeyID: tr.S3.AccessKey, SecretAccessKey: tr.S3.SecretKey}
+	return sigv4.NewSigner().SignHTTP(context.Background(), keys, request, sum, "s3", tr.S3.Region, time.Now())
 }
 
 func (tr *trial) attemptS3(b *harness.Box, w *judge.Write, content []byte) harness.Answer {

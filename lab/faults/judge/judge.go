@@ -27,6 +27,7 @@ const (
 	Candid    Promise = "candid"
 	Repaired  Promise = "repaired"
 	CaughtUp  Promise = "caught-up"
+	Confirmed Promise = "confirmed"
 
 	Atomic     Promise = "atomic"  // a release takes effect whole and once, or not at all
 	Unmixed    Promise = "unmixed" // a client with cookies gets nothing of an earlier release
@@ -97,6 +98,7 @@ func Judge(r Record) Verdict {
 		j.candid(&r.Reads[i])
 		j.visible(&r.Reads[i])
 		j.caughtUp(&r.Reads[i])
+		j.confirmed(&r.Reads[i])
 	}
 	for i := range r.Writes {
 		j.condition(&r.Writes[i])

@@ -89,13 +89,7 @@ func (j *judge) visible(r *Read) {
 	if !j.reaches(r.Box, r.Box, during) {
 		return
 	}
-	var due *Write
-	for _, w := range slices.Backward(j.writes[r.Name]) {
-		if w.Acknowledged() && w.Version != 0 && w.To <= during.From && (due == nil || w.Version > due.Version) &&
-			(r.Pinned == 0 || r.Pinned == w.Version) && j.heard(r, w) && (w.Kind != Put || j.copyWithin(r.Box, w, during)) {
-			due = w
-		}
-	}
+	due := j.dueBelow(unknownVersion, r, during)
 	switch {
 	case due == nil:
 	case j.thiefMayHide(r, due):
@@ -110,6 +104,17 @@ func (j *judge) visible(r *Read) {
 	}
 }
 
+// dueBelow is the newest version below a number that a read's box must know of and could have had, or nil.
+func (j *judge) dueBelow(number uint64, r *Read, during Span) (due *Write) {
+	for _, w := range slices.Backward(j.writes[r.Name]) {
+		if w.Acknowledged() && w.Version != 0 && w.Version < number && w.To <= during.From && (due == nil || w.Version > due.Version) &&
+			(r.Pinned == 0 || r.Pinned == w.Version) && j.heard(r, w) && (w.Kind != Put || j.copyWithin(r.Box, w, during)) {
+			due = w
+		}
+	}
+	return due
+}
+
 // mayFail reports whether a read may be refused or broken off, though the version due could be had.
 func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 	if r.Broken && j.releasedAt(r.Version) <= r.To {
@@ -121,15 +126,46 @@ func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 	if r.Least > due.Version || r.Broken && r.Version > due.Version || j.cookieRulesOut(r, due) {
 		return true
 	}
-	if j.serviceOutOfReach(r, during) {
+	if j.serviceOutOfReach(r, during) || r.Confirmed {
 		return true
 	}
-	// Nothing from before a deletion or a release is brought back to stand in for a version that is out of reach.
-	return slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
-		return w.Kind != Put && !w.Refused() && w.From <= r.To && (w.To >= due.From || !w.Acknowledged())
-	}) && slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
+	mayBeReplaced := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
 		return w.Kind == Put && !w.Refused() && w.From <= r.To && (w.Version == 0 || w.Version > due.Version)
 	})
+	if !mayBeReplaced {
+		return false
+	}
+	// Nothing from before a deletion stands in for a version that is out of reach. What came before a released version does.
+	if slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool { return w.From <= r.To && j.mayDelete(w, due.Version) }) {
+		return true
+	}
+	if j.releasedAt(due.Version) > r.To {
+		return false
+	}
+	older := j.dueBelow(due.Version, r, during)
+	return older == nil || j.mayFail(r, older, during)
+}
+
+// mayDelete reports whether a write may have recorded a deletion at or above a version. A release does only if its target is the newest.
+func (j *judge) mayDelete(w *Write, least uint64) bool {
+	switch {
+	case w.Kind == Put || w.Refused():
+		return false
+	case w.Acknowledged():
+		return w.Version >= least
+	}
+	return w.Kind == Delete || !slices.ContainsFunc(j.writes[w.Name], func(later *Write) bool {
+		return later.Acknowledged() && later.Version > w.Target && later.To < w.From
+	})
+}
+
+// confirmed: whatever the faults, an answer to a publisher's signed read has every write that was acknowledged before it began.
+func (j *judge) confirmed(r *Read) {
+	if !r.Confirmed || !r.served() && r.Status != http.StatusNotFound {
+		return
+	}
+	missed := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool { return w.Acknowledged() && w.Version > r.Version && w.To < r.From })
+	j.require(Confirmed, !missed, r.From, "%v was signed by a publisher, and is not current", r)
 }
 
 // copyWithin reports whether a box could reach a floor copy throughout. A release is no excuse for an older version.

@@ -101,6 +101,8 @@ type Read struct {
 	Span
 	Method, Range string `json:",omitempty"`
 	Pinned        uint64 `json:",omitempty"`
+	// Confirmed is set for an S3 read that a publisher's key signed. It gets what is current, or 503.
+	Confirmed bool `json:",omitempty"`
 	// Least is the version that the request's own header or ETag demanded.
 	Least uint64 `json:",omitempty"`
 	// Status is zero if there was no answer.
