@@ -52,7 +52,8 @@ func (j *judge) judgeRange(op *Op) {
 	isDue := false
 	mayBeDue := false
 	for i := 1; i < len(versions); i++ {
-		old, v := versions[i-1], versions[i]
+		old := versions[i-1]
+		v := versions[i]
 		if v.began() > op.T1 {
 			continue
 		}
