@@ -1,0 +1,49 @@
+# Changed tests: data format 4
+
+An independent check, by a model that wrote none of the product, compared the fault tests of `1134512f` with those that replaced them. It covered `lab/faults`, `lab/sim`,
+and in `internal`: `ledger`, `custody`, `api/writes`, `auth/session` and `frontend/s3`. It read the changes to tests that remain, and the main replacements.
+Deleted tests were judged by their names and their mechanisms. Only the first row below was tried by running it.
+
+## Weaker
+
+| test | what was lost |
+| --- | --- |
+| `TestAnotherHistorysFilesAreAdoptedAndRepairedAndComeBackWithIt`, in `custody/repair` | It gave the floor 3 minutes to come back, where it had the promised 60 s. With 60 s it passes 10 times of 10. |
+| The simulation's check for files that are left over | It passes over all of `intents/`, which is outside the budget too. Only `TestTheSidecarsOfCopiesThatHaveGoneAreFreed` would see a leak. |
+| The same | It allows a file in `released/` for any released version, though what a publisher releases must go at once. `TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherReleasedIsNot` demands that, with no fault. |
+| `TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall` | Its bound is 2,400 bytes, and was 2,000. It has six seeds, and had one. |
+| A curl with fifty requests in flight is not refused | Deleted. Such a curl must still forget nothing, but [may be refused](../../docs/reference/never-backwards.md#limits) by a box that is behind. |
+| The wide import, in `intake` | It has 1,800 uploads, and had 3,000. That is the product's new limit. |
+| The model of writes | It is exhaustive, has a second box, and fails without any of ten rules. But it has three puts and no deploy, where the old one had deploys among random writes. `ledger/fence_test.go` has single scenes of those. |
+| The same | It excuses two writes that one box was committing at once, if one client leaves meanwhile. The promise excepts only writes for which neither client waited. [The reference](../../docs/reference/writing.md#limits) has this as a limit. |
+| Those expected to fail for [sole-voter-empty-disk](../bugs/sole-voter-empty-disk.md) and [cookie-hides-old-version](../bugs/cookie-hides-old-version.md) | Deleted, though neither was mended. The first now needs a network from before format 4, and the second is a limit. |
+
+## Changed with the promise, and as strict otherwise
+
+| tests | verdict |
+| --- | --- |
+| Orders with few boxes alive (`depart_test.go`, `orders_test.go`) | A 503 is forgiven only while under three members run, and the order must still take effect. Another test demands that 503. Revoking a voter must now be followed by a commit once spares have come. |
+| Voters that all leave; a leader that hands over | Three are kept, where one was. The networks are larger by as much. |
+| `TestOldDisksSitOnlyWithTheBestLog` | The record is committed and unacknowledged, and must still outlast its only good holder. With no loan of the log, no publish may be taken. |
+| Forks (`fork_test.go`) | They demanded stopped voters. They now demand 503 for publishes, deletions, releases and confirmations, and stale reads, at every voter and through a restart. |
+| Salvage after a recovery | Gone with it. No number may be given twice, in the same cut. What was acknowledged is now on three disks, and `search_test.go` demands that a recovery finds it. |
+| Files set aside or in doubt; cold starts; the trail | Gone with them. Where a test wanted a file set aside, in doubt or deleted for an absence, it now wants an orphan, which is never deleted. |
+| The end of each scenario in `lab/faults`, and of each simulation | An adopted upload is allowed once, under its own name, if it is no version, and at exactly three copies. Nothing checked `in-doubt/` before. |
+| The simulation, for an adopted upload whose copies it spoiled itself | Excused, rightly: it was never saved. |
+| Networks of one site, in `firstbox_test.go`; running beside builds before `1134512f` | Deleted, since neither takes writes now. |
+| Unanswered writes | All had to take effect. Now the last must, and the order must hold. Each kind of "does not undo" has a test on real sockets. |
+| Bursts of cookies | One random test for each kind of jar, with up to 400 in flight. It must see evictions, and fails without any one rule. Chromium's bound is 8 KB, where 100 at once had 20 KB. The tighter bound for six at once, 6 KB, is gone. |
+| S3's splices and stale reads | Gone with the guard. The 412 is tested at 0 s and 8 s, at an ordinary box too, and so is each read that it must spare. A stale read must now be refused, where the write after it was. The cuts of a copy's parts keep their tests. |
+
+## Stricter
+
+- Three tests of accomplices could only be skipped. `keep/thieves_test.go` demands three real copies in every run, and fails unless the same theft wins without keepers. The second no longer has a holder make way.
+- `TestTwoOfThreeVotersElectALeaderThoughTheThirdCannotWrite` and `TestAPublishThatARestoreLostWithNoSignIsKeptForGood` were expected to fail, and must pass.
+- `TestStorm` no longer allows a refused publish to be in doubt, and runs again within one boot.
+- The Spin model of absence has ten weaker rules to break, and had five.
+- The simulation demands an old version over a released one, and two keepers for each version.
+
+## The judges
+
+[The outside check](../../lab/promises/README.md) and [the fault check's judge](../../lab/faults/judge) were changed by the same check that wrote this page, so nobody else has judged those changes.
+They are looser in three ways, each as the promises now are: only the last unanswered write must take effect, a download with no `If-Match` may join two versions, and an upload may end in `lost+found`.
