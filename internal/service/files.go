@@ -23,6 +23,8 @@ const (
 	maxQuestions = 4096
 	// originWait is how long into a call its files may wait for an origin. The waits count against the call's time, and it may open many.
 	originWait = time.Second
+	// catchUpWait is how long a listing waits for entries that its client has seen. It is as long as a read does.
+	catchUpWait = 700 * time.Millisecond
 )
 
 // files is /objects for one call. Its reads are ordinary reads at this box, on the client's behalf.
@@ -72,18 +74,18 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	name, err := object.ParseName(f.bucket + "/" + q.Path)
 	switch {
 	case q.Op == guest.List && q.Path == "":
-		return f.list(f.bucket+"/", maxListed)
+		return f.list(ctx, f.bucket+"/", maxListed)
 	case err != nil:
 		return guest.FileAnswer{Missing: true}
 	case q.Op == guest.List:
-		return f.list(string(name)+"/", maxListed)
+		return f.list(ctx, string(name)+"/", maxListed)
 	}
 	answer, err := f.read(ctx, name, q)
 	if err == nil {
 		return answer
 	}
 	refusal := object.AsRefusal(err)
-	if refusal.Reason == object.NotNow && q.Op != guest.Read && f.isOnlyAFolder(name) {
+	if refusal.Reason == object.NotNow && q.Op != guest.Read && f.isOnlyAFolder(ctx, name) {
 		f.stale = true // an object may have come to hide it
 		return guest.FileAnswer{Dir: true}
 	}
@@ -99,7 +101,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	if q.Op == guest.Open && !f.mayBeAFolder(name) {
 		return guest.FileAnswer{Missing: true}
 	}
-	dir := f.isAFolder(name)
+	dir := f.isAFolder(ctx, name)
 	return guest.FileAnswer{Dir: dir, Missing: !dir}
 }
 
@@ -112,7 +114,9 @@ func (f *files) mayBeAFolder(name object.Name) bool {
 	return isAhead || f.lost.MayHideEntries() || len(catalog.List(prefix, "", 1)) > 0
 }
 
-func (f *files) isAFolder(name object.Name) bool { return f.list(string(name)+"/", 1).Dir }
+func (f *files) isAFolder(ctx context.Context, name object.Name) bool {
+	return f.list(ctx, string(name)+"/", 1).Dir
+}
 
 // hasRecord reports whether the box knows of an object with a name, or of its deletion.
 func (f *files) hasRecord(name object.Name) bool {
@@ -122,13 +126,13 @@ func (f *files) hasRecord(name object.Name) bool {
 
 // isOnlyAFolder reports whether there are objects below a name, and neither the box nor the client knows of one that hides them.
 // A box that is out of touch can't say that a name doesn't exist, but can serve the folder that it has.
-func (f *files) isOnlyAFolder(name object.Name) bool {
+func (f *files) isOnlyAFolder(ctx context.Context, name object.Name) bool {
 	bounds := api.Query{Name: name}
 	f.lost.Bound(&bounds) // list sees to the rest of what the client has seen
 	if bounds.MinVersion != 0 {
 		return false
 	}
-	return !f.hasRecord(name) && f.isAFolder(name)
+	return !f.hasRecord(name) && f.isAFolder(ctx, name)
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
@@ -164,11 +168,21 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	return guest.FileAnswer{Version: uint64(record.Version), Size: record.Size, ModifiedMs: record.PublishedUnixMs, Window: window}, nil
 }
 
+// reaches reports whether the box has got to a position, or does in a moment. A call that is to be refused anyway doesn't wait.
+func (f *files) reaches(ctx context.Context, position object.Version) bool {
+	if position <= f.services.Catalog.Position() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	return f.refusal == nil && f.services.Catalog.Await(ctx, position) == nil
+}
+
 // list finds up to limit names directly below prefix, as this box's catalogue has them. Dir says whether the folder exists,
 // as it does if it has only the key by which S3 tools mark an empty one.
-func (f *files) list(prefix string, limit int) guest.FileAnswer {
+func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAnswer {
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
-	if highest := f.highest(); highest > f.services.Catalog.Position() {
+	if highest := f.highest(); !f.reaches(ctx, highest) {
 		f.refusal = object.Refuse(object.NotNow, "the service lists %s, and this box has not yet heard of version %d", prefix, highest)
 		return guest.FileAnswer{Failed: true}
 	}

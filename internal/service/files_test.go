@@ -39,14 +39,14 @@ func filesOf(folders, names int) *files {
 func TestACallThatListsTooMuchIsRefusedWhateverItGoesOnToWrite(t *testing.T) {
 	f := filesOf(1, 10)
 	f.listed = maxListed - 5
-	if answer := f.list("app/000/", maxListed); !answer.Failed || f.refusal == nil {
+	if answer := f.list(t.Context(), "app/000/", maxListed); !answer.Failed || f.refusal == nil {
 		t.Errorf("got %+v, and the call's refusal is %v", answer, f.refusal)
 	}
 }
 
 func TestTheNamesInSubfoldersDoNotUseUpAListing(t *testing.T) {
 	const folders = 300
-	if answer := filesOf(folders, listPage).list("app/", maxListed); len(answer.Entries) != folders {
+	if answer := filesOf(folders, listPage).list(t.Context(), "app/", maxListed); len(answer.Entries) != folders {
 		t.Errorf("got %d entries", len(answer.Entries))
 	}
 }

@@ -41,7 +41,10 @@ func (j *judge) cookieRulesOut(r *Read, due *Write) bool {
 	good := j.position(r)
 	// A deleted file's name may have become a folder, so a service is told that it is missing only by a box that has all that its client has seen.
 	isAhead := slices.ContainsFunc(slices.Collect(maps.Values(seen)), func(version uint64) bool { return version > good })
-	if r.Method == Call && due.Kind != Put && isAhead {
+	mayBeDeleted := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
+		return w.Kind != Put && !w.Refused() && w.From <= r.To && (w.Version >= due.Version || !w.Acknowledged())
+	})
+	if r.Method == Call && mayBeDeleted && isAhead {
 		return true
 	}
 	// The box can vouch for the version due as far as it has heard, and only up to the name's next.

@@ -67,10 +67,14 @@ func TestACookieExcusesARefusalOnlyByWhatItHasSeen(t *testing.T) {
 	play(t, blameless, map[string]scene{
 		"a call looks for a deleted file": {Visible, ofADeletedFile(Call, 0)},
 		"and its client is ahead":         {"", ofADeletedFile(Call, 1)},
-		"and a plain read's is":           {Visible, ofADeletedFile("", 1)},
-		"it has seen nothing newer":       {Visible, sawNewNames(0)},
-		"it has seen a few others":        {Visible, sawNewNames(namesInACookie)},
-		"it has seen too many":            {"", sawNewNames(namesInACookie + 1)},
+		"and the file was never deleted": {Visible, func(r *Record) {
+			ofADeletedFile(Call, 1)(r)
+			r.Reads[len(r.Reads)-1].Name = "a/b"
+		}},
+		"and a plain read's is":     {Visible, ofADeletedFile("", 1)},
+		"it has seen nothing newer": {Visible, sawNewNames(0)},
+		"it has seen a few others":  {Visible, sawNewNames(namesInACookie)},
+		"it has seen too many":      {"", sawNewNames(namesInACookie + 1)},
 		"the fault is elsewhere": {Visible, func(r *Record) {
 			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: at(18, 100)}}
 			secondRead(r, Read{Status: 503})
