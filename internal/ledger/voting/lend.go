@@ -66,3 +66,16 @@ func (v *Voter) borrow(ctx context.Context, lender roster.Box, after, end logEnd
 	}
 	return entries, nil
 }
+
+// provenCommitted is the index of the last change of seats but one, or zero. A leader proposes a change only once the one before is committed, and
+// Raft's own messages say so with it. A copy of a log must too: majorities of seats that are two changes apart need not overlap.
+func provenCommitted(entries []raftpb.Entry) (index uint64) {
+	var last uint64
+	for _, e := range entries {
+		if e.Type == raftpb.EntryConfChange {
+			index = last
+			last = e.Index
+		}
+	}
+	return index
+}

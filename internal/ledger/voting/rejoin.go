@@ -154,6 +154,7 @@ func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 	state := disk.state()
 	state.Term = c.term + termSkip + rand.Uint64N(termSkip)
 	state.Vote = 0
+	state.Commit = max(state.Commit, provenCommitted(c.borrowed))
 	return v.rebase(disk, state)
 }
 
