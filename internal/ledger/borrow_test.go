@@ -24,7 +24,8 @@ func TestVotersThatCopyALogWithTwoChangesOfSeatsElectNobodyByTheSeatsBeforeBoth(
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		leader := n.status().Leader
 		others := without(n.all, leader)
-		stayed, away := others[:2], others[2:]
+		stayed := others[:2]
+		away := others[2:]
 		n.seen(10*time.Second, n.publish(leader, "maps/before"), n.all)
 		for _, box := range stayed {
 			n.backUp(box)
