@@ -14,7 +14,7 @@ import (
 
 // proposeAs sends the leader a command as it is, as a stolen box could.
 func (n *network) proposeAs(box roster.Box, c catalog.Command) error {
-	m := peer.Message{Kind: peer.KindLedgerPropose, Body: wire.Encode(map[int]any{1: c})}
+	m := peer.Message{Kind: peer.KindLedgerPropose, Body: wire.Encode(map[int]any{1: c, 2: n.at(box).Position()})}
 	_, err := n.at(box).net.Call(n.Context(), n.status().Leader, m)
 	return err
 }
