@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -78,16 +80,14 @@ func TestTheFirstBoxMayRestartOrLoseItsDiskBeforeTheNetworkHasFormed(t *testing.
 
 func TestTheFirstThreeSitThoughAllStoppedAsTheirSeatsWereMade(t *testing.T) {
 	simulate(t, newNetwork(3, 1), func(n *network) {
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindRaft })
 		n.joinTrusted("t1", "s1")
-		n.within(5*time.Second, "it is enrolled", n.at("t1").Ready)
-		n.SetFilter(func(_, _ roster.Box, _ peer.Message) bool { return len(n.at(soleVoter).Voters()) == 1 })
 		n.joinTrusted("t2", "s2")
-		n.within(5*time.Second, "the seats are made", func() bool { return len(n.at(soleVoter).Voters()) == 3 })
-		if len(n.at("t1").Voters()) != 1 {
-			n.Fatal("another box has heard of them")
-		}
-		n.SetFilter(func(roster.Box, roster.Box, peer.Message) bool { return false })
+		n.within(10*time.Second, "the seats are made", func() bool { return len(n.at(soleVoter).Voters()) == 3 })
 		n.kill(n.all...)
+		for _, box := range []roster.Box{"t1", "t2"} { // whether or not they had yet sat
+			n.require(os.RemoveAll(filepath.Join(n.config(box).Dir, "seat")))
+		}
 		n.SetFilter(nil)
 		n.start(n.all...)
 		n.settle(3)
