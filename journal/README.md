@@ -61,6 +61,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [signed-acknowledgement](signed-acknowledgement.md): a signed head on three disks, and what that costs a publish
 - [keepers](keepers.md): two copies where no thief can reach
 - [recovery](recovery.md), [backup](backup.md): the longest signed history in reach; increments, and their times
+- [three-to-five-voters](three-to-five-voters.md): forming, shrinking, a note for one boot, and lent logs
 - [fork-alarm](fork-alarm.md): proof of a fork stops new versions, and not the voters
 - [announcements](announcements.md): eight ways in which a box missed an unnamed copy or made too many, and an exchange that remembers nothing
 - [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing

@@ -16,7 +16,7 @@ type Dating struct {
 	_ struct{} `cbor:",toarray"`
 	// AheadMs is how much later the record's Date is than its PublishedUnixMs. It is often negative.
 	AheadMs int64
-	// SharesSecond says that an earlier version of the name has its Date in the same second.
+	// SharesSecond says that an earlier version of the name, other than a deletion, has its Date in the same second.
 	SharesSecond bool
 	// RangeWindowMs is how long after PublishedUnixMs a download of a long-standing earlier version may still be under way.
 	RangeWindowMs int64
@@ -25,15 +25,13 @@ type Dating struct {
 // DatedAfter is the record as it follows the name's newest, which is zero if there is none.
 //
 // Its Date is when its upload began, as at Amazon, since a tool that syncs takes any older file to have been sent. But it is always
-// later than its predecessor's, so a mirror that has that one's date sees the change. A deletion only carries the date on.
+// later than its predecessor's, so a mirror that has that one's date sees the change.
 func (r Record) DatedAfter(previous Record) Record {
-	var d Dating
-	date := previous.DateUnixMs()
-	if !r.Deleted {
-		date = max(r.beganUnixMs(), date+1)
-		d.SharesSecond = previous.Version != 0 && date/1000 == previous.DateUnixMs()/1000
+	date := max(r.beganUnixMs(), previous.DateUnixMs()+1)
+	d := Dating{AheadMs: date - r.PublishedUnixMs}
+	if previous.Version != 0 && date/1000 == previous.DateUnixMs()/1000 {
+		d.SharesSecond = !previous.Deleted || previous.Dating == nil || previous.Dating.SharesSecond
 	}
-	d.AheadMs = date - r.PublishedUnixMs
 	stoodMs := r.PublishedUnixMs - previous.PublishedUnixMs
 	switch {
 	case previous.Version != 0 && !previous.Deleted && stoodMs >= settledMs:

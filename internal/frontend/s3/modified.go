@@ -7,12 +7,7 @@ import (
 )
 
 // modified is a version's date to S3 tools. A listing has its milliseconds, and a header only its second.
-func modified(rec *object.Record) time.Time {
-	if rec.Deleted {
-		return published(rec)
-	}
-	return time.UnixMilli(rec.DateUnixMs()).UTC()
-}
+func modified(rec *object.Record) time.Time { return time.UnixMilli(rec.DateUnixMs()).UTC() }
 
 // unixMsAt gives the network's date for a moment on this box's clock, which may be wrong.
 func (c *call) unixMsAt(moment time.Time) int64 {

@@ -71,6 +71,24 @@ func TestAnEarlierVersionsDateDoesNotPassForTheNewestsEvenOnceItIsReleased(t *te
 	}
 }
 
+func TestAKeysVersionsAndDeletionsAreListedWithRisingDates(t *testing.T) {
+	r := newRig(t)
+	for range 3 {
+		r.put("fares", "x")
+		must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("fares")}))
+	}
+	listed := must(r.ListObjectVersions(r.ctx, &sdk.ListObjectVersionsInput{Bucket: r.bucket}))
+	var newestFirst []time.Time
+	for i := range 3 {
+		newestFirst = append(newestFirst, *listed.DeleteMarkers[i].LastModified, *listed.Versions[i].LastModified)
+	}
+	for i, date := range newestFirst[1:] {
+		if !date.Before(newestFirst[i]) {
+			t.Fatalf("from the newest, the dates are %v", newestFirst)
+		}
+	}
+}
+
 // A slowToCommit is a box at which every publish takes ten minutes.
 type slowToCommit struct{ *apitest.Box }
 
