@@ -54,6 +54,9 @@ These went with the mechanisms that caused them, or are left as a limit that no 
 | [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get |
+| [copied-log-elects-by-old-seats](copied-log-elects-by-old-seats.md) | voters that had copied a log elected a second leader, by seats that were gone |
+| [restore-leaves-out-its-snapshot](restore-leaves-out-its-snapshot.md) | a second restore succeeded, and ignored its snapshot |
+| [retried-completion-acknowledged-unsaved](retried-completion-acknowledged-unsaved.md) | a repeated S3 completion was acknowledged from too few disks |
 | [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed |
 | [first-box-backup-leads-alone](first-box-backup-leads-alone.md) | one voter of five, put back from when it was the only one, led alone |
 | [full-disk-voter-blocks-election](full-disk-voter-blocks-election.md) | one voter that could not be elected kept four sound ones from electing a leader |

@@ -4,9 +4,7 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
-	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -15,9 +13,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	sigv4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"harborline.example/tidewater/lab/faults/judge"
 	"harborline.example/tidewater/lab/harness"
@@ -111,13 +106,6 @@ func (tr *trial) signed(method, url string, body []byte, ifAbsent bool) harness.
 		return harness.Answer{Err: err}
 	}
 	return send(&http.Client{Timeout: writePatience}, request)
-}
-
-func (tr *trial) signS3(request *http.Request, body []byte) error {
-	sum := fmt.Sprintf("%x", sha256.Sum256(body))
-	request.Header.Set("X-Amz-Content-Sha256", sum)
-	keys := aws.Credentials{AccessKeyID: tr.S3.AccessKey, SecretAccessKey: tr.S3.SecretKey}
-	return sigv4.NewSigner().SignHTTP(context.Background(), keys, request, sum, "s3", tr.S3.Region, time.Now())
 }
 
 func (tr *trial) attemptS3(b *harness.Box, w *judge.Write, content []byte) harness.Answer {
