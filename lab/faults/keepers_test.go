@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,16 +23,15 @@ func TestKeepersServeAndRebuildVersionsWhoseHoldersWereAllStolen(t *testing.T) {
 	trusted := tr.Where(func(b *harness.Box) bool { return !b.Ordinary })
 	var all, taken []harness.Object
 	var stolen []*harness.Box
+	byFloor := map[string][]harness.Object{}
 	for i := 0; len(taken) < 3; i++ {
 		name := fmt.Sprint("kept/", i)
-		o := trusted[i%len(trusted)].Publish(name, harness.Noise(name, []int{3000, 700_000, 3000}[len(taken)]))
+		o := trusted[i%len(trusted)].Publish(name, harness.Noise(name, []int{3000, 700_000, 3000}[i%3]))
 		all = append(all, o)
-		holders := harness.Holders(tr.Boxes, o)
-		if stolen == nil && len(holders) == judge.FloorBoxes && len(harness.Holders(trusted, o)) == 0 {
-			stolen = holders
-		}
-		if slices.Equal(holders, stolen) {
-			taken = append(taken, o)
+		stolen = harness.Holders(tr.Boxes, o)
+		if len(stolen) == judge.FloorBoxes && len(harness.Holders(trusted, o)) == 0 {
+			taken = append(byFloor[fmt.Sprint(stolen)], o)
+			byFloor[fmt.Sprint(stolen)] = taken
 		}
 	}
 	for _, b := range stolen {
