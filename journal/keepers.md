@@ -15,7 +15,8 @@ An independent check had lost the version 35 times in 100. These thieves also co
 tests are too small for a repair to choose, so the floor has the odds that it would have among thousands of boxes.
 
 On real processes (`lab/faults/check -run TestKeepers`), all three holders of three versions were stolen at once. Every honest box served the two that were read:
-3 KB in 18 to 367 ms, and 700 KB in 1.9 to 3.6 s. All floors were on honest boxes again 47 s later.
+3 KB in 18 to 367 ms, and 700 KB in 1.9 to 3.6 s. All floors were on honest boxes again 47 s later, among 112 versions. Two more runs took 16 s among 34, and 107 s among 459.
+With keeping switched off, all 18 reads got 503, and no copy came back.
 
 ## What it costs a publish
 
