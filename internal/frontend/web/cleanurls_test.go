@@ -95,3 +95,25 @@ func TestAPublishedPageAnswersWhereTheOriginHasNothing(t *testing.T) {
 	r.get("/about", atSite, asBrowser).want(200).wantBody("about")
 	r.get("/cart", atSite, asBrowser).want(200).wantBody("home")
 }
+
+func TestAFilesHeadersHoldAtItsFolderAndWhereARuleServesIt(t *testing.T) {
+	headers := "/*.html\nX-Frame-Options: DENY\n/embed/*\n! X-Frame-Options\n/map.gz\nContent-Encoding: gzip\n/*.br\nContent-Encoding: br"
+	r := newRuledSite(t, headers, "/map /map.gz 200\n/* /index.html 200")
+	r.publish("/app/help/index.html", "help")
+	r.publish("/app/map.gz", "packed")
+
+	for _, path := range []string{"/", "/help/", "/trains/42"} {
+		r.get(path, atSite).want(200, "X-Frame-Options: DENY")
+	}
+	r.get("/embed/42", atSite).want(200, "X-Frame-Options: ")
+	r.get("/map", atSite, "Accept-Encoding: br").want(200, "Content-Encoding: gzip").wantBody("packed")
+	r.get("/gone.br", atSite).want(200, "Content-Encoding: ").wantBody("home")
+}
+
+func TestARedirectKeepsTheReadersSpellingOfWhatItsWildcardsMatch(t *testing.T) {
+	r := newRuledSite(t, "", "/caf%C3%A9/:shelf/*.zip https://files.example/:shelf/:splat.zip?name=:splat\n/old/* /:splat")
+
+	r.get("/caf%C3%A9/c%2B%2B/a+b%2Fc%20d.zip", atSite).want(302, "Location: https://files.example/c%2B%2B/a+b%2Fc%20d.zip?name=a%2Bb%2Fc+d")
+	r.get("/%6Fld/%5Celsewhere.example", atSite).want(302, "Location: /%5Celsewhere.example")
+	r.get("/old//elsewhere.example", atSite).want(302, "Location: /elsewhere.example")
+}

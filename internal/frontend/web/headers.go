@@ -25,11 +25,8 @@ func (fe *Frontend) chooseHeaders(a *ask, l *lookup, err error) error {
 	if err == nil {
 		err = fe.useOwnHeaders(a, &l.answer, isPrivate)
 	}
-	if err == nil && a.target.Kind == site.Fallback {
-		a.headers = without(a.headers, isEncoding)
-		if !isPrivate {
-			a.headers = fallbackHeaders(a, &l.answer.Record)
-		}
+	if err == nil && a.target.Kind == site.Fallback && !isPrivate {
+		a.headers = fallbackHeaders(a, &l.answer.Record)
 	}
 	return err
 }
@@ -62,7 +59,10 @@ func (a *ask) headersBy(from *rules.Rules, isPrivate bool) []rules.Header {
 	}
 	host := api.HostIn(a.host)
 	headers := from.HeadersAt(host, "/"+path)
-	if a.target.Kind == site.Page { // its clean URL must be no way round a policy for its file
+	if a.target.Kind == site.Fallback {
+		headers = without(headers, isEncoding) // which speaks of the file that the path lacks
+	}
+	if a.target.IsFile() && a.target.Name.Key() != path { // another path to a file must be no way round its policy
 		asked := slices.Clip(headers)
 		isAsked := func(name string) bool { return hasHeader(asked, name) }
 		headers = append(asked, without(from.HeadersAt(host, "/"+a.target.Name.Key()), isAsked)...)

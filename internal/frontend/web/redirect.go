@@ -66,6 +66,9 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	l.noteTarget(a)
 	l.setCookies(add)
 	to := a.target.Route
+	if a.target.Kind == site.Redirect {
+		to = a.site.Rules().RouteAsSpelt(a.site.Host, "/"+a.path, a.rawPath)
+	}
 	isPrivate := fe.cfg.Gate.IsPrivate(a.site.Bucket)
 	query := to.Query
 	mayLeakLink := isPrivate && to.Host != ""

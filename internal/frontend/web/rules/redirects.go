@@ -43,14 +43,19 @@ func (r Route) ServesFile() bool { return servesFile(r.Status) }
 func servesFile(status int) bool { return status == Rewrite || status >= firstRefusal }
 
 // RouteAt applies the first rule that a request matches.
-func (r *Rules) RouteAt(host, path string) Route {
+func (r *Rules) RouteAt(host, path string) Route { return r.RouteAsSpelt(host, path, "") }
+
+// RouteAsSpelt is RouteAt, but what the target's path takes from the request's keeps the escapes that it has in spelt.
+// Another server may tell "%2B" from "+", or "%2F" from "/".
+func (r *Rules) RouteAsSpelt(host, path, spelt string) Route {
 	for matched := range r.redirects.matching(host, path) {
-		return follow(matched, matched.path.valuesIn(host, path))
+		values := matched.path.valuesIn(host, path)
+		return follow(matched, values, matched.path.spell(values, path, spelt))
 	}
 	return Route{}
 }
 
-func follow(r *rule[redirect], values map[string]string) Route {
+func follow(r *rule[redirect], values, escaped map[string]string) Route {
 	rest, fragment := cutBefore(r.action.rest, "#")
 	rest, query := cutBefore(rest, "?")
 	return Route{
@@ -58,7 +63,7 @@ func follow(r *rule[redirect], values map[string]string) Route {
 		Force:  r.action.force,
 		Host:   r.action.host,
 		// The reader chooses what a splat matches, and two slashes would begin another host's name.
-		Path:     "/" + strings.TrimLeft(expand(rest, values, escapePath), "/"),
+		Path:     "/" + strings.TrimLeft(expand(rest, escaped, strings.Clone), "/"),
 		Query:    expand(query, values, url.QueryEscape),
 		Fragment: expand(fragment, values, escapePath),
 	}

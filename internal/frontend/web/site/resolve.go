@@ -48,6 +48,9 @@ type Target struct {
 	Status    int
 }
 
+// IsFile reports whether the answer is the file at Name, with 200.
+func (t *Target) IsFile() bool { return t.Kind == Own || t.Kind == Page || t.Kind == Fallback }
+
 // Equal reports whether two targets lead to the same answer.
 func (t *Target) Equal(other *Target) bool {
 	isSameWay := t.Route == other.Route && t.ErrorPage == other.ErrorPage && t.Since == other.Since
