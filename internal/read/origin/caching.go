@@ -30,6 +30,18 @@ func directivesOf(h http.Header) directives {
 	return directives(strings.Join(h.Values("Cache-Control"), ","))
 }
 
+// directivesToCDNs are those of the headers that an origin aims at the CDN in front of it, whichever that was:
+// Surrogate-Control, CDN-Cache-Control (RFC 9213), and a vendor's own, such as Cloudflare-CDN-Cache-Control.
+func directivesToCDNs(h http.Header) directives {
+	var lines []string
+	for name, values := range h {
+		if name == "Surrogate-Control" || strings.HasSuffix(name, "Cdn-Cache-Control") {
+			lines = append(lines, values...)
+		}
+	}
+	return directives(strings.Join(lines, ","))
+}
+
 // get gives a directive's value: the shorter, if there are two ages. It is on the way of every hit, and allocates nothing.
 func (d directives) get(name string) (value string, found bool) {
 	const separators = " \t,;"
@@ -78,10 +90,11 @@ func (d directives) maxAge() (time.Duration, bool) {
 
 // forbidsStale reports whether an answer may not be served past its lifetime, even if the origin is out of reach (4.2.4).
 func (d directives) forbidsStale() bool {
-	if d.has("must-revalidate") || d.has("proxy-revalidate") {
+	ifError, hasIfError := d.get("stale-if-error")
+	if d.has("must-revalidate") || d.has("proxy-revalidate") || ifError == "0" {
 		return true
 	}
-	allows := d.has("stale-if-error") || d.has("stale-while-revalidate")
+	allows := hasIfError || d.has("stale-while-revalidate")
 	return (d.has("no-cache") || d.has("s-maxage")) && !allows
 }
 
@@ -93,7 +106,7 @@ func directivesIn(rec *object.Record) directives {
 // An answer that sets a cookie may hold that session's secrets too, unless its origin says that it can be cached.
 func whyNotShared(status int, h http.Header) string {
 	d := directivesOf(h)
-	toCDNs := directives(h.Get("Cdn-Cache-Control") + "," + h.Get("Surrogate-Control"))
+	toCDNs := directivesToCDNs(h)
 	_, hasMaxAge := d.maxAge()
 	switch {
 	case d.has("private") || toCDNs.has("private"):
@@ -107,18 +120,25 @@ func whyNotShared(status int, h http.Header) string {
 }
 
 // lifetime is how long an answer may be served without asking again. received stands in for a missing Date,
-// and unsaid for a missing lifetime.
+// and unsaid for a missing lifetime. If CDNs are told one too, the shorter holds.
 func lifetime(h http.Header, received time.Time, unsaid time.Duration) time.Duration {
 	d := directivesOf(h)
 	allowed, hasMaxAge := d.maxAge()
+	toCDNs := directivesToCDNs(h)
+	forCDNs, isSaidToCDNs := toCDNs.maxAge()
 	switch {
-	case d.has("no-cache") || d.has("no-store") || d.has("private") || h.Get("Vary") == "*":
+	case d.has("no-cache") || toCDNs.has("no-cache") || d.has("no-store") || d.has("private") || h.Get("Vary") == "*":
 		allowed = 0
 	case hasMaxAge:
 	case h.Get("Expires") != "":
 		allowed = untilExpires(h, received)
+	case isSaidToCDNs:
+		allowed = forCDNs
 	default:
 		allowed = unsaid
+	}
+	if isSaidToCDNs {
+		allowed = min(allowed, forCDNs)
 	}
 	age, _, _ := strings.Cut(h.Get("Age"), ",")
 	return max(allowed-seconds(age), minLifetime)

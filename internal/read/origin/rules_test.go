@@ -101,6 +101,7 @@ func TestWhichAnswersMayNotBeServedStale(t *testing.T) {
 		"max-age=60, Must-Revalidate":        true,
 		"proxy-revalidate":                   true,
 		"no-cache":                           true,
+		"max-age=60, stale-if-error=0":       true,
 		"s-maxage=60":                        true,
 		"s-maxage=60, stale-if-error=86400":  false,
 		"must-revalidate, stale-if-error=60": true,
@@ -117,6 +118,24 @@ func TestExpiresIsKeptAsAMaxAgeUnlessThereIsOne(t *testing.T) {
 		_, meta, err := keptHeaders(http.Header{"Cache-Control": {control}, "Expires": {now.Add(time.Minute).Format(http.TimeFormat)}}, now)
 		if err != nil || meta[object.MetaCacheControl] != want {
 			t.Errorf("%q is kept as %v (%v)", control, meta, err)
+		}
+	}
+}
+
+func TestWhatAnOriginTellsCDNsCanShortenALifetimeOrForbidSharing(t *testing.T) {
+	for want, h := range map[time.Duration]http.Header{
+		minLifetime:     {"Cache-Control": {"max-age=600"}, "Cdn-Cache-Control": {"no-cache"}},
+		5 * time.Second: {"Cache-Control": {"s-maxage=600"}, "Cdn-Cache-Control": {"max-age=5"}},
+		6 * time.Second: {"Surrogate-Control": {"max-age=6"}},
+		7 * time.Second: {"Cache-Control": {"max-age=7"}, "Netlify-Cdn-Cache-Control": {"max-age=600"}},
+	} {
+		if got := lifetime(h, time.Now(), defaultLifetime); got != want {
+			t.Errorf("%v lasts %v", h, got)
+		}
+	}
+	for _, h := range []http.Header{{"Cdn-Cache-Control": {"max-age=5", "private"}}, {"Cloudflare-Cdn-Cache-Control": {"no-store"}}} {
+		if whyNotShared(http.StatusOK, h) == "" {
+			t.Errorf("%v is shared", h)
 		}
 	}
 }
