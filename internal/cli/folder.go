@@ -83,7 +83,7 @@ func isUnder(key, prefix string) bool {
 func (l listing) notes(immutable []string) (notes []string) {
 	const mostNamed = 10
 	if len(l.hidden) > 0 {
-		notes = append(notes, "left out as hidden: "+diagnosis.List(l.hidden, mostNamed))
+		notes = append(notes, "left out, as hidden or another host's settings: "+diagnosis.List(l.hidden, mostNamed))
 	}
 	for _, prefix := range immutable {
 		if !slices.ContainsFunc(l.files, func(file object.File) bool { return isUnder(file.Key, prefix) }) {
@@ -98,11 +98,11 @@ func (l listing) notes(immutable []string) (notes []string) {
 	return notes
 }
 
-// isHidden reports whether a file or folder is one of those, such as .env and .git, that hold secrets and not pages.
+// isHidden reports whether a file or folder is one of those, such as .env, .git and netlify.toml, that hold secrets and not pages.
 // RFC 8615's folder is meant to be served.
 func isHidden(key string) bool {
 	name := path.Base(key)
-	return strings.HasPrefix(name, ".") && name != ".well-known"
+	return strings.HasPrefix(name, ".") && name != ".well-known" || hostSettings.MatchString(key)
 }
 
 func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {

@@ -102,6 +102,8 @@ func TestADeployRefusesAFolderThatAnotherHostWouldProtect(t *testing.T) {
 		{key: "_Headers.txt", text: "/*\n  Basic-Auth: a:hunter2", isRefused: true},
 		{key: "staff/.htaccess", text: "Require valid-user", isRefused: true},
 		{key: ".htaccess", text: "RewriteEngine On\n# AuthType Basic"},
+		{key: "staff/Web.config", text: `<deny users="?" />`, isRefused: true},
+		{key: "netlify/edge-functions/login.ts", isRefused: true},
 		{key: "_worker.js/index.js", isRefused: true},
 		{key: "functions/_middleware.ts", isRefused: true},
 		{key: "_redirects", text: "/* /404.html 404!", isRefused: true},
@@ -115,6 +117,23 @@ func TestADeployRefusesAFolderThatAnotherHostWouldProtect(t *testing.T) {
 		_, err = readRules(folder, listed)
 		if (err != nil) != c.isRefused || strings.Contains(fmt.Sprint(err), "hunter2") {
 			t.Errorf("%s with %q: %v", c.key, c.text, err)
+		}
+	}
+}
+
+func TestADeployDoesNotPublishAnotherHostsSettings(t *testing.T) {
+	settings := []string{"netlify.toml", "staticwebapp.config.json", "vercel.json", "firebase.json", "wrangler.toml", "api/web.config"}
+	files := map[string]string{"examples/netlify.toml": ""}
+	for _, key := range settings {
+		files[key] = "KEY = hunter2"
+	}
+	listed, err := listFolder(folderOf(t, files), "app")
+	if err != nil || len(listed.files) != 2 {
+		t.Errorf("the release has %v (%v)", listed.files, err)
+	}
+	for _, key := range settings {
+		if !strings.Contains(fmt.Sprint(listed.notes(nil)), key) {
+			t.Errorf("no note names %s", key)
 		}
 	}
 }

@@ -17,16 +17,18 @@ import (
 const maxSettingsBytes = 1 << 20
 
 var (
-	// foreignSettings matches the files in which other hosts keep a site's rules, and our own two if they are misnamed or misplaced.
-	foreignSettings = regexp.MustCompile(`(?i)^(netlify\.toml|staticwebapp\.config\.json|(.*/)?(\.htaccess|_(headers|redirects)(\.txt)?))$`)
+	// hostSettings matches the files in which other hosts keep a site's rules and its secrets. They are no pages.
+	hostSettings = regexp.MustCompile(`(?i)^(netlify\.toml|(staticwebapp\.config|vercel|firebase)\.json|wrangler\.(toml|jsonc?)|(.*/)?(\.htaccess|web\.config))$`)
+	// strayRules matches our own two files, even if they are misnamed or misplaced.
+	strayRules = regexp.MustCompile(`(?i)^(.*/)?_(headers|redirects)(\.txt)?$`)
 	// accessRule matches a line of those that keeps some readers out.
-	accessRule = regexp.MustCompile(`(?im)^[^#\n]*\b(basic-auth|allowedRoles|AuthUserFile|AuthType\s|Require\s+(valid-user|user|group|ip)\b|(role|country|cookie|signed)"?\s*=)`)
-	// gatekeeper matches the code that Cloudflare Pages runs before every request, and never serves.
-	gatekeeper = regexp.MustCompile(`^(_worker\.js(/.*)?|functions/(.*/)?_middleware\.[jt]s)$`)
+	accessRule = regexp.MustCompile(`(?im)^[^#\n]*\b(basic-auth|allowedRoles|AuthUserFile|deny\s+users|AuthType\s|Require\s+(valid-user|user|group|ip)\b|(role|country|cookie|signed)"?\s*=)`)
+	// gatekeeper matches the code that Cloudflare Pages or Netlify runs before a request, and never serves.
+	gatekeeper = regexp.MustCompile(`^(_worker\.js(/.*)?|netlify/edge-functions/.*|functions/(.*/)?_middleware\.[jt]s)$`)
 )
 
 func isForeignSettings(key string) bool {
-	return !object.IsRuleFile(key) && foreignSettings.MatchString(key)
+	return hostSettings.MatchString(key) || !object.IsRuleFile(key) && strayRules.MatchString(key)
 }
 
 // readRules reads the folder's _headers and _redirects, if it has them. The box will check them again, knowing the site's host names.
