@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 )
 
@@ -18,6 +19,10 @@ const (
 		"X-Amz-Content-Sha256 x-id AWSAccessKeyId Signature Expires "
 	anyHeaders = "X-Amz-Date X-Amz-Content-Sha256 X-Amz-Security-Token X-Amz-User-Agent X-Amz-Api-Version X-Amz-Request-Payer X-Amz-Te X-Amz-Cf-Id " +
 		"X-Amz-Checksum-* X-Amz-Sdk-* X-Amz-Trailer X-Amz-Decoded-Content-Length X-Amz-Expected-Bucket-Owner=tidewater "
+
+	// readParameters are all that change what a read of an object gives, at Amazon or at the HTTP port, in lower case.
+	readParameters = "acl attributes legal-hold partnumber renameobject restore retention select* tagging torrent upload* version versionid versions " +
+		"response-* tidewater-* x-amz-* " + private.Parameter
 
 	// ownerACLs grant nothing to anyone but the owner, who is the same for every bucket and object.
 	ownerACLs = "private,bucket-owner-read,bucket-owner-full-control"
@@ -40,7 +45,8 @@ const (
 func (c *call) understand(op operation) error {
 	for parameter, values := range c.query {
 		known := parameter == op.parameter || among(signatureParameters, parameter, values[0]) || among(op.options, parameter, values[0])
-		if len(values) > 1 || !known {
+		isReadersOwn := op.public() && !known && !among(readParameters, strings.ToLower(parameter), "") // as in logo.png?v=3
+		if !isReadersOwn && (len(values) > 1 || !known) {
 			return fault.NotImplemented("?" + parameter + "=" + strings.Join(values, ",") + " here")
 		}
 	}

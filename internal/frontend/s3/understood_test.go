@@ -98,3 +98,16 @@ func TestWhatWouldChangeNothingAtAmazonIsAccepted(t *testing.T) {
 	}))
 	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting(*key)))
 }
+
+func TestAReadIgnoresOnlyParametersThatMeanNothingToS3(t *testing.T) {
+	r := newRig(t)
+	r.put("goal", "x")
+	for query, want := range map[string]int{
+		"v=3": 200, "1699999999": 200, "utm_source=a&utm_source=b": 200,
+		"acl": 501, "partNumber=2": 501, "version=1": 501, "versionid=1": 501, "response-location=/": 501,
+	} {
+		if status := r.plainly("GET", r.server.URL+"/clips/goal?"+query, ""); status != want {
+			t.Errorf("?%s gets %d", query, status)
+		}
+	}
+}
