@@ -49,6 +49,9 @@ A note is wrong if the box has run on another machine meanwhile. So a noted vote
 A restarted voter used to support no log that was worse than the best it was shown, and after 6 s lowered that bound if it could. Now it copies that log before it sits, and
 Raft's own rule does the rest. The bound and its review are gone. A log that can't be had counts as a silent voter.
 
+**As first built, it could fork.** The copy came with no commit index, so a voter that copied two changes of seats [stood by the seats before both](bugs/copied-log-elects-by-old-seats.md).
+An independent check found that. The storms and 380 seeds of the simulation had not.
+
 An earlier build can't lend. With two voters nobody needs to, since each has a veto. With three, if all stop during an upgrade and one that is not yet upgraded has the best log, the upgraded ones wait for it to be.
 
 ## Certificates
