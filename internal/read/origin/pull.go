@@ -132,7 +132,7 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 		return answer, nil
 	}
 	second, err := getTarget(ctx, p.bucket.Origin, escapeKey(other)+query, header)
-	if err == nil && hasObject(answer.StatusCode) && !hasObject(second.StatusCode) && second.StatusCode != http.StatusNotModified {
+	if err == nil && hasObject(answer.StatusCode) && !hasObject(second.StatusCode) && second.StatusCode != http.StatusNotModified && !answer.mayBeListing() {
 		return answer, nil // the XML was the page after all
 	}
 	return second, err
