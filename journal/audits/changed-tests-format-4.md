@@ -2,21 +2,26 @@
 
 An independent check, by a model that wrote none of the product, compared the fault tests of `1134512f` with those that replaced them. It covered `lab/faults`, `lab/sim`,
 and in `internal`: `ledger`, `custody`, `api/writes`, `auth/session` and `frontend/s3`. It read the changes to tests that remain, and the main replacements.
-Deleted tests were judged by their names and their mechanisms. Only the first row below was tried by running it.
+Deleted tests were judged by their names and their mechanisms. Only the 60 s below was tried by running it.
 
 ## Weaker
 
 | test | what was lost |
 | --- | --- |
-| `TestAnotherHistorysFilesAreAdoptedAndRepairedAndComeBackWithIt`, in `custody/repair` | It gave the floor 3 minutes to come back, where it had the promised 60 s. With 60 s it passes 10 times of 10. |
-| The simulation's check for files that are left over | It passes over all of `intents/`, which is outside the budget too. Only `TestTheSidecarsOfCopiesThatHaveGoneAreFreed` would see a leak. |
-| The same | It allows a file in `released/` for any released version, though what a publisher releases must go at once. `TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherReleasedIsNot` demands that, with no fault. |
 | `TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall` | Its bound is 2,400 bytes, and was 2,000. It has six seeds, and had one. |
 | A curl with fifty requests in flight is not refused | Deleted. Such a curl must still forget nothing, but [may be refused](../../docs/reference/never-backwards.md#limits) by a box that is behind. |
 | The wide import, in `intake` | It has 1,800 uploads, and had 3,000. That is the product's new limit. |
 | The model of writes | It is exhaustive, has a second box, and fails without any of ten rules. But it has three puts and no deploy, where the old one had deploys among random writes. `ledger/fence_test.go` has single scenes of those. |
 | The same | It excuses two writes that one box was committing at once, if one client leaves meanwhile. The promise excepts only writes for which neither client waited. [The reference](../../docs/reference/writing.md#limits) has this as a limit. |
-| Those expected to fail for [sole-voter-empty-disk](../bugs/sole-voter-empty-disk.md) and [cookie-hides-old-version](../bugs/cookie-hides-old-version.md) | Deleted, though neither was mended. The first now needs a network from before format 4, and the second is a limit. |
+| An only voter with no other site, in `firstbox_test.go` | Those forms are dropped, and such a voter now waits for nobody. It can have saved no version. |
+| The fault check's judge, for a service's call | It excuses a 503 for a deleted file, in a fault, if the client has seen anything that the box lacks. That is [a new limit](../../docs/reference/never-backwards.md#limits), and three scenes keep the excuse to it. |
+| The test that was expected to fail for [cookie-hides-old-version](../bugs/cookie-hides-old-version.md) | Deleted. That is now called a limit, and the outside check still meets it. |
+
+## Weakened, and then restored
+
+- `TestAnotherHistorysFilesAreAdoptedAndRepairedAndComeBackWithIt` gave the floor 3 minutes, where it had the promised 60 s. With 60 s it passed 10 times of 10, and it has that again.
+- The simulation passed over all of `intents/`. It now fails on a second segment there, so a smaller leak is still unseen.
+- The simulation allowed a file in `released/` for any released version. It now does only if that box missed the release.
 
 ## Changed with the promise, and as strict otherwise
 
@@ -30,7 +35,7 @@ Deleted tests were judged by their names and their mechanisms. Only the first ro
 | Files set aside or in doubt; cold starts; the trail | Gone with them. Where a test wanted a file set aside, in doubt or deleted for an absence, it now wants an orphan, which is never deleted. |
 | The end of each scenario in `lab/faults`, and of each simulation | An adopted upload is allowed once, under its own name, if it is no version, and at exactly three copies. Nothing checked `in-doubt/` before. |
 | The simulation, for an adopted upload whose copies it spoiled itself | Excused, rightly: it was never saved. |
-| Networks of one site, in `firstbox_test.go`; running beside builds before `1134512f` | Deleted, since neither takes writes now. |
+| Running beside builds before `1134512f` | Deleted with that code. |
 | Unanswered writes | All had to take effect. Now the last must, and the order must hold. Each kind of "does not undo" has a test on real sockets. |
 | Bursts of cookies | One random test for each kind of jar, with up to 400 in flight. It must see evictions, and fails without any one rule. Chromium's bound is 8 KB, where 100 at once had 20 KB. The tighter bound for six at once, 6 KB, is gone. |
 | S3's splices and stale reads | Gone with the guard. The 412 is tested at 0 s and 8 s, at an ordinary box too, and so is each read that it must spare. A stale read must now be refused, where the write after it was. The cuts of a copy's parts keep their tests. |

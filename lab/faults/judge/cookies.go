@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// namesInACookie is how many names a cookie can tell apart. It is cautious about the rest: see promise 3.
+// namesInACookie is how many names a cookie can tell apart. It is cautious about the rest: see docs/reference/never-backwards.md.
 const namesInACookie = 60
 
 // unknownVersion is later than any other. It stands for the number of a write whose answer was lost.
