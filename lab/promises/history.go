@@ -152,6 +152,9 @@ func (h *history) readShowings() {
 		s := showing{at: answeredAt(op), ever: op.Version, onDisk: op.Version}
 		if n := len(h.shown[op.Box]); n > 0 {
 			last := h.shown[op.Box][n-1]
+			if op.Version > last.ever && h.mayBeLent(op) {
+				continue
+			}
 			s.ever = max(s.ever, last.ever)
 			if h.lastLoss(op.Box, s.at) < last.at {
 				s.onDisk = max(s.onDisk, last.onDisk)
@@ -159,6 +162,13 @@ func (h *history) readShowings() {
 		}
 		h.shown[op.Box] = append(h.shown[op.Box], s)
 	}
+}
+
+// mayBeLent is whether an answer may be of one record that a box borrowed just after a heal, and so says nothing of its position.
+func (h *history) mayBeLent(op *Op) bool {
+	return (op.Stale || op.Exact != 0) && op.wantsBytes() && slices.ContainsFunc(h.cuts, func(c cut) bool {
+		return c.to <= op.T1 && op.T0 < c.to+visibleIn
+	})
 }
 
 func (h *history) lastLoss(box string, before float64) float64 {

@@ -34,7 +34,18 @@ func seats(voters ...string) func(*planter) {
 	return asksAt(300, "voters", "", Op{Status: 200, Boxes: voters})
 }
 
+// showsAndForgets has main/gone deleted again, as 19, beyond the cut. After the heal c1 shows version 20, and then the earlier deletion.
+func showsAndForgets(at float64, shown Op) func(*planter) {
+	return func(p *planter) {
+		p.write(105, Op{Kind: "delete", Name: "main/gone", Version: 19})
+		p.get(at, "c1", "main/x", shown)
+		p.get(at+1, "c1", "main/gone", Op{Status: 404, Version: 4}.stale())
+	}
+}
+
 var custodyPlants = []plant{
+	planted("caught-up", broken, "a box that had caught up goes back past a deletion", showsAndForgets(201, served(20))),
+	planted("caught-up", broken, "or one that was stale 10 s after the heal", showsAndForgets(211, served(20).stale())),
 	planted("adopted", broken, "an upload is on two boxes", adopts(503, usual[:2], orphan)),
 	planted("adopted", broken, "or four", adopts(503, []string{"a0", "a1", "b0", "c0"}, orphan)),
 	planted("adopted", broken, "it is there twice", adopts(503, usual, orphan, orphan)),
@@ -55,6 +66,7 @@ func TestRightCustodyIsNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
 		"an unanswered upload is adopted": adopts(503, usual, orphan),
 		"a floor copy and a kept one":     keeps("b0"),
+		"a box is lent one record":        showsAndForgets(201, served(20).stale()),
 		"three voters":                    seats(usual...),
 		"an order is on three disks":      asks("order-syncs", "traced", Op{Logged: usual}),
 	})
