@@ -404,3 +404,38 @@ No run lost a saved byte, gave a wrong one in any one answer, or took back a cli
 
 **The verdict on each promise.** P16, P38 and P43 were broken, and P7 by the splices. P15 was broken only by the guard's refusals. P10, P12 and P14 were broken only as no system can avoid. P54 held in the last two runs, for 497 refusals. P44 was tried only in the first two.
 P66 and P68 are not checked. All the others held, P27 among them, as far as [the list](../../lab/promises/PROMISES.md) says that they are checked.
+
+## With data format 4
+
+By a model that wrote none of the product. It brought the judge up to the new promises, P69 to P76 among them. Each seed was drawn at random, and run once. Two runs shared seven cores,
+at times with the fault check, so the judge noted 224 to 324 stalls in each of the first four. The last had 2.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `e9fcc8e5` | 298881 | 6x3, `-duration 8m`, with the earlier judge | 538,497 | 11,151 | **Broken:** 1 refusal of a cookie (P16). |
+| `f84e015e` | 646586 | 6x3, `-duration 9m` | 390,779 | 9,641 | **Broken:** 20 listings' dates (P71), two voters (P74), 3 late 412s (P70). On a starved machine, 2 confirmed reads (P15) and 3 calls (P43) were refused. |
+| `0c306a64` | 146948 | 12x3, `-trusted-sites 5 -duration 6m`; 7 kinds, and the sequel | 217,451 | 6,142 | **Broken:** 3 listings' dates (P71). On a starved machine, 4 calls were refused (P43). |
+| `3135f785` | 699148 | 6x3, `-duration 8m`; 7 kinds, and the sequel | 298,185 | 7,532 | **Broken:** 51 refusals of cookies (P16). On a starved machine, 4 calls were refused (P43). |
+| `e470dafc` | 683736 | 6x3, `-duration 4m`; 6 kinds | 195,122 | 4,598 | **Broken:** 6 refused uploads in `lost+found` (P65), and 2 ranges served too soon (P70). |
+
+No run lost a saved byte, gave a wrong one in any answer, or took back a client that remembers. No abandoned write undid a later one, and no publisher's signed read was old.
+
+- **Six puts that got 507 were adopted.** Each had been sealed at one holder, which was killed before it heard of the refusal, and an election followed. None became a version of its own name.
+- **Two voters acknowledged 112 puts,** after three were revoked while a fourth trusted box was dead. Only a ledger with one voter stops taking writes. The third sat again once it was back.
+- **The 52 refusals** were in cuts, after a forced recovery, of clients that had seen 26 or more names at or above the version that they were held to. That is [the cookie's limit](../bugs/cookie-hides-old-version.md), which is
+  lower than the 37 names of `b97efccb`. The judge files it under that limit only from 55.
+- **A deletion was listed with an earlier date than the version before it,** since it had whole seconds. That was mended in `064fc099`, and the rule held in the last run.
+- **The 412 for ranges goes by a box's date.** One that had just started with a clock 5 h slow gave it for 9.1 s. One that had started in a cut with a clock of 1970 did not give it, up to 3 s after an overwrite, just after the heal.
+- **The earlier judge** also blamed 7 unanswered puts that were not their names' last, and 45 downloads with no `If-Match`. Neither is promised now. It blamed 22 unacknowledged uploads that stayed on three boxes each.
+  That those were in `lost+found` is inferred: it did not look there.
+- **Three alarms of seed 146948 were the judge's own** (P16, P17). Just after a heal two boxes served a record ahead of their position, as a loan allows, and the judge took them to have every earlier entry. It was changed, and the same record judged again.
+
+Every kind of fault was played at least once. Not tried: networks of over 36 boxes, relays, P77 and P78, and any build after `e470dafc`.
+
+The part of the fault check that CI runs, with `-seed 1`, was run twice, and its S3 soak once.
+
+| build | cores | reads | writes | verdict |
+| --- | --- | --: | --: | --- |
+| `a8dbb239` | Seven, shared with two runs above; 276 stalls | 216,677 | 6,208 | **`TestAClientRoamsIntoACutOffSite` failed.** Its steady reader came back to a name only after 25 s or more, where demand copies last 10 s. The judge found nothing. |
+| `7bd5eea5` | Ten, shared with one; 2 stalls | 439,897 | 8,382 | Passed. |
+| `e470dafc` | The same. Only `TestSoakWithOrdinaryBoxesAndS3`, with one storm | 107,863 | 1,794 | Passed, with 2,477 confirmed reads. |
