@@ -58,7 +58,7 @@ var bugs = []bug{
 	{
 		name:    "fall-back-past-position",
 		checker: "forwards",
-		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || rec.Version <= q.MinPosition", new: ""},
+		patch:   patch{file: "$INTERNAL/read/version/version.go", old: " || replacedAt <= q.MinPosition", new: ""},
 	},
 	{
 		name:    "trust-the-leaders-clock",
