@@ -17,6 +17,7 @@ import (
 // A tally is the raw material of one phase's Figures.
 type tally struct {
 	waits                           map[cell]*samples
+	cohorts                         map[cohort]*cohortTally
 	finish, publish, visible, calls samples
 	// sums has the figures that simply add up.
 	sums Figures
@@ -28,16 +29,10 @@ type cell struct {
 	live, retried      bool
 }
 
-// An ack says that, from a time on, a name had at least this version acknowledged.
-type ack struct {
-	at      time.Duration
-	version uint64
-}
-
 type computer struct {
 	phases map[string]*tally
 	order  []string
-	acks   map[string][]ack
+	acks   map[string]acks
 	// late, and the live waits in each step of the clock, are filled in only in the parts: one for each machine.
 	late  samples
 	steps []*samples
@@ -64,7 +59,7 @@ func Compute(records ...history.Record) (*Report, error) {
 
 // newComputer takes in the samples and the puts.
 func newComputer(records []history.Record) (*computer, error) {
-	c := &computer{phases: map[string]*tally{}, acks: map[string][]ack{}}
+	c := &computer{phases: map[string]*tally{}, acks: map[string]acks{}}
 	for _, r := range records {
 		for _, s := range r.Samples {
 			sums := &c.phase(s.Phase).sums
@@ -78,10 +73,7 @@ func newComputer(records []history.Record) (*computer, error) {
 		return nil, err
 	}
 	for _, acks := range c.acks {
-		slices.SortFunc(acks, func(a, b ack) int { return cmp.Compare(a.at, b.at) })
-		for i := 1; i < len(acks); i++ {
-			acks[i].version = max(acks[i].version, acks[i-1].version)
-		}
+		acks.settle()
 	}
 	return c, nil
 }
@@ -111,6 +103,9 @@ func (c *computer) sort() {
 		for _, s := range t.waits {
 			s.upTo(0)
 		}
+		for _, reads := range t.cohorts {
+			reads.waits.upTo(0)
+		}
 	}
 	for _, s := range c.steps {
 		s.upTo(0)
@@ -124,7 +119,9 @@ func (c *computer) absorb(part *computer) {
 		t := c.phase(name)
 		more := part.phases[name]
 		t.sums.ServedBytes += more.sums.ServedBytes
-		t.sums.Stale += more.sums.Stale
+		for key, reads := range more.cohorts {
+			t.cohorts[key] = reads.joinedTo(t.cohorts[key])
+		}
 		t.finish.addAll(&more.finish)
 		t.calls.addAll(&more.calls)
 		for key, s := range more.waits {
@@ -139,7 +136,7 @@ func (c *computer) absorb(part *computer) {
 
 func (c *computer) phase(name string) *tally {
 	if c.phases[name] == nil {
-		c.phases[name] = &tally{waits: map[cell]*samples{}}
+		c.phases[name] = &tally{waits: map[cell]*samples{}, cohorts: map[cohort]*cohortTally{}}
 		c.order = append(c.order, name)
 	}
 	return c.phases[name]
@@ -153,7 +150,7 @@ func (c *computer) addPut(row history.Row) {
 		return
 	}
 	t.publish.add(row.Finish, true)
-	c.acks[row.Object] = append(c.acks[row.Object], ack{row.End(), row.Version})
+	c.acks[row.Object] = append(c.acks[row.Object], ack{began: row.Due, at: row.End(), version: row.Version})
 }
 
 func (c *computer) addGet(row history.Row) {
@@ -161,10 +158,14 @@ func (c *computer) addGet(row history.Row) {
 	if row.Op == workload.Call && row.Outcome != history.Unscored {
 		c.phase(row.Phase).calls.add(row.Finish, row.Outcome == history.OK)
 	}
-	if row.Op != workload.Get || row.Outcome == history.Unscored {
+	if row.Op != workload.Get {
 		return
 	}
 	t := c.phase(row.Phase)
+	t.addToCohort(row, c.acks[row.Object])
+	if row.Outcome == history.Unscored {
+		return
+	}
 	ok := row.Outcome == history.OK
 	key := cell{
 		site:    workload.SiteOf(row.Box),
@@ -187,11 +188,6 @@ func (c *computer) addGet(row history.Row) {
 	t.sums.ServedBytes += row.Bytes
 	if row.Live && row.Bytes > history.WaitBytes {
 		t.finish.add(row.Finish, ok)
-	}
-	acks := c.acks[row.Object]
-	before, _ := slices.BinarySearchFunc(acks, row.Due+1, func(a ack, t time.Duration) int { return cmp.Compare(a.at, t) })
-	if ok && before > 0 && row.Version < acks[before-1].version {
-		t.sums.Stale++
 	}
 }
 
@@ -290,7 +286,6 @@ func summarise(tallies ...*tally) Figures {
 	sites := map[string]union{}
 	groups := map[Group]union{}
 	for _, t := range tallies {
-		f.Stale += t.sums.Stale
 		f.Publishes += t.sums.Publishes
 		f.PublishesFailed += t.sums.PublishesFailed
 		f.Probes += t.sums.Probes
@@ -318,6 +313,7 @@ func summarise(tallies ...*tally) Figures {
 			}
 		}
 	}
+	f.addCohorts(tallies)
 	f.Reads, f.Failed = all.counts()
 	f.Wait = all.waits()
 	f.LiveWait = live.waits()

@@ -44,6 +44,8 @@ type Figures struct {
 	Reads  int `json:"reads"`
 	Failed int `json:"failed"`
 	Stale  int `json:"stale"`
+	// StaleFor is, over the stale reads, the time since the first version that they missed was acknowledged.
+	StaleFor Times `json:"stale_ms"`
 
 	Wait     Waits `json:"wait_ms"`
 	LiveWait Waits `json:"live_wait_ms"`
@@ -71,6 +73,9 @@ type Figures struct {
 	PeakRSSMB      float64 `json:"peak_rss_mb"`
 	AnonMB         float64 `json:"anon_mb"`
 
+	// Classes divides the reads by the class of their object, and Ages by the time since its publish.
+	Classes []Class `json:"by_class"`
+	Ages    []Part  `json:"by_age"`
 	// Sources counts the reads by their Tidewater-Source, which the lab takes on trust.
 	Sources map[string]int `json:"sources"`
 	// Slowest divides the slowest 1% of the reads, the largest group first.

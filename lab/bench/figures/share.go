@@ -18,9 +18,16 @@ type Share struct {
 type phaseShare struct {
 	Name          string
 	ServedBytes   int64
-	Stale         int
 	Finish, Calls histogram
 	Cells         []cellShare
+	Cohorts       []cohortShare
+}
+
+type cohortShare struct {
+	Class           string
+	Age             age
+	Unscored        int
+	Waits, StaleFor histogram
 }
 
 type cellShare struct {
@@ -50,7 +57,7 @@ func Sum(own int, records ...history.Record) (Share, error) {
 }
 
 func (t *tally) share(name string) phaseShare {
-	phase := phaseShare{Name: name, ServedBytes: t.sums.ServedBytes, Stale: t.sums.Stale, Finish: t.finish.histogram(), Calls: t.calls.histogram()}
+	phase := phaseShare{Name: name, ServedBytes: t.sums.ServedBytes, Finish: t.finish.histogram(), Calls: t.calls.histogram()}
 	for key, waits := range t.waits {
 		phase.Cells = append(phase.Cells, cellShare{
 			Site:    key.site,
@@ -59,6 +66,15 @@ func (t *tally) share(name string) phaseShare {
 			Live:    key.live,
 			Retried: key.retried,
 			Waits:   waits.histogram(),
+		})
+	}
+	for key, reads := range t.cohorts {
+		phase.Cohorts = append(phase.Cohorts, cohortShare{
+			Class:    key.class,
+			Age:      key.age,
+			Unscored: reads.unscored,
+			Waits:    reads.waits.histogram(),
+			StaleFor: reads.staleFor.histogram(),
 		})
 	}
 	return phase
@@ -85,7 +101,9 @@ func (s Share) part() *computer {
 	for _, phase := range s.Phases {
 		t := part.phase(phase.Name)
 		t.sums.ServedBytes = phase.ServedBytes
-		t.sums.Stale = phase.Stale
+		for _, c := range phase.Cohorts {
+			t.cohorts[cohort{class: c.Class, age: c.Age}] = &cohortTally{waits: *c.Waits.samples(), staleFor: *c.StaleFor.samples(), unscored: c.Unscored}
+		}
 		t.finish = *phase.Finish.samples()
 		t.calls = *phase.Calls.samples()
 		for _, c := range phase.Cells {

@@ -24,6 +24,7 @@ func (r *Report) Summarise(out io.Writer) {
 	table.Flush()
 
 	t := r.Total
+	t.summariseParts(out)
 	var groups []string
 	for _, g := range t.Slowest {
 		groups = append(groups, fmt.Sprintf("%d %s, %s", g.Reads, g.Source, g.Size))
@@ -56,6 +57,24 @@ func (r *Report) Summarise(out io.Writer) {
 	} else if len(r.Violations) == 0 {
 		fmt.Fprintln(out, "No promise was broken.")
 	}
+}
+
+// summariseParts tabulates the reads by class and by age, and leaves out a division that divides nothing.
+func (f Figures) summariseParts(out io.Writer) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	tabulate := func(title string, parts []Part) {
+		if len(parts) < 2 {
+			return
+		}
+		fmt.Fprintf(table, "\n%s\treads\tfailed\tunscored\tstale\tstale for p50\tp99\twait p50\tp99\t\n", title)
+		for _, p := range parts {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t\n", p.Name, p.Reads, p.Failed, p.Unscored, p.Stale,
+				show(p.StaleFor.P50), show(p.StaleFor.P99), show(p.Wait.P50), show(p.Wait.P99))
+		}
+	}
+	tabulate("class", f.LargestClasses())
+	tabulate("since the publish", f.Ages)
+	table.Flush()
 }
 
 func (r *Report) summariseExplanation(out io.Writer) {

@@ -49,6 +49,7 @@ func runMeasures() []measure {
 		{"worst site p99 ms", worstSiteP99},
 		{"failed %", failedPercent},
 		{"stale %", stalePercent},
+		{"stale for p99 ms", func(r *run) float64 { return value(r.Total.StaleFor.P99, 0) }},
 		{"between sites MB", intersiteMB},
 		{"publish p99 ms", func(r *run) float64 { return value(r.Total.Publish.P99, r.Total.PublishesFailed) }},
 		{"visible p99 ms", func(r *run) float64 { return value(r.Total.Visible.P99, r.Total.Failed) }},

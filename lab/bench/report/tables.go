@@ -37,7 +37,7 @@ func (r *Report) sections() (sections []section) {
 		}
 	}
 	for _, c := range r.contests {
-		s := section{Title: c.workload, Problems: c.problems(), Tables: []table{c.everyRun(), c.byPhase(), c.slowReads(), c.busiestUplinks()}}
+		s := section{Title: c.workload, Problems: c.problems(), Tables: []table{c.everyRun(), c.byPhase(), c.byClass(), c.byAge(), c.slowReads(), c.busiestUplinks()}}
 		if t := c.flashCrowd(); len(t.Rows) > 0 {
 			s.Tables = append(s.Tables, t)
 		}
