@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,10 +15,13 @@ func newGenerateCommand() *cobra.Command {
 	var o generate.Options
 	var out string
 	cmd := &cobra.Command{
-		Use:   "generate " + strings.Join(append(generate.Scenarios(), generate.WarmScenarios()...), "|") + " --out DIR",
+		Use:   "generate " + strings.Join(slices.Concat(generate.Scenarios(), generate.WarmScenarios(), generate.LiveScenarios()), "|") + " --out DIR",
 		Short: "Invent a workload from a seed",
 		Long: "Generate invents a workload from a seed. " + strings.Join(generate.WarmScenarios(), ", ") + " are warm:\n" +
-			"scale models of two days on 64 boxes. For them --duration is both days (default 10m), and --rate the peak.",
+			"scale models of two days on 64 boxes. For them --duration is both days (default 10m), and --rate the peak.\n" +
+			strings.Join(generate.LiveScenarios(), ", ") + " are live: streams, feeds and maps\n" +
+			"on 40 boxes, for 1m of warmup and 3m that are scored. For them --rate is the mean (default 40 for each box),\n" +
+			"--objects is 250 for each box, and --publishes counts only the feeds (default: one for 4 boxes, but from 6 to 50).",
 		Example: "  tidewater-lab generate rush --boxes 40 --seed 7 --out rush",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

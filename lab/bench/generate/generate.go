@@ -72,8 +72,14 @@ func Generate(o Options) (w *workload.Workload, summary string, err error) {
 			return nil, "", err
 		}
 		w.Sites, w.Compression = twoDays(d, calendar)
+	} else if scenario, ok := liveScenarios()[o.Scenario]; ok {
+		d.Options = o.withLiveDefaults()
+		if err := cmp.Or(o.checkLive(), d.check()); err != nil {
+			return nil, "", err
+		}
+		w.Sites = playLive(d, scenario)
 	} else {
-		return nil, "", fmt.Errorf("no scenario is called %q: choose from %v or %v", o.Scenario, Scenarios(), WarmScenarios())
+		return nil, "", fmt.Errorf("no scenario is called %q: choose from %v, %v or %v", o.Scenario, Scenarios(), WarmScenarios(), LiveScenarios())
 	}
 	slices.SortStableFunc(d.others, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
 	slices.SortFunc(d.reads, func(a, b read) int { return cmp.Compare(a.at, b.at) })

@@ -10,13 +10,13 @@ import (
 
 // Options say what to generate. A zero field takes the default for the scenario and scale.
 type Options struct {
-	Scenario string // one of Scenarios or WarmScenarios
+	Scenario string // one of Scenarios, WarmScenarios or LiveScenarios
 	Seed     uint64
 	Shape    string // one of Shapes
 
 	Boxes     int
 	Rate      float64 // reads a second, before the scenario's own rise and fall; for a warm one, at its peak
-	Publishes float64 // a second
+	Publishes float64 // a second; for a live scenario, of its feeds alone
 	Objects   int
 	Warmup    time.Duration
 	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
