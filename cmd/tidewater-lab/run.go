@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/lab/bench/figures"
+	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/peers"
 	"harborline.example/tidewater/lab/bench/run"
@@ -28,7 +29,7 @@ func newRunCommand() *cobra.Command {
 	var caches peers.Options
 	var quiet bool
 	var startAt int64
-	var linkKind, tcp string
+	var linkKind, tcp, riders string
 	command := &cobra.Command{
 		Use:   "run WORKLOAD_DIR --system tidewater|nginx|varnish --out DIR",
 		Short: "Play a workload on real processes, and check every answer",
@@ -46,6 +47,12 @@ func newRunCommand() *cobra.Command {
 				return errors.New("only tidewater can span machines")
 			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "" || o.Meet != "") {
 				return errors.New("--plan goes with --meet, --start-at or --start-file")
+			}
+			o.Riders = history.Riders(riders)
+			if o.Riders != history.H1 && o.Riders != history.H2 {
+				return fmt.Errorf("--riders must be h1 or h2, not %q", riders)
+			} else if o.Riders == history.H2 && o.Plan != "" {
+				return errors.New("--riders h2 can't span machines, since a rider's cookies would have to follow it")
 			}
 			o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != "")
 			if err != nil {
@@ -88,6 +95,9 @@ func newRunCommand() *cobra.Command {
 	// Packet links show what TCP does under loss, which streams hide. Off, since they need network namespaces and more CPU. Turn them
 	// on for any figure that is to be published. What they showed is in journal/packet-links.md.
 	flags.StringVar(&linkKind, "links", "streams", "streams: a relay of TCP streams; packets: a network namespace for each box, and real TCP between them")
+	// h2 shows what phones would see. Off, since it takes a file for each rider and more of the lab's CPU. Turn it on for any figure
+	// that is to be published. What it showed is in journal/h2-riders.md.
+	flags.StringVar(&riders, "riders", string(history.H1), "h1: clients share warm, plain connections; h2: each has its own, by TLS 1.3 and HTTP/2, and keeps cookies")
 	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
 	flags.Float64Var(&o.OriginMbit, "origin-mbit", peers.OriginMbit, "the speed of the caches' origin's own link; 0 makes it share its site's uplink")

@@ -7,8 +7,10 @@ package devnet
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,12 +42,20 @@ type Config struct {
 	IdleAfter time.Duration
 	// Trusted, unless nil, says which boxes are. The rest join as ordinary ones. The first box must be.
 	Trusted func(box string) bool
+	// HTTPS, unless nil, is served on every port in place of plain HTTP.
+	HTTPS *HTTPS
 	// Progress, unless nil, is told how many boxes are ready as that grows.
 	Progress func(ready, total int)
 	// Share, unless nil, leaves some of the boxes to other machines. The links then start with their caps off.
 	Share *Share
 	// StartHosts, unless nil, makes the places where the boxes run. There is then no relay.
 	StartHosts func(links.Topology) (Hosts, error)
+}
+
+// HTTPS is a certificate for every box, and the configuration of a client that trusts it.
+type HTTPS struct {
+	CertFile, KeyFile string
+	Client            *tls.Config
 }
 
 // A Box is one box as a client or an operator finds it. It is a row of cluster.json.
@@ -75,6 +85,7 @@ type Net struct {
 	share  *Share
 	hosts  Hosts
 	keys   access.Keys
+	client *http.Client
 	env    []string
 	boxes  []*member
 	byName map[string]*member
@@ -92,7 +103,10 @@ type member struct {
 // Start starts a network, and returns once every box is ready and the ledger has its
 // voters. ctx bounds only the start. If that fails, no process is left behind.
 func Start(ctx context.Context, c Config) (*Net, error) {
-	n := &Net{share: c.Share, byName: map[string]*member{}}
+	n := &Net{share: c.Share, client: http.DefaultClient, byName: map[string]*member{}}
+	if c.HTTPS != nil {
+		n.client = &http.Client{Transport: &http.Transport{TLSClientConfig: c.HTTPS.Client}}
+	}
 	if err := n.start(ctx, c); err != nil {
 		n.Close()
 		return nil, err

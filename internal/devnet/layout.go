@@ -72,9 +72,13 @@ func (n *Net) lay(c Config) (err error) {
 
 func (n *Net) layBox(c Config, m *member) error {
 	home := boxDir(c.Dir, m)
-	m.URL = "http://" + n.addr(m, "http")
-	m.S3URL = "http://" + n.addr(m, "s3")
-	m.AdminURL = "http://" + n.addr(m, "admin")
+	scheme := "http://"
+	if c.HTTPS != nil {
+		scheme = "https://"
+	}
+	m.URL = scheme + n.addr(m, "http")
+	m.S3URL = scheme + n.addr(m, "s3")
+	m.AdminURL = scheme + n.addr(m, "admin")
 	if m.Remote {
 		return n.fabric.RegisterGate(m.Name, n.addr(m, "peer"), n.addr(m, "gate"))
 	} else if n.share != nil {
@@ -94,6 +98,9 @@ func (n *Net) layBox(c Config, m *member) error {
 		"--admin-listen", n.listenAddr(m, "admin"),
 		"--peer-listen", n.listenAddr(m, "peer"),
 		"--advertise", n.addr(m, "peer"),
+	}
+	if c.HTTPS != nil {
+		m.Argv = append(m.Argv, "--tls-cert", c.HTTPS.CertFile, "--tls-key", c.HTTPS.KeyFile)
 	}
 	if c.DiskMB != nil {
 		m.Argv = append(m.Argv, "--disk-mb", strconv.FormatInt(c.DiskMB(m.Site), 10))

@@ -174,7 +174,7 @@ func (n *Net) fetch(ctx context.Context, url string) ([]byte, error) {
 	}
 	request.Header.Set("Authorization", "Bearer "+n.Token())
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.client.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,16 +19,20 @@ import (
 	"harborline.example/tidewater/lab/bench/system"
 )
 
-// Patience is how long a client waits. The workload format fixes both values; only tests change them.
+// Patience is how long a client waits. The workload format fixes these values; only tests change them.
 type Patience struct {
 	// Silence from the boxes asked so far makes the client ask the next one too.
 	Silence time.Duration
 	// GiveUp is the longest wait for the next byte of the object.
 	GiveUp time.Duration
+	// Idle is how long a client that has a connection of its own keeps it without a request.
+	Idle time.Duration
 }
 
 // StandardPatience is the workload format's.
-func StandardPatience() Patience { return Patience{Silence: time.Second, GiveUp: 30 * time.Second} }
+func StandardPatience() Patience {
+	return Patience{Silence: time.Second, GiveUp: 30 * time.Second, Idle: 30 * time.Second}
+}
 
 // slowestPutBytesPerSecond stretches a put's patience, so that a large one on a thin link may finish.
 const slowestPutBytesPerSecond = 500_000
@@ -38,6 +43,8 @@ type Config struct {
 	Catalogue *catalogue.Catalogue
 	Clock     history.Clock
 	Patience  Patience
+	// Certificate, unless nil, is the boxes', and makes the clients history.H2 riders.
+	Certificate *system.Certificate
 	// Connections, unless zero, is how many may be open at once. The default is what the limit on open files allows.
 	Connections int
 }
@@ -50,6 +57,8 @@ type Clients struct {
 	routes map[string][]*pool
 	// probing has connections of the probes' own, which must not queue behind reads that are waiting out a cut.
 	probing map[string]*pool
+	// crowd is nil unless each client has a connection of its own. The routes' pools then stay empty.
+	crowd   *crowd
 	hedges  ration
 	memory  memory
 	buffers sync.Pool
@@ -66,12 +75,16 @@ func New(config Config) *Clients {
 		here[box.Site] = here[box.Site] || !box.Remote
 	}
 	boxes := slices.DeleteFunc(slices.Clone(config.System.Boxes()), func(box system.Box) bool { return !here[box.Site] })
-	shares := newRations(cmp.Or(config.Connections, connectionsAllowed()), len(boxes))
+	connections := cmp.Or(config.Connections, connectionsAllowed())
+	if config.Certificate != nil {
+		c.crowd = &crowd{certificate: config.Certificate, patience: config.Patience, room: connections, riders: map[int64]*rider{}}
+	}
+	shares := newRations(connections, len(boxes))
 	c.hedges = shares.hedges
 	sites := map[string][]*pool{}
 	for _, box := range boxes {
-		sites[box.Site] = append(sites[box.Site], newPool(box, shares.perBox, shares.spare))
-		c.probing[box.Name] = newPool(box, warmConnections, shares.spare)
+		sites[box.Site] = append(sites[box.Site], newPool(box, config.Certificate.Client(), shares.perBox, shares.spare))
+		c.probing[box.Name] = newPool(box, config.Certificate.Client(), warmConnections, shares.spare)
 	}
 	for _, pools := range sites {
 		twice := append(pools[:len(pools):len(pools)], pools...)
@@ -82,8 +95,11 @@ func New(config Config) *Clients {
 	return c
 }
 
-// Warm opens some connections to every box, so that the first reads don't pay for them.
+// Warm opens some connections to every box, so that the first reads don't pay for them. Riders with their own do pay.
 func (c *Clients) Warm(ctx context.Context) {
+	if c.crowd != nil {
+		return
+	}
 	for _, route := range c.routes {
 		route[0].warm(ctx)
 	}
@@ -92,8 +108,29 @@ func (c *Clients) Warm(ctx context.Context) {
 // Starved counts the live reads that were held up because the lab had no connection to spare.
 func (c *Clients) Starved() int64 { return c.starved.Load() }
 
+// Counts describes the riders' own connections so far, if they have any.
+func (c *Clients) Counts() history.Connections {
+	if c.crowd == nil {
+		return history.Connections{}
+	}
+	c.crowd.mu.Lock()
+	defer c.crowd.mu.Unlock()
+	return c.crowd.counts
+}
+
+// arrive gives row's Client as a rider who has come to row's Box, or nil if clients share their connections.
+func (c *Clients) arrive(row history.Row) *rider {
+	if c.crowd == nil {
+		return nil
+	}
+	return c.crowd.arrive(row.Client, row.Box)
+}
+
 // Close drops the idle connections.
 func (c *Clients) Close() {
+	if c.crowd != nil {
+		c.crowd.closeIdle()
+	}
 	for _, route := range c.routes {
 		route[0].drain()
 		c.probing[route[0].box].drain()
@@ -102,7 +139,7 @@ func (c *Clients) Close() {
 
 // Get makes the read that row describes, as its Client, and fills in the rest of the row.
 func (c *Clients) Get(ctx context.Context, row history.Row) history.Row {
-	return (&read{Clients: c, row: row, route: c.routes[row.Box], remembers: true}).run(ctx)
+	return (&read{Clients: c, row: row, route: c.routes[row.Box], rider: c.arrive(row), remembers: true}).run(ctx)
 }
 
 // Probe reads from row's Box alone, as a client with no memory. It asks for exactly row's Version, if that is set.
@@ -115,6 +152,15 @@ func (c *Clients) Probe(ctx context.Context, row history.Row) history.Row {
 // Put publishes through row's Box, or the site's next while the connection is refused,
 // and fills in the rest of the row. The catalogue must already expect the publish.
 func (c *Clients) Put(ctx context.Context, row history.Row, publish content.Content) history.Row {
+	return c.put(ctx, c.arrive(row), row, publish)
+}
+
+// PutProbe is Put for the lab's own publishes, which are no rider's.
+func (c *Clients) PutProbe(ctx context.Context, row history.Row, publish content.Content) history.Row {
+	return c.put(ctx, nil, row, publish)
+}
+
+func (c *Clients) put(ctx context.Context, r *rider, row history.Row, publish content.Content) history.Row {
 	row.Late = c.Clock() - row.Due
 	row.Bytes = publish.Size
 	row.Publish = publish.Number
@@ -124,7 +170,11 @@ func (c *Clients) Put(ctx context.Context, row history.Row, publish content.Cont
 	var err error
 	for _, p := range c.routes[row.Box] {
 		row.Tries++
-		version, err = c.System.Publish(ctx, p.box, publish)
+		var own *http.Client
+		if r != nil {
+			own = &http.Client{Transport: way{crowd: c.crowd, rider: r, box: p.box, addr: p.addr}}
+		}
+		version, err = c.System.Publish(ctx, own, p.box, publish)
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			row.AnsweredBy = p.box
 			break

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,6 +34,7 @@ func version(n uint64) content.Content { return content.Content{Name: name, Numb
 type site struct {
 	system.System
 	boxes   []system.Box
+	servers []*httptest.Server
 	clients *client.Clients
 }
 
@@ -43,13 +45,15 @@ func (s *site) Target(name string, version uint64) string {
 	return fmt.Sprintf("/%s?version=%d", name, version)
 }
 
-func (s *site) Publish(ctx context.Context, box string, c content.Content) (uint64, error) {
-	_, err := system.Put(ctx, http.DefaultClient, "http://"+s.boxes[box[len(box)-1]-'0'].Addr, "", c)
+func (s *site) Publish(ctx context.Context, by *http.Client, box string, c content.Content) (uint64, error) {
+	_, err := system.Put(ctx, cmp.Or(by, http.DefaultClient), "http://"+s.boxes[box[len(box)-1]-'0'].Addr, "", c)
 	return c.Number, err
 }
 
 // patient never runs out, so that a slow machine can't change a test's course.
-func patient() client.Patience { return client.Patience{Silence: time.Minute, GiveUp: time.Minute} }
+func patient() client.Patience {
+	return client.Patience{Silence: time.Minute, GiveUp: time.Minute, Idle: time.Minute}
+}
 
 // newSite has versions 1 and 2 acknowledged, and 3 on its way.
 func newSite(t *testing.T, patience client.Patience, boxes ...http.HandlerFunc) *site {
@@ -61,11 +65,11 @@ func newSiteOf(t *testing.T, config client.Config, boxes ...http.HandlerFunc) *s
 	for i, box := range boxes {
 		addr := "127.0.0.1:1"
 		if box != nil {
-			server := httptest.NewServer(box)
-			t.Cleanup(server.Close)
+			server := serve(t, config.Certificate, box)
+			s.servers = append(s.servers, server)
 			addr = server.Listener.Addr().String()
 		}
-		s.boxes = append(s.boxes, system.Box{Name: fmt.Sprint("s-", i), Site: "s", Addr: addr})
+		s.boxes = append(s.boxes, system.Box{Name: fmt.Sprint("s-", i), Site: "s", Addr: addr, TLSAddr: addr})
 	}
 	clock, start := history.NewClock()
 	known := catalogue.New()
@@ -233,8 +237,8 @@ func TestHowAReadEnds(t *testing.T) {
 			want:     "wrong s-1 2 1000",
 		},
 	} {
-		t.Run(scenario, func(t *testing.T) {
-			row := newSite(t, c.patience, c.boxes...).get("s-0", name, c.span)
+		byEachProtocol(t, scenario, func(t *testing.T, certificate *system.Certificate) {
+			row := newSiteOf(t, client.Config{Patience: c.patience, Certificate: certificate}, c.boxes...).get("s-0", name, c.span)
 			if got := fmt.Sprint(row.Outcome, " ", row.AnsweredBy, " ", row.Version, " ", row.Bytes); got != c.want {
 				t.Errorf("got %q (%s), want %q", got, row.Note, c.want)
 			}
@@ -320,10 +324,13 @@ func holds(hold time.Duration, then http.HandlerFunc) http.HandlerFunc {
 func TestABoxThatSendsInterimAnswersIsNotSilent(t *testing.T) {
 	t.Parallel()
 	patience := client.Patience{Silence: time.Second, GiveUp: time.Minute}
-	row := newSite(t, patience, holds(2*time.Second, serves(2)), serves(2)).get("s-0", name, "")
-	if row.Outcome != history.OK || row.AnsweredBy != "s-0" || row.Tries != 1 {
-		t.Errorf("got %+v", row)
-	}
+	byEachProtocol(t, "for 2 s", func(t *testing.T, certificate *system.Certificate) {
+		t.Parallel()
+		row := newSiteOf(t, client.Config{Patience: patience, Certificate: certificate}, holds(2*time.Second, serves(2)), serves(2)).get("s-0", name, "")
+		if row.Outcome != history.OK || row.AnsweredBy != "s-0" || row.Tries != 1 {
+			t.Errorf("got %+v", row)
+		}
+	})
 }
 
 func TestInterimAnswersDoNotPutOffGivingUp(t *testing.T) {

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -22,6 +23,7 @@ const (
 // more goroutines and their hand-offs on each request, and all of that would count as wait.
 type pool struct {
 	box, addr string
+	secure    *tls.Config // nil for plain HTTP
 	idle      chan *connection
 	// own is the connections that no other box can take, and spare those that go to whichever asks first.
 	own, spare ration
@@ -34,13 +36,17 @@ type connection struct {
 	ration ration
 }
 
-func newPool(box system.Box, own int, spare ration) *pool {
+func newPool(box system.Box, secure *tls.Config, own int, spare ration) *pool {
+	if secure != nil {
+		box.Addr = box.TLSAddr
+	}
 	return &pool{
-		box:   box.Name,
-		addr:  box.Addr,
-		idle:  make(chan *connection, min(own, mostIdleConnections)),
-		own:   make(ration, own),
-		spare: spare,
+		box:    box.Name,
+		addr:   box.Addr,
+		secure: secure,
+		idle:   make(chan *connection, min(own, mostIdleConnections)),
+		own:    make(ration, own),
+		spare:  spare,
 	}
 }
 
@@ -80,6 +86,9 @@ func (p *pool) dial(ctx context.Context, from ration) (*connection, error) {
 	if err != nil {
 		from.give()
 		return nil, err
+	}
+	if p.secure != nil {
+		conn = tls.Client(conn, p.secure)
 	}
 	return &connection{Conn: conn, answers: bufio.NewReaderSize(conn, headerBytes), ration: from}, nil
 }

@@ -18,6 +18,7 @@ type read struct {
 	*Clients
 	name      *catalogue.Name
 	route     []*pool
+	rider     *rider // nil if it has no connection of its own
 	remembers bool
 	exactly   uint64
 	ctx       context.Context

@@ -20,7 +20,7 @@ import (
 type try struct {
 	*read
 	pool *pool
-	// version, unless zero, is asked for exactly. least, unless zero, is the client's Tidewater-Min-Version.
+	// version, unless zero, is asked for exactly. least, unless zero, is the newest that the client has seen.
 	version, least uint64
 	// asked is the read's range, and resumeAt how many of its bytes the client already had.
 	asked    string
@@ -49,7 +49,7 @@ func (t *try) exchange() verdict {
 		}
 		defer t.hedges.give()
 	}
-	answer, release, err := t.pool.ask(t.ctx, t.request(), t)
+	answer, release, err := t.ask()
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return verdict{outcome: history.Refused, note: "connection refused"}
 	} else if err != nil {
@@ -94,29 +94,6 @@ func (t *try) span() (span workload.Range, ranged bool) {
 }
 
 const wholeObject = 1<<63 - 1
-
-func (t *try) request() []byte {
-	b := append(make([]byte, 0, 256), "GET "...)
-	if t.row.Op == workload.Call {
-		b = append(b, t.System.Target(courier.Route(t.row.Object), 0)...)
-	} else {
-		b = append(b, t.System.Target(t.row.Object, t.version)...)
-	}
-	b = append(append(b, " HTTP/1.1\r\nHost: "...), t.pool.addr...)
-	if t.least > 0 && !t.pinned {
-		b = strconv.AppendUint(append(b, "\r\nTidewater-Min-Version: "...), t.least, 10)
-	}
-	// Every system is told how long the client will wait. nginx and Varnish are configured to wait that long anyway.
-	b = strconv.AppendInt(append(b, "\r\nPrefer: wait="...), int64((t.Patience.GiveUp-3*t.Patience.Silence)/time.Second), 10)
-	b = append(b, ", processing"...)
-	if span, ranged := t.span(); ranged {
-		b = append(strconv.AppendInt(append(b, "\r\nRange: bytes="...), span.First, 10), '-')
-		if span.Last != wholeObject {
-			b = strconv.AppendInt(b, span.Last, 10)
-		}
-	}
-	return append(b, "\r\n\r\n"...)
-}
 
 func wrong(format string, args ...any) verdict {
 	return verdict{outcome: history.Wrong, final: true, note: fmt.Sprintf(format, args...)}

@@ -253,6 +253,8 @@ func (c *computer) report(records []history.Record) *Report {
 		Violations: []string{}, Notes: []string{}, Lab: judgeLab(late.times(), records), Counters: map[string]float64{}}
 	r.LastMinute = c.lastMinute(len(r.Steps))
 	r.Stages = stagesOf(records)
+	r.Riders = cmp.Or(records[0].Riders, history.H1)
+	r.Connections = records[0].Connections
 	var scored []*tally
 	var intersite int64
 	for _, name := range c.order {

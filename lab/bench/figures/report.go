@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidewater/lab/bench/check"
+	"harborline.example/tidewater/lab/bench/history"
 )
 
 // A Report is report.json.
@@ -15,6 +16,9 @@ type Report struct {
 	System     string   `json:"system"`
 	Workload   string   `json:"workload"`
 	Violations []string `json:"violations"`
+	// Riders is the clients' protocol. Connections is there only if they had their own.
+	Riders      history.Riders      `json:"riders"`
+	Connections history.Connections `json:"connections,omitzero"`
 	// Notes are worth knowing, but broke no promise.
 	Notes []string `json:"notes"`
 	// Total leaves out the warmup, except for IntersiteBytes.

@@ -36,6 +36,9 @@ func (r *Report) Summarise(out io.Writer) {
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))
 	}
+	if c := r.Connections; c.Opened > 0 {
+		fmt.Fprintf(out, "Riders: HTTP/2, on %d connections, %d of them resumed; %d open at most; %d dropped by a box\n", c.Opened, c.Resumed, c.MostOpen, c.Dropped)
+	}
 	fmt.Fprintf(out, "System: %.1f s of CPU, %.0f MB in its largest process, and at most %.0f MB that can't be reclaimed\n",
 		t.CPUSeconds, t.PeakRSSMB, t.AnonMB)
 	fmt.Fprintf(out, "Lab: %.1f s of CPU; player late by %s and links by %.2f (p99); machine %.0f%% busy\n",

@@ -84,7 +84,9 @@ const timelineFile = "timeline.json"
 
 // A Timeline is what the lab measured from outside the system, about once a second.
 type Timeline struct {
-	System string `json:"system"`
+	System      string      `json:"system"`
+	Riders      Riders      `json:"riders,omitempty"`
+	Connections Connections `json:"connections,omitzero"`
 	// Workload is the folder that was played, and UplinkMbit each of its sites' caps.
 	Workload   string             `json:"workload"`
 	UplinkMbit map[string]float64 `json:"uplink_mbit"`

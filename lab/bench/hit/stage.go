@@ -3,14 +3,9 @@ package hit
 import (
 	"bytes"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	_ "embed"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/devnet/links"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/devnet/process"
+	"harborline.example/tidewater/lab/bench/system"
 )
 
 const (
@@ -56,7 +52,7 @@ func setUp(ctx context.Context, o Options, dir string) (s *stage, err error) {
 	s = &stage{Options: o, dir: dir, objects: map[int][]byte{}}
 	// The certificate is the one made just below, and these are loopback addresses.
 	s.client = http.Client{Timeout: startTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-	if err := writeCertificate(dir); err != nil {
+	if _, err := system.NewCertificate(dir); err != nil {
 		return s, err
 	}
 	s.network, err = devnet.Start(ctx, devnet.Config{Dir: filepath.Join(dir, "network"), Binary: o.Binary, Topology: links.Topology{
@@ -157,18 +153,4 @@ func (s *stage) close() {
 	if s.network != nil {
 		s.network.Close()
 	}
-}
-
-func writeCertificate(dir string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return err
-	}
-	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(24 * time.Hour)}
-	cert, certErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	private, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	write := func(name, kind string, der []byte) error {
-		return os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
-	}
-	return errors.Join(certErr, keyErr, write("cert.pem", "CERTIFICATE", cert), write("key.pem", "PRIVATE KEY", private))
 }

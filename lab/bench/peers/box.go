@@ -2,12 +2,14 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,46 +31,100 @@ const (
 
 type box struct {
 	setup
-	argv    []string
-	host    process.Host
+	host process.Host
+	// daemons are the cache and then, if it needs one, its TLS terminator. A fault strikes both.
+	daemons []*daemon
+}
+
+type daemon struct {
+	argv []string
+	// addr takes connections while it runs.
+	addr    string
 	process atomic.Pointer[process.Process] // nil until first started
 }
 
-func (b *box) start() error {
-	if p := b.process.Load(); p != nil && p.Alive() {
-		return nil
+func (d *daemon) alive() bool {
+	p := d.process.Load()
+	return p != nil && p.Alive()
+}
+
+func (b *box) running() (all []*process.Process) {
+	for _, d := range b.daemons {
+		if d.alive() {
+			all = append(all, d.process.Load())
+		}
 	}
+	return all
+}
+
+// start holds the terminator back until its cache listens, so that riders find a dead box and not a 502.
+func (b *box) start() error {
 	if err := os.MkdirAll(b.DataDir, 0o755); err != nil {
 		return err
 	}
-	p, err := b.host.StartManager(b.argv, nil, b.Log)
-	if err == nil {
-		b.process.Store(p)
+	for i, d := range b.daemons {
+		if d.alive() {
+			continue
+		} else if i > 0 {
+			b.daemons[i-1].await()
+		}
+		p, err := b.host.StartManager(d.argv, nil, b.Log)
+		if err != nil {
+			return err
+		}
+		d.process.Store(p)
+	}
+	return nil
+}
+
+// kill begins with the terminator, for the same reason.
+func (b *box) kill() (err error) {
+	for _, d := range slices.Backward(b.daemons) {
+		err = errors.Join(err, d.kill())
 	}
 	return err
 }
 
-func (b *box) kill() error {
-	p := b.process.Load()
-	if p == nil || !p.Alive() {
+func (d *daemon) kill() error {
+	if !d.alive() {
 		return nil
 	}
-	if err := p.Kill(); err != nil {
+	if err := d.process.Load().Kill(); err != nil {
 		return err
 	}
 	// Its workers were killed too, but may take a moment longer to let go of the port and the disk.
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		conn, err := net.DialTimeout("tcp", b.Addr, time.Second)
-		if err != nil {
+		if !d.listens() {
 			return nil
 		}
-		conn.Close()
 	}
-	return fmt.Errorf("%s was killed, but still listens", b.Name)
+	return fmt.Errorf("%s was killed, but still listens at %s", d.argv[0], d.addr)
 }
 
-func (b *box) pause() error  { return b.process.Load().Pause() }
-func (b *box) resume() error { return b.process.Load().Resume() }
+// await returns when it listens or has stopped, or after startTimeout.
+func (d *daemon) await() {
+	for deadline := time.Now().Add(startTimeout); d.alive() && !d.listens() && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+}
+
+func (d *daemon) listens() bool {
+	conn, err := net.DialTimeout("tcp", d.addr, time.Second)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+func (b *box) pause() error  { return b.signal((*process.Process).Pause) }
+func (b *box) resume() error { return b.signal((*process.Process).Resume) }
+
+func (b *box) signal(send func(*process.Process) error) (err error) {
+	for _, p := range b.running() {
+		err = errors.Join(err, send(p))
+	}
+	return err
+}
 
 // each calls do for every box, a bounded number at once.
 func (n *network) each(atOnce int, do func(*box) error) error {
@@ -100,7 +156,14 @@ func (n *network) launchOne(ctx context.Context, c cache, binary string, b *box)
 	if err != nil {
 		return err
 	}
-	b.argv = append([]string{binary}, args...)
+	b.daemons = []*daemon{{argv: append([]string{binary}, args...), addr: b.Addr}}
+	if b.TLS != nil && !c.hasTLS() {
+		argv, err := terminator(b.setup)
+		if err != nil {
+			return err
+		}
+		b.daemons = append(b.daemons, &daemon{argv: argv, addr: b.TLSAddr})
+	}
 	if err := b.start(); err != nil {
 		return err
 	}
@@ -111,13 +174,15 @@ func (n *network) launchOne(ctx context.Context, c cache, binary string, b *box)
 func (n *network) awaitStart(ctx context.Context, b *box) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for p := b.process.Load(); get(ctx, n.client, "http://"+b.ShieldAddr+"/warm/site/") != nil; {
-		select {
-		case <-p.Exited():
-			return fmt.Errorf("%v: %s", p.Err(), p.LastWords())
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
+	for _, d := range b.daemons {
+		for p := d.process.Load(); !d.listens() || get(ctx, n.client, "http://"+b.ShieldAddr+"/warm/site/") != nil; {
+			select {
+			case <-p.Exited():
+				return fmt.Errorf("%v: %s", p.Err(), p.LastWords())
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(pollInterval):
+			}
 		}
 	}
 	return nil

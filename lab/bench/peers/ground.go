@@ -15,8 +15,8 @@ import (
 // A ground is where the caches and their origin stand, and how they reach each other.
 type ground interface {
 	links.Controls
-	// addrs are where a box listens for clients and for other boxes.
-	addrs(box string) (edge, shield string)
+	// addrs are where a box listens for clients, for other boxes, and for clients by TLS.
+	addrs(box string) (edge, shield, secure string)
 	listenAtOrigin() (net.Listener, error)
 	// route is what one host dials to reach target, which is an address of another.
 	route(from, to, target string) (string, error)
@@ -34,7 +34,7 @@ func newGround(ctx context.Context, config system.Config, t links.Topology) (gro
 	var names []string
 	for _, site := range t.Sites {
 		for _, box := range site.Boxes {
-			names = append(names, box, shieldPort(box))
+			names = append(names, box, shieldPort(box), securePort(box))
 		}
 	}
 	lease, err := ports.Reserve(config.Dir, names)
@@ -56,9 +56,10 @@ type onStreams struct {
 }
 
 func shieldPort(box string) string { return box + "/shield" }
+func securePort(box string) string { return box + "/tls" }
 
-func (g onStreams) addrs(box string) (edge, shield string) {
-	return g.lease.Addr(box), g.lease.Addr(shieldPort(box))
+func (g onStreams) addrs(box string) (edge, shield, secure string) {
+	return g.lease.Addr(box), g.lease.Addr(shieldPort(box)), g.lease.Addr(securePort(box))
 }
 
 func (onStreams) listenAtOrigin() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
@@ -78,14 +79,15 @@ type onPackets struct{ packets.Network }
 const (
 	edgeHostPort   = 8080
 	shieldHostPort = 8081
+	secureHostPort = 8443
 )
 
 func (g onPackets) at(host string, port uint16) string {
 	return netip.AddrPortFrom(g.IP(host), port).String()
 }
 
-func (g onPackets) addrs(box string) (edge, shield string) {
-	return g.at(box, edgeHostPort), g.at(box, shieldHostPort)
+func (g onPackets) addrs(box string) (edge, shield, secure string) {
+	return g.at(box, edgeHostPort), g.at(box, shieldHostPort), g.at(box, secureHostPort)
 }
 
 func (g onPackets) listenAtOrigin() (listener net.Listener, err error) {

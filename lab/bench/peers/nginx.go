@@ -42,10 +42,11 @@ const (
 type nginx struct{}
 
 func (nginx) program() string { return "nginx" }
+func (nginx) hasTLS() bool    { return true }
 
 func (nginx) configure(s setup) ([]string, error) {
 	file := filepath.Join(s.RunDir, "nginx.conf")
-	return []string{"-p", s.RunDir, "-e", "stderr", "-c", file}, render(file, nginxTemplate, struct {
+	return []string{"-p", s.RunDir, "-e", "stderr", "-c", file}, render(file, tlsTemplate+nginxTemplate, struct {
 		setup
 		Root              bool
 		EdgeUses          int

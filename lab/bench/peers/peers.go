@@ -8,6 +8,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func Varnish(o Options) system.Starter { return starter(varnish{}, o) }
 // A cache is one program's way of being a box.
 type cache interface {
 	program() string
+	hasTLS() bool
 	// configure writes the box's configuration, and returns the program's arguments.
 	configure(s setup) ([]string, error)
 	// maintain does whatever the running box needs from its operator, until ctx ends.
@@ -132,9 +134,9 @@ func (n *network) Preload(_ context.Context, _ string, c content.Content) (uint6
 }
 
 // Publish uploads through the box to the origin, which keeps the only lasting copy.
-func (n *network) Publish(ctx context.Context, box string, c content.Content) (uint64, error) {
+func (n *network) Publish(ctx context.Context, by *http.Client, box string, c content.Content) (uint64, error) {
 	target := fmt.Sprintf("http://%s/publish/%d?name=%s", n.byName[box].Addr, c.Number, url.QueryEscape(c.Name))
-	if _, err := system.Put(ctx, n.client, target, "", c); err != nil {
+	if _, err := system.Put(ctx, cmp.Or(by, n.client), target, "", c); err != nil {
 		return 0, err
 	}
 	return c.Number, nil
@@ -148,7 +150,7 @@ func (n *network) Resume(box string) error { return n.byName[box].resume() }
 func (n *network) PIDs() []int {
 	var pids []int
 	for _, b := range n.boxes {
-		if p := b.process.Load(); p != nil && p.Alive() {
+		for _, p := range b.running() {
 			pids = append(pids, p.PID())
 		}
 	}

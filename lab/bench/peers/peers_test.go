@@ -108,7 +108,7 @@ func exercise(t *testing.T, n *network) {
 	n.Preload(t.Context(), "near-0", clip)
 	n.Preload(t.Context(), "near-0", empty)
 	must(n.Settle(t.Context()))
-	_, err := n.Publish(t.Context(), "far-1", page)
+	_, err := n.Publish(t.Context(), nil, "far-1", page)
 	must(err)
 
 	// A range of a large object costs no more than its slice.

@@ -24,6 +24,7 @@ const (
 type varnish struct{}
 
 func (varnish) program() string { return "varnishd" }
+func (varnish) hasTLS() bool    { return false }
 
 func (varnish) configure(s setup) ([]string, error) {
 	file := filepath.Join(s.RunDir, "varnish.vcl")

@@ -19,9 +19,10 @@ const originHost = "origin"
 // A setup is all that one box's configuration is made from.
 type setup struct {
 	system.Box
-	ShieldAddr string // where other boxes ask
-	RunDir     string // for configuration and logs, which a wiped disk doesn't lose
-	FastDir    string // in memory, if possible; the program must make it
+	ShieldAddr string   // where other boxes ask
+	TLS        *secured // nil if riders use none
+	RunDir     string   // for configuration and logs, which a wiped disk doesn't lose
+	FastDir    string   // in memory, if possible; the program must make it
 	DiskBytes  int64
 	UplinkMbit float64
 	SliceBytes int64
@@ -81,6 +82,10 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 		return err
 	}
 	n.origin = startOrigin(listener)
+	tls, err := secure(config)
+	if err != nil {
+		return err
+	}
 	for _, site := range w.Sites {
 		parent, regional := l.parents[site.Name]
 		rtt := topology.RTT(site.Name, l.origin)
@@ -89,12 +94,12 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 		}
 		for _, name := range site.BoxNames() {
 			dir := filepath.Join(config.Dir, name)
-			edge, shield := n.ground.addrs(name)
+			edge, shield, tlsAddr := n.ground.addrs(name)
 			b := &box{host: n.ground.host(name), setup: setup{
-				Box:        system.Box{Name: name, Site: site.Name, Addr: edge, DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
+				Box:        system.Box{Name: name, Site: site.Name, Addr: edge, TLSAddr: tlsAddr, DataDir: filepath.Join(dir, "data"), Log: filepath.Join(dir, name+".log")},
 				ShieldAddr: shield, RunDir: dir, FastDir: filepath.Join(cmp.Or(n.memoryDir, config.Dir), name+".work"),
 				DiskBytes: site.DiskBytes(), UplinkMbit: site.UplinkMbit, SliceBytes: n.ranges.sliceBytes, OriginRTT: rtt, Boxes: boxes, Pairs: pairs,
-				Pauses: paused[site.Name], NextSlices: nextSlices,
+				Pauses: paused[site.Name], NextSlices: nextSlices, TLS: tls,
 			}}
 			if !o.Unpaced {
 				b.PaceMbit = min(site.UplinkMbit, site.BoxMbit)
@@ -124,7 +129,7 @@ func (n *network) wire(ctx context.Context, config system.Config, o Options) (er
 // routes opens a way from one box to each of a site's shields.
 func (n *network) routes(from string, site workload.Site) (routes []upstream, err error) {
 	for _, to := range shields(site) {
-		_, shield := n.ground.addrs(to)
+		_, shield, _ := n.ground.addrs(to)
 		u := upstream{Addr: shield, Self: to == from}
 		if !u.Self {
 			u.Addr, err = n.ground.route(from, to, u.Addr)

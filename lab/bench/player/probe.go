@@ -50,7 +50,7 @@ func (p *Player) probe(ctx context.Context, c cue, phase string) {
 		since := c.At
 		version := uint64(math.MaxUint64)
 		if p.mine[publisher] {
-			put := p.Clients.Put(ctx, row, c.publish)
+			put := p.Clients.PutProbe(ctx, row, c.publish)
 			p.RecordProbe(put)
 			if put.Outcome != history.OK {
 				return

@@ -40,6 +40,15 @@ func (s *session) noteStrains() {
 	}
 }
 
+// noteRiders records the riders' connections, and the strains that only such riders put on the lab.
+func (s *session) noteRiders(strains []string) {
+	s.timeline.Connections = s.clients.Counts()
+	if n := s.timeline.Connections.ClosedEarly; n > 0 {
+		strains = append(strains, fmt.Sprintf("the lab closed %d riders' connections early, for want of open files", n))
+	}
+	s.timeline.Strains = append(s.timeline.Strains, strains...)
+}
+
 // findCrashed warns of the boxes that should be running and are not, and returns the events that would start them.
 func (s *session) findCrashed(ctx context.Context) (starts []workload.Event) {
 	for _, box := range s.runningBoxes() {

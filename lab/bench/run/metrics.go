@@ -17,7 +17,8 @@ type metrics map[string]map[string]float64
 
 // scrape reads the running boxes' metrics, and saves them in a folder of the run's unless that is "".
 func (s *session) scrape(ctx context.Context, folder string) metrics {
-	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true,
+		TLSClientConfig: s.certificate.Client()}}
 	all := metrics{}
 	var mu sync.Mutex
 	var scrapes sync.WaitGroup

@@ -41,6 +41,8 @@ type Options struct {
 	Packets    packets.TCP
 	OriginMbit float64
 	IdleAfter  time.Duration
+	// Riders is how the clients reach the boxes. Empty means history.H1.
+	Riders history.Riders
 	// Seed chooses what is corrupted.
 	Seed uint64
 	// Scratch is where the boxes' disks go, in a folder of their own. It defaults to Out.
@@ -67,19 +69,20 @@ type Options struct {
 // A session is a run in progress.
 type session struct {
 	Options
-	workload  *workload.Workload
-	share     *devnet.Share
-	scratch   string
-	system    system.System
-	catalogue *catalogue.Catalogue
-	clock     history.Clock
-	startAt   func(time.Time)
-	state     *outage.State
-	files     *files
-	auditor   *audit.Auditor
-	clients   *client.Clients
-	profilers map[string]system.Profiler
-	timeline  history.Timeline
+	workload    *workload.Workload
+	share       *devnet.Share
+	scratch     string
+	certificate *system.Certificate // nil unless the riders use TLS
+	system      system.System
+	catalogue   *catalogue.Catalogue
+	clock       history.Clock
+	startAt     func(time.Time)
+	state       *outage.State
+	files       *files
+	auditor     *audit.Auditor
+	clients     *client.Clients
+	profilers   map[string]system.Profiler
+	timeline    history.Timeline
 	// stageBegan is when the last of the timeline's Stages ended.
 	stageBegan time.Time
 
@@ -160,6 +163,12 @@ func (s *session) record(ctx context.Context) (err error) {
 	}
 	defer func() { err = cmp.Or(err, s.files.close()) }()
 
+	if s.Riders == history.H2 {
+		s.certificate, err = system.NewCertificate(s.scratch)
+		if err != nil {
+			return err
+		}
+	}
 	s.say("starting %s", s.System)
 	// The system outlives ctx, so that an interrupted run is closed in the usual order.
 	alive, release := context.WithCancel(context.WithoutCancel(ctx))
@@ -172,7 +181,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	}
 	started := context.AfterFunc(starting, release)
 	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
-		Packets: s.Packets, OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share})
+		Packets: s.Packets, OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share, Certificate: s.certificate})
 	started()
 	if err != nil {
 		s.system = nil
@@ -190,7 +199,8 @@ func (s *session) record(ctx context.Context) (err error) {
 
 	s.auditor = audit.New(audit.Config{Sites: s.workload.Sites, Boxes: s.localBoxes(), Caches: s.system.Pinned(),
 		Catalogue: s.catalogue, Clock: s.clock, Saw: s.files.sightings.Write, Measured: s.files.uses.Write})
-	s.clients = client.New(client.Config{System: s.system, Catalogue: s.catalogue, Clock: s.clock, Patience: client.StandardPatience()})
+	s.clients = client.New(client.Config{System: s.system, Catalogue: s.catalogue, Clock: s.clock, Patience: client.StandardPatience(),
+		Certificate: s.certificate})
 	defer s.clients.Close()
 	s.describe()
 	s.say("%s is ready", s.System)
@@ -220,7 +230,7 @@ func (s *session) finished(stage string) {
 func (s *session) describe() {
 	folder, _ := filepath.Abs(s.Workload) // it was just read
 	s.timeline = history.Timeline{System: s.System, Workload: folder, Caches: s.system.Pinned(), Seed: s.Seed, UplinkMbit: map[string]float64{},
-		Host: s.Host, Stages: s.timeline.Stages}
+		Riders: s.Riders, Host: s.Host, Stages: s.timeline.Stages}
 	for _, site := range s.workload.Sites {
 		s.timeline.UplinkMbit[site.Name] = site.UplinkMbit
 	}
@@ -278,7 +288,9 @@ func (s *session) play(ctx context.Context) error {
 	background.Go(func() { s.takeProfiles(watching) })
 	stopMonitor := m.start(ctx, start, p, countersBefore)
 	allThreads := s.limitThreads()
+	queuedBefore := queueing()
 	err := cmp.Or(p.Play(ctx), injector.Wait())
+	queued := queueing()
 	allThreads()
 	stopMonitor()
 	if err != nil {
@@ -289,6 +301,9 @@ func (s *session) play(ctx context.Context) error {
 	s.finished("playing")
 	s.saveCounters(ctx, countersBefore)
 	s.noteStrains()
+	if s.Riders == history.H2 {
+		s.noteRiders(queueingStrains(queuedBefore, queued))
+	}
 	for _, remedy := range append(s.state.Remedies(), s.findCrashed(ctx)...) {
 		injector.Inject(remedy)
 	}

@@ -2,6 +2,7 @@
 package subject
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -49,17 +50,22 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 	if err != nil {
 		return nil, err
 	}
-	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, Topology: system.Topology(config.Workload),
+	var https *devnet.HTTPS
+	if c := config.Certificate; c != nil {
+		https = &devnet.HTTPS{CertFile: c.CertFile, KeyFile: c.KeyFile, Client: c.Client()}
+	}
+	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, HTTPS: https, Topology: system.Topology(config.Workload),
 		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share, StartHosts: packets.Hosts(config.Packets),
 		Trusted: func(box string) bool { return slices.Contains(config.Workload.Trusted, box) }})
 	if err != nil {
 		return nil, err
 	}
 	n := &network{Net: net, urls: map[string]string{}, http: &http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: idlePerBox, WriteBufferSize: 64 << 10}}}
+		MaxIdleConnsPerHost: idlePerBox, WriteBufferSize: 64 << 10, TLSClientConfig: config.Certificate.Client()}}}
 	for _, box := range net.Boxes() {
 		n.urls[box.Name] = box.URL
-		n.boxes = append(n.boxes, system.Box{Name: box.Name, Site: box.Site, Addr: strings.TrimPrefix(box.URL, "http://"),
+		_, addr, _ := strings.Cut(box.URL, "://")
+		n.boxes = append(n.boxes, system.Box{Name: box.Name, Site: box.Site, Addr: addr, TLSAddr: addr,
 			DataDir: box.DataDir, MetricsURL: box.AdminURL + "/metrics", Log: box.Log, Remote: box.Remote})
 	}
 	return n, nil
@@ -76,8 +82,8 @@ func (n *network) Target(name string, version uint64) string {
 	return system.Path(name) + "?version=" + strconv.FormatUint(version, 10)
 }
 
-func (n *network) Publish(ctx context.Context, box string, c content.Content) (uint64, error) {
-	header, err := system.Put(ctx, n.http, n.urls[box]+system.Path(c.Name), n.Token(), c)
+func (n *network) Publish(ctx context.Context, by *http.Client, box string, c content.Content) (uint64, error) {
+	header, err := system.Put(ctx, cmp.Or(by, n.http), n.urls[box]+system.Path(c.Name), n.Token(), c)
 	if err != nil {
 		return 0, err
 	}

@@ -4,6 +4,7 @@ package system
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet"
@@ -25,6 +26,8 @@ type Config struct {
 	Packets packets.TCP
 	// IdleAfter, unless zero, is the boxes' --idle-after. Caches ignore it.
 	IdleAfter time.Duration
+	// Certificate, unless nil, is for the boxes to serve TLS with, at their TLSAddr.
+	Certificate *Certificate
 	// Share, unless nil, is this machine's part of the network. Only Tidewater can be divided.
 	Share *devnet.Share
 }
@@ -38,6 +41,8 @@ type Box struct {
 	Name, Site string
 	// Addr is the host:port where clients speak HTTP/1.1. It survives a restart.
 	Addr string
+	// TLSAddr is where they speak HTTP/1.1 or HTTP/2 by TLS, if the system has a Certificate. Addr may then take nothing else.
+	TLSAddr string
 	// DataDir is the box's disk: what a wipe empties, a backup copies and corruption strikes.
 	DataDir string
 	// MetricsURL, if there is one, serves Prometheus text.
@@ -59,9 +64,9 @@ type System interface {
 	Preload(ctx context.Context, box string, c content.Content) (version uint64, err error)
 	// Settle returns once every box is ready to serve all that was preloaded.
 	Settle(ctx context.Context) error
-	// Publish makes one attempt to publish through box, and fails as Put does.
+	// Publish makes one attempt to publish through box, and fails as Put does. by is the publisher's own client, or nil.
 	// A system with no version numbers of its own returns c.Number.
-	Publish(ctx context.Context, box string, c content.Content) (version uint64, err error)
+	Publish(ctx context.Context, by *http.Client, box string, c content.Content) (version uint64, err error)
 
 	// Pinned reports whether clients are told each name's newest acknowledged version for free,
 	// and ask for it by its immutable Target. Such a system is not held to the floor.
