@@ -22,8 +22,8 @@ it gave its history straight back, and it led again, for as long as the test wat
 
 A recovered ledger keeps its identity, so its only voter's heads do count. It therefore leads only at the start that follows the recovery, by its note, or on an operator's word.
 
-**Cost.** Three trusted boxes, where one would do. A drain can't leave fewer. A first box that is restored from its earliest credentials, and reaches nobody, now says 200 at
-`/readyz` while it refuses reads, as any first box does. Scripts wait for that before they start the second box, and it can no longer tell that it is a copy.
+**Cost.** Three trusted boxes, where one would do. A drain can't leave fewer. A first box says 200 at `/readyz` while it refuses reads, since scripts wait for that before they start
+the second. So it must still tell whether its credentials are a copy of what `init` wrote, and says 503 if so. A copy from after its first start and before its third box can't tell.
 
 ## Dead voters
 

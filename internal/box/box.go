@@ -53,23 +53,25 @@ type box struct {
 	ports       ports
 	dial        mesh.DialFunc
 	credentials *identity.Credentials
-	self        roster.Member
-	mesh        *mesh.Mesh
-	liveness    liveness.Detector
-	ledger      *ledger.Ledger
-	budget      *store.Budget
-	floor       *store.Floor
-	shelf       *keep.Shelf // is nil on an ordinary box
-	keeper      *keep.Keeper
-	delivery    *delivery.Delivery
-	repairer    *repair.Repairer
-	volume      *store.Dir
-	census      *census.Census
-	publisher   api.Publisher
-	compressor  api.Publisher // is the publisher, with compressed variants
-	origins     *origin.Reader
-	services    *service.Services
-	directory   *steer.Directory
+	// isCopiedFounder is the Copied of their notes.
+	isCopiedFounder bool
+	self            roster.Member
+	mesh            *mesh.Mesh
+	liveness        liveness.Detector
+	ledger          *ledger.Ledger
+	budget          *store.Budget
+	floor           *store.Floor
+	shelf           *keep.Shelf // is nil on an ordinary box
+	keeper          *keep.Keeper
+	delivery        *delivery.Delivery
+	repairer        *repair.Repairer
+	volume          *store.Dir
+	census          *census.Census
+	publisher       api.Publisher
+	compressor      api.Publisher // is the publisher, with compressed variants
+	origins         *origin.Reader
+	services        *service.Services
+	directory       *steer.Directory
 
 	keyring   *access.Keyring
 	gate      *private.Gate

@@ -117,6 +117,11 @@ func (b *box) wireNetwork() error {
 	if err != nil {
 		return err
 	}
+	if notes.MustFound && !b.credentials.Original() {
+		notes.Copied = true
+		b.log.Warn("these credentials are a copy of what `tidewater init` wrote, so the network may exist already; this box is not ready until it meets that, or has three voters")
+	}
+	b.isCopiedFounder = notes.Copied
 	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
 	var moves *moved.Hints
 	b.mesh = mesh.New(mesh.Config{

@@ -12,6 +12,11 @@ func (b *box) readyAt(s ledger.Status) bool {
 	if b.ledger.Unrecorded() != nil || !b.repairer.HasTakenStock() {
 		return false
 	}
+	// A new network refuses reads until it has three voters, yet is ready, so that a script can go on to the next box.
+	// A copy of its first box may be cut off from a network that has riders.
+	if b.isCopiedFounder && b.ledger.MayBeSecondLedger() {
+		return false
+	}
 	if s.Fresh {
 		return b.ready.Load() && b.ledger.Ready() && s.WaitingFor == ""
 	}

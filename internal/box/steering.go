@@ -19,7 +19,7 @@ func (b *box) wireSteering() error {
 		Net:     b.mesh,
 		Roster:  b.ledger.Roster,
 		Address: b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr),
-		Ready:   func() bool { return b.readyAt(b.ledger.Status()) },
+		Ready:   func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() },
 	})
 	if b.ports.dns == nil {
 		return nil

@@ -23,7 +23,7 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if err := l.Regained(ctx); err != nil {
 		return err
 	}
-	if l.mayBeSecondLedger() {
+	if l.MayBeSecondLedger() {
 		return errForming
 	}
 	l.sound.Store(l.Position() > 0)

@@ -14,7 +14,7 @@ var errForming = object.Refuse(object.NotNow, "the network needs three trusted b
 
 // checkVoters refuses what a ledger that is forming does not take. An abort changes nothing, and this box's enrolments may wait behind one.
 func (l *Ledger) checkVoters(c catalog.Command) error {
-	takesAll := !l.catalog.Summary().VoterSet.Forming && !l.mayBeSecondLedger()
+	takesAll := !l.catalog.Summary().VoterSet.Forming && !l.MayBeSecondLedger()
 	if takesAll || c.IsForTheRoster() || c.Op == catalog.OpFormat || isAbort(c.Condition) {
 		return nil
 	}
@@ -41,9 +41,9 @@ func (l *Ledger) IsNeededToVote(box roster.Box) bool {
 // Vouch has this box vote on an operator's word that its disk has not been put back.
 func (l *Ledger) Vouch() error { return l.voter.Vouch() }
 
-// mayBeSecondLedger reports whether the ledger has nothing to lose, and may be a copy from before the network grew.
+// MayBeSecondLedger reports whether the ledger has nothing to lose, and may be a copy from before the network grew.
 // A build from before Format4 left no sign of that but a roster of one.
-func (l *Ledger) mayBeSecondLedger() bool {
+func (l *Ledger) MayBeSecondLedger() bool {
 	members := l.Roster().Members()
 	isAlone := len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
 	return isAlone || l.replica.IsProvisional()

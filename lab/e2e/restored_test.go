@@ -55,6 +55,41 @@ func TestABoxOnAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	harness.AwaitVisible(t, n.Boxes, kept, time.Now())
 }
 
+func TestAFirstBoxIsReadyAloneUnlessItsCredentialsAreACopy(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 1)
+	for _, b := range n.Boxes {
+		b.Kill()
+	}
+	box := n.Boxes[0]
+	backup := filepath.Join(t.TempDir(), "backup")
+	box.Wipe()
+	harness.Must(t, os.RemoveAll(box.Credentials()))
+	harness.MustRun(t, "init", "--credentials", box.Credentials(), "--name", box.Name, "--site", box.Site)
+	harness.Must(t, os.CopyFS(backup, os.DirFS(box.Credentials())))
+	for range 2 {
+		box.Start()
+		box.AwaitReady()
+		harness.Must(t, harness.Do("GET", box.URL+"/maps/line", nil).Has(http.StatusServiceUnavailable))
+		if list := harness.Do("GET", box.URL+"/-/boxes", nil); bytes.Contains(list.Body, []byte(box.URL)) {
+			t.Errorf("it refuses reads, and offers itself to riders: %s", list.Body)
+		}
+		box.Kill()
+	}
+
+	box.Wipe()
+	harness.Must(t, os.RemoveAll(box.Credentials()))
+	harness.Must(t, os.CopyFS(box.Credentials(), os.DirFS(backup)))
+	for range 2 { // a restart settles nothing
+		box.Start()
+		harness.Within(t, electedIn, "the box listens", func() error { return box.Get("maps/line").Err })
+		for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) {
+			harness.Must(t, harness.Do("GET", box.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable))
+		}
+		box.Kill()
+	}
+}
+
 func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 4, 1)
@@ -76,6 +111,7 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	for range 3 {
 		harness.Must(t, first.Get(o.Name).Refuses(http.StatusServiceUnavailable))
 	}
+	harness.Must(t, harness.Do("GET", first.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable))
 
 	n.Heal()
 	harness.Within(t, harness.RepairedIn, "the box takes up the network's ledger", func() error {
@@ -91,5 +127,6 @@ func TestTheFirstBoxsEarliestCredentialsFoundNoSecondLedger(t *testing.T) {
 	if len(alerting) > 0 {
 		t.Errorf("%v took it for a second ledger", alerting)
 	}
+	first.AwaitReady()
 	harness.AwaitVisible(t, n.Boxes, publishSoon(t, first, "maps/next"), time.Now())
 }

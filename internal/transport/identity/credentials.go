@@ -75,6 +75,9 @@ func Init(dir string, box roster.Box, site roster.Site, advertise string) (*Cred
 	if err != nil {
 		return nil, err
 	}
+	if err := markOriginal(dir, ""); err != nil {
+		return nil, err
+	}
 	return Accept(dir, grant, Notes{MustFound: true, Advertise: advertise})
 }
 

@@ -36,7 +36,7 @@ type Notes struct {
 	// MustFound is set from Init until the ledger has been started. It is what keeps
 	// the first box from founding a second ledger when it comes back with an empty disk.
 	MustFound bool `json:"must_found,omitempty"`
-	// Copied was set by earlier releases. It means nothing now, but their checksum covers it.
+	// Copied says that the box founded its ledger with a copy of what Init wrote, so the network may exist already.
 	Copied bool `json:"copied,omitempty"`
 	// Advertise is the address that was given to Init, if one was.
 	Advertise string `json:"advertise,omitempty"`

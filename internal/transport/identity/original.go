@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// originalFile lies among a box's credentials from a forced recovery until their next use. It holds its own
+// originalFile lies among a box's credentials from Init, or from a forced recovery, until their next use. It holds its own
 // birthmark, which it keeps when it is moved or given to another user, and which no copy of it has.
 const originalFile = "original"
 
@@ -31,6 +31,9 @@ func (c *Credentials) isOriginal(occasion string) bool {
 	return readErr == nil && err == nil && string(written) == mark+occasion
 }
 
+// Original reports whether these are the very files that Init wrote. A copy can't know whether those have been used.
+func (c *Credentials) Original() bool { return c.isOriginal("") }
+
 // MarkRecovered notes a forced recovery in one boot of the machine.
 func (c *Credentials) MarkRecovered(boot string) error { return markOriginal(c.dir, "recovered "+boot) }
 
@@ -38,7 +41,7 @@ func (c *Credentials) MarkRecovered(boot string) error { return markOriginal(c.d
 // An image of the whole disk has the same birthmark, but it comes back in another boot.
 func (c *Credentials) Recovered(boot string) bool { return c.isOriginal("recovered " + boot) }
 
-// MarkUsed makes Recovered false for good, also after a restore that leaves unchanged files in place.
+// MarkUsed makes Original and Recovered false for good, also after a restore that leaves unchanged files in place.
 func (c *Credentials) MarkUsed() error {
 	if err := os.Remove(filepath.Join(c.dir, originalFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
