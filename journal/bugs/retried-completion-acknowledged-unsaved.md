@@ -7,9 +7,11 @@ The retry, which stock clients make by themselves, got 200 at once, though nothi
 
 **Cause.** A retry first looked in its own box's catalogue, and answered from that. A box shows a record before it is on three disks.
 
-**Fix.** That short cut is gone. A retry settles the first try, which asks a keeper again, and then makes a write of its own, which is acknowledged only once it and all before it are saved.
+**Fix.** That short cut is gone. A retry settles the first try, and then makes a write of its own, which is acknowledged only once it and all before it are saved.
+At whichever box, it then waits for a first kept copy, as a deploy does for each of its files.
 
 **Tests.** `TestARetriedCompletionIsNotAcknowledgedWhileItsRecordIsOnTooFewDisks` in `internal/frontend/s3`, and
-`TestAPublishThatItsHoldersWithholdFromAKeeperIsNotSettledByARetry` in `internal/custody/keep`.
+`TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper` beside it;
+`TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheKeepers` in `internal/frontend/web`; `first_test.go` in `internal/custody/keep`.
 
-**Cost.** A repeat takes one entry, and so needs a leader. One at another box, or after a restart, still waits for no keeper.
+**Cost.** A repeat takes one entry, and so needs a leader. It and a deploy also take a round trip to the keepers, unless their own box has the bytes.

@@ -39,24 +39,11 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 	if body.stage != nil && k.install(body.stage, rec) == nil {
 		return rec, nil
 	}
-	return rec, k.keepElsewhere(ctx, rec)
-}
-
-// keepElsewhere has another keeper fetch the first copy. It fails only if one has room, and the holders don't give it the bytes.
-func (k *Keeper) keepElsewhere(ctx context.Context, rec object.Record) error {
-	for _, m := range custody.RankKeepers(k.inReach(), rec.Version) {
-		if m.Box == k.self.Box || m.Draining || k.cfg.Net.Link(m.Box).Suspect {
-			continue
-		}
-		switch k.order(ctx, m.Box, order{Record: rec, Urgent: true}) {
-		case kept:
-			return nil
-		case unfetched:
-			refusal := object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get it from its holders: publish it again", rec.Version)
-			return &api.Unanswered{Err: refusal, Settle: func(ctx context.Context) error { return k.keepElsewhere(ctx, rec) }}
-		}
+	if k.isWithheld(ctx, rec) {
+		// The record is committed, so there is nothing to settle.
+		return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}
 	}
-	return nil
+	return rec, nil
 }
 
 // A tee stages a kept copy of what is read through it. A stage that fails is no concern of the reader's.

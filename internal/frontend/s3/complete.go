@@ -82,6 +82,9 @@ func (c *call) completeUpload() error {
 		}
 		rec, done = c.completed(id, order.Part)
 	}
+	if done && c.Keepers != nil && c.Keepers.Withheld(c.ctx, []object.Version{rec.Version})[rec.Version] {
+		return api.ErrWithheld(rec.Version)
+	}
 	if done {
 		c.Parts.Abort(c.name, id) // they are still here if the first try could not tell that it had succeeded
 		c.tellVersion(rec.Version)

@@ -152,15 +152,19 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 	return done, err
 }
 
-// chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, or else zero.
+// chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, and not withheld from the keepers, or else zero.
 func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record) []object.Version {
 	var variants []object.Version
 	for _, rec := range slices.Concat(candidates...) {
 		variants = append(variants, variantsOf(rec)...)
 	}
 	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
+	var withheld map[object.Version]bool
+	if fe.cfg.Keepers != nil {
+		withheld = fe.cfg.Keepers.Withheld(ctx, slices.DeleteFunc(variants, func(v object.Version) bool { return unsaved[v] }))
+	}
 	isSaved := func(rec object.Record) bool {
-		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] })
+		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] || withheld[v] })
 	}
 	chosen := make([]object.Version, len(candidates))
 	for i, records := range candidates {

@@ -1,0 +1,38 @@
+package s3_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/object"
+)
+
+type keepers struct{ areDenied atomic.Bool }
+
+func (k *keepers) Withheld(_ context.Context, versions []object.Version) map[object.Version]bool {
+	return map[object.Version]bool{versions[0]: k.areDenied.Load()}
+}
+
+func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
+	trusted := new(keepers)
+	r := newRig(t, func(cfg *s3.Config) { cfg.Keepers = trusted })
+	key := new("clip")
+	id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key})).UploadId
+	part := types.CompletedPart{PartNumber: new(int32(1))}
+	part.ETag = must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: part.PartNumber, Body: strings.NewReader("upload")})).ETag
+	completion := &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
+	first := must(r.CompleteMultipartUpload(r.ctx, completion)) // which leaves only the record, as another box would have
+
+	trusted.areDenied.Store(true)
+	r.refused("ServiceUnavailable")(r.CompleteMultipartUpload(r.ctx, completion))
+	trusted.areDenied.Store(false)
+	if again := must(r.CompleteMultipartUpload(r.ctx, completion)); *again.VersionId != *first.VersionId {
+		t.Errorf("one upload made versions %s and %s", *first.VersionId, *again.VersionId)
+	}
+}
