@@ -62,3 +62,7 @@ These were reasoned about, and not built.
 - A rotten copy passed any challenge that fell on one of its good chunks, so a floor that had rotted in one place was rebuilt only by luck. It now answers that it has none.
 - Any refusal of a challenge counted as a lie. An honest box refuses when one sender has filled its handlers, so that answer is now set apart.
 - A wiped keeper got its floor copies back after the others had replaced them, and no entry told of that, so three copies stayed. The scrub now looks at those.
+- Dropping a surplus had no model at first. `kept.pml` breaks the rule as it then was, in two ways, each of which left one trusted copy. A floor copy that had stepped back was
+  a witness for dropping the kept copy made from it. And a floor copy could leave between a kept copy's last check and its removal. `letgo_test.go` has both on the real code.
+  A box that was not named also took the names for its witnesses. It now always makes a kept copy.
+- Only a publish waited for the first kept copy, so a deploy or an S3 completion that was repeated could be acknowledged with none. All now go through `first.go`.

@@ -11,13 +11,14 @@ import (
 // wireKeeper comes before the repairer, which it serves and is served by.
 func (b *box) wireKeeper() {
 	b.keeper = keep.New(keep.Config{
-		Net:     b.mesh,
-		Ledger:  b.ledger,
-		Floor:   b.floor,
-		Shelf:   b.shelf,
-		Pull:    b.delivery.Pull,
-		Rebuild: func(ctx context.Context, rec object.Record) error { return b.repairer.Rebuild(ctx, rec) },
-		Log:     b.log,
+		Net:         b.mesh,
+		Ledger:      b.ledger,
+		Floor:       b.floor,
+		Shelf:       b.shelf,
+		Pull:        b.delivery.Pull,
+		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.repairer.Rebuild(ctx, rec) },
+		IsLettingGo: func(v object.Version) bool { return b.repairer.IsLettingGo(v) },
+		Log:         b.log,
 	})
 	b.add("keeper", b.keeper.Run)
 }

@@ -183,7 +183,8 @@ func (s *sim) wire(r *run) error {
 	publish.Receive(net, floor, r.ledger)
 	r.keeper = keep.New(keep.Config{
 		Net: net, Ledger: r.ledger, Floor: floor, Shelf: shelf, Pull: r.delivery.Pull, Log: log,
-		Rebuild: func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
+		Rebuild:     func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
+		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
 	})
 	r.publisher = r.keeper.Publisher(publish.New(publish.Config{Net: net, Ledger: r.ledger}))
 	r.repairer = repair.New(repair.Config{

@@ -36,7 +36,8 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
 			return pull(ctx, rec, slices.Concat(from, rec.Holders), urgent, w)
 		},
-		Rebuild: func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
+		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
+		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
 	})
 	demote := cfg.Demote
 	cfg.Keepers = b.Keeper

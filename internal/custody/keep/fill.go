@@ -84,6 +84,9 @@ func (k *Keeper) order(ctx context.Context, box roster.Box, o order) outcome {
 		return declined
 	}
 	reply, _ := call[orderReply](ctx, k.cfg.Net, box, peer.KindKeep, o, o.timeout()+askTimeout)
+	if ctx.Err() != nil {
+		return reply.Outcome // which says nothing of the keeper's room
+	}
 	k.peers.edit(box, func(s *peerState) {
 		s.isKnown = true
 		s.room = reply.Room // none, until its next check, if it didn't answer
@@ -140,7 +143,8 @@ func (k *Keeper) install(st *stage, rec object.Record) error {
 }
 
 // letGo deletes this box's kept copy by the floor's own rule: step back, count, and then delete. Of several that do so at once,
-// the last to step back has two witnesses that stay. A floor copy is a witness too, since it becomes a kept copy before it moves away.
+// the last to step back has two witnesses that stay. A floor copy is a witness too until it steps back, since it then becomes a kept copy.
+// rules/kept.pml is the model of this and of Retain.
 func (k *Keeper) letGo(ctx context.Context, rec object.Record, witnesses []roster.Member) bool {
 	c, _ := k.shelf.look(rec.Upload)
 	if k.cfg.Floor.Has(rec) && time.Since(c.made) < handoverTime {
@@ -154,8 +158,7 @@ func (k *Keeper) letGo(ctx context.Context, rec object.Record, witnesses []roste
 			return false
 		}
 	}
-	now, found := k.shelf.look(rec.Upload)
-	return !found || now.made == c.made && k.shelf.remove(rec.Upload) > 0
+	return k.shelf.removeUnlessRenewed(rec.Upload, c.made)
 }
 
 // Retain is offered a floor copy that is about to leave this box. It may have counted as one of the two, and so becomes a kept copy.
@@ -164,13 +167,13 @@ func (k *Keeper) Retain(rec object.Record, chunk func(index int) ([]byte, error)
 	if !found || !k.isNeeded() || !custody.IsExposed(present, k.cfg.Ledger.Roster()) {
 		return
 	}
-	// If there are just three other names, each has this moment read its copy again.
+	// A named box gives way only to names. So if there are just three others, each has this moment read its copy again.
 	others := slices.DeleteFunc(slices.Clone(present.Holders), func(box roster.Box) bool { return box == k.self.Box })
-	if len(others) == custody.FloorBoxes && k.namesSuffice(others) {
+	if len(others) == custody.FloorBoxes && len(others) < len(present.Holders) && k.namesSuffice(others) {
 		return
 	}
 	defer k.lookSoon(rec.Version, changed)
-	k.shelf.edit(rec.Upload, func(c *keptCopy) { c.made = time.Now() })
+	k.shelf.renew(rec.Upload)
 	if k.shelf.Has(rec) {
 		return
 	}

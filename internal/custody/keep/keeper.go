@@ -51,7 +51,9 @@ type Config struct {
 	Pull func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error
 	// Rebuild makes a floor copy on this box.
 	Rebuild func(context.Context, object.Record) error
-	Log     *slog.Logger
+	// IsLettingGo reports whether this box's floor copy has stepped back.
+	IsLettingGo func(object.Version) bool
+	Log         *slog.Logger
 }
 
 // A Keeper is one box's part in keeping. It implements repair.Keepers.

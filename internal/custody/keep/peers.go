@@ -168,10 +168,12 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 	if question.Verify.Version != 0 && k.reread(question.Verify) {
 		uploads = []object.UploadID{question.Verify.Upload}
 	}
+	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the copy has gone.
+	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
 	var floor, kept big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
-		if k.cfg.Floor.Has(object.Record{Upload: upload}) {
+		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
 			floor.SetBit(&floor, i, 1)
 		} else if found && !c.bad && !c.steppedBack {
 			kept.SetBit(&kept, i, 1)

@@ -192,6 +192,23 @@ func (s *Shelf) lockFiles() (unlock func()) {
 // It doesn't sync: a file that a loss of power brings back is only a surplus.
 func (s *Shelf) remove(upload object.UploadID) (freed int64) {
 	defer s.lockFiles()()
+	return s.removeLocked(upload)
+}
+
+// removeUnlessRenewed is remove for a copy that was made at a given time, and reports whether there is now none.
+func (s *Shelf) removeUnlessRenewed(upload object.UploadID, made time.Time) bool {
+	defer s.lockFiles()()
+	c, found := s.look(upload)
+	return !found || c.made == made && s.removeLocked(upload) > 0
+}
+
+// renew has an upload's copy count as just made. It first waits for any removal that is under way.
+func (s *Shelf) renew(upload object.UploadID) {
+	defer s.lockFiles()()
+	s.edit(upload, func(c *keptCopy) { c.made = time.Now() })
+}
+
+func (s *Shelf) removeLocked(upload object.UploadID) (freed int64) {
 	c, found := s.look(upload)
 	if !found || !s.removeFile(keptPath(upload, c.size)) {
 		return 0

@@ -31,6 +31,14 @@ func (rp *Repairer) Rebuild(ctx context.Context, rec object.Record) error {
 	return rp.fetchCopy(ctx, rec, nil, custody.WholeDiskPercent)
 }
 
+// IsLettingGo reports whether this box's copy of a version has stepped back.
+func (rp *Repairer) IsLettingGo(v object.Version) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.copies[v]
+	return h != nil && h.intent == custody.SteppedBack
+}
+
 // noKeepers stands in where Config has none.
 type noKeepers struct{}
 

@@ -46,6 +46,18 @@ func TestSpinProvesThatNoProofDeletesASavedVersionAndNoAdoptionRepeatsOneAndBrea
 	})
 }
 
+func TestSpinProvesThatTrustedBoxesKeepTwoSitesAndBreaksEachWeakerRule(t *testing.T) {
+	checkModel(t, "kept.pml", map[string]string{
+		"NO_STEP_BACK":      "",
+		"LEAVING_WITNESS":   "",
+		"NO_SITES":          "",
+		"NO_RETAIN":         "",
+		"NAMES_SUFFICE":     "",
+		"NO_RENEWAL":        "",
+		"CHECK_THEN_DELETE": "",
+	})
+}
+
 // checkModel takes the name of the promise that each weaker rule must break, or "" if the model has only one.
 func checkModel(t *testing.T, file string, breaks map[string]string) {
 	t.Parallel()

@@ -167,13 +167,14 @@ func (w *world) wireCopies(b *box, r *run) error {
 	})
 	publish.Receive(r.mesh, floor, r.ledger)
 	keeper := keep.New(keep.Config{
-		Net:     r.mesh,
-		Ledger:  r.ledger,
-		Floor:   floor,
-		Shelf:   shelf,
-		Pull:    r.delivery.Pull,
-		Rebuild: func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
-		Log:     w.logOf(b),
+		Net:         r.mesh,
+		Ledger:      r.ledger,
+		Floor:       floor,
+		Shelf:       shelf,
+		Pull:        r.delivery.Pull,
+		Rebuild:     func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
+		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
+		Log:         w.logOf(b),
 	})
 	r.publisher = keeper.Publisher(publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger}))
 	r.repairer = repair.New(repair.Config{

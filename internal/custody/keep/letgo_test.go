@@ -1,0 +1,67 @@
+package keep_test
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
+)
+
+func TestAFloorCopyThatHasSteppedBackIsNoWitnessForTheKeptCopyMadeFromIt(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 2, 2000)
+		time.Sleep(soon)
+		from := rec.Holders[slices.IndexFunc(rec.Holders, isKeeper)]
+		var pause sync.Once
+		var keptBy []roster.Box
+		n.BeforeStep(func(box roster.Box, op, _ string) {
+			if box == from && op == "counted" {
+				pause.Do(func() {
+					time.Sleep(later)
+					keptBy = n.Keeping(rec)
+				})
+			}
+		})
+		others := slices.DeleteFunc(n.Names(rec.Holders...), isKeeper)
+		_ = n.Box(from).Repairer.HandOn(t.Context(), rec, others[0]) // its count is too old after the pause
+		if !slices.Contains(keptBy, from) {
+			t.Errorf("%s was about to delete its floor copy, and only %v kept the version", from, keptBy)
+		}
+	})
+}
+
+func TestAFloorCopyDoesNotLeaveOnTheStrengthOfAKeptCopyThatIsBeingRemoved(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		keeper := n.Keeping(rec)[0]
+		others := slices.DeleteFunc(n.Names(rec.Holders...), isKeeper)
+		removing := make(chan struct{})
+		resume := make(chan struct{})
+		var pause sync.Once
+		n.BeforeStep(func(box roster.Box, op, path string) {
+			if box == keeper && op == "remove" && strings.HasPrefix(path, "kept/") {
+				pause.Do(func() {
+					close(removing)
+					<-resume
+				})
+			}
+		})
+		if err := n.Box(rec.Holders[0]).Repairer.HandOn(t.Context(), rec, keeper); err != nil {
+			t.Fatal(err)
+		}
+		<-removing
+		var moving sync.WaitGroup
+		defer moving.Wait()
+		moving.Go(func() { _ = n.Box(keeper).Repairer.HandOn(t.Context(), rec, others[0]) }) // it may give up
+		time.Sleep(2 * soon)
+		if !slices.Contains(n.Holding(rec), keeper) {
+			t.Errorf("%s has let both its copies go at once", keeper)
+		}
+		close(resume)
+	})
+}
