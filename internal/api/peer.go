@@ -16,20 +16,18 @@ type Peer interface {
 	// It begins as one from before the connection was opened.
 	Fence() object.Version
 	// IsWaitingAt reports whether the client is waiting for its answer, going by all that had reached the box at the call.
-	// If it is, Fence rises to a position, which the caller must have read before the call. Ask only once the body has ended.
+	// If it is, the connection's fence rises to a position, which the caller must have read before the call. Ask only once the body has ended.
 	IsWaitingAt(object.Version) bool
 }
 
 // A Place orders the writes whose clients did not wait.
 type Place struct {
-	// Opened is when the connection was accepted. It is zero for an HTTP/2 stream: those reach their handlers in any order.
+	// Opened is when the connection was accepted.
 	Opened time.Time
 	// Arrived is when the request reached its handler or, for a connection's first, when that was accepted.
+	// HTTP/2 streams that opened together have the same, since their order can't be told.
 	Arrived time.Time
 }
-
-// IsKnown reports whether the place can be compared with others.
-func (p Place) IsKnown() bool { return !p.Opened.IsZero() }
 
 // Before goes by the opening of connections, and then by the order within one.
 func (p Place) Before(other Place) bool {

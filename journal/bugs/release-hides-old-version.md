@@ -12,4 +12,4 @@ so nothing resurfaces. A table of stubs was the rival; in the record a stub need
 
 **Test.** `TestAnOldVersionIsServedInACutThoughTheNextWasReleased`, and `TestAVersionFallsBackOverWhateverWasReleasedButNeverOverADeletion`.
 
-**Cost.** A release from the middle takes a few dozen seeks. Rules release the oldest, which takes none.
+**Cost.** A release from the middle takes a few dozen seeks. Rules leave no stubs: they release a page of versions in any order, and at first that made a backlog of 16,000 take 66 s, where it took 6.

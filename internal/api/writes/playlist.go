@@ -33,7 +33,8 @@ func (t *Turn) segments() (earlier []*Turn) {
 	defer t.queue.mu.Unlock()
 	for name, turns := range t.queue.open {
 		isBeside := name != t.name && strings.HasPrefix(string(name), t.name.Folder())
-		if isBeside && turns[0].place.Arrived.Before(t.place.Arrived) {
+		order := turns[0].place.Arrived.Compare(t.place.Arrived)
+		if isBeside && (order < 0 || order == 0 && !name.IsPlaylist()) {
 			earlier = append(earlier, turns[0])
 		}
 	}

@@ -16,7 +16,7 @@ type commit struct {
 // unansweredFence is for a write whose client has left, and whose connection was last seen open at a position.
 // It lets the write replace the box's last commit too, if nobody waited for that either, and it was sent first.
 func unansweredFence(seenOpen object.Version, own api.Place, last commit) object.Fence {
-	if !last.isAnswered && last.place.IsKnown() && !own.Before(last.place) {
+	if !last.isAnswered && last.place.Before(own) {
 		return object.Fence{Position: max(seenOpen, last.version)}
 	}
 	return object.Fence{Position: seenOpen}

@@ -166,7 +166,7 @@ func (t *Turn) lookUnanswered() (fence object.Fence, obstacle <-chan struct{}, e
 	defer q.mu.Unlock()
 	last, _ := q.lastCommits.Peek(t.name)
 	fence = unansweredFence(t.peer.Fence(), t.place, last)
-	if !t.place.IsKnown() || last.version > fence.Position {
+	if last.version > fence.Position {
 		return fence, nil, t.errOvertaken()
 	}
 	for _, rival := range q.open[t.name] {

@@ -96,11 +96,13 @@ func (s *Socket) holdUnparsed(bytes int) {
 
 func (s *Socket) freeUnparsed() { s.Slot.Hold(-int(s.unparsed.Swap(0))) }
 
-// Parsed says that a request has reached its handler, which accounts for its header from now on.
-func (s *Socket) Parsed() {
+// Parsed says that a request has reached its handler, which accounts for its header from now on. The result is for HTTP/2.
+func (s *Socket) Parsed() Opening {
 	s.inHeader.Store(false)
 	s.freeUnparsed()
+	opening := s.unclaimed.opening()
 	s.Slot.Hold(s.unclaimed.add(-1, 0))
+	return opening
 }
 
 // ExpectBody adds to what the client may send unasked in HTTP/2, or takes from it. All its streams share one window.

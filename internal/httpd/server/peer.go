@@ -26,16 +26,23 @@ type peer struct {
 	request  context.Context
 	arrived  time.Time
 	isStream bool
+	opening  express.Opening
 }
 
 func (p peer) Place() api.Place {
 	if p.isStream {
-		return api.Place{Arrived: p.arrived}
+		return api.Place{Opened: p.socket.Slot.Accepted, Arrived: p.opening.At}
 	}
 	return api.Place{Opened: p.socket.Slot.Accepted, Arrived: p.arrived}
 }
 
-func (p peer) Fence() object.Version { return object.Version(p.socket.Slot.Fence.Load()) }
+// Fence is not the connection's present one for a stream, since a look at another may have raised that after this one was reset.
+func (p peer) Fence() object.Version {
+	if p.isStream {
+		return object.Version(p.opening.Fence)
+	}
+	return object.Version(p.socket.Slot.Fence.Load())
+}
 
 func (p peer) IsWaitingAt(position object.Version) bool {
 	// A client that is found waiting may leave at once, and send its next write on a new connection.
@@ -47,8 +54,9 @@ func (p peer) IsWaitingAt(position object.Version) bool {
 	if mayHideLeaving || p.socket.HungUp() || p.request.Err() != nil {
 		return false
 	}
-	for fence := p.Fence(); fence < position; fence = p.Fence() {
-		p.socket.Slot.Fence.CompareAndSwap(uint64(fence), uint64(position))
+	fence := &p.socket.Slot.Fence
+	for was := fence.Load(); was < uint64(position); was = fence.Load() {
+		fence.CompareAndSwap(was, uint64(position))
 	}
 	return true
 }

@@ -62,7 +62,7 @@ func (s *Server) accounted(next http.Handler) http.Handler {
 			}
 		}
 		r.Trailer = nil // which no handler reads
-		x.socket.Parsed()
+		x.opening = x.socket.Parsed()
 		x.Hold(bytes)
 		x.socket.ExpectBody(x.window)
 		if r.ProtoMajor == 2 && r.Method == http.MethodGet {

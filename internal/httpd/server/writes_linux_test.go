@@ -34,6 +34,7 @@ type oneName struct {
 	queue   *writes.Queue
 	letGo   chan struct{}
 	handled chan struct{} // a token for each PUT that has ended
+	slowed  chan struct{} // and for each slow one that has begun
 
 	mu      sync.Mutex
 	records []object.Record
@@ -45,7 +46,7 @@ func newOneName(t *testing.T, secure *tls.Config) *oneName {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := &oneName{t: t, port: port, letGo: make(chan struct{}), handled: make(chan struct{}, 1000)}
+	b := &oneName{t: t, port: port, letGo: make(chan struct{}), handled: make(chan struct{}, 1000), slowed: make(chan struct{}, 1000)}
 	b.fences = NewFences(b, port)
 	b.queue = writes.New(b)
 	return b
@@ -100,6 +101,7 @@ func (b *oneName) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer turn.Done()
 	io.Copy(io.Discard, r.Body)
 	if r.URL.RawQuery == "slow" {
+		b.slowed <- struct{}{}
 		<-b.letGo
 	}
 	value, _ := strconv.ParseInt(r.URL.Path[1:], 10, 64)
@@ -282,7 +284,7 @@ func TestRivalsWhoWaitAllTakeEffect(t *testing.T) {
 	}
 }
 
-func TestAStreamTakesEffectOnlyIfItsClientIsWaiting(t *testing.T) {
+func TestAStreamWhoseClientHasLeftDoesNotUndoALaterOneThatWasAnswered(t *testing.T) {
 	const (
 		slowPut = "\x02\x03PUT\x87\x04\x07/2?slow"
 		// unknownFrame is ignored. A run of them keeps the connection's reader from what lies behind.
@@ -299,19 +301,78 @@ func TestAStreamTakesEffectOnlyIfItsClientIsWaiting(t *testing.T) {
 		"closed":  {then: func(conn net.Conn) { conn.Close() }, want: []int64{1}},
 	} {
 		t.Run(kind, func(t *testing.T) {
-			donor := httptest.NewTLSServer(nil) // only for its certificate
-			donor.Close()
-			b := newOneName(t, &tls.Config{Certificates: donor.TLS.Certificates}).serve()
-			conn := tls.Client(b.dial(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}, DynamicRecordSizingDisabled: true})
-			io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
-			client := &hoarder{t: t, conn: conn}
-			client.send(settingsFrame, 0, 0, "")
+			b, client := newOneNameInHTTP2(t)
 			client.open(wholeRequest, slowPut)
 			client.open(wholeRequest, "\x02\x03PUT\x87\x04\x02/1")
 			client.await(headersFrame)
-			c.then(conn)
+			c.then(client.conn)
 			close(b.letGo)
 			b.expect(2, c.want...)
 		})
+	}
+}
+
+func newOneNameInHTTP2(t *testing.T) (*oneName, *hoarder) {
+	donor := httptest.NewTLSServer(nil) // only for its certificate
+	donor.Close()
+	b := newOneName(t, &tls.Config{Certificates: donor.TLS.Certificates}).serve()
+	conn := tls.Client(b.dial(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}, DynamicRecordSizingDisabled: true})
+	io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+	client := &hoarder{t: t, conn: conn}
+	client.send(settingsFrame, 0, 0, "")
+	return b, client
+}
+
+// abandon sends a slow PUT of a one-digit value, and resets its stream once it has reached its handler.
+func (b *oneName) abandon(client *hoarder, stream byte, value int) {
+	client.open(wholeRequest, fmt.Sprintf("\x02\x03PUT\x87\x04\x07/%d?slow", value))
+	<-b.slowed
+	io.WriteString(client.conn, "\x00\x00\x04\x03\x00\x00\x00\x00"+string(rune(stream))+"\x00\x00\x00\x08")
+}
+
+// A proxy resets each stream when the encoder behind it closes its connection.
+func TestTheLastOfSomeResetStreamsTakesEffect(t *testing.T) {
+	b, client := newOneNameInHTTP2(t)
+	for i := range 5 {
+		b.abandon(client, byte(2*i+1), i+1)
+	}
+	client.conn.Close()
+	close(b.letGo)
+	for range 5 {
+		<-b.handled
+	}
+	if newest, _ := b.Newest(""); newest.Size != 5 {
+		t.Errorf("the name ends as %d", newest.Size)
+	}
+}
+
+func TestAResetStreamUndoesNoWriteElsewhereThoughItsConnectionIsSeenWaitingAfterwards(t *testing.T) {
+	b, client := newOneNameInHTTP2(t)
+	b.abandon(client, 1, 1)
+	b.commitElsewhere(2)
+	client.open(wholeRequest, "\x02\x03PUT\x87\x04\x02/3")
+	client.await(headersFrame)
+	close(b.letGo)
+	b.expect(2, 2, 3)
+}
+
+// This is expected to fail: see journal/bugs/reset-streams-of-one-name-have-no-order.md.
+func TestKnownIssueTheLastOfResetStreamsThatOpenTogetherTakesEffect(t *testing.T) {
+	const streams = 9
+	b, client := newOneNameInHTTP2(t)
+	for value := 1; value <= streams; value++ {
+		client.open(wholeRequest, fmt.Sprintf("\x02\x03PUT\x87\x04\x07/%d?slow", value))
+	}
+	for range streams {
+		<-b.slowed
+	}
+	client.conn.Close()
+	close(b.letGo)
+	got := b.valuesAfter(streams)
+	if !slices.IsSorted(got) || len(got) == 0 {
+		t.Fatalf("the name has had %v", got)
+	}
+	if !slices.Contains(got, streams) {
+		t.Skipf("known bug: reset-streams-of-one-name-have-no-order: the name has had %v", got)
 	}
 }

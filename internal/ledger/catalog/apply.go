@@ -156,7 +156,7 @@ func (s *step) request(c Command) Result {
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
 	case OpRelease:
-		return Result{Refused: s.release(c.Record)}
+		return Result{Refused: s.release(c.Record, c.ByRule)}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
@@ -230,7 +230,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	return r
 }
 
-func (s *step) release(which object.Record) object.Reason {
+func (s *step) release(which object.Record, byRule bool) object.Reason {
 	r, ok := at(&s.View, which.Name, which.Version)
 	if !ok && s.discard(which.Name, which.Version) {
 		return 0
@@ -241,7 +241,9 @@ func (s *step) release(which object.Record) object.Reason {
 		// Otherwise an older version would resurface.
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
 	}
-	s.leaveStub(r)
+	if !byRule { // a rule releases all the older ones too
+		s.leaveStub(r)
+	}
 	s.remove(r)
 	return 0
 }

@@ -5,7 +5,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// leaveStub links the versions on either side of one that is being released. The oldest needs none, and rules release that first.
+// leaveStub links the versions on either side of one that is being released. The oldest needs none.
 func (s *step) leaveStub(released object.Record) {
 	previous, _ := released.Fallback()
 	if s.Format < Format4 || s.Get(names, nameKey(released.Name, previous)) == nil {
@@ -26,6 +26,9 @@ func (s *step) leaveStub(released object.Record) {
 func (s *step) successorOf(r object.Record) object.Record {
 	successor, _ := before(&s.View, r.Name, anyVersion)
 	for noneUpTo := r.Version; noneUpTo+1 < successor.Version; {
+		if previous, _ := successor.Fallback(); previous == r.Version {
+			break
+		}
 		middle := noneUpTo + (successor.Version-noneUpTo)/2
 		if found, _ := before(&s.View, r.Name, middle+1); found.Version > r.Version {
 			successor = found
