@@ -130,6 +130,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 
 - [four-thousand](four-thousand.md): the first whole run at full size, the one box that collapsed in it, and what else nearly failed
 - [large-runs](large-runs.md): making a run on hundreds of machines dependable
+- [h2-riders](h2-riders.md): a connection for each client, by TLS and HTTP/2, for every system
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days

@@ -34,6 +34,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
 | [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back | no | `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` |
+| [reset-streams-of-one-name-have-no-order](reset-streams-of-one-name-have-no-order.md) | of abandoned HTTP/2 writes of one name that opened together, the last may be dropped | in part | `TestKnownIssueTheLastOfResetStreamsThatOpenTogetherTakesEffect` |
 | [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
 | [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away | no | `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` |
