@@ -2,7 +2,6 @@ package keep
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,8 +29,6 @@ const (
 	// spotCheckInterval has ten keepers ask each of 4,000 boxes about three times an hour. The version is one of the next spotCheckPage.
 	spotCheckInterval = 10 * time.Second
 	spotCheckPage     = 64
-	// distrustFor is how long a box that was caught is shown to the operator, and given no copy by this one.
-	distrustFor = time.Hour
 )
 
 type audits struct {
@@ -39,7 +36,6 @@ type audits struct {
 	suspected map[object.Version]*suspicion
 	// raised counts those by the box that raised them.
 	raised map[roster.Box]int
-	caught map[roster.Box]time.Time
 }
 
 // A suspicion is a version whose floor is to be audited. audits.mu guards next and isCleared, and the rest is the audit's own.
@@ -55,7 +51,6 @@ type suspicion struct {
 func (a *audits) init() {
 	a.suspected = map[object.Version]*suspicion{}
 	a.raised = map[roster.Box]int{}
-	a.caught = map[roster.Box]time.Time{}
 }
 
 // suspect has a version's floor audited, on some box's word.
@@ -80,25 +75,6 @@ func (k *Keeper) auditIfDistrusted(rec object.Record) {
 	if slices.ContainsFunc(rec.Holders, k.Distrusts) && k.hasBytes(rec) && !k.suspect(rec.Version, k.self.Box) {
 		k.needsSweep.Store(true)
 	}
-}
-
-// Distrusts implements repair.Keepers.
-func (k *Keeper) Distrusts(box roster.Box) bool {
-	k.audits.mu.Lock()
-	defer k.audits.mu.Unlock()
-	at, isCaught := k.audits.caught[box]
-	return isCaught && time.Since(at) < distrustFor
-}
-
-func (k *Keeper) distrusted() []roster.Box {
-	members := k.cfg.Ledger.Roster()
-	k.audits.mu.Lock()
-	defer k.audits.mu.Unlock()
-	maps.DeleteFunc(k.audits.caught, func(box roster.Box, at time.Time) bool {
-		_, enrolled := members.Lookup(box)
-		return !enrolled || time.Since(at) >= distrustFor
-	})
-	return slices.Sorted(maps.Keys(k.audits.caught))
 }
 
 // ReportLost implements repair.Keepers.
@@ -217,7 +193,11 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 	if !isLost && len(liars) == 0 {
 		return false
 	}
-	k.distrust(rec, liars)
+	for _, box := range liars {
+		if k.distrust(box, time.Now()) {
+			k.cfg.Log.Error("a holder can't show its floor copy, and may have been stolen", "holder", box, "name", rec.Name, "version", v)
+		}
+	}
 	off := liars
 	if isLost {
 		off = slices.Concat(e.failed, e.lack, e.busy) // a thief may say that to a keeper, and the opposite to other holders
@@ -228,18 +208,6 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 		k.cfg.Log.Warn("can't rebuild a floor from this box's copy", "name", rec.Name, "version", v, "err", err)
 	}
 	return true
-}
-
-func (k *Keeper) distrust(rec object.Record, liars []roster.Box) {
-	for _, box := range liars {
-		if !k.Distrusts(box) {
-			k.cfg.Log.Error("a holder can't show its floor copy, and may have been stolen", "holder", box, "name", rec.Name, "version", rec.Version)
-			k.needsSweep.Store(true) // for its other versions
-		}
-		k.audits.mu.Lock()
-		k.audits.caught[box] = time.Now()
-		k.audits.mu.Unlock()
-	}
 }
 
 // rebuild has this box named in place of some holders, and then makes its floor copy. The other way round, that would be a stray, and give way to them.

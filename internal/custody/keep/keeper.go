@@ -73,6 +73,7 @@ type Keeper struct {
 	peers    peers
 	work     work
 	audits   audits
+	catches  catches
 	releases releases
 }
 
@@ -89,6 +90,7 @@ func New(cfg Config) *Keeper {
 	k.peers.of = map[roster.Box]peerState{}
 	k.work.init()
 	k.audits.init()
+	k.catches.at = map[roster.Box]time.Time{}
 	k.releases.onFloor = map[object.UploadID]bool{}
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
@@ -223,7 +225,7 @@ type Status struct {
 	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	// Each keeper counts its own share of the catalogue, so the network's figure is their sum.
 	Unkept, Bare int
-	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it.
+	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it to some keeper.
 	Distrusted []roster.Box
 	// Rebuilt counts the floors that this box has made again, since its start.
 	Rebuilt int64
@@ -234,7 +236,10 @@ func (k *Keeper) Status() Status {
 	if k.shelf == nil {
 		return Status{}
 	}
-	s := Status{Distrusted: k.distrusted(), Rebuilt: k.rebuilt.Load()}
+	s := Status{Rebuilt: k.rebuilt.Load()}
+	for _, c := range k.caught() {
+		s.Distrusted = append(s.Distrusted, c.Box)
+	}
 	s.Unkept, s.Bare = k.work.count()
 	k.shelf.mu.Lock()
 	defer k.shelf.mu.Unlock()

@@ -37,6 +37,8 @@ type surveyReply struct {
 	Room  int64  `cbor:"3,keyasint,omitempty"`
 	// Losses changes whenever the keeper restarts, or loses a copy.
 	Losses uint64 `cbor:"4,keyasint,omitempty"`
+	// Caught is sent only when the survey asks how the keeper is.
+	Caught []catch `cbor:"5,keyasint,omitempty"`
 }
 
 // peers is what this keeper has last heard from each, itself included.
@@ -102,7 +104,7 @@ func (k *Keeper) isUnsure() bool {
 	})
 }
 
-// watchPeers checks the keepers in turn, to learn their room, and of any loss among them.
+// watchPeers checks the keepers in turn, to learn their room, whom they have caught, and of any loss among them.
 func (k *Keeper) watchPeers(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
@@ -121,11 +123,13 @@ func (k *Keeper) watchPeers(ctx context.Context) {
 
 // ask puts a survey to a keeper, and has the catalogue swept if that one has gone, come back or lost anything.
 func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
+	asked := time.Now()
 	if box == k.self.Box {
 		reply, err = k.answerSurvey(ctx, question)
 	} else {
 		reply, err = call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, askTimeout+transferTime(question.Verify.Size))
 	}
+	k.hearOfCatches(reply.Caught, asked)
 	k.peers.edit(box, func(s *peerState) {
 		isNews := s.isSilent() != (err != nil) || err == nil && s.isKnown && s.losses != reply.Losses
 		if isNews {
@@ -179,7 +183,11 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 			kept.SetBit(&kept, i, 1)
 		}
 	}
-	return surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room(), Losses: k.run + k.shelf.losses.Load()}, nil
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room(), Losses: k.run + k.shelf.losses.Load()}
+	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
+		reply.Caught = k.caught()
+	}
+	return reply, nil
 }
 
 // reread reports whether this box's copy, of either kind, has just been hashed and is right.

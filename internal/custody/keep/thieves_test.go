@@ -191,6 +191,30 @@ func TestNoVersionIsLostThoughEveryOrdinaryBoxIsStolen(t *testing.T) {
 	})
 }
 
+func TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilTheHourIsUp(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		expectDistrusted := func(when string, want ...roster.Box) {
+			for _, box := range keepers {
+				if got := n.Box(box).Keeper.Status().Distrusted; !slices.Equal(got, want) {
+					t.Errorf("%s, %s distrusts %v, want %v", when, box, got, want)
+				}
+			}
+		}
+		rec := publishUntil(t, n, 0, 2000) // so one keeper has no copy, and can challenge nobody
+		time.Sleep(soon)
+		thief := rec.Holders[0]
+		steal(n, thief)
+		time.Sleep(later)
+		expectDistrusted("after the theft", thief)
+		n.Crash(keepers[0])
+		n.Restart(keepers[0])
+		time.Sleep(time.Hour - later)
+		expectDistrusted("after a restart, and just within the hour", thief)
+		time.Sleep(later)
+		expectDistrusted("after the hour")
+	})
+}
+
 func TestHonestHoldersThatRestartOrRotAreNotDistrusted(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 200_000)
