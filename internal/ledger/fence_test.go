@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -133,10 +134,40 @@ func TestAChangeThatIsAbandonedInMidCommitUndoesNoLaterOneAtAnotherBox(t *testin
 }
 
 func TestAChangeThatIsOvertakenStillTakesEffectIfItsClientWaits(t *testing.T) {
+	for kind, rivals := range rivalChanges {
+		t.Run(kind, func(t *testing.T) {
+			simulate(t, fiveBoxes, func(n *network) {
+				followers := without(n.all, n.status().Leader)
+				slow := &client{box: n.at(followers[0]), writer: 1}
+				overtaken := make(chan struct{})
+				n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+					if from == followers[0] && m.Kind == peer.KindLedgerPropose {
+						<-overtaken
+					}
+					return true
+				})
+				answer := make(chan error, 1)
+				go func() { answer <- rivals.first(n, slow, 1) }()
+				time.Sleep(time.Second)
+				err := rivals.second(n, &client{box: n.at(followers[1]), writer: 2}, 2)
+				close(overtaken)
+				n.must(err)
+				if err := <-answer; rivals.read(slow.box) != 1 || err != nil {
+					n.Errorf("the value is %d, and the change got %v", rivals.read(slow.box), err)
+				}
+			})
+		})
+	}
+}
+
+// A write waits out one election, and a split vote takes two.
+func TestAChangeThatIsOvertakenAndLosesItsLeaderIsAcknowledgedOnlyIfItTookEffect(t *testing.T) {
 	for kind := range rivalChanges {
 		t.Run(kind, func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
-				if value, err := overtake(n, kind, false); value != 1 || err != nil {
+				value, err := overtake(n, kind, false)
+				hadNoLeader := err != nil && strings.Contains(err.Error(), "can't reach a leader")
+				if !hadNoLeader && (value != 1 || err != nil) {
 					n.Errorf("the value is %d, and the change got %v", value, err)
 				}
 			})

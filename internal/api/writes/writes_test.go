@@ -17,6 +17,7 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 		q.Join(t.Context(), "live/other/7.ts")
 		time.Sleep(time.Millisecond)
 		playlist := q.Join(t.Context(), "live/final/index.m3u8")
+		time.Sleep(time.Millisecond)
 		q.Join(t.Context(), "live/final/hd/8.ts")
 		went := make(chan error, 1)
 		go func() { went <- playlist.Await() }()
