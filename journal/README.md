@@ -134,5 +134,6 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days
+- [live-workloads](live-workloads.md): streams, feeds and maps, on which Tidewater has little lead over nginx
 - [packet-links](packet-links.md): real TCP between boxes on one machine
 - [relay](relay.md): shaping links without root. **Replaced** by packet-links wherever TCP's behaviour matters.
