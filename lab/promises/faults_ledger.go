@@ -251,14 +251,19 @@ func (t *trial) holdsLastCopy(b *box, among []*box) bool {
 	return false
 }
 
-// switchOff ends a box for good. It has been owed nothing since it was told to leave.
-func (t *trial) switchOff(b *box, since float64, copiesAreLost bool) {
+// revokedNote marks a box that was retired with no drain.
+const revokedNote = "revoked"
+
+// switchOff ends a box for good. It has been owed nothing since it was told to leave. A revoked box's copies are lost.
+func (t *trial) switchOff(b *box, since float64, isRevoked bool) {
 	b.retired.Store(true)
 	t.net.kill(b)
-	if copiesAreLost {
+	fault := Fault{Kind: "retired", Box: b.Name, T0: since}
+	if isRevoked {
 		t.disks.replace(b, "")
+		fault.Note = revokedNote
 	} else {
 		t.disks.retire(b)
 	}
-	t.net.fault(Fault{Kind: "retired", Box: b.Name, T0: since})
+	t.net.fault(fault)
 }

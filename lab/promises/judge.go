@@ -113,6 +113,7 @@ const (
 	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
+	limitTwoVoters  = "GUARANTEES, assumptions: revocations can leave two voters"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.

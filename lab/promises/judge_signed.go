@@ -29,7 +29,7 @@ func (j *judge) judgeConfirmed(op *Op) {
 
 // mayBeUnconfirmed is whether a publisher's signed read may get 503: a fault may have kept the leader from its box, or a newer version than it is owed.
 func (j *judge) mayBeUnconfirmed(op *Op, d debt, during span) bool {
-	if op.Signer != byPublishersKey || op.Exact != 0 || j.calm(during) || d.version == nil {
+	if op.Signer != byPublishersKey || op.Status != 503 || op.Exact != 0 || j.calm(during) || d.version == nil {
 		return false
 	}
 	isTrusted := func(box string) bool { return slices.Contains(j.Setup.Trusted, box) }

@@ -53,6 +53,7 @@ var signedPlants = []plant{
 		p.fault(40, Fault{Kind: "kill", Box: "b1"})
 		p.get(60, "c1", "main/x", unavailable.signed(byPublishersKey, ""))
 	}),
+	planted("old-served", broken, "a publisher gets 500 in a cut", answers(150, "main/x", Op{Status: 500}.signed(byPublishersKey, ""))),
 	planted("old-served", broken, "a read-only key is refused in a cut", answers(150, "main/x", unavailable.signed(byReadersKey, ""))),
 	planted("unspliced", broken, "a range is served 7 s after an overwrite", overwrites("main/y", 230, 7, servedRange)),
 	planted("unspliced", broken, "or is refused after 9 s", overwrites("main/y", 230, 9, refusedRange)),

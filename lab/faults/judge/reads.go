@@ -126,7 +126,7 @@ func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 	if r.Least > due.Version || r.Broken && r.Version > due.Version || j.cookieRulesOut(r, due) {
 		return true
 	}
-	if j.serviceOutOfReach(r, during) || r.Confirmed {
+	if j.serviceOutOfReach(r, during) || r.Confirmed && r.Status == http.StatusServiceUnavailable {
 		return true
 	}
 	mayBeReplaced := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {

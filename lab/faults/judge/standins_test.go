@@ -38,6 +38,7 @@ func TestAPublishersSignedReadIsCurrentOrRefused(t *testing.T) {
 	play(t, blameless, map[string]scene{
 		"current":                   {"", signed(Read{Status: 200, Version: 9, Content: 2})},
 		"refused in a cut":          {"", signed(Read{Status: 503}, cutOffS2)},
+		"failed otherwise in a cut": {Visible, signed(Read{Status: 500}, cutOffS2)},
 		"refused, with no fault":    {Visible, signed(Read{Status: 503})},
 		"old, and marked, in a cut": {Confirmed, signed(Read{Status: 200, Version: 5, Content: 1, Stale: true}, cutOffS2)},
 	})
