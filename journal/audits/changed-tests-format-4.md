@@ -50,5 +50,40 @@ Deleted tests were judged by their names and their mechanisms. Only the 60 s bel
 
 ## The judges
 
-[The outside check](../../lab/promises/README.md) and [the fault check's judge](../../lab/faults/judge) were changed by the same check that wrote this page, so nobody else has judged those changes.
+[The outside check](../../lab/promises/README.md) and [the fault check's judge](../../lab/faults/judge) were changed by the same check that wrote the sections above.
 They are looser in three ways, each as the promises now are: only the last unanswered write must take effect, a download with no `If-Match` may join two versions, and an upload may end in `lost+found`.
+
+## A second check
+
+Another model, which wrote none of the product, read every change to those two judges since `1134512f`, and the tests that changed after the first check.
+
+### The judges' excuses
+
+| excuse | verdict |
+| --- | --- |
+| A service's call for a deleted file, in a fault, if its client is ahead on any name (the fault check) | **Weaker, and not in the contract.** That owes the deletion to any box that has it. The excuse is silent, and any unanswered deletion of the name, however old, brings it on. It stands, since the product does refuse. |
+| Any failure of a publisher's signed read in a fault (both) | **Was weaker than the contract,** which gives only 503. Each judge now excuses only that, and has a planted 500. Three saved records got no new violation. |
+| A refusal of 140 cookies | Not in the contract. It is filed under a limit, so it is still counted, and is no pass. |
+| An abandoned put has 1 s after a timeout | Not in the contract. The check can't tell when its own socket closed. A put that hangs up at once has no such second. The rule is new, and leaves out deletions and HTTP/2. |
+| Only the last unanswered put must take effect; a download with no `If-Match` may join versions; 412 for a bare signed range | As strict as the contract. |
+| An upload may end in `lost+found` | As strict as the contract. Its floor is counted only at the end. |
+| A stale or numbered answer within 10 s of a heal shows no position | Looser than before, and as strict as the contract, which goes by the publisher's box. |
+| Those for a released middle version, the S3 guard, and a third voter's restart | Gone, so stricter. So are the wait for rest, 25 s for 900, and a full disk's count, which has kept files. |
+
+The same check then changed the outside judge, and nobody else has judged this. An upload that got 507 may end in `lost+found` if there was a fault by 10 s after its answer, since the contract lets any 5xx be published.
+That clears the six of seed 683736. One that got a 4xx is still a violation, though GUARANTEES allows it. Two voters after a trusted box's revocation are filed under that limit, which is no pass.
+
+### The tests
+
+| test | verdict |
+| --- | --- |
+| `TestAChangeThatIsOvertakenStillTakesEffectIfItsClientWaits`, split in `3ad69e59` | **Weaker than before,** and as strict as the contract. With no election the change must still take effect. When one leader of five dies it had to, and may now get 503: 9 of 360 did. The test would pass if all did. |
+| `TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt`, in the same commit | As strict. A millisecond keeps a later segment later, now that a tie counts as earlier. |
+| `TestAnOverwriteEndsTheAWSCLIsDownloadAtAnyBoxAndSplicesNothing`, in `c34ced51` | As strict. The download must fail, and a box must have sent 412. |
+| `TestAPublishThatItsHoldersWithholdFromAKeeperIsNotSettledByARetry`, replaced in `fd828356` | Stricter for other boxes and for deploys. **One case is lost:** a completion repeated at the box that still has its parts. That path reads as right, but nothing tests that its first try leaves a doubt, without which it would publish twice. |
+| The tests of thieves, with `eb38d2a8` | Unchanged, and one is added. |
+
+### Abandoned HTTP/2 streams
+
+With `cd5a4b64`, **a reset stream could undo a later write that was answered.** A connection that goes idle forgets the streams whose handlers have yet to start. The next stream to open
+replaces their fence with the present one, and the late handler takes that. With one handler held for 300 ms before its first line, as on a starved box, it happened 3 times of 3.
