@@ -8,6 +8,8 @@
 
 **Fix.** A stream has the time and the fence of its opening, which the connection's reader notes. Those that wait for their handlers together share them.
 A first try refused all that shared: a segment and its playlist often do, and 2 and 5 of 6 segments came in. Now only streams of one name compete, and all 6 do, with the last playlist.
+That fix first counted waiting streams with the memory's accounts, which forget them when the connection is idle. An independent check held a reset stream's handler back, and it
+took a later stream's fence and undid an answered write. Openings now have a count of their own, which nothing clears (`TestAStreamWhoseHandlerStartsLateKeepsItsOpening`).
 
 **Open.** Of abandoned streams of one name that opened together, as at a box that was paused, the first to commit stands. None undoes a write that was answered, or another box's.
 A server that reads the frames itself would have their order.

@@ -48,6 +48,7 @@ type Socket struct {
 	// unparsed is what is held for a header that net/http is still reading.
 	unparsed  atomic.Int64
 	unclaimed unclaimedStreams
+	openings  openings
 	// bodies is how much the client may send unasked on all its streams, if the connection's own window allows.
 	bodies atomic.Int64
 	// While inHeader, an HTTP/1.1 client may send linesLeft more lines.
@@ -100,9 +101,8 @@ func (s *Socket) freeUnparsed() { s.Slot.Hold(-int(s.unparsed.Swap(0))) }
 func (s *Socket) Parsed() Opening {
 	s.inHeader.Store(false)
 	s.freeUnparsed()
-	opening := s.unclaimed.opening()
 	s.Slot.Hold(s.unclaimed.add(-1, 0))
-	return opening
+	return s.openings.claim()
 }
 
 // ExpectBody adds to what the client may send unasked in HTTP/2, or takes from it. All its streams share one window.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 )
 
 // As much of HTTP/2 as it takes to see a stream open.
@@ -95,7 +94,7 @@ func (w *streamWatch) beginFrame() error {
 	if kind == headersFrame && stream > w.lastStream {
 		w.lastStream = stream
 		w.socket.Slot.AwaitStream(w.socket.unclaimed.count())
-		w.socket.unclaimed.noteOpening(w.socket.Slot.Fence.Load())
+		w.socket.openings.add(w.socket.Slot.Fence.Load())
 		opened = 1
 	}
 	w.socket.Slot.Hold(w.socket.unclaimed.add(opened, min(w.skip, MaxHeaderBytes)))
@@ -111,31 +110,6 @@ type unclaimedStreams struct {
 	streams int
 	// packed is the most that their headers can have been, as they were sent. A handler can't tell which stream it has claimed.
 	packed int
-	// first is how the first of them opened.
-	first Opening
-}
-
-// An Opening is when a stream opened, and the fence that its connection had then. Streams that wait for
-// their handlers together reach them in any order, so they all have the Opening of the first.
-type Opening struct {
-	At    time.Time
-	Fence uint64
-}
-
-// noteOpening is for a stream that is about to be added.
-func (u *unclaimedStreams) noteOpening(fence uint64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.streams == 0 {
-		u.first = Opening{At: time.Now(), Fence: fence}
-	}
-}
-
-// opening is for a stream that is about to be claimed.
-func (u *unclaimedStreams) opening() Opening {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.first
 }
 
 func (u *unclaimedStreams) count() int {
