@@ -41,10 +41,16 @@ func dirIn(parent string) (string, error) {
 }
 
 // removeUnwritten does its best. What it leaves costs a page of memory each.
+// Ages are by the clock that dates the files, since one process with a wrong date would otherwise remove every box's.
 func removeUnwritten(dir string) {
+	_ = unix.Utimes(dir, nil) // if this fails, the folder's date is early, and less is removed
+	folder, err := os.Stat(dir)
+	if err != nil {
+		return
+	}
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
-		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > keptFor {
+		if info, err := file.Info(); err == nil && folder.ModTime().Sub(info.ModTime()) > keptFor {
 			_ = os.Remove(filepath.Join(dir, file.Name()))
 		}
 	}
