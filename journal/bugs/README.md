@@ -57,6 +57,7 @@ These went with the mechanisms that caused them, or are left as a limit that no 
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get |
 | [copied-log-elects-by-old-seats](copied-log-elects-by-old-seats.md) | voters that had copied a log elected a second leader, by seats that were gone |
 | [keepers-hand-a-copy-back-to-a-thief](keepers-hand-a-copy-back-to-a-thief.md) | one keeper took a liar off a floor, and another put it back, for good |
+| [paused-keeper-rests-too-long](paused-keeper-rests-too-long.md) | a keeper that was paused in a sweep left a lost kept copy unreplaced for ten times as long |
 | [restore-leaves-out-its-snapshot](restore-leaves-out-its-snapshot.md) | a second restore succeeded, and ignored its snapshot |
 | [retried-completion-acknowledged-unsaved](retried-completion-acknowledged-unsaved.md) | a repeated S3 completion was acknowledged from too few disks |
 | [dead-links-fill-the-cookie](dead-links-fill-the-cookie.md) | 404s under a dropped rule got a client refused files that nothing had changed |

@@ -18,6 +18,8 @@ const (
 	// After a sweep comes a rest of restFactor times its length, and of shortestRest at least.
 	restFactor   = 10
 	shortestRest = 3 * time.Second
+	// A page counts for longestPage at most. Beyond a few far round trips, the time went on a pause or a silent keeper, and not on work.
+	longestPage = 500 * time.Millisecond
 	// longestRest is for what no keeper notices, such as a floor copy that has rotted on one of them and been made again elsewhere.
 	longestRest = 24 * time.Hour
 	// drainPatience is how long a drain waits for the next of its kept copies to be taken over.
@@ -31,21 +33,23 @@ func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		if !k.sweep(ctx) {
+		pages, sawAll := k.sweep(ctx)
+		if !sawAll {
 			k.needsSweep.Store(true)
 		}
-		sleep.For(ctx, max(shortestRest, restFactor*time.Since(last)))
+		sleep.For(ctx, max(shortestRest, restFactor*min(time.Since(last), time.Duration(pages)*longestPage)))
 	}
 }
 
-// sweep goes over the catalogue, and reports whether it saw all of it. The copies are made later, by workOn.
-func (k *Keeper) sweep(ctx context.Context) bool {
+// sweep goes over the catalogue, a page at a time. The copies are made later, by workOn.
+func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 	began := time.Now()
 	catalogue := k.catalogues.Load()
 	position := k.cfg.Ledger.Position()
 	var after object.Version
 	for more := true; more; {
 		page := k.cfg.Ledger.Scan(after, sweepPage)
+		pages++
 		more = len(page) == sweepPage
 		for _, rec := range page {
 			after = rec.Version
@@ -57,14 +61,14 @@ func (k *Keeper) sweep(ctx context.Context) bool {
 		}
 		k.examine(ctx, page, nil)
 		if !sleep.For(ctx, sweepRest) || !k.cfg.Ledger.HasLeader() {
-			return false
+			return pages, false
 		}
 	}
 	if k.catalogues.Load() != catalogue || k.cfg.Ledger.Position() < position {
-		return false
+		return pages, false
 	}
 	k.holdUnrecorded(began)
-	return true
+	return pages, true
 }
 
 // holdUnrecorded sees to the copies whose records a whole sweep has not met. They went while the box was away, or in a recovery.
