@@ -57,6 +57,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 ### Keeping what was published
 
 - [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
+- [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
 - [signed-acknowledgement](signed-acknowledgement.md): a signed head on three disks, and what that costs a publish
 - [keepers](keepers.md): two copies where no thief can reach
