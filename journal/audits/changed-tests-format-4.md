@@ -87,3 +87,4 @@ That clears the six of seed 683736. One that got a 4xx is still a violation, tho
 
 With `cd5a4b64`, **a reset stream could undo a later write that was answered.** A connection that goes idle forgets the streams whose handlers have yet to start. The next stream to open
 replaces their fence with the present one, and the late handler takes that. With one handler held for 300 ms before its first line, as on a starved box, it happened 3 times of 3.
+`93b99dc7` mended it, and the same trial then passed 3 times of 3. Its own test is of the count alone, with no connection.

@@ -439,3 +439,22 @@ The part of the fault check that CI runs, with `-seed 1`, was run twice, and its
 | `a8dbb239` | Seven, shared with two runs above; 276 stalls | 216,677 | 6,208 | **`TestAClientRoamsIntoACutOffSite` failed.** Its steady reader came back to a name only after 25 s or more, where demand copies last 10 s. The judge found nothing. |
 | `7bd5eea5` | Ten, shared with one; 2 stalls | 439,897 | 8,382 | Passed. |
 | `e470dafc` | The same. Only `TestSoakWithOrdinaryBoxesAndS3`, with one storm | 107,863 | 1,794 | Passed, with 2,477 confirmed reads. |
+
+## At the close of data format 4
+
+By another model, which wrote none of the product. It first [checked the judge's changes](changed-tests-format-4.md#a-second-check). Each seed was drawn at random, and run once.
+Each run had six or seven cores, on a machine whose others were full. The judge noted 26, 114 and 8 stalls, and excused nothing by them.
+
+| build | seed | size and faults | reads | writes | verdict |
+| --- | --- | --- | --: | --: | --- |
+| `9ac85b16` | 990769 | 6x3, `-duration 9m`; the opening, 15 other kinds, and the sequel | 519,944 | 12,221 | **Broken:** two voters (P74), under a documented limit. |
+| `9ac85b16` | 951222 | 10x3, `-trusted-sites 5 -duration 10m`; 11 kinds, and the sequel | 490,893 | 12,571 | Held. |
+| `c92dba40` | 852691 | 6x3, `-duration 110s -faults clock,pause,wipe` | 102,281 | 2,570 | Held. |
+
+No run lost a saved byte, gave a wrong one in any answer, or took back a client that remembers. No abandoned put undid a later one, and no publisher's signed read was old. The slowest repairs took 28, 54 and 19 s.
+
+- **Two voters took writes for 27 s,** after three were revoked while a fourth trusted box was dead. That one sat again 11 s after its return. The status was 3. It would have been 1 before the judge knew of that limit.
+- **Noted, as no system could avoid them:** 49 downloads with no `If-Match` joined two versions, and 15 transfers broke when their copies went out of reach. Clients that send nothing, or drop the tag of a 404, went backwards.
+
+Not tried: `forgotten`, networks of over 30 boxes, relays, HTTP/2, P66, P68, P77, P78, and any build after `c92dba40`. Disks were filled, but no publish was refused for that, so P54 was not tried.
+The earlier runs' refusals of cookies, early and late 412s and adopted refusals did not recur, and nothing was changed to end them.
