@@ -457,4 +457,4 @@ No run lost a saved byte, gave a wrong one in any answer, or took back a client 
 - **Noted, as no system could avoid them:** 49 downloads with no `If-Match` joined two versions, and 15 transfers broke when their copies went out of reach. Clients that send nothing, or drop the tag of a 404, went backwards.
 
 Not tried: `forgotten`, networks of over 30 boxes, relays, HTTP/2, P66, P68, P77, P78, and any build after `c92dba40`. Disks were filled, but no publish was refused for that, so P54 was not tried.
-The earlier runs' refusals of cookies, early and late 412s and adopted refusals did not recur, and nothing was changed to end them.
+The earlier runs' refusals of cookies, early and late 412s and adopted refusals did not recur. That does not show that they are gone.
