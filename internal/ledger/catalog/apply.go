@@ -6,7 +6,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // entriesPerEdit bounds how long Apply keeps readers waiting, to about a millisecond.
@@ -39,7 +38,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			}
 			c.buckets.Store(s.buckets)
 			after := s.Summary
-			edit.Put(summary, "", wire.Encode(after))
+			edit.Put(summary, "", encodeRow(after))
 			c.summary.Store(&after)
 		})
 		changes = s.changes
@@ -87,7 +86,7 @@ func (s *step) applyOnce(c Command) {
 			s.markReleasesByRule(first)
 		}
 		result.Position = s.Mark.Position
-		s.Put(results, key, wire.Encode(result))
+		s.Put(results, key, encodeRow(result))
 	}
 }
 
@@ -206,7 +205,7 @@ func (s *step) store(r, previous object.Record) object.Record {
 	if e := r.Encoded; e != (object.Encoded{}) {
 		r.Encoded = object.Encoded{Brotli: s.refer(r.Name, e.Brotli), Gzip: s.refer(r.Name, e.Gzip)}
 	}
-	s.Put(records, numberKey(r.Version), wire.Encode(r))
+	s.Put(records, numberKey(r.Version), encodeRow(r))
 	s.Records++
 	s.Bytes += r.Size
 	s.count(r, +1)
@@ -256,7 +255,7 @@ func (s *step) forget(which object.Record) object.Reason {
 		return object.NotFound
 	}
 	horizon, _ := get[object.Version](&s.View, horizons, r.Name.Bucket())
-	s.Put(horizons, r.Name.Bucket(), wire.Encode(max(horizon, r.Version)))
+	s.Put(horizons, r.Name.Bucket(), encodeRow(max(horizon, r.Version)))
 	s.newest.forget(r.Name)
 	s.remove(r)
 	return 0

@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -22,4 +24,16 @@ func decode[T any](value []byte) T {
 		panic(fmt.Sprintf("the catalogue holds a row that it can't read: %v", err))
 	}
 	return row
+}
+
+// rowEncoder's options are valid.
+var rowEncoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+
+// encodeRow writes maps in the order of their keys. Every box must give a row the same bytes, since boxes exchange pages of rows by their hashes.
+func encodeRow(row any) []byte {
+	value, err := rowEncoder.Marshal(row)
+	if err != nil {
+		panic(fmt.Sprintf("encoding a %T: %v", row, err))
+	}
+	return value
 }

@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A history is a bucket's release, and the one before.
@@ -142,7 +141,7 @@ func (s *step) dateReleases() {
 		if d, deployed := get[dating](&s.View, releases, bucket); deployed && d.CarriedMs == nil {
 			h, _ := get[history](&s.View, releases, bucket)
 			h.CarriedMs = new(s.Time.ElapsedMs)
-			s.Put(releases, bucket, wire.Encode(h))
+			s.Put(releases, bucket, encodeRow(h))
 		}
 	}
 }
@@ -161,7 +160,7 @@ func (s *step) noteRelease(was history, plan releasePlan, c Command) {
 	if plan.repeats(was) {
 		now.Unlike = was.earlier()
 	}
-	s.Put(releases, c.Key, wire.Encode(now))
+	s.Put(releases, c.Key, encodeRow(now))
 }
 
 // repeats reports whether the plan has the same files and rules as the present release.

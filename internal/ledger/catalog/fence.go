@@ -7,7 +7,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A request with a Fence is turned back if what it would replace is newer than that. It then has no effect and no Result,
@@ -78,7 +77,7 @@ func (s *step) passFence(c *Command) bool {
 	if c.Op == OpPublish {
 		c.Record.Writer = c.Fence.Writer
 	} else if !c.isRelease() {
-		s.Put(settings, c.orderKey(), wire.Encode(s.Mark.Position))
+		s.Put(settings, c.orderKey(), encodeRow(s.Mark.Position))
 	}
 	return true
 }

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A box that is cut off may have to serve a file of an earlier release, and that needs the headers that it was deployed with.
@@ -44,7 +43,7 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 	if len(ends) >= maxFormerRules {
 		s.Delete(releases, prefix+numberKey(ends[0]))
 	}
-	s.Put(releases, prefix+numberKey(s.Mark.Position), wire.Encode(retired))
+	s.Put(releases, prefix+numberKey(s.Mark.Position), encodeRow(retired))
 }
 
 // RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A client that has seen a host name taken away must be kept from a box that still serves the site there. So the position at which
@@ -51,7 +50,7 @@ func (c *Catalog) HostFreed(host string) object.Version {
 func (s *step) freeHosts(before, after []string) {
 	for _, host := range before {
 		if !slices.Contains(after, host) {
-			s.Put(settings, freedPrefix+host, wire.Encode(s.Mark.Position))
+			s.Put(settings, freedPrefix+host, encodeRow(s.Mark.Position))
 		}
 	}
 	freed := readFreedHosts(&s.View)
@@ -64,5 +63,5 @@ func (s *step) freeHosts(before, after []string) {
 			s.Delete(settings, freedPrefix+host)
 		}
 	}
-	s.Put(settings, freedPrefix+anyHost, wire.Encode(horizon))
+	s.Put(settings, freedPrefix+anyHost, encodeRow(horizon))
 }

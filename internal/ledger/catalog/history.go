@@ -8,7 +8,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A position alone doesn't say whose history it is in: a forced recovery gives positions up, and two recoveries, or voters that
@@ -62,7 +61,7 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 	}
 	if s.Tenure.ID != 0 {
 		s.Tenure.LastTick = s.Tick
-		s.Put(tenures, numberKey(previous.Position), wire.Encode(s.Tenure))
+		s.Put(tenures, numberKey(previous.Position), encodeRow(s.Tenure))
 	}
 	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
 	if s.Format >= Format4 {

@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // MaxHolders bounds the names in one record. Only boxes that have died and are still in the roster can use up so many.
@@ -234,7 +233,7 @@ func (s *step) rename(n Naming, entry Command) {
 
 func (s *step) putRenamed(change Change) {
 	r := change.Renamed
-	s.Put(records, numberKey(r.Version), wire.Encode(r))
+	s.Put(records, numberKey(r.Version), encodeRow(r))
 	s.newest.forget(r.Name)
 	s.versions.forget(r.Version)
 	s.changes = append(s.changes, change)

@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A file may be deleted only on proof. Where an upload's ticket outlasted its tenure, having no record is none, so the
@@ -26,7 +25,7 @@ func (s *step) adopt(c Command) {
 	if s.Format < Format4 || c.Until < s.Tick || isSettled {
 		return
 	}
-	s.Put(adoptions, string(upload[:]), wire.Encode(s.Mark.Position))
+	s.Put(adoptions, string(upload[:]), encodeRow(s.Mark.Position))
 	newest, _ := before(&s.View, c.Record.Name, anyVersion)
 	s.publish(c.Record, newest)
 }

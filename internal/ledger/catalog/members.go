@@ -7,7 +7,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A tokenUse is what has become of a join token. An earlier build kept none, so only Vet goes by it.
@@ -82,7 +81,7 @@ func (s *step) enrol(c Command) object.Reason {
 		}
 	}
 	if now != was {
-		s.Put(boxes, string(c.Member.Box), wire.Encode(now))
+		s.Put(boxes, string(c.Member.Box), encodeRow(now))
 		s.enrolled = append(s.enrolled, now)
 	}
 	return 0
@@ -124,18 +123,18 @@ func (s *step) redeem(a roster.Admission, isNewcomer bool) {
 	if isNewcomer && a.Token != "" {
 		use, _ := get[tokenUse](&s.View, joinTokens, a.Token)
 		use.Admitted++
-		s.Put(joinTokens, a.Token, wire.Encode(use))
+		s.Put(joinTokens, a.Token, encodeRow(use))
 	}
 }
 
 func (s *step) endToken(id string) {
 	if id != "" {
-		s.Put(joinTokens, id, wire.Encode(tokenUse{Ended: true}))
+		s.Put(joinTokens, id, encodeRow(tokenUse{Ended: true}))
 	}
 }
 
 func (s *step) endTokensBefore(unixMs int64) {
 	all, _ := get[tokenUse](&s.View, joinTokens, unknownToken)
 	all.EndedBeforeUnix = max(all.EndedBeforeUnix, time.UnixMilli(unixMs).Unix())
-	s.Put(joinTokens, unknownToken, wire.Encode(all))
+	s.Put(joinTokens, unknownToken, encodeRow(all))
 }

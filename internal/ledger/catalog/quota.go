@@ -108,7 +108,7 @@ func (s *step) count(r object.Record, sign int64) {
 func (s *step) countLinks(bucket string, by int64) {
 	if u, used := get[Usage](&s.View, usages, bucket); used {
 		u.Links = max(0, u.Links+by)
-		s.Put(usages, bucket, wire.Encode(u))
+		s.Put(usages, bucket, encodeRow(u))
 	}
 }
 
@@ -166,7 +166,7 @@ func (s *step) makeWay(bucket string, quotaBytes int64) {
 	for i := range victims {
 		u.noteEvicted(&victims[i])
 	}
-	s.Put(usages, bucket, wire.Encode(u))
+	s.Put(usages, bucket, encodeRow(u))
 	// A search steps over every deleted row that follows its key and is not yet flushed. In order of name, none of ours does.
 	slices.SortStableFunc(victims, byName)
 	for _, r := range victims {
@@ -191,7 +191,7 @@ func (s *step) evict(r object.Record) {
 	if exists {
 		s.fetchAgain(r)
 	} else {
-		s.Put(horizons, r.Name.Bucket(), wire.Encode(s.Mark.Position))
+		s.Put(horizons, r.Name.Bucket(), encodeRow(s.Mark.Position))
 		s.newest.forget(r.Name)
 	}
 	s.remove(r)

@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A release is a list of staged versions, each of which knows its name. One entry gives every name that it changes
@@ -151,7 +150,7 @@ func filesOf(view *tables.View, bucket string, steps Files) (files []object.Reco
 // link makes r its name's newest record. Its row in the names table is all of it, since its version is not its alone.
 func (s *step) link(r, previous, predecessor object.Record) {
 	r = s.stamp(r, previous)
-	s.Put(names, nameKey(r.Name, r.Version), wire.Encode(r))
+	s.Put(names, nameKey(r.Name, r.Version), encodeRow(r))
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {
 		s.succeed(r, predecessor, object.Plain, object.Brotli, object.Gzip)

@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A staged version has bytes and floor copies like any other, but no name leads to it. It is read only through the
@@ -26,7 +25,7 @@ func (s *step) stage(r object.Record) {
 	r.Staged = true
 	newest, _ := before(&s.View, r.Name, anyVersion)
 	r = s.store(r, newest)
-	s.Put(staged, nameKey(r.Name, r.Version), wire.Encode(0))
+	s.Put(staged, nameKey(r.Name, r.Version), encodeRow(0))
 	s.Put(due, dueKey(r.ElapsedMs, r), []byte(present))
 	s.changes = append(s.changes, Change{Record: r})
 }
@@ -41,14 +40,14 @@ func (s *step) refer(name object.Name, v object.Version) object.Version {
 		r, _ := get[object.Record](&s.View, records, numberKey(v))
 		s.Delete(due, dueKey(r.ElapsedMs, r))
 	}
-	s.Put(staged, nameKey(name, v), wire.Encode(references+1))
+	s.Put(staged, nameKey(name, v), encodeRow(references+1))
 	return v
 }
 
 // unrefer undoes refer.
 func (s *step) unrefer(name object.Name, v object.Version) {
 	if references, ok := get[int](&s.View, staged, nameKey(name, v)); ok {
-		s.Put(staged, nameKey(name, v), wire.Encode(references-1))
+		s.Put(staged, nameKey(name, v), encodeRow(references-1))
 		s.discard(name, v)
 	}
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // leaveStub links the versions on either side of one that is being released. The oldest needs none.
@@ -14,9 +13,9 @@ func (s *step) leaveStub(released object.Record) {
 	successor := s.successorOf(released).Over(released)
 	key := nameKey(successor.Name, successor.Version)
 	if string(s.Get(names, key)) == present {
-		s.Put(records, numberKey(successor.Version), wire.Encode(successor))
+		s.Put(records, numberKey(successor.Version), encodeRow(successor))
 	} else {
-		s.Put(names, key, wire.Encode(successor))
+		s.Put(names, key, encodeRow(successor))
 	}
 	s.newest.forget(successor.Name)
 	s.versions.forget(successor.Version)
