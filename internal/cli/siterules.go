@@ -23,8 +23,12 @@ var (
 	strayRules = regexp.MustCompile(`(?i)^(.*/)?_(headers|redirects)(\.txt)?$`)
 	// accessRule matches a line of those that keeps some readers out.
 	accessRule = regexp.MustCompile(`(?im)^[^#\n]*\b(basic-auth|allowedRoles|AuthUserFile|deny\s+users|AuthType\s|Require\s+(valid-user|user|group|ip)\b|(role|country|cookie|signed)"?\s*=)`)
-	// gatekeeper matches the code that Cloudflare Pages or Netlify runs before a request, and never serves.
-	gatekeeper = regexp.MustCompile(`^(_worker\.js(/.*)?|netlify/edge-functions/.*|functions/(.*/)?_middleware\.[jt]s)$`)
+	// serverCode matches the code that Cloudflare Pages or Netlify runs, and never serves.
+	serverCode = regexp.MustCompile(`^(_worker\.js(/.*)?|netlify/(edge-)?functions/.*|functions/(.*/)?_middleware\.[jt]s)$`)
+	// mayBeServerCode matches scripts in the folders where Cloudflare, Netlify, Firebase and Vercel look for a handler. A page's own may lie there too.
+	mayBeServerCode = regexp.MustCompile(`^(functions|api)/.*\.[cm]?[jt]sx?$`)
+	// handler matches the export by which those hosts call a script.
+	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+handler\b`)
 )
 
 func isForeignSettings(key string) bool {
@@ -58,7 +62,11 @@ func readRules(folder *os.Root, listed listing) (files object.RuleFiles, err err
 func checkForeignRules(folder *os.Root, listed listing) error {
 	const advice = "Take it out, and deploy what is not for everyone to a bucket of its own, after: tidewater bucket BUCKET --private"
 	for key, e := range listed.entries {
-		if gatekeeper.MatchString(key) {
+		isCode, err := isServerCode(folder, key, e.path)
+		if err != nil {
+			return err
+		}
+		if isCode {
 			return fmt.Errorf("%s is a server's code, which may guard the site: a box would not run it, and anyone could read it. %s", key, advice)
 		}
 		if !isForeignSettings(key) {
@@ -75,6 +83,17 @@ func checkForeignRules(folder *os.Root, listed listing) error {
 		}
 	}
 	return nil
+}
+
+func isServerCode(folder *os.Root, key, path string) (bool, error) {
+	if serverCode.MatchString(key) {
+		return true, nil
+	}
+	if !mayBeServerCode.MatchString(key) {
+		return false, nil
+	}
+	text, err := readText(folder, path, maxSettingsBytes)
+	return handler.MatchString(text), err
 }
 
 // readText gives the start of a file.
