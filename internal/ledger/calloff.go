@@ -102,9 +102,8 @@ func (l *Ledger) awaitCallOffs(ctx context.Context) error {
 		return nil
 	}
 	l.follower.Hurry()
-	began := time.Now()
-	silence := l.trackSilence()
-	for !shouldGiveUp(time.Since(began), silence()) {
+	patience := l.newPatience(leaderlessTime)
+	for !patience.hasRunOut() {
 		select {
 		case <-done:
 			return nil

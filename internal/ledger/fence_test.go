@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,14 +159,12 @@ func TestAChangeThatIsOvertakenStillTakesEffectIfItsClientWaits(t *testing.T) {
 	}
 }
 
-// A write waits out one election, and a split vote takes two.
-func TestAChangeThatIsOvertakenAndLosesItsLeaderIsAcknowledgedOnlyIfItTookEffect(t *testing.T) {
+func TestAChangeThatIsOvertakenAndLosesItsLeaderStillTakesEffectIfItsClientWaits(t *testing.T) {
 	for kind := range rivalChanges {
 		t.Run(kind, func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
 				value, err := overtake(n, kind, false)
-				hadNoLeader := err != nil && strings.Contains(err.Error(), "can't reach a leader")
-				if !hadNoLeader && (value != 1 || err != nil) {
+				if value != 1 || err != nil {
 					n.Errorf("the value is %d, and the change got %v", value, err)
 				}
 			})

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -22,11 +21,6 @@ const (
 	maxDeployBytes = 192 << 10
 	// requestLifetime is the ticket of a write that brings none. It outlasts writeTime.
 	requestLifetime = 30 * time.Second
-	// A write is given writeTime while the ledger shows signs of life. Otherwise it waits out one
-	// election, or only leaderlessTime if the lease has run out already.
-	writeTime      = 20 * time.Second
-	electionTime   = 4 * time.Second
-	leaderlessTime = time.Second
 	// retryEvery spaces the attempts at a leader that refuses, and the checks on one that is silent.
 	retryEvery = 200 * time.Millisecond
 	// receiptRunBytes of entries may come back with a receipt, which saves a quiet network's publisher a hop or two.
@@ -120,8 +114,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 	if l.config.Self.Trusted { // a publisher is waiting, and the entry should be on its way here before the receipt is
 		defer l.Expedite()()
 	}
-	began := time.Now()
-	silence := l.trackSilence()
+	patience := l.newPatience(leaderlessTime)
 	retry := time.NewTicker(retryEvery)
 	defer retry.Stop()
 	var asked roster.Box
@@ -158,37 +151,13 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		case <-reorganised:
 		case <-retry.C:
 			due = true
-			if shouldGiveUp(time.Since(began), silence()) {
+			if patience.hasRunOut() {
 				return voting.Receipt{}, errNoLeader
 			}
 		case <-ctx.Done():
 			return voting.Receipt{}, errTimedOut
 		}
 	}
-}
-
-// trackSilence returns a function that says how long the ledger has shown no sign of life. A new entry is such a sign,
-// however old it is when it comes. If writes gave up on a leader that is only behind, their clients would stage
-// the bytes again and their aborts be proposed too, and it would never catch up.
-func (l *Ledger) trackSilence() (silence func() time.Duration) {
-	position := l.Position()
-	asOf := l.replica.Lease.AsOf()
-	var lastProgress time.Time
-	return func() time.Duration {
-		if p, a := l.Position(), l.replica.Lease.AsOf(); p != position || a.After(asOf) {
-			position = p
-			asOf = a
-			lastProgress = time.Now()
-		}
-		return min(l.replica.Lease.Silence(), time.Since(lastProgress))
-	}
-}
-
-// shouldGiveUp decides when to give up on a write, given how long the leader has been silent.
-func shouldGiveUp(waited, silence time.Duration) bool {
-	waitedOutElection := waited >= electionTime && silence >= electionTime-replica.RenewEvery
-	leaseRanOut := waited >= leaderlessTime && silence >= replica.LeaseTime
-	return waitedOutElection || leaseRanOut
 }
 
 // awaitOwn waits for an entry that is known to be on its way down the tree.

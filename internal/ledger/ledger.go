@@ -227,7 +227,7 @@ func (l *Ledger) AwaitFresh(ctx context.Context) bool {
 	if l.replica.Lease.Within(replica.LeaseTime) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	ctx, cancel := l.withPatience(ctx)
 	defer cancel()
 	l.follower.Hurry()
 	return l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil

@@ -12,7 +12,7 @@ func (l *Ledger) Staged(name object.Name) []object.Record { return l.catalog.Sta
 
 // CatchUp returns once this box has everything that was committed before the call. It waits out an election.
 func (l *Ledger) CatchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, electionTime)
+	ctx, cancel := l.withPatience(ctx)
 	defer cancel()
 	if !l.AwaitFresh(ctx) || l.Confirm(ctx, func() bool { return false }) != nil {
 		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")

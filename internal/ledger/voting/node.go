@@ -64,6 +64,7 @@ type node struct {
 	heard       map[uint64]time.Time
 	ledAt       time.Time // when it last heard from a leader
 	candidacy   candidacy
+	vacancy     vacancy
 	leaderState *leaderState // nil unless it leads
 }
 
@@ -193,6 +194,7 @@ func (n *node) tick() error {
 	}
 	if !n.awaitsOwnDisk() && !n.awaitsSlowVotes() {
 		n.raft.Tick()
+		n.standInTurn()
 	}
 	switch leader := n.leader.Load(); {
 	case n.leaderState != nil:
@@ -276,19 +278,30 @@ func (n *node) step(in inboundMessage) {
 	if in.message.Type == raftpb.MsgPreVote && n.awaitsOwnDisk() {
 		return // the answer would leave with the vote that is being saved, and depose whoever that elects
 	}
+	if in.message.Type == raftpb.MsgPreVote {
+		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
+	}
 	n.noteLateVote(in.message)
 	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
 
-func (n *node) send(m raftpb.Message) {
-	box, known := n.boxes[m.To]
-	if !known {
-		seat, _ := n.voter.Replica.Catalog.Summary().VoterSet.Seat(m.To)
-		box = seat.Box
+// boxOf is empty if the seat is unknown.
+func (n *node) boxOf(id uint64) roster.Box {
+	if box, known := n.boxes[id]; known {
+		return box
 	}
+	seat, _ := n.voter.Replica.Catalog.Summary().VoterSet.Seat(id)
+	return seat.Box
+}
+
+func (n *node) send(m raftpb.Message) {
+	box := n.boxOf(m.To)
 	if m.Type == raftpb.MsgSnap {
 		n.raft.ReportSnapshot(m.To, raft.SnapshotFailure) // so it is offered again after each heartbeat, until taken
+	}
+	if m.Type == raftpb.MsgPreVoteResp && !m.Reject {
+		n.vacancy.yielded = time.Now()
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()
@@ -303,6 +316,7 @@ func (n *node) drain() {
 	for n.raft.HasReady() {
 		ready := n.raft.Ready()
 		if ready.SoftState != nil {
+			n.logElection(*ready.SoftState)
 			n.leader.Store(ready.Lead)
 			n.candidacy.note(*ready.SoftState)
 		}
