@@ -43,7 +43,16 @@ func (s ChunkHashes) Verify(index int, chunk []byte) bool { return s.Is(index, S
 
 // Is reports whether hash is that of the object's chunk number index.
 func (s ChunkHashes) Is(index int, hash Hash) bool {
-	return index >= 0 && index < len(s)/HashBytes && hash == Hash(s[index*HashBytes:])
+	own, ok := s.At(index)
+	return ok && hash == own
+}
+
+// At is the hash of the object's chunk number index, if it has one.
+func (s ChunkHashes) At(index int) (hash Hash, ok bool) {
+	if index < 0 || index >= len(s)/HashBytes {
+		return hash, false
+	}
+	return Hash(s[index*HashBytes:]), true
 }
 
 // Chunks is how many chunks the version has. An empty object has none.

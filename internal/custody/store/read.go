@@ -13,12 +13,15 @@ import (
 // Chunk reads one chunk and verifies it. A mismatch marks the copy rotten, which wakes repair.
 // A rotten copy still yields the chunks that are right, if its ChunkHashes are known.
 func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
-	chunk, err := f.BufferedChunk(rec, index)
+	chunk, err := f.CheckedChunk(rec, index, object.ChunkHashes.Verify)
 	return chunk.Data, err
 }
 
-// BufferedChunk is Chunk for a caller that will release the bytes.
-func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error) {
+// A Check reports whether some bytes are a version's chunk, as ChunkHashes.Verify does.
+type Check func(hashes object.ChunkHashes, index int, chunk []byte) bool
+
+// CheckedChunk is Chunk for a caller that has a check of its own, and will release the bytes.
+func (f *Floor) CheckedChunk(rec object.Record, index int, check Check) (buffer.Bytes, error) {
 	if index < 0 || index >= rec.Chunks() {
 		return buffer.Bytes{}, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
 	}
@@ -35,7 +38,7 @@ func (f *Floor) BufferedChunk(rec object.Record, index int) (buffer.Bytes, error
 	if err := ReadFull(f.disk, c.path(), chunk.Data, span.Offset); err != nil {
 		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, err)
 	}
-	if !hashes.Verify(index, chunk.Data) {
+	if !check(hashes, index, chunk.Data) {
 		return buffer.Bytes{}, f.condemnIfAtFault(rec, c, ErrRotten)
 	}
 	return chunk, nil

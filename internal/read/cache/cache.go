@@ -23,10 +23,11 @@ var errBehind = errors.New("the disk has yet to catch up")
 
 // A Cache is the bytes that a box can serve without asking another.
 type Cache struct {
-	disk   store.Disk
-	budget *store.Budget
-	floor  *store.Floor
-	memory *memory
+	disk      store.Disk
+	budget    *store.Budget
+	floor     *store.Floor
+	memory    *memory
+	checksums *checksums
 
 	writing sync.Mutex    // held while files change
 	dirty   chan struct{} // signals that the disk is behind
@@ -70,46 +71,50 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 // Open finds the demand copies on a disk, and charges them to the budget. On a disk that fails, it finds none and keeps none.
 func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
-		disk: disk, budget: budget, floor: floor, memory: newMemory(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		disk: disk, budget: budget, floor: floor, memory: newMemory(), checksums: newChecksums(),
+		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
 		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{},
 	}
 	c.load()
 	return c
 }
 
-// Chunk returns one verified chunk, from memory, a floor copy or a demand copy, with a reference
-// for the caller. Do not modify it. hot asks to keep it in memory, because a read starts with it.
-func (c *Cache) Chunk(rec object.Record, index int, hot bool) (buffer.Bytes, bool) {
-	key := chunkKey{rec.Version, index}
-	if chunk, recheck := c.memory.chunk(key, rec.Root); chunk.Data != nil {
-		if !recheck.IsZero() {
-			c.recheckFloor(rec, key, recheck)
-		}
+// Chunk returns one verified chunk, from memory, a floor copy or a demand copy, with a reference for the caller. Do not modify it.
+// Unless it is for a reader, what comes from the disk is always hashed, and is not kept in memory.
+func (c *Cache) Chunk(rec object.Record, index int, forReader bool) (buffer.Bytes, bool) {
+	if chunk := c.memory.chunk(&rec, index); chunk.Data != nil {
 		return chunk, true
 	}
-	if c.floor.Has(rec) {
-		if chunk, err := c.floor.BufferedChunk(rec, index); err == nil {
-			if hot {
-				c.memory.keepFloor(key, rec.Root, chunk)
-			}
-			return chunk, true
+	isHot := false
+	check := func(hashes object.ChunkHashes, index int, chunk []byte) (isRight bool) {
+		if !forReader {
+			return hashes.Verify(index, chunk)
 		}
+		isRight, isHot = c.checksums.verify(hashes, index, chunk, c.memory.ticks.Load())
+		return isRight
 	}
-	chunk, ok := c.demandChunk(rec, index)
-	if ok && hot {
-		c.memory.keep(key, remembered{chunk: chunk, root: rec.Root})
+	found := remembered{root: rec.Root}
+	if c.floor.Has(rec) {
+		found.chunk, _ = c.floor.CheckedChunk(rec, index, check) // the store itself reports rot
+		found.ofFloor = found.chunk.Data != nil
 	}
-	return chunk, ok
+	if !found.ofFloor {
+		found.chunk = c.demandChunk(rec, index, check)
+	}
+	if isHot {
+		c.memory.keep(chunkKey{rec.Version, index}, found)
+	}
+	return found.chunk, found.chunk.Data != nil
 }
 
-// demandChunk reads a chunk of a demand copy, and drops the piece if it is bad.
-func (c *Cache) demandChunk(rec object.Record, index int) (buffer.Bytes, bool) {
+// demandChunk reads a chunk of a demand copy, if there is one, and drops the piece if it is bad.
+func (c *Cache) demandChunk(rec object.Record, index int, check store.Check) buffer.Bytes {
 	c.mu.RLock()
 	piece := c.pieceLocked(rec.PieceOf(index))
 	chunk := c.unwritten[chunkKey{rec.Version, index}].Hold()
 	c.mu.RUnlock()
 	if !piece.held.Has(index) {
-		return buffer.Bytes{}, false
+		return buffer.Bytes{}
 	}
 	var err error
 	if chunk.Data == nil {
@@ -119,11 +124,11 @@ func (c *Cache) demandChunk(rec object.Record, index int) (buffer.Bytes, bool) {
 		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), chunk.Data, int64(before)*object.ChunkBytes)
 	}
 	hashes, _ := c.ChunkHashes(rec)
-	if err != nil || !hashes.Verify(index, chunk.Data) {
+	if err != nil || !check(hashes, index, chunk.Data) {
 		c.Drop(rec.PieceOf(index))
-		return buffer.Bytes{}, false
+		return buffer.Bytes{}
 	}
-	return chunk, true
+	return chunk
 }
 
 // InMemory is a chunk that has just been put, with a reference, or for chunk -1 ChunkHashes that were lately used, which need none.
@@ -134,7 +139,7 @@ func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
 		if hashes, ok := rec.InlineChunkHashes(); ok {
 			return buffer.Bytes{Data: hashes}
 		}
-		if hashes, _ := c.memory.chunk(key, rec.Root); hashes.Data != nil {
+		if hashes := c.memory.chunk(&rec, index); hashes.Data != nil {
 			return hashes
 		}
 	}

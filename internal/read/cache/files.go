@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -54,8 +55,11 @@ func (c *Cache) writeLaterLocked(key chunkKey, data buffer.Bytes) {
 	}
 }
 
-// Run keeps the disk up to date until ctx ends. The last second's copies are then lost, which a demand copy may be.
+// Run keeps the disk and memory up to date until ctx ends. The last second's copies are then lost, which a demand copy may be.
 func (c *Cache) Run(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { c.tend(ctx) })
 	for {
 		select {
 		case <-c.dirty:

@@ -3,6 +3,7 @@ package cache
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -12,13 +13,15 @@ import (
 )
 
 const (
-	// memoryBytes is enough for the starts of several hundred hot objects. The page cache has the rest.
-	memoryBytes = 8 << 20
-	// entryBytes is the bookkeeping charged for each chunk, so that tiny ones are bounded too.
-	entryBytes = 256
-	// floorRecheck is how long memory may stand in for a floor copy. Without a limit, a copy
-	// could rot unnoticed for just as long as it was popular.
-	floorRecheck = 2 * time.Second
+	// leastMemoryBytes is enough for the starts of a few hundred hot objects.
+	leastMemoryBytes = 8 << 20
+	// entryBytes is the bookkeeping charged for each chunk, a record for its recheck included, so that tiny ones are bounded too.
+	entryBytes = 768
+	// Time is counted in ticks, so that a hit reads no clock.
+	tickEvery = 2 * time.Second
+	// A chunk enters memory when it is read twice in hotTicks, and leaves when it has gone unread for as long. So the
+	// memory in use follows the rate of reads. The page cache has the rest.
+	hotTicks = 10
 )
 
 type chunkKey struct {
@@ -26,24 +29,16 @@ type chunkKey struct {
 	index   int
 }
 
-// memory keeps chunks that were verified lately, to spare hot reads the disk and the hash.
+// memory keeps verified chunks that are read often, to spare their reads the disk and the check.
 // All of them are also on the disk, so they need no place in its budget.
 type memory struct {
-	mu     sync.Mutex
-	chunks *simplelru.LRU[chunkKey, *remembered]
-	bytes  int
-}
+	ticks atomic.Uint32
 
-func newMemory() *memory {
-	m := &memory{}
-	// This fails only for a size that is not positive.
-	m.chunks, _ = simplelru.NewLRU(math.MaxInt, m.evicted)
-	return m
-}
-
-func (m *memory) evicted(_ chunkKey, r *remembered) {
-	m.bytes -= r.chunk.Footprint() + entryBytes
-	r.chunk.Release()
+	mu           sync.Mutex
+	chunks       *simplelru.LRU[chunkKey, *remembered]
+	bytes, limit int64
+	// rechecks are the chunks that have stood in for a floor copy since that was last read, oldest first.
+	rechecks []recheck
 }
 
 // A remembered chunk is in memory.
@@ -51,31 +46,58 @@ type remembered struct {
 	chunk buffer.Bytes
 	// root is that of the record against which it was verified. Another history may give the same number to other bytes.
 	root object.Hash
-	// until is set for a floor copy's chunk, and recheck once a read of it has been answered from here.
-	until   time.Time
-	recheck bool
+	// readAt is the tick of its last read.
+	readAt                 uint32
+	ofFloor, awaitsRecheck bool
 }
 
-// chunk finds a chunk, and gives the caller a reference. If it returns a time, the caller must have the floor copy read again then.
-func (m *memory) chunk(key chunkKey, root object.Hash) (_ buffer.Bytes, recheck time.Time) {
+func newMemory() *memory {
+	m := &memory{limit: leastMemoryBytes}
+	// This fails only for a size that is not positive.
+	m.chunks, _ = simplelru.NewLRU(math.MaxInt, m.evicted)
+	return m
+}
+
+func (m *memory) evicted(_ chunkKey, r *remembered) {
+	m.bytes -= int64(r.chunk.Footprint()) + entryBytes
+	r.chunk.Release()
+}
+
+// LimitMemory lets chunks that are read often take so many bytes. Call it before the first read.
+func (c *Cache) LimitMemory(bytes int64) {
+	bytes = max(bytes, leastMemoryBytes)
+	c.checksums.limitFor(bytes)
+	c.memory.mu.Lock()
+	defer c.memory.mu.Unlock()
+	c.memory.limit = bytes
+}
+
+// MemoryBytes is how many they take now.
+func (c *Cache) MemoryBytes() int64 {
+	c.memory.mu.Lock()
+	defer c.memory.mu.Unlock()
+	return c.memory.bytes
+}
+
+// chunk finds a chunk, and gives the caller a reference.
+func (m *memory) chunk(rec *object.Record, index int) buffer.Bytes {
+	key := chunkKey{rec.Version, index}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r, ok := m.chunks.Get(key)
-	switch {
-	case !ok || r.root != root:
-		return buffer.Bytes{}, recheck
-	case r.until.IsZero() || r.recheck:
-		return r.chunk.Hold(), recheck
-	case time.Now().After(r.until):
-		m.chunks.Remove(key)
-		return buffer.Bytes{}, recheck
+	r, ok := m.chunks.Peek(key)
+	if !ok || r.root != rec.Root {
+		return buffer.Bytes{}
 	}
-	r.recheck = true
-	return r.chunk.Hold(), r.until
-}
-
-func (m *memory) keepFloor(key chunkKey, root object.Hash, chunk buffer.Bytes) {
-	m.keep(key, remembered{chunk: chunk, root: root, until: time.Now().Add(floorRecheck)})
+	now := m.ticks.Load()
+	if r.readAt != now { // moving it at every read would have the cores take the list from each other
+		r.readAt = now
+		m.chunks.Get(key)
+	}
+	if r.ofFloor && !r.awaitsRecheck {
+		r.awaitsRecheck = true
+		m.rechecks = append(m.rechecks, recheck{record: new(*rec), index: index, since: now})
+	}
+	return r.chunk.Hold()
 }
 
 // keep takes its own reference.
@@ -85,11 +107,15 @@ func (m *memory) keep(key chunkKey, r remembered) {
 	if old, ok := m.chunks.Peek(key); ok && old.root == r.root {
 		return
 	}
+	if r.ofFloor && int64(len(m.rechecks)) > m.limit/entryBytes { // a recheck outlasts its chunk, so they need a bound of their own
+		return
+	}
 	m.chunks.Remove(key)
 	r.chunk = r.chunk.Hold()
+	r.readAt = m.ticks.Load()
 	m.chunks.Add(key, &r)
-	m.bytes += r.chunk.Footprint() + entryBytes
-	for m.bytes > memoryBytes {
+	m.bytes += int64(r.chunk.Footprint()) + entryBytes
+	for m.bytes > m.limit {
 		m.chunks.RemoveOldest()
 	}
 }
@@ -100,12 +126,16 @@ func (m *memory) forget(key chunkKey) {
 	m.chunks.Remove(key)
 }
 
-// recheckFloor reads a floor copy's chunk once more, after memory has stood in for it. So
-// any read of a corrupt floor copy leads to its repair, even a read that memory answered.
-func (c *Cache) recheckFloor(rec object.Record, key chunkKey, at time.Time) {
-	time.AfterFunc(max(time.Until(at), time.Millisecond), func() {
-		c.memory.forget(key)
-		chunk, _ := c.floor.BufferedChunk(rec, key.index) // the store itself reports rot
-		chunk.Release()
-	})
+// tick moves time on, and lets go of the chunks that are no longer hot.
+func (m *memory) tick() {
+	m.ticks.Add(1)
+	for m.expireOldest() {
+	}
+}
+
+func (m *memory) expireOldest() (expired bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	key, r, ok := m.chunks.GetOldest()
+	return ok && m.ticks.Load()-r.readAt > hotTicks && m.chunks.Remove(key)
 }

@@ -77,7 +77,7 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 			return true
 		}
 	}
-	data, ok := f.local(w.Record, w.Chunk, mate && w.Priority == machine.Start)
+	data, ok := f.local(w.Record, w.Chunk, w.Priority < machine.Deep)
 	if !ok && !coming {
 		data, ok = f.kept(w.Record, w.Chunk)
 	}
@@ -121,12 +121,12 @@ func (f *Fetcher) relay(wants []machine.Want) {
 }
 
 // local is a chunk, or the ChunkHashes, if this box has them. The caller releases it.
-func (f *Fetcher) local(rec object.Record, chunk int, hot bool) (buffer.Bytes, bool) {
+func (f *Fetcher) local(rec object.Record, chunk int, forReader bool) (buffer.Bytes, bool) {
 	if chunk == machine.ChunkHashes {
 		hashes, ok := f.Cache.ChunkHashes(rec)
 		return buffer.Bytes{Data: hashes}, ok
 	}
-	return f.Cache.Chunk(rec, chunk, hot)
+	return f.Cache.Chunk(rec, chunk, forReader)
 }
 
 func (f *Fetcher) answer(to machine.Relay, r machine.Result) {

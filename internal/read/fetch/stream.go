@@ -185,7 +185,7 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 		}
 		data := buffer.Bytes{Data: got.Data, Ref: got.Ref}
 		if err == nil && got.Data == nil {
-			data, _ = s.f.Cache.Chunk(s.rec, s.next, s.priority(s.next) == machine.Start)
+			data, _ = s.f.Cache.Chunk(s.rec, s.next, s.client)
 			source = api.FromBox
 		}
 		if err != nil && s.ctx.Err() == nil {
