@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -108,8 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	var heap tune.Heap
 	if cfg.PaceCollector {
-		defer runtime.KeepAlive(make([]byte, ballastBytes))
-		heap = tune.ReserveHeap(heapAimBytes)
+		heap = tune.ReserveHeap(hugeHeapBytes)
 	}
 	for {
 		err := runOnDisk(ctx, cfg, &heap)
@@ -156,6 +154,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.rememberProxy,
 		b.wireNetwork,
 		b.wireDelivery,
+		b.wireMemory,
 		b.wireCustody,
 		b.wireAccess,
 		b.wireRecords,
@@ -170,10 +169,6 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		}
 	}
 	b.add("readiness", b.becomeReady)
-	b.add("memory", b.trimMemory)
-	if b.cfg.PaceCollector {
-		b.add("collector", paceCollector)
-	}
 	return b.runParts(ctx)
 }
 

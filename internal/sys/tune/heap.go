@@ -1,5 +1,5 @@
-// Package tune asks Linux for huge pages, which make it cheaper to wake a Go process, as a box does for nearly every
-// message. Each request may be refused, and the box then only uses more CPU.
+// Package tune paces Go's collector, and asks Linux for huge pages, which make it cheaper to wake a process, as a box
+// does for nearly every message. Each request may be refused, and the box then only uses more CPU.
 package tune
 
 import (
