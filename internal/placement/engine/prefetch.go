@@ -18,62 +18,6 @@ const (
 	maxListed     = 4096
 )
 
-// A change is a version that was published or released.
-type change struct {
-	rec, previous object.Record
-	released      bool
-}
-
-func (e *Engine) tell(c change) {
-	select {
-	case e.changes <- &c:
-	default:
-	}
-}
-
-// Published hears of a new version or a deletion, and of the version that it follows, if any. It doesn't block.
-func (e *Engine) Published(rec, previous object.Record) { e.tell(change{rec: rec, previous: previous}) }
-
-// Released hears that a version is gone for good. It doesn't block.
-func (e *Engine) Released(rec object.Record) { e.tell(change{rec: rec, released: true}) }
-
-func (e *Engine) apply(c change) {
-	var wanted []placement.Prefetch
-	consider := func(p object.Piece) {
-		if prefetch, ok := e.table.Prefetch(p); ok {
-			wanted = append(wanted, prefetch)
-		}
-	}
-	e.mu.Lock()
-	now := e.now()
-	inherited := false
-	for piece := 0; c.released && piece < c.rec.Pieces(); piece++ {
-		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was released")
-		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
-	}
-	for piece := 0; !c.released && piece < c.rec.Pieces(); piece++ {
-		e.table.Reinstate(object.Piece{Version: c.rec.Version, Index: piece})
-	}
-	for piece := range c.previous.Pieces() {
-		if old := (object.Piece{Version: c.previous.Version, Index: piece}); e.table.Supersede(old) && piece < c.rec.Pieces() {
-			f := e.facts(c.rec, piece)
-			e.table.Inherit(old, f, now)
-			inherited = inherited || piece == 0
-			consider(f.Piece)
-		}
-	}
-	if !c.released && !inherited && c.rec.Size > 0 && e.table.Reads() > 0 {
-		if f := e.facts(c.rec, 0); f.Lead {
-			e.table.Expect(f, placement.NewSibling, 0, now)
-			consider(f.Piece)
-		}
-	}
-	e.mu.Unlock()
-	for _, p := range wanted {
-		e.prefetch(c.rec, p, true)
-	}
-}
-
 func (e *Engine) countLocked(bytes int64) {
 	e.stats.Prefetches++
 	e.stats.PrefetchedBytes += bytes
