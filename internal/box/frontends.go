@@ -74,7 +74,7 @@ func (b *box) wireFrontends() error {
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
 		Publisher: publisher,
-		Uploads:   uploads.Door(maxWebBytes),
+		Uploads:   uploads.Door(b.ports.room.Web.Bytes),
 		Writes:    order,
 		Releaser:  b.ledger,
 		Purger:    b.ledger,
@@ -105,7 +105,7 @@ func (b *box) wireFrontends() error {
 		Settings:  b.ledger,
 		Buckets:   b.ledger,
 		Keyring:   b.keyring,
-		Uploads:   uploads.Door(maxS3Bytes),
+		Uploads:   uploads.Door(b.ports.room.S3.Bytes),
 		Writes:    order,
 		Parts:     store,
 		Tally:     &b.tally,

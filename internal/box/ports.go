@@ -5,29 +5,22 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"syscall"
 
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/server"
+	"harborline.example/tidewater/internal/sys/memory"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
 
-// Each port's room. Together with the mesh's, the connections stay under 20,000 open files. The memory, with
-// the collector's slack, keeps a box under 300 MB.
-const (
-	maxWebConnections      = 12_000
-	maxWebBytes            = 80 << 20
-	maxS3Connections       = 3_500
-	maxS3Bytes             = 32 << 20
-	maxAdminConnections    = 256
-	maxAdminBytes          = 8 << 20
-	maxRedirectConnections = 256
-	maxRedirectBytes       = 8 << 20
-)
+// mostFiles bounds the ports' queues where the system sets hardly any limit on open files.
+const mostFiles = 1 << 18
 
 // ports are the sockets that a box listens on.
 type ports struct {
+	room           connlimit.Shares
 	peer           net.Listener
 	web, s3, admin *server.Server     // s3 may be nil
 	redirect       *server.Server     // may be nil
@@ -43,16 +36,22 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
+	var files syscall.Rlimit
+	err = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	if err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	p.room = connlimit.Share(memory.Limit(), int(min(files.Cur, mostFiles)))
 	secure := p.certificates.TLS()
 	p.peer, err = mesh.Listen(ctx, cfg.PeerListen)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	p.web, err = server.Listen(cfg.Listen, connlimit.Limits{Connections: maxWebConnections, Bytes: maxWebBytes}, secure, cfg.Log)
+	p.web, err = server.Listen(cfg.Listen, p.room.Web, secure, cfg.Log)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	p.admin, err = server.Listen(cfg.AdminListen, connlimit.Limits{Connections: maxAdminConnections, Bytes: maxAdminBytes}, secure, cfg.Log)
+	p.admin, err = server.Listen(cfg.AdminListen, p.room.Minor, secure, cfg.Log)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
@@ -63,13 +62,13 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 		}
 	}
 	if cfg.RedirectListen != "" {
-		p.redirect, err = server.Listen(cfg.RedirectListen, connlimit.Limits{Connections: maxRedirectConnections, Bytes: maxRedirectBytes}, nil, cfg.Log)
+		p.redirect, err = server.Listen(cfg.RedirectListen, p.room.Minor, nil, cfg.Log)
 		if err != nil {
 			return fmt.Errorf("--redirect-listen: %w", err)
 		}
 	}
 	if cfg.S3Listen != "" {
-		p.s3, err = server.Listen(cfg.S3Listen, connlimit.Limits{Connections: maxS3Connections, Bytes: maxS3Bytes}, secure, cfg.Log)
+		p.s3, err = server.Listen(cfg.S3Listen, p.room.S3, secure, cfg.Log)
 		if err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
 		}

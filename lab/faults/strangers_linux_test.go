@@ -36,7 +36,9 @@ const (
 	strangerPause = time.Second
 	// A rider gives up after riderPatience.
 	riderPatience = 2 * time.Second
-	maxPeakMB     = 300
+	// The box is told that it has maxPeakMB and boxFiles. That gives its HTTP port 83 MB and 12,000 connections, which the attacks overfill.
+	maxPeakMB = 300
+	boxFiles  = 16_000
 )
 
 // Once took a box to 335 MB, where a quiet machine showed nothing. Off, since its busy loops starve every other test. Turn it on,
@@ -132,9 +134,12 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	clip := box.Publish("app/clip", harness.Noise("clip", 1<<20))
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
+	box.Kill()
+	box.Argv = append([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles), "env", fmt.Sprint("GOMEMLIMIT=", maxPeakMB*1_000_000)}, box.Argv...)
 	if a.protocol != "" {
-		restartWithTLS(t, box)
+		useTLS(t, box)
 	}
+	box.Start()
 	transport := func(newConnection bool) *http.Transport {
 		return &http.Transport{DisableKeepAlives: newConnection, ForceAttemptHTTP2: a.protocol == "h2", TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
 	}

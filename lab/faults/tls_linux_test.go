@@ -18,8 +18,8 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// restartWithTLS gives a box a certificate that nobody has signed.
-func restartWithTLS(t *testing.T, box *harness.Box) {
+// useTLS gives a box a certificate that nobody has signed, from its next start.
+func useTLS(t *testing.T, box *harness.Box) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	harness.Must(t, err)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
@@ -29,10 +29,8 @@ func restartWithTLS(t *testing.T, box *harness.Box) {
 	both := filepath.Join(t.TempDir(), "tls.pem")
 	harness.Must(t, os.WriteFile(both, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600))
-	box.Kill()
 	box.Argv = append(box.Argv, "--tls-cert", both, "--tls-key", both)
 	box.URL = strings.Replace(box.URL, "http:", "https:", 1)
-	box.Start()
 }
 
 // HTTP/2's kinds of frame, and their flags.

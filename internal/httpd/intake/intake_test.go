@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -256,10 +257,24 @@ func TestATokensShortUploadsDoNotWaitForItsLongOnes(t *testing.T) {
 	})
 }
 
+// smallBox has 512 MiB.
+var smallBox = connlimit.Share(512<<20, 20_000)
+
+func TestATokenMayHave3600UploadsOpenAtASmallBox(t *testing.T) {
+	scenario(t, func(r *rig) {
+		r.door = r.door.gate.Door(smallBox.Web.Bytes)
+		for i := range 3600 {
+			if r.open("importer", "menus", 20_000).refusal != 0 {
+				t.Fatalf("upload %d was refused", i)
+			}
+		}
+	})
+}
+
 func TestAWideImportOfSmallFilesWaitsItsTurn(t *testing.T) {
 	scenario(t, func(r *rig) {
-		r.door = r.door.gate.Door(80 << 20) // the HTTP port's
-		for range 1800 {
+		r.door = r.door.gate.Door(smallBox.Web.Bytes)
+		for range 3000 {
 			r.open("importer", "menus", 20_000)
 		}
 		r.expect(r.open("caterer", "menus", 20_000), true, 0)

@@ -40,6 +40,8 @@ const (
 	leastBatch = 16
 	// largestBatch connections hold 12 MB before any of them has been read.
 	largestBatch = 1024
+	// mostQueued connections may wait to be begun, beyond those in the kernel's queue.
+	mostQueued = 12_000
 	// silentBytes is roughly the memory of a connection in the lobby.
 	silentBytes = 1 << 10
 )
@@ -133,7 +135,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	fastPath.Answered = s.Record.fastPath
 	failed := make(chan error, 2)
 	go func() { failed <- s.http.Serve(s.toHTTP) }()
-	newcomers := make(chan pendingConn, s.limiter.FreeSlots())
+	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
 	go func() { failed <- s.accept(newcomers) }()
 	go s.admit(newcomers, silent, fastPath)
 	select {
