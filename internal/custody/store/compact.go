@@ -3,10 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 // compact frees each segment that is over half garbage, or was left short. first is called before any is removed.
@@ -26,7 +23,7 @@ func (l *sidecarLog) compact(first func() error) error {
 }
 
 func (l *sidecarLog) sparseSegments() (sparse []uint32) {
-	defer l.takeTurn()()
+	defer l.writers.takeTurn()()
 	if l.active != nil {
 		if _, err := l.disk.Stat(segmentPath(l.last)); errors.Is(err, fs.ErrNotExist) {
 			l.endSegment() // the disk was emptied under a running box
@@ -46,11 +43,11 @@ func (l *sidecarLog) sparseSegments() (sparse []uint32) {
 
 // evacuate copies a segment's live sidecars to the end of the log, and removes it.
 func (l *sidecarLog) evacuate(segment uint32) error {
-	defer l.takeTurn()()
-	var live []sidecar
-	err := l.scan(segment, func(s sidecar, at slot) {
-		if l.slotOf(s.Upload) == at {
-			live = append(live, s)
+	defer l.writers.takeTurn()()
+	var live []frame
+	err := l.scan(segment, func(found frame, at slot) {
+		if l.slotOf(found.upload) == at {
+			live = append(live, found)
 		}
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -65,13 +62,16 @@ func (l *sidecarLog) evacuate(segment uint32) error {
 	}
 	l.mu.Lock()
 	for i, at := range slots {
-		if _, wanted := l.slots[live[i].Upload]; wanted {
-			l.pointLocked(live[i].Upload, at)
+		if l.slotOf(live[i].upload) != (slot{}) {
+			l.pointLocked(live[i].upload, at)
 		}
 	}
 	if l.liveBytes[segment] > 0 { // the rest have rotted
-		maps.DeleteFunc(l.slots, func(_ object.UploadID, at slot) bool { return at.segment == segment })
-		l.liveBytes[segment] = 0
+		for e := range l.index.all() {
+			if e.sidecar.segment == segment {
+				l.pointLocked(e.upload, slot{})
+			}
+		}
 	}
 	l.mu.Unlock()
 	if err := l.disk.Remove(segmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -180,8 +180,10 @@ func (d *Dir) Stat(path string) (Stamp, error) {
 	if err != nil {
 		return Stamp{}, err
 	}
-	return Stamp{Bytes: s.Size, ModifiedUnixNs: s.Mtim.Nano()}, nil
+	return stampOf(&s), nil
 }
+
+func stampOf(s *unix.Stat_t) Stamp { return Stamp{Bytes: s.Size, ModifiedUnixNs: s.Mtim.Nano()} }
 
 // Rename implements Disk.
 func (d *Dir) Rename(from, to string) error {

@@ -26,7 +26,7 @@ func (f *Floor) CheckedChunk(rec object.Record, index int, check Check) (buffer.
 		return buffer.Bytes{}, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
 	}
 	c := f.find(rec.Upload)
-	if c == nil {
+	if !c.exists() {
 		return buffer.Bytes{}, ErrAbsent
 	}
 	hashes, err := f.hashes(rec, c)
@@ -47,7 +47,7 @@ func (f *Floor) CheckedChunk(rec object.Record, index int, check Check) (buffer.
 // UnverifiedChunk reads a chunk of a copy that may be corrupt, and may have no ChunkHashes to tell.
 func (f *Floor) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
 	c := f.find(rec.Upload)
-	if c == nil || index < 0 || index >= rec.Chunks() {
+	if !c.exists() || index < 0 || index >= rec.Chunks() {
 		return nil, ErrAbsent
 	}
 	span := rec.ChunkSpan(index)
@@ -59,7 +59,7 @@ func (f *Floor) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
 // If its sidecar lacks them, the first call reads the whole copy.
 func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	c := f.find(rec.Upload)
-	if c == nil {
+	if !c.exists() {
 		return nil, ErrAbsent
 	}
 	return f.hashes(rec, c)
@@ -69,12 +69,12 @@ func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 // and success clears one that was only unreadable.
 func (f *Floor) Verify(rec object.Record) error {
 	c := f.find(rec.Upload)
-	if c == nil {
+	if !c.exists() {
 		return ErrAbsent
 	}
 	f.disk.uncache(c.path()) // or a file that is read often would be hashed from memory for as long as the machine ran
 	hashes, err := f.verify(rec, c)
-	if c.twin.Load() != nil && f.chooseAmongTwins(c, err == nil) {
+	if f.hasTwins(c.upload) && f.chooseAmongTwins(c, err == nil) {
 		return f.Verify(rec)
 	}
 	if err == nil {
@@ -87,48 +87,72 @@ func (f *Floor) Verify(rec object.Record) error {
 // It is far cheaper than Verify, and blind to a decaying disk.
 func (f *Floor) Touched(rec object.Record) bool {
 	c := f.find(rec.Upload)
-	if c == nil {
+	if !c.exists() {
 		return false
 	}
 	stamp, err := f.disk.Stat(c.path())
-	return err != nil || c.unreadable.Load() || c.twin.Load() != nil || stamp != *c.verified.Load()
+	return err != nil || c.is(unreadable) || f.hasTwins(c.upload) || f.hashOf(stamp) != c.stamp
 }
 
-func (f *Floor) hashes(rec object.Record, c *file) (object.ChunkHashes, error) {
+type checkedHashes struct {
+	hashes object.ChunkHashes
+	root   object.Hash
+}
+
+func (f *Floor) rememberHashes(upload object.UploadID, hashes object.ChunkHashes, root object.Hash) {
+	if len(hashes) <= object.HashBytes {
+		return
+	}
+	f.hashed.Store(upload, checkedHashes{hashes: hashes, root: root})
+	if !f.find(upload).exists() { // it was removed meanwhile
+		f.hashed.Delete(upload)
+	}
+}
+
+func (f *Floor) knownHashes(upload object.UploadID, root object.Hash) (object.ChunkHashes, bool) {
+	value, _ := f.hashed.Load(upload)
+	known, ok := value.(checkedHashes)
+	return known.hashes, ok && known.root == root
+}
+
+func (f *Floor) hashes(rec object.Record, c file) (object.ChunkHashes, error) {
 	if hashes, ok := rec.InlineChunkHashes(); ok {
 		return hashes, nil
 	}
-	if known := c.hashes.Load(); known != nil && known.root == rec.Root {
-		return known.hashes, nil
+	if hashes, ok := f.knownHashes(rec.Upload, rec.Root); ok {
+		return hashes, nil
 	}
-	c.hashing.Lock()
-	defer c.hashing.Unlock()
-	if known := c.hashes.Load(); known != nil && known.root == rec.Root {
-		return known.hashes, nil
+	defer f.hashing.lock(rec.Upload)()
+	if hashes, ok := f.knownHashes(rec.Upload, rec.Root); ok {
+		return hashes, nil
 	}
 	if kept := f.sidecars.get(rec.Upload).Hashes; rec.Matches(kept) {
-		c.hashes.Store(&checkedHashes{hashes: kept, root: rec.Root})
+		f.rememberHashes(rec.Upload, kept, rec.Root)
 		return kept, nil
+	}
+	if f.Corrupt(rec) { // as the reader before this one may have found
+		return nil, ErrRotten
 	}
 	return f.verify(rec, c)
 }
 
-func (f *Floor) verify(rec object.Record, c *file) (object.ChunkHashes, error) {
-	if c.rotten.Load() {
+func (f *Floor) verify(rec object.Record, c file) (object.ChunkHashes, error) {
+	if c.is(rotten) {
 		return nil, ErrRotten
 	}
 	stamp, hashes, err := f.hashAt(c.path(), rec)
-	if err == nil && c.unreadable.Load() {
+	if err == nil && c.is(unreadable) {
 		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
 	}
 	if err != nil {
 		return nil, f.condemnIfAtFault(rec, c, err)
 	}
-	c.remember(stamp, hashes, rec.Root)
-	if bytes := f.budget.Footprint(rec.Size); c.bytes.CompareAndSwap(0, bytes) { // see UnchargeIfMissing
-		f.budget.addFloor(bytes)
-	}
-	c.unreadable.Store(false)
+	f.rememberHashes(rec.Upload, hashes, rec.Root)
+	f.recharge(c, 0, f.budget.Footprint(rec.Size)) // see UnchargeIfMissing
+	f.amend(c, func(c *file) {
+		c.stamp = f.hashOf(stamp)
+		c.mark(unreadable, false)
+	})
 	return hashes, nil
 }
 
@@ -146,25 +170,27 @@ func (f *Floor) hashAt(path string, rec object.Record) (Stamp, object.ChunkHashe
 }
 
 // condemnIfAtFault condemns the copy if err is its fault. Running out of descriptors, say, is not, and nor is a stall.
-func (f *Floor) condemnIfAtFault(rec object.Record, c *file, err error) error {
+func (f *Floor) condemnIfAtFault(rec object.Record, c file, err error) error {
 	if !durable.FileAtFault(err) || errors.Is(err, ErrStalled) {
 		return fmt.Errorf("read the floor copy of version %d: %w", rec.Version, err)
 	}
-	f.mu.RLock()
-	current := f.files[rec.Upload] == c
-	hook := f.onRot
-	f.mu.RUnlock()
-	if !current {
+	verdict := unreadable
+	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) {
+		verdict = rotten
+	}
+	var isNews bool
+	isCurrent := f.amend(c, func(c *file) {
+		isNews = !c.condemned()
+		c.mark(verdict, true)
+	})
+	if !isCurrent {
 		return ErrAbsent
 	}
 	f.faults.note(fmt.Errorf("the floor copy of version %d: %w", rec.Version, err))
-	verdict := &c.unreadable
-	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) {
-		verdict = &c.rotten
-	}
-	wasCondemned := c.condemned()
-	isNews := verdict.CompareAndSwap(false, true)
-	if isNews && !wasCondemned {
+	if isNews {
+		f.mu.Lock()
+		hook := f.onRot
+		f.mu.Unlock()
 		hook(rec, err)
 	}
 	return ErrRotten

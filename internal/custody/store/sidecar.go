@@ -32,22 +32,24 @@ func encodeFrame(s sidecar) []byte {
 	return append(frame, payload...)
 }
 
-// decodeFrame reads the frame at the start of data. Its length is zero if it is torn or damaged.
-func decodeFrame(data []byte) (s sidecar, length int) {
-	if len(data) < frameHeaderBytes {
-		return sidecar{}, 0
+// frameBytes is the length that a frame's header gives it.
+func frameBytes(header []byte) int64 {
+	return int64(frameHeaderBytes) + int64(binary.BigEndian.Uint32(header[len(frameMagic):]))
+}
+
+// checkFrame finds the frame at the start of data, and says whose it is. It is nil if it is torn or damaged.
+// It decodes nothing, since a start comes here for every copy.
+func checkFrame(data []byte) (frame []byte, upload object.UploadID) {
+	const uploadAt = frameHeaderBytes + 3 // after CBOR's heads of the map, of its first key, and of that one's value
+	const leastBytes = uploadAt + len(upload)
+	if len(data) < leastBytes || frameBytes(data) < int64(leastBytes) || frameBytes(data) > int64(len(data)) {
+		return nil, upload
 	}
-	payloadBytes := binary.BigEndian.Uint32(data[len(frameMagic):])
-	checksum := binary.BigEndian.Uint32(data[frameHeaderBytes-crc32.Size:])
-	payload := data[frameHeaderBytes:]
-	if int64(payloadBytes) > int64(len(payload)) || crc32.ChecksumIEEE(payload[:payloadBytes]) != checksum {
-		return sidecar{}, 0
+	frame = data[:frameBytes(data)]
+	if crc32.ChecksumIEEE(frame[frameHeaderBytes:]) != binary.BigEndian.Uint32(frame[frameHeaderBytes-crc32.Size:]) {
+		return nil, upload
 	}
-	s, err := wire.DecodeRow[sidecar](payload[:payloadBytes])
-	if err != nil {
-		return sidecar{}, 0
-	}
-	return s, frameHeaderBytes + int(payloadBytes)
+	return frame, object.UploadID(frame[uploadAt:])
 }
 
 // Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its signature.
@@ -63,9 +65,9 @@ func (f *Floor) NoteName(upload object.UploadID, name object.Name) {
 
 // amendSidecar saves a change to the sidecar of a file that is here, if amend reports one.
 func (f *Floor) amendSidecar(upload object.UploadID, amend func(*sidecar) bool) {
-	defer f.lockStripe(upload)()
+	defer f.locks.lock(upload)()
 	s := f.sidecars.get(upload)
-	if f.find(upload) != nil && amend(&s) {
+	if f.find(upload).exists() && amend(&s) {
 		f.faults.note(f.sidecars.put(s))
 	}
 }

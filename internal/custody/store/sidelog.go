@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // The sidecars of all floor copies share one log, so that a copy costs no second inode or block,
@@ -21,29 +22,26 @@ const (
 	segmentBytes = 1 << 20
 )
 
-// A slot is where a frame lies.
+// A slot is where a frame lies. The zero slot is none.
 type slot struct{ segment, offset, bytes uint32 }
 
-// A batch is the sidecars that one write and one sync will save.
-type batch struct {
-	sidecars []sidecar
-	// written and err are guarded by the log's turn.
-	written bool
-	err     error
+// A frame is an upload's sidecar as the log has it.
+type frame struct {
+	upload object.UploadID
+	data   []byte
 }
 
 type sidecarLog struct {
-	disk Disk
+	disk  Disk
+	index *index
 
-	// turn is held across writes and syncs, and guards the segment that is being written.
-	turn        chan struct{}
+	// writers' turn is held across writes and syncs, and guards the segment that is being written.
+	writers     *group[frame]
 	active      File // nil until this run first writes, and after a failure
 	activeBytes uint32
 	last        uint32 // the highest segment's number
 
-	mu      sync.Mutex // never held across I/O
-	pending *batch
-	slots   map[object.UploadID]slot
+	mu sync.Mutex // held while a slot changes, and never across I/O
 	// liveBytes has every segment that could be read, and how much of it the slots point to.
 	liveBytes map[uint32]uint32
 }
@@ -51,7 +49,7 @@ type sidecarLog struct {
 func segmentPath(segment uint32) string { return fmt.Sprintf("%s/%d", SidecarDir, segment) }
 
 // scan visits each intact frame of a segment.
-func (l *sidecarLog) scan(segment uint32, visit func(sidecar, slot)) error {
+func (l *sidecarLog) scan(segment uint32, visit func(frame, slot)) error {
 	stamp, err := l.disk.Stat(segmentPath(segment))
 	if err != nil {
 		return err
@@ -67,23 +65,23 @@ func (l *sidecarLog) scan(segment uint32, visit func(sidecar, slot)) error {
 			return nil
 		}
 		offset += skipped
-		s, length := decodeFrame(data[offset:])
-		if length > 0 {
-			visit(s, slot{segment: segment, offset: uint32(offset), bytes: uint32(length)})
+		intact, upload := checkFrame(data[offset:])
+		if intact != nil {
+			visit(frame{upload: upload, data: intact}, slot{segment: segment, offset: uint32(offset), bytes: uint32(len(intact))})
 		}
-		offset += max(length, 1)
+		offset += max(len(intact), 1)
 	}
 }
 
-// openSidecars finds the sidecars of the uploads that are wanted. The log is usable even with an error: a segment that can't be read is left alone.
-func openSidecars(disk Disk, isWanted func(object.UploadID) bool) (*sidecarLog, error) {
-	l := &sidecarLog{disk: disk, turn: make(chan struct{}, 1), slots: map[object.UploadID]slot{}, liveBytes: map[uint32]uint32{}}
+// openSidecars finds the sidecars of the uploads that have files. The log is usable even with an error: a segment that can't be read is left alone.
+func openSidecars(disk Disk, x *index) (*sidecarLog, error) {
+	l := &sidecarLog{disk: disk, index: x, writers: newGroup[frame](), liveBytes: map[uint32]uint32{}}
 	segments, err := l.listSegments()
 	for _, segment := range segments {
 		l.liveBytes[segment] = 0
-		unreadable := l.scan(segment, func(s sidecar, at slot) {
-			if isWanted(s.Upload) {
-				l.pointLocked(s.Upload, at)
+		unreadable := l.scan(segment, func(found frame, at slot) {
+			if x.get(found.upload).exists() {
+				l.pointLocked(found.upload, at)
 			}
 		})
 		if unreadable != nil {
@@ -111,33 +109,37 @@ func (l *sidecarLog) listSegments() (segments []uint32, err error) {
 	return segments, err
 }
 
-// pointLocked makes a slot an upload's, in place of any other. The zero slot is none.
+// pointLocked makes a slot an upload's, in place of any other.
 func (l *sidecarLog) pointLocked(upload object.UploadID, at slot) {
-	if old, exists := l.slots[upload]; exists {
+	var old slot
+	l.index.edit(upload, func(e file) file {
+		old = e.sidecar
+		e.sidecar = at
+		return e
+	})
+	if old.bytes > 0 {
 		l.liveBytes[old.segment] -= old.bytes
-		delete(l.slots, upload)
 	}
 	if at.bytes > 0 {
-		l.slots[upload] = at
 		l.liveBytes[at.segment] += at.bytes
 	}
 }
 
-func (l *sidecarLog) slotOf(upload object.UploadID) slot {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.slots[upload]
-}
+func (l *sidecarLog) slotOf(upload object.UploadID) slot { return l.index.get(upload).sidecar }
 
 // get reads an upload's sidecar, which has only the id if there is none that can be read.
 func (l *sidecarLog) get(upload object.UploadID) sidecar {
 	for at, tried := l.slotOf(upload), (slot{}); at.bytes > 0 && at != tried; at = l.slotOf(upload) { // a compaction may move it
 		tried = at
-		frame := make([]byte, at.bytes)
-		if ReadFull(l.disk, segmentPath(at.segment), frame, int64(at.offset)) != nil {
+		data := make([]byte, at.bytes)
+		if ReadFull(l.disk, segmentPath(at.segment), data, int64(at.offset)) != nil {
 			continue
 		}
-		if s, length := decodeFrame(frame); length > 0 && s.Upload == upload {
+		intact, owner := checkFrame(data)
+		if intact == nil || owner != upload {
+			continue
+		}
+		if s, err := wire.DecodeRow[sidecar](intact[frameHeaderBytes:]); err == nil {
 			return s
 		}
 	}
@@ -151,41 +153,25 @@ func (l *sidecarLog) drop(upload object.UploadID) {
 	l.pointLocked(upload, slot{})
 }
 
-func (l *sidecarLog) takeTurn() (leave func()) {
-	l.turn <- struct{}{}
-	return func() { <-l.turn }
-}
-
 // put saves sidecars durably, together with all others that are waiting. The caller keeps their uploads from other changes.
 func (l *sidecarLog) put(sidecars ...sidecar) error {
-	l.mu.Lock()
-	if l.pending == nil {
-		l.pending = new(batch)
+	frames := make([]frame, len(sidecars))
+	for i, s := range sidecars {
+		frames[i] = frame{upload: s.Upload, data: encodeFrame(s)}
 	}
-	b := l.pending
-	b.sidecars = append(b.sidecars, sidecars...)
-	l.mu.Unlock()
-
-	defer l.takeTurn()()
-	if b.written {
-		return b.err
-	}
-	l.mu.Lock()
-	l.pending = nil
-	l.mu.Unlock()
-	var slots []slot
-	slots, b.err = l.append(b.sidecars)
-	b.written = true
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for i, at := range slots {
-		l.pointLocked(b.sidecars[i].Upload, at)
-	}
-	return b.err
+	return l.writers.join(frames, func(frames []frame) error {
+		slots, err := l.append(frames)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for i, at := range slots {
+			l.pointLocked(frames[i].upload, at)
+		}
+		return err
+	})
 }
 
-// append writes and syncs sidecars, and says where. It needs the turn.
-func (l *sidecarLog) append(sidecars []sidecar) ([]slot, error) {
+// append writes and syncs frames, and says where. It needs the turn.
+func (l *sidecarLog) append(frames []frame) ([]slot, error) {
 	if l.activeBytes >= segmentBytes {
 		l.endSegment()
 	}
@@ -196,10 +182,9 @@ func (l *sidecarLog) append(sidecars []sidecar) ([]slot, error) {
 	}
 	var data []byte
 	var slots []slot
-	for _, s := range sidecars {
-		frame := encodeFrame(s)
-		slots = append(slots, slot{segment: l.last, offset: l.activeBytes + uint32(len(data)), bytes: uint32(len(frame))})
-		data = append(data, frame...)
+	for _, f := range frames {
+		slots = append(slots, slot{segment: l.last, offset: l.activeBytes + uint32(len(data)), bytes: uint32(len(f.data))})
+		data = append(data, f.data...)
 	}
 	_, err := l.active.WriteAt(data, int64(l.activeBytes))
 	if err == nil {

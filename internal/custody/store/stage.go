@@ -88,7 +88,7 @@ func (f *Floor) endStage() {
 func (f *Floor) Shut() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.shut = len(f.files) == 0 && f.stages == 0
+	f.shut = f.stages == 0 && f.Count() == 0
 	return f.shut
 }
 
@@ -140,6 +140,7 @@ func (s *Stage) Attach(intent []byte) {
 
 // Seal makes the stage a floor copy, durably, if what is on the disk is exactly the bytes
 // with this size and root. It replaces any copy of the same upload. On an error the stage is discarded.
+// Seals that are under way together share the syncs of the folder and the sidecars, so seal many copies from many goroutines.
 func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,20 +162,18 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	if err != nil || hashes.Root() != root {
 		return fmt.Errorf("seal upload %x: the staged bytes don't match their hash", label.Upload)
 	}
-	c := &file{label: label}
-	c.bytes.Store(s.floor.budget.Footprint(size))
-	c.remember(stamp, hashes, root)
-	return s.floor.writeFailed(s.installLocked(c))
+	c := s.floor.newFile(label, stamp, s.floor.budget.Footprint(size))
+	return s.floor.writeFailed(s.installLocked(c, hashes, root))
 }
 
 // syncLocked makes the staged file and its sidecar durable. The two syncs overlap, so a file system can serve both with one commit.
-func (s *Stage) syncLocked(c *file) error {
-	side := s.floor.sidecars.get(c.label.Upload)
+func (s *Stage) syncLocked(upload object.UploadID, hashes object.ChunkHashes) error {
+	side := s.floor.sidecars.get(upload)
 	if s.intent != nil {
 		side.Intent = s.intent
 	}
-	if checked := c.hashes.Load(); checked != nil {
-		side.Hashes = checked.hashes
+	if len(hashes) > object.HashBytes {
+		side.Hashes = hashes
 	}
 	if side.Intent == nil && side.Hashes == nil {
 		return s.out.Sync()
@@ -185,41 +184,51 @@ func (s *Stage) syncLocked(c *file) error {
 }
 
 // installLocked syncs the staged file, moves it among the floor copies, and syncs their folder.
-func (s *Stage) installLocked(c *file) error {
+func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Hash) error {
 	f := s.floor
-	defer f.lockStripe(c.label.Upload)()
+	defer f.locks.lock(c.upload)()
 	defer func() {
-		if f.find(c.label.Upload) == nil {
-			f.sidecars.drop(c.label.Upload)
+		if !f.find(c.upload).exists() {
+			f.sidecars.drop(c.upload)
 		}
 	}()
-	if err := s.syncLocked(c); err != nil {
+	if err := s.syncLocked(c.upload, hashes); err != nil {
 		return err
 	}
-	old := f.find(c.label.Upload)
-	c.succeed(old)
+	old := f.find(c.upload)
+	if old.exists() {
+		c.setLabel(old.label())
+	}
 	err := f.moveIn(s.path, c)
-	badCopyInTheWay := durable.Damaged(err) && old != nil && old.condemned()
+	badCopyInTheWay := durable.Damaged(err) && old.condemned()
 	if badCopyInTheWay && f.disk.Remove(c.path()) == nil {
 		err = f.disk.Rename(s.path, c.path()) // what was there could not be replaced, as a folder can't
 	}
 	if err != nil {
 		return err
 	}
-	err = f.disk.SyncDir(c.dir())
-	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for nothing.
-	c.unreadable.Store(err != nil)
-	f.set(c.label.Upload, c)
 	s.path = ""
-	s.reserved -= c.bytes.Load()
-	if old != nil {
-		f.uncharge(old)
-	}
+	s.reserved -= c.charged()
+	err = f.enter(c)
+	f.rememberHashes(c.upload, hashes, root)
+	return err
+}
+
+// enter syncs the folder of a file that has been moved in and paid for, and makes it its upload's.
+func (f *Floor) enter(c file) error {
+	err := f.disk.SyncDir(c.dir())
+	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for nothing.
+	c.mark(unreadable, err != nil)
+	f.budget.ReleaseFloor(f.swap(c.upload, c).charged())
+	f.mu.Lock()
+	hook := f.onSeal
+	f.mu.Unlock()
+	hook(c.label())
 	return err
 }
 
 // moveIn gives a file its place among the floor copies, and makes their folder again if that has been removed.
-func (f *Floor) moveIn(from string, c *file) error {
+func (f *Floor) moveIn(from string, c file) error {
 	err := f.disk.Rename(from, c.path())
 	if errors.Is(err, fs.ErrNotExist) && f.disk.MakeDir(c.dir()) == nil {
 		return f.disk.Rename(from, c.path())

@@ -28,7 +28,7 @@ func version(id byte, size int) (object.Record, []byte) {
 	return rec, content
 }
 
-func open(t *testing.T, disk store.Disk, limit int64) *store.Floor {
+func open(t testing.TB, disk store.Disk, limit int64) *store.Floor {
 	t.Helper()
 	floor, err := store.OpenFloor(disk, store.NewBudget(limit))
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 // Describe reads an upload's file, and gives it a record with what it has now, and with its name if that is known.
 func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
 	c := f.find(upload)
-	if c == nil {
+	if !c.exists() {
 		return object.Record{}, ErrAbsent
 	}
 	stamp, err := f.disk.Stat(c.path())
@@ -39,44 +39,37 @@ func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
 
 // Forget gives up an upload whose file is not there. It removes nothing, so a file that was only out of sight is found at the next start.
 func (f *Floor) Forget(upload object.UploadID) {
-	defer f.lockStripe(upload)()
-	if c := f.find(upload); c != nil {
-		f.set(upload, c.twin.Load())
-		f.uncharge(c)
-	}
+	defer f.locks.lock(upload)()
+	f.forget(upload)
 }
 
 // Relabel makes an upload's file that of another upload, durably, if it has that one's bytes. It replaces any copy of that.
 func (f *Floor) Relabel(upload object.UploadID, as Label, rec object.Record) error {
-	defer f.lockStripe(upload)()
-	if upload[0]%lockStripes != as.Upload[0]%lockStripes {
-		defer f.lockStripe(as.Upload)() // nothing else takes two, and calls of this don't overlap
+	defer f.locks.lock(upload)()
+	if upload != as.Upload {
+		defer f.locks.lock(as.Upload)() // nothing else takes two, and calls of this don't overlap
 	}
 	was := f.find(upload)
-	if was == nil {
+	if !was.exists() {
 		return ErrAbsent
 	}
 	stamp, hashes, err := f.hashAt(was.path(), rec)
 	if err != nil {
 		return err
 	}
-	c := &file{label: as}
-	c.remember(stamp, hashes, rec.Root)
-	old := f.find(as.Upload)
-	c.succeed(old)
+	c := f.newFile(as, stamp, f.budget.Footprint(rec.Size))
+	if old := f.find(as.Upload); old.exists() {
+		c.setLabel(old.label())
+	}
 	if err := f.moveIn(was.path(), c); err != nil {
 		return f.faults.note(err)
 	}
-	err = f.faults.note(f.disk.SyncDir(c.dir()))
-	c.unreadable.Store(err != nil) // until it is synced, it vouches for nothing
-	c.bytes.Store(f.budget.Footprint(rec.Size))
-	f.budget.addFloor(c.bytes.Load())
-	f.set(as.Upload, c)
-	f.set(upload, was.twin.Load())
-	f.sidecars.drop(upload)
-	f.uncharge(was)
-	if old != nil {
-		f.uncharge(old)
+	f.budget.addFloor(c.charged())
+	err = f.faults.note(f.enter(c))
+	f.rememberHashes(c.upload, hashes, rec.Root)
+	if upload != as.Upload {
+		f.forget(upload)
+		f.sidecars.drop(upload)
 	}
 	return err
 }
@@ -107,10 +100,10 @@ func (f *Floor) takeIn(dir string, names []string, until uint64) error {
 	var moved []string
 	for _, name := range names {
 		was, isLabel := parseLabel(name)
-		c := &file{label: Label{Upload: was.Upload, Since: cmp.Or(was.Version, was.Since), Until: until}}
+		c := file{upload: was.Upload, position: cmp.Or(was.Version, was.Since), until: until}
 		_, err := f.disk.Stat(c.path())
 		if isLabel && errors.Is(err, fs.ErrNotExist) && f.faults.note(f.moveIn(dir+"/"+name, c)) == nil {
-			f.admit(c, false)
+			f.admit(c.label(), f.disk.sight(c.path()), false)
 			moved = append(moved, name)
 		}
 	}

@@ -17,19 +17,23 @@ const (
 	slowestChange = 20 * time.Second
 	// maxOverdueFiles is how many files may hang before no other is tried. Each holds a thread, and has kept a reader waiting.
 	maxOverdueFiles = 3
+	// maxFileSyncs is how many files are synced at once. Each holds a thread, and the kernel merges their flushes.
+	maxFileSyncs = 32
 )
 
 // ErrStalled means that a call to the disk has brought neither a result nor an error. It says nothing against any file.
 var ErrStalled = errors.New("the disk has stopped answering")
 
-// A Watchdog is a Disk that notices calls which don't return.
+// A Watchdog is a Disk that notices calls which don't return. It also has the callers who sync one folder share the syncs.
 //
 // It gives up on Stat and on ReadFull, whose callers can go elsewhere. It waits for every change, however
 // long that takes: a rename or a removal that was given up could take effect later, under another file.
 type Watchdog struct {
 	Disk
-	local   *Dir        // is set if files that are cached can be read from there with no risk of waiting
-	stalled atomic.Bool // whether any call is overdue
+	local   *Dir          // is set if files that are cached can be read from there with no risk of waiting
+	stalled atomic.Bool   // whether any call is overdue
+	folders sync.Map      // from a folder to the group that syncs it
+	syncing chan struct{} // has an element for each file that is being synced
 
 	mu      sync.Mutex
 	overdue map[string]int // calls, by path
@@ -40,7 +44,7 @@ func Watch(disk Disk) *Watchdog {
 	if w, ok := disk.(*Watchdog); ok {
 		return w
 	}
-	w := &Watchdog{Disk: disk, overdue: map[string]int{}}
+	w := &Watchdog{Disk: disk, overdue: map[string]int{}, syncing: make(chan struct{}, maxFileSyncs)}
 	if d, ok := disk.(*Dir); ok && d.isLocal() {
 		w.local = d
 	}
@@ -136,8 +140,14 @@ func (w *Watchdog) Stat(path string) (Stamp, error) {
 }
 
 func (w *Watchdog) SyncDir(dir string) error {
-	defer w.time(dir)()
-	return w.Disk.SyncDir(dir)
+	syncers, known := w.folders.Load(dir)
+	if !known {
+		syncers, _ = w.folders.LoadOrStore(dir, newGroup[struct{}]())
+	}
+	return syncers.(*group[struct{}]).join(nil, func([]struct{}) error {
+		defer w.time(dir)()
+		return w.Disk.SyncDir(dir)
+	})
 }
 
 func (w *Watchdog) Rename(from, to string) error {
@@ -176,6 +186,8 @@ func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f watchedFile) Sync() error {
+	f.watchdog.syncing <- struct{}{}
+	defer func() { <-f.watchdog.syncing }()
 	defer f.watchdog.time(f.path)()
 	return f.File.Sync()
 }

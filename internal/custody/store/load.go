@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// A start reads a folder listedAtOnce names at a time, and has sizersAtOnce such batches under way. Memory then never holds
+	// all the names, and a cold disk has a queue to work on.
+	listedAtOnce = 256
+	sizersAtOnce = 8
+)
+
+// clearStaging does what it can. A disk that won't let it will refuse new copies too, but may still have good ones.
+func (f *Floor) clearStaging() {
+	f.faults.note(f.disk.MakeDir(stagingDir))
+	names, err := f.disk.List(stagingDir)
+	f.faults.note(err)
+	for _, name := range names {
+		f.unstage(stagingDir+"/"+name, 0)
+		number, _ := strconv.ParseUint(name, 10, 63)
+		f.staged.Store(max(f.staged.Load(), number)) // so that no new stage has the name of one that stays
+	}
+}
+
+// load takes in the copies in one folder.
+func (f *Floor) load(dir string) error {
+	if err := f.disk.MakeDir(dir); err != nil {
+		return err
+	}
+	// The last process may have died between a rename and its sync, and this one will vouch for the file.
+	unsynced := f.faults.note(f.disk.SyncDir(dir)) != nil
+	return f.disk.survey(dir, func(name string, found sighting) {
+		label, ok := parseLabel(name)
+		if ok && (file{upload: label.Upload}).dir() == dir { // or it is somebody else's file
+			f.admit(label, found, unsynced)
+		}
+	})
+}
+
+// admit takes in a file that was found at the start.
+func (f *Floor) admit(label Label, found sighting, unsynced bool) {
+	c := f.newFile(label, found.stamp, f.footprintOf(found))
+	c.mark(unreadable, f.faults.note(found.err) != nil || unsynced)
+	f.budget.addFloor(c.charged())
+	if other := f.swap(c.upload, c); other.exists() {
+		f.addTwin(other)
+	}
+}
+
+// footprintOf is what a file that was found at the start is charged. One whose size can't be read may be as large as any, until Weigh.
+func (f *Floor) footprintOf(found sighting) int64 {
+	if found.err != nil {
+		return f.presumedBytes()
+	}
+	return f.budget.Footprint(found.stamp.Bytes)
+}
+
+// presumedBytes is that charge. It is one more than any version's, so that it can be told from a size.
+func (f *Floor) presumedBytes() int64 { return f.budget.Footprint(object.MaxBytes) + 1 }
+
+// A sighting is what Stat gave for a file.
+type sighting struct {
+	stamp Stamp
+	err   error
+}
+
+func (w *Watchdog) sight(path string) (s sighting) {
+	s.stamp, s.err = w.Stat(path)
+	return s
+}
+
+// survey visits each name in a folder, perhaps from several goroutines at once.
+func (w *Watchdog) survey(dir string, visit func(name string, found sighting)) error {
+	visitSingly := func(names []string) {
+		for _, name := range names {
+			visit(name, w.sight(dir+"/"+name))
+		}
+	}
+	d, isDir := w.Disk.(*Dir)
+	if !isDir {
+		names, err := w.List(dir)
+		visitSingly(names)
+		return err
+	}
+	folder, err := d.open(dir, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	var sizers errgroup.Group
+	sizers.SetLimit(sizersAtOnce)
+	for err == nil {
+		var names []string
+		names, err = folder.Readdirnames(listedAtOnce)
+		sizers.Go(func() error {
+			found, err := look(w, dir, func() ([]sighting, error) { return d.sightAll(dir, names) })
+			if err != nil { // one file that hangs must not condemn the rest
+				visitSingly(names)
+			}
+			for i := range found {
+				visit(names[i], found[i])
+			}
+			return nil
+		})
+	}
+	_ = sizers.Wait() // none fails
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// sightAll is Stat for some files of one folder, at one system call each.
+func (d *Dir) sightAll(dir string, names []string) ([]sighting, error) {
+	folder, err := d.open(dir, unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	fd := int(folder.Fd())
+	found := make([]sighting, len(names))
+	for i, name := range names {
+		var s unix.Stat_t
+		if unix.Fstatat(fd, name, &s, 0) == nil {
+			found[i].stamp = stampOf(&s)
+		} else {
+			found[i].stamp, found[i].err = d.Stat(dir + "/" + name) // which names the file in its error
+		}
+	}
+	return found, nil
+}
