@@ -1,6 +1,6 @@
-// Package liveness is how a box tells whether another is alive.
+// Package liveness is how a box tells whether another is alive, and whether it is slow (trial.go).
 //
-// The only evidence is silence, and silence misleads in two ways. The box itself may not have been listening, because it was
+// The only evidence of death is silence, and silence misleads in two ways. The box itself may not have been listening, because it was
 // paused or short of CPU: so silence is measured on a Clock that stops meanwhile. And answers may be queueing on a link: so the
 // time allowed follows the time that answers are taking, as TCP's retransmission timeout does.
 package liveness

@@ -19,6 +19,7 @@ const (
 // A Detector is what one box's judgements of all its peers have in common. The zero value is ready.
 type Detector struct {
 	Clock
+	Disk DiskGauge
 	// Answers from other sites all wait in the same uplink, so one peer's lateness excuses another's.
 	site, uplink queue
 }
@@ -82,8 +83,11 @@ func (q *queue) lengthLocked() time.Duration {
 	return time.Duration(float64(q.peak) * math.Exp2(-float64(time.Since(q.at))/float64(queueHalfLife)))
 }
 
-// A Record is all that is known of whether one peer is alive. It takes no lock while the peer is well. The zero value is ready.
+// A Record is all that is known of whether one peer is alive, and how quick. It takes no lock while the peer is well. The zero value is ready.
 type Record struct {
+	// Trial alone needs its owner's lock.
+	Trial   Trial
+	service serviceTime
 	heard   Instant
 	silence atomic.Pointer[silence] // nil unless it has been probed, or has failed, since it was heard
 }

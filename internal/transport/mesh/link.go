@@ -34,6 +34,11 @@ type link struct {
 
 	soughtAt time.Time // when it last had the probe that is kept for trusted boxes
 
+	// onTrial is set while a goroutine probes its service time, with pings of probeBytes.
+	onTrial              bool
+	probeBytes           int
+	triedAt, straggledAt time.Time
+
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
@@ -75,6 +80,8 @@ type connection struct {
 
 	watch watch       // guarded by Mesh.mu
 	told  *tripReport // the last that a site-mate was sent on it; guarded by Mesh.mu
+
+	ours, theirs standing // guarded by Mesh.mu
 }
 
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {
@@ -105,16 +112,23 @@ func (c *connection) call(ctx context.Context, msg peer.Message) (peer.Reply, er
 
 func (c *connection) Measured(rtt time.Duration) {
 	c.trip.sample(rtt)
-	c.mesh.cfg.Liveness.Answered(c.path(), rtt)
+	path := c.path()
+	c.mesh.cfg.Liveness.Answered(path, rtt)
+	c.link.alive.Answered(rtt - path.RTT)
+	if rtt-path.RTT > path.Tolerance() {
+		c.mesh.mu.Lock()
+		defer c.mesh.mu.Unlock()
+		c.mesh.doubtLocked(c.link)
+	}
 }
 
 func (c *connection) path() liveness.Path {
-	return liveness.Path{Far: c.peer.Site != c.mesh.cfg.Self.Site, RTT: c.trip.estimate()}
+	return liveness.Path{Far: c.isFar(), RTT: c.trip.estimate()}
 }
 
 func (c *connection) Sending(kind peer.Kind, bytes int) {
 	c.link.used.Store(time.Now())
-	c.mesh.traffic.count(kind, c.peer.Site != c.mesh.cfg.Self.Site, bytes)
+	c.mesh.traffic.count(kind, c.isFar(), bytes)
 }
 
 func (c *connection) Leaving(crowded bool) {
@@ -238,6 +252,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		old.Ping() // if it is dead, find out soon
 	}
 	m.attachLocked(c)
+	m.tellStandingLocked(c)
 	l.used.Store(now)
 	for _, n := range l.held.notices {
 		c.send(n)

@@ -62,6 +62,7 @@ func (m *Mesh) maintain(now time.Time) {
 	defer m.mu.Unlock()
 	m.replanLocked(members, now)
 	m.watchSitesLocked(now)
+	m.countAccusersLocked()
 	var quietMates, due []*link
 	for _, l := range m.links {
 		m.maintainLinkLocked(l, now)
@@ -101,6 +102,9 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 		if c.watch.unanswered == 0 && c.answered.Load() {
 			l.failures = 0
 			m.endDialLocked(l) // it needs no replacement after all
+		}
+		if c.isFar() && c.theirs.aside {
+			m.bypassLocked(c.peer.Site)
 		}
 		return
 	}

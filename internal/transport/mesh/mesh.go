@@ -4,7 +4,8 @@
 // A cold connection triples the wait for a miss, so the mesh opens connections before they are
 // needed (plan.go) and keeps them without chatter (maintain.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
-// them (relay.go). It keeps the one record of which boxes and sites can be reached (reach.go). Package mux is what happens on one connection.
+// them (relay.go). It keeps the one record of which boxes and sites can be reached (reach.go),
+// and which boxes are slow (outliers.go, standing.go). Package mux is what happens on one connection.
 package mesh
 
 import (
@@ -91,6 +92,10 @@ type Mesh struct {
 	mateAskedAt time.Time
 	upkeep      upkeep
 	survey      survey
+	// When the latest trials began, of a site-mate and of another box.
+	mateTriedAt, farTriedAt time.Time
+	// This box stands aside while it has withdrawn, by StandAside, or is outvoted by site-mates that find it slow.
+	withdrawn, outvoted bool
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.
@@ -127,7 +132,7 @@ func New(cfg Config) *Mesh {
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
 	m.trips.table.Store(&tripTable{})
-	m.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
+	m.Handle(peer.KindPing, m.answerPing)
 	m.Handle(peer.KindNeighbours, m.tellNeighbours)
 	m.Handle(peer.KindRoundTrips, m.takeReport)
 	m.Handle(peer.KindSitesHeard, m.tellSitesHeard)

@@ -139,6 +139,10 @@ func (c *connection) send(n notice) bool {
 // Take passes on a notice that is for another box, or gives it to its inline handler if it has one.
 func (c *connection) Take(msg peer.Message, route []byte) bool {
 	m := c.mesh
+	if route == nil && msg.Kind == peer.KindStanding {
+		c.takeStanding(parseStanding(msg.Tag))
+		return true
+	}
 	if route == nil {
 		return m.takeInline(c.peer, msg)
 	}

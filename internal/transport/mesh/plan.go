@@ -127,7 +127,7 @@ func gatewayIndex(site roster.Site, boxes int, to roster.Site) int {
 	return int(roster.Score(site, roster.Score(to, 0)) % uint64(boxes))
 }
 
-// gateways yields the site-mates that come before self as the gateway to another site.
+// gateways yields the boxes of self's site, in the order in which they are the gateway to another.
 // When one fails the next takes over, so the site's boxes still agree on one.
 func gateways(self roster.Member, members *roster.Roster, to roster.Site) iter.Seq[roster.Box] {
 	return func(yield func(roster.Box) bool) {
@@ -137,7 +137,7 @@ func gateways(self roster.Member, members *roster.Roster, to roster.Site) iter.S
 		}
 		first := gatewayIndex(self.Site, len(mates), to)
 		for i := range mates {
-			if mate := mates[(first+i)%len(mates)].Box; mate == self.Box || !yield(mate) {
+			if !yield(mates[(first+i)%len(mates)].Box) {
 				return
 			}
 		}

@@ -35,16 +35,19 @@ type siteSample struct {
 
 // Link implements peer.Network.
 func (m *Mesh) Link(box roster.Box) peer.Link {
-	if box == m.cfg.Self.Box {
-		return peer.Link{Warm: true, Heard: time.Now()}
-	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	if box == m.cfg.Self.Box {
+		return peer.Link{Warm: true, Heard: time.Now(), Slow: m.isAsideLocked(), Aside: m.isAsideLocked()}
+	}
 	link := peer.Link{Suspect: m.suspectLocked(box)}
 	if l := m.links[box]; l != nil {
 		link.Warm = l.current != nil
 		link.Ignored = l.alive.Ignored()
 		link.Heard = l.alive.Heard()
+		link.Service = l.alive.Service()
+		link.Slow = l.slow()
+		link.Aside = link.Warm && l.current.theirs.aside
 	}
 	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
 	return link
@@ -112,7 +115,9 @@ func (m *Mesh) Probe(box roster.Box) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.probeLocked(m.linkLocked(box))
+	l = m.linkLocked(box)
+	m.probeLocked(l)
+	m.doubtLocked(l)
 }
 
 // probeLocked times a box's silence, and probes it by the way that a read would take.

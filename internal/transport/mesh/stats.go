@@ -8,8 +8,10 @@ import (
 
 // Stats describes the mesh, for operators.
 type Stats struct {
-	// Warm and Suspect count boxes.
-	Warm, Suspect int
+	// Warm, Suspect and Slow count boxes.
+	Warm, Suspect, Slow int
+	// FoundSlow is whether most of its site-mates find this box slow.
+	FoundSlow bool
 	// CutOff is whether most other sites have been found silent.
 	CutOff bool
 	// Lanes counts the extra connections that this box has opened, to send more at once.
@@ -66,12 +68,16 @@ func (m *Mesh) Stats() Stats {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	stats.Warm = m.open
+	stats.FoundSlow = m.outvoted
 	stats.Lanes = m.lanesOut
 	stats.HeldBack = heldBack(m.tcp)
 	stats.CutOff = m.sites.CutOff()
 	for _, l := range m.links {
 		if l.alive.Suspect() {
 			stats.Suspect++
+		}
+		if l.slow() {
+			stats.Slow++
 		}
 	}
 	return stats

@@ -111,6 +111,9 @@ func shuffle(own roster.Site, sites []roster.Site) {
 // actsAsGatewayLocked reports whether every site-mate that comes before this box as the gateway to a site is a suspect.
 func (m *Mesh) actsAsGatewayLocked(to roster.Site) bool {
 	for mate := range gateways(m.cfg.Self, m.roster, to) {
+		if mate == m.cfg.Self.Box {
+			break
+		}
 		if !m.suspectLocked(mate) {
 			return false
 		}

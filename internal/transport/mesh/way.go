@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -67,21 +68,41 @@ func (m *Mesh) warmWayLocked(to roster.Box, from sender) *connection {
 	return nil
 }
 
-// crossingLocked picks, by a key, one of this box's connections to a site that are in good standing.
-func (m *Mesh) crossingLocked(site roster.Site, key uint64) *connection {
+// crossingLocked picks, by a key, one of this box's connections to a site that are in good standing. A slow box's is the last choice.
+func (m *Mesh) crossingLocked(site roster.Site, key uint64) (slow *connection) {
 	crossings := m.crossings[site]
 	for i := range crossings {
-		if c := crossings[(key+uint64(i))%uint64(len(crossings))]; !c.link.alive.Suspect() {
+		c := crossings[(key+uint64(i))%uint64(len(crossings))]
+		if c.link.fit() {
 			return c
 		}
+		if slow == nil && !c.link.alive.Suspect() {
+			slow = c
+		}
 	}
-	return nil
+	return slow
+}
+
+// bypassLocked opens another way to a site, if the only boxes there that this one is connected to stand aside.
+func (m *Mesh) bypassLocked(site roster.Site) {
+	hasWay := slices.ContainsFunc(m.crossings[site], func(c *connection) bool { return !c.theirs.aside })
+	isOpening := m.opening[site] != nil && m.opening[site].dialing != nil
+	theirs := m.roster.In(site)
+	if hasWay || isOpening || len(theirs) == 0 || m.sites.Silent(site) {
+		return
+	}
+	if l := m.linkLocked(theirs[rand.IntN(len(theirs))].Box); l.current == nil && !l.crowded(time.Now()) {
+		m.opening[site] = m.dialUnlessFailingLocked(l.box)
+	}
 }
 
 // gatewayLocked is the connection to the site-mate that carries this site's messages to another, or nil if that is this box.
 func (m *Mesh) gatewayLocked(to roster.Site) *connection {
 	for mate := range gateways(m.cfg.Self, m.roster, to) {
-		if c := m.usableLocked(mate); c != nil {
+		if mate == m.cfg.Self.Box && !m.isAsideLocked() {
+			break
+		}
+		if c := m.usableLocked(mate); c != nil && !c.link.slow() {
 			return c
 		}
 	}

@@ -11,6 +11,7 @@ const (
 	KindRoundTrips
 	KindSitesHeard
 	KindMoved
+	KindStanding
 )
 
 // The ledger.

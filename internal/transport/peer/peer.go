@@ -93,7 +93,19 @@ type Link struct {
 	// Heard is when the box last sent anything on a connection of its own. It is zero if it never has.
 	// Nothing that is relayed counts, since a relay could have made it up.
 	Heard time.Time
+	// Service is how long the box has lately taken to answer, beyond the round trip to its site. Its link, processor and disk
+	// all show in it. It ranks boxes that are Slow. Don't give a role to the quickest: a stolen box can be that.
+	Service time.Duration
+	// Slow is whether the box should be passed over for every role that another can fill: probes have found its service
+	// time to be an outlier, or it stands aside. It still answers, so it says nothing of what is in reach.
+	Slow bool
+	// Aside is whether the box itself has asked to be passed over, because it is stopping or its site-mates find it slow.
+	// Every box that is connected to it is told, so they agree on this.
+	Aside bool
 }
+
+// Unfit reports whether to pass the box over for a role, if there is another to take it.
+func (l Link) Unfit() bool { return l.Suspect || l.Slow }
 
 // UnmeasuredRTT stands for the round trip to a site that has never answered. It is the longest that is planned for.
 const UnmeasuredRTT = 80 * time.Millisecond
@@ -125,6 +137,8 @@ type Network interface {
 	Arriving(roster.Box) time.Time
 	// Probe pings a box that is late with an answer, unless that is under way. It is cheap, and is no verdict on the box.
 	Probe(roster.Box)
+	// Straggled says that a box has taken far longer than others to receive so many bytes. Probes of that size then find out if it is Slow.
+	Straggled(box roster.Box, bytes int)
 	// Ignored records that a Direct request, sent at a given time, has had all the time that an answer could take.
 	Ignored(box roster.Box, asked time.Time)
 	// Await returns once one of the boxes is no suspect, or fails when ctx ends. However many wait, a box makes only a few probes a second.

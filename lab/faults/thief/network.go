@@ -167,6 +167,7 @@ func (n *network) Send(to roster.Box, m peer.Message)         { n.send(to, m, ni
 func (n *network) Handle(kind peer.Kind, h peer.Handler)      { n.handlers[kind] = h }
 func (n *network) HandleInline(peer.Kind, peer.InlineHandler) {}
 func (n *network) Arriving(roster.Box) time.Time              { return time.Time{} }
+func (n *network) Straggled(roster.Box, int)                  {}
 func (n *network) Probe(roster.Box)                           {}
 func (n *network) Ignored(roster.Box, time.Time)              {}
 func (n *network) RTT(roster.Site) (time.Duration, bool)      { return claimedRTT, true }

@@ -30,6 +30,7 @@ type Box struct {
 	links    map[roster.Box]*liveness.Record
 	ignored  map[roster.Box]time.Time
 	resumed  chan struct{} // nil unless paused
+	slow     bool
 }
 
 var _ peer.Network = (*Box)(nil)
@@ -198,7 +199,8 @@ func (b *Box) Link(to roster.Box) peer.Link {
 		alive.Hear(time.Now())
 	}
 	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
-	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard()}
+	slow := running && w.boxes[to].slow
+	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow, Aside: slow}
 }
 
 // answersLocked reports whether a probe of another box would be answered now.

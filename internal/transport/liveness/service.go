@@ -1,0 +1,81 @@
+package liveness
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// serviceWeight is the number of answers that a service time follows.
+	serviceWeight = 4
+	// longestService bounds what one answer, or a peer's word about its disk, counts for.
+	longestService = 5 * time.Second
+	// A disk is tested once in wellDiskGap while peers ask about it, and once in sickDiskGap after a test that was slow.
+	wellDiskGap = time.Second
+	sickDiskGap = 100 * time.Millisecond
+)
+
+// A serviceTime is how long a peer takes to answer, beyond the round trip to its site.
+type serviceTime struct {
+	// answers is a moving average, in which the peer's link and processor show. disk is the peer's own latest word.
+	answers, disk atomic.Int64
+}
+
+// Answered notes that the peer has answered a short question, so much later than a round trip.
+func (r *Record) Answered(delay time.Duration) {
+	mean := time.Duration(r.service.answers.Load())
+	mean += (min(max(delay, 0), longestService) - mean) / serviceWeight
+	r.service.answers.Store(int64(mean)) // of two answers at once, one may go uncounted
+}
+
+// ReportedDisk notes how long the peer says that its disk keeps work waiting.
+func (r *Record) ReportedDisk(delay time.Duration) {
+	r.service.disk.Store(int64(min(delay, longestService)))
+}
+
+// Service is how long the peer has lately taken to answer, beyond the round trip to its site.
+func (r *Record) Service() time.Duration {
+	return time.Duration(r.service.answers.Load() + r.service.disk.Load())
+}
+
+// A DiskGauge says how long this box's disk keeps work waiting, which no ping would show. The zero value says that it doesn't.
+type DiskGauge struct {
+	// Test tries the disk once, and returns the delay that it met. It may hang. Set it before the box runs.
+	Test func() time.Duration
+
+	mu    sync.Mutex
+	delay time.Duration
+	began time.Time // zero unless a test is under way
+	next  time.Time
+}
+
+// Delay is the latest test's result. It never waits, and starts a test if one is due.
+func (g *DiskGauge) Delay() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if g.Test != nil && g.began.IsZero() && !now.Before(g.next) {
+		g.began = now
+		go g.run()
+	}
+	if !g.began.IsZero() && now.Sub(g.began) >= longestService {
+		return longestService
+	}
+	return g.delay
+}
+
+func (g *DiskGauge) run() {
+	delay := g.Test()
+	if delay > nearTolerance {
+		delay = min(delay, g.Test()) // so that one hiccup counts for nothing
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.delay = min(delay, longestService)
+	g.began = time.Time{}
+	g.next = time.Now().Add(wellDiskGap)
+	if delay > nearTolerance {
+		g.next = time.Now().Add(sickDiskGap)
+	}
+}

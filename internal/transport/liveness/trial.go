@@ -1,0 +1,127 @@
+package liveness
+
+import (
+	"time"
+)
+
+// A peer that has been late is put on trial: it is probed again and again, each time together with a few other peers,
+// the controls. Whatever is wrong at this end delays the controls too, so a box that is itself slow condemns nobody.
+
+const (
+	// A delay up to nearTolerance is never held against a site-mate, since going round it costs about that.
+	// A box in another site is allowed farTolerance and a round trip, which is what one lost packet costs.
+	nearTolerance = 20 * time.Millisecond
+	farTolerance  = 50 * time.Millisecond
+	// A probe is late if it passes the tolerance by outlierFactor times the delay of each of Witnesses controls.
+	// One would not do: a stolen box that answered quickly could then discredit all of its busy site-mates.
+	outlierFactor = 4
+	Witnesses     = 2
+
+	// A late probe adds one to a peer's score, and a prompt one takes one off. It is an outlier from guiltyScore until it is back
+	// at zero. Meanwhile a late probe adds two, so it takes over half of them to condemn a peer, and under a third to clear it.
+	guiltyScore  = 5
+	highestScore = 10
+	// A probe of over largeProbeBytes is an average over many packets, and is dear. It counts largeProbeWeight times.
+	largeProbeBytes  = 64 << 10
+	largeProbeWeight = 3
+
+	// An outlier stays one for at least leastSentence. That doubles with each relapse, up to longestSentence,
+	// until the peer has been well for recordLife.
+	leastSentence   = 5 * time.Second
+	longestSentence = 5 * time.Minute
+	recordLife      = 10 * time.Minute
+
+	// Probes are trialGap apart until there is a verdict. An outlier's are outlierGap apart, or what keeps them to
+	// probeBytesPerS. That doubles with each that is late, up to mostBackoff times.
+	trialGap       = 40 * time.Millisecond
+	outlierGap     = 250 * time.Millisecond
+	probeBytesPerS = 64 << 10
+	mostBackoff    = 3
+	// Large probes cross uplinks that are thin, and likely to stay so.
+	mostLargeBackoff = 7
+)
+
+// Tolerance is the delay, beyond a round trip, that is never held against a peer.
+func (p Path) Tolerance() time.Duration {
+	if p.Far {
+		return farTolerance + p.RTT
+	}
+	return nearTolerance
+}
+
+// ControlLimit is the longest delay of a control's that shows a peer's to be an outlier. It is negative if none would.
+func (p Path) ControlLimit(delay time.Duration) time.Duration {
+	return (delay - p.Tolerance()) / outlierFactor
+}
+
+// A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock. The zero value is ready.
+type Trial struct {
+	score     int
+	lateInRow int
+	outlier   bool
+	sentence  time.Duration
+	// changedAt is when the peer last became an outlier, or was cleared.
+	changedAt time.Time
+}
+
+// Outlier reports whether the peer has been found slow, and not yet cleared.
+func (t *Trial) Outlier() bool { return t.outlier }
+
+// Over reports whether the peer needs no more probes.
+func (t *Trial) Over() bool { return t.score == 0 && !t.outlier }
+
+// Weigh takes the outcome of one probe of so many bytes. Unless mayCondemn is set, a verdict of guilty only ends the trial.
+func (t *Trial) Weigh(late bool, bytes int, mayCondemn bool, now time.Time) {
+	weight := 1
+	if bytes > largeProbeBytes {
+		weight = largeProbeWeight
+	}
+	switch {
+	case !late:
+		t.score = max(0, t.score-weight)
+		t.lateInRow = 0
+	case t.outlier:
+		t.score = min(highestScore, t.score+2*weight)
+		t.lateInRow++
+	default:
+		t.score += weight
+	}
+	isGuilty := !t.outlier && t.score >= guiltyScore
+	switch {
+	case isGuilty && mayCondemn:
+		t.condemn(now)
+	case isGuilty, t.score == 0 && now.Sub(t.changedAt) >= t.sentence:
+		t.Drop(now)
+	}
+}
+
+func (t *Trial) condemn(now time.Time) {
+	if now.Sub(t.changedAt) >= recordLife {
+		t.sentence = 0
+	}
+	t.sentence = min(max(2*t.sentence, leastSentence), longestSentence)
+	t.outlier = true
+	t.changedAt = now
+}
+
+// Drop ends the trial, and clears the peer.
+func (t *Trial) Drop(now time.Time) {
+	if t.outlier {
+		t.changedAt = now
+	}
+	t.outlier = false
+	t.score = 0
+	t.lateInRow = 0
+}
+
+// Gap is how long to wait before the next probe of so many bytes.
+func (t *Trial) Gap(bytes int) time.Duration {
+	if !t.outlier {
+		return trialGap
+	}
+	gap := max(outlierGap, time.Duration(bytes)*time.Second/probeBytesPerS)
+	if bytes > largeProbeBytes {
+		return gap << min(t.lateInRow, mostLargeBackoff)
+	}
+	return gap << min(t.lateInRow, mostBackoff)
+}

@@ -1,0 +1,179 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// This file holds the trials that package liveness weighs. A late answer only starts one: the verdict rests on probes alone.
+
+const (
+	// A box is not tried again for trialRest, nor with large probes for largeTrialRest.
+	trialRest      = 500 * time.Millisecond
+	largeTrialRest = 30 * time.Second
+	// However many boxes are late, one trial of a site-mate begins in each mateTrialGap, and one of another box in each farTrialGap.
+	mateTrialGap = 50 * time.Millisecond
+	farTrialGap  = 250 * time.Millisecond
+	// An outlier in this site is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would miss.
+	mateProbeBytes = 16 << 10
+	// farProbeBytes, the start of a read, is the most that is sent to try another site's link.
+	farProbeBytes = 256 << 10
+	// In a site of more than usualMates, each probes an outlier that much less often.
+	usualMates = 8
+)
+
+// Straggled implements peer.Network.
+func (m *Mesh) Straggled(box roster.Box, bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[box]
+	if l == nil || !m.mayTryLocked(l) || time.Since(l.straggledAt) < largeTrialRest {
+		return
+	}
+	l.straggledAt = time.Now()
+	l.probeBytes = min(bytes, mateProbeBytes)
+	if l.current.isFar() {
+		l.probeBytes = min(bytes, farProbeBytes)
+	}
+	m.beginTrialLocked(l)
+}
+
+// doubtLocked puts a box that has been late on trial, unless it or another has been tried too lately.
+func (m *Mesh) doubtLocked(l *link) {
+	now := time.Now()
+	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest {
+		return
+	}
+	last := &m.mateTriedAt
+	gap := mateTrialGap
+	if l.current.isFar() {
+		last = &m.farTriedAt
+		gap = farTrialGap
+	}
+	if now.Sub(*last) >= gap {
+		*last = now
+		m.beginTrialLocked(l)
+	}
+}
+
+// mayTryLocked reports whether a box can be probed, has roles to lose, and has a fit judge in this one.
+func (m *Mesh) mayTryLocked(l *link) bool {
+	return l.current != nil && !l.current.theirs.aside && !m.outvoted && m.life.Err() == nil
+}
+
+func (m *Mesh) beginTrialLocked(l *link) {
+	if !l.onTrial {
+		l.onTrial = true
+		c := l.current
+		bytes := l.probeBytes
+		m.workers.Go(func() { m.try(c, bytes) })
+	}
+}
+
+// try probes a box until it is cleared, or its connection ends.
+func (m *Mesh) try(c *connection, bytes int) {
+	l := c.link
+	defer m.endTrial(l)
+	// Most lateness has passed by now, and one probe with no controls shows that.
+	path := c.path()
+	delay, err := c.probeService(m.life, path, bytes)
+	if err != nil || delay <= path.Tolerance() {
+		return
+	}
+	for {
+		r, ok := m.nextRound(l, path)
+		if !ok {
+			return
+		}
+		late, err := r.run(m.life)
+		gap := tick // silence is no evidence here: it makes the box a suspect
+		if err == nil {
+			gap, ok = m.weigh(r, late)
+		}
+		// At even gaps, the probes could keep step with a box that runs in snatches.
+		if !ok || !sleep.For(m.life, gap/2+rand.N(gap)) {
+			return
+		}
+	}
+}
+
+// weigh counts a round. It returns the time until the next, if there is to be one.
+func (m *Mesh) weigh(r round, late bool) (gap time.Duration, more bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := r.subject.link
+	trial := &l.alive.Trial
+	was := trial.Outlier()
+	trial.Weigh(late, r.bytes, r.path.Far || m.maySpareMateLocked(l), time.Now())
+	if trial.Outlier() != was {
+		m.announceVerdictLocked(l)
+	}
+	gap = trial.Gap(r.bytes)
+	if trial.Outlier() && !r.path.Far {
+		l.probeBytes = mateProbeBytes
+		gap *= time.Duration(max(1, len(m.matesLocked())/usualMates))
+	}
+	return gap, !trial.Over()
+}
+
+// maySpareMateLocked reports whether half of the site would still have their roles without this site-mate.
+func (m *Mesh) maySpareMateLocked(l *link) bool {
+	mates := m.matesLocked()
+	fit := 1 // this box
+	for _, c := range mates {
+		if c.link != l && c.link.fit() {
+			fit++
+		}
+	}
+	return 2*fit >= len(mates)+1
+}
+
+func (m *Mesh) endTrial(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	was := l.alive.Trial.Outlier()
+	l.onTrial = false
+	l.triedAt = time.Now()
+	l.probeBytes = 0
+	l.alive.Trial.Drop(l.triedAt)
+	if was {
+		m.announceVerdictLocked(l)
+	}
+}
+
+func (m *Mesh) announceVerdictLocked(l *link) {
+	c := l.current
+	if c == nil || m.life.Err() != nil {
+		return
+	}
+	if l.alive.Trial.Outlier() {
+		m.cfg.Log.Info("passing over a slow box", "box", l.box, "service_time", l.alive.Service().Round(time.Millisecond))
+	} else {
+		m.cfg.Log.Info("no longer passing over a box", "box", l.box)
+	}
+	if !c.isFar() {
+		m.tellStandingLocked(c)
+	}
+}
+
+// matesLocked lists the current connections inside the site.
+func (m *Mesh) matesLocked() (mates []*connection) {
+	for _, l := range m.links {
+		if l.current != nil && !l.current.isFar() {
+			mates = append(mates, l.current)
+		}
+	}
+	return mates
+}
+
+// slow is peer.Link's Slow. Like fit, it needs Mesh.mu.
+func (l *link) slow() bool {
+	return l.alive.Trial.Outlier() || l.current != nil && l.current.theirs.aside
+}
+
+func (l *link) fit() bool { return !l.slow() && !l.alive.Suspect() }
+
+func (c *connection) isFar() bool { return c.peer.Site != c.mesh.cfg.Self.Site }

@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/liveness"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// controlsPerRound has one to spare, so that two slow boxes don't excuse each other.
+	controlsPerRound = liveness.Witnesses + 1
+	// probeTimeout is the longest that a probe is waited for.
+	probeTimeout = 2 * time.Second
+	// firstWindowBytes is what TCP sends in its first round trip after a pause. It then doubles that in each.
+	firstWindowBytes = 14_000
+)
+
+// A round is one probe of a box that is on trial, and one of each control at the same moment.
+type round struct {
+	subject  *connection
+	path     liveness.Path
+	controls []*connection
+	bytes    int
+}
+
+// nextRound prepares a round, unless the trial can't go on. first is the path to the box when its trial began.
+func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if l.current == nil || m.outvoted {
+		return round{}, false
+	}
+	// A route between sites may rightly grow longer. In a site of two, a bad cable would in time pass for the distance.
+	r := round{subject: l.current, path: first, bytes: l.probeBytes}
+	if first.Far {
+		r.path = l.current.path()
+	}
+	r.controls = m.controlsLocked(l.current)
+	return r, true
+}
+
+// controlsLocked picks fit boxes to compare one with. Site-mates are compared with each other, as far as there are enough.
+// Any other box is compared with boxes of third sites, whose answers share this site's uplink and not its own.
+func (m *Mesh) controlsLocked(subject *connection) []*connection {
+	var best, rest []*connection
+	for _, l := range m.links {
+		c := l.current
+		switch {
+		case c == nil || c == subject || !l.fit() || subject.isFar() && !c.isFar():
+		case (c.peer.Site != subject.peer.Site) == subject.isFar():
+			best = append(best, c)
+		default:
+			rest = append(rest, c)
+		}
+	}
+	for _, list := range [][]*connection{best, rest} {
+		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	}
+	controls := slices.Concat(best, rest)
+	return controls[:min(len(controls), controlsPerRound)]
+}
+
+// run reports whether the subject was late where enough controls were not. It fails if the subject is silent.
+func (r round) run(ctx context.Context) (late bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	delays := make(chan time.Duration, len(r.controls))
+	for _, c := range r.controls {
+		go func() { delays <- r.probeControl(ctx, c) }()
+	}
+	delay, err := r.subject.probeService(ctx, r.path, r.bytes)
+	limit := r.path.ControlLimit(delay)
+	if err != nil || limit <= 0 {
+		return false, err
+	}
+	witnesses := 0
+	for range r.controls {
+		if <-delays <= limit {
+			witnesses++
+		}
+		if witnesses == liveness.Witnesses {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
+	bytes := r.bytes
+	if c.isFar() && !r.path.Far {
+		bytes = 0 // a site-mate's trial is not worth the uplink's time
+	}
+	delay, err := c.probeService(ctx, c.path(), bytes)
+	if err != nil {
+		return probeTimeout
+	}
+	return delay
+}
+
+// probeService measures the other box's service time once, with a ping of so many bytes, and adds that to its record.
+func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes int) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	ping := peer.Message{Kind: peer.KindPing, Body: make([]byte, max(1, bytes))}
+	if bytes > mateProbeBytes {
+		ping.Class = peer.Bulk
+	}
+	began := time.Now()
+	reply, err := c.Call(ctx, ping)
+	isOnlySlow := err == context.DeadlineExceeded && c.link.alive.Heard().After(began.Add(probeTimeout/2))
+	if err != nil && !isOnlySlow {
+		return 0, err
+	}
+	trips := bits.Len(uint(bytes/firstWindowBytes + 1))
+	delay := max(0, time.Since(began)-time.Duration(trips)*path.RTT)
+	micros, _ := binary.Uvarint(reply.Body) // zero, if the box doesn't say
+	disk := time.Duration(min(micros, uint64(probeTimeout.Microseconds()))) * time.Microsecond
+	c.link.alive.Answered(delay)
+	c.link.alive.ReportedDisk(disk)
+	return delay + disk, nil
+}
+
+// answerPing answers a ping that has a body with the delay at this box's disk, in microseconds.
+func (m *Mesh) answerPing(_ context.Context, _ roster.Member, ping peer.Message) ([]byte, error) {
+	if len(ping.Body) == 0 {
+		return nil, nil
+	}
+	return binary.AppendUvarint(nil, uint64(m.cfg.Liveness.Disk.Delay().Microseconds())), nil
+}

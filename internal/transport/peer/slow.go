@@ -1,0 +1,21 @@
+package peer
+
+import "harborline.example/tidewater/internal/roster"
+
+// SlowLast returns the candidates for a role in their given order, but for those that are Slow, which follow all the rest.
+func SlowLast[T roster.Box | roster.Member](net Network, candidates []T) []T {
+	ordered := make([]T, 0, len(candidates))
+	var slow []T
+	for _, candidate := range candidates {
+		box, isName := any(candidate).(roster.Box)
+		if !isName {
+			box = any(candidate).(roster.Member).Box
+		}
+		if net.Link(box).Slow {
+			slow = append(slow, candidate)
+		} else {
+			ordered = append(ordered, candidate)
+		}
+	}
+	return append(ordered, slow...)
+}
