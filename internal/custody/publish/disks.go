@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -18,8 +17,6 @@ type disks struct {
 	mu     sync.Mutex
 	floors map[roster.Box]int64
 	faults map[roster.Box]time.Time // of those whose last receipt told of one
-	roster *roster.Roster
-	family *custody.Family // of roster
 }
 
 func (d *disks) observe(c ledger.Change) {
@@ -56,14 +53,4 @@ func (d *disks) estimate(box roster.Box) int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.floors[box]
-}
-
-func (d *disks) familyOf(r *roster.Roster) *custody.Family {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.roster != r {
-		d.roster = r
-		d.family = custody.NewFamily(r)
-	}
-	return d.family
 }

@@ -142,13 +142,18 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	if isRetry && !u.retries.spend(time.Now()) {
 		return nil
 	}
-	return u.disks.familyOf(u.cfg.Ledger.Roster()).Choose(custody.Need{
-		Bytes: bytes,
-		Home:  u.cfg.Net.Self().Site,
-		Have:  floorOf(hoped),
-		Seed:  binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
+	members := u.cfg.Ledger.Roster()
+	return u.families.of(members).Choose(custody.Need{
+		Rotation: u.families.rotation(u.cfg.Net.Self().Box),
+		Cost:     u.cost,
+		Bytes:    bytes,
+		Home:     u.cfg.Net.Self().Site,
+		Have:     floorOf(hoped),
+		Seed:     binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
 		Candidate: func(m roster.Member) custody.Candidate {
 			p := u.candidate(m)
+			present, isEnrolled := members.Lookup(m.Box) // the family may be a little older
+			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box
 			}
@@ -239,15 +244,11 @@ func (u *upload) failures() (full, failed []roster.Member) {
 // refusal says NoRoom only if the boxes that didn't answer could not have changed that.
 func (u *upload) refusal(bytes int64) error {
 	full, failed := u.failures()
-	members := slices.DeleteFunc(slices.Clone(u.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return m.Draining })
-	if !custody.Whole(members) {
+	family := u.families.of(u.cfg.Ledger.Roster())
+	if !family.MayFit(0, nil) {
 		return object.Refuse(object.NotNow, "a version needs %d boxes in %d sites, and the network doesn't have them yet: join more boxes", custody.FloorBoxes, custody.FloorSites)
 	}
-	mayFit := slices.DeleteFunc(members, func(m roster.Member) bool {
-		tooSmall := m.DiskBytes != 0 && m.DiskBytes < bytes
-		return tooSmall || slices.Contains(full, m)
-	})
-	if !custody.Whole(mayFit) || len(full) >= maxFullBoxes || len(failed) == 0 {
+	if !family.MayFit(bytes, full) || len(full) >= maxFullBoxes || len(failed) == 0 {
 		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: release old versions, or add disks", custody.FloorBoxes, custody.FloorSites, bytes)
 	}
 	return object.Refuse(object.NotNow, "fewer than %d boxes in %d sites could take the bytes, so nothing was published (%s: %v)",

@@ -4,6 +4,7 @@ package publish
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,10 +37,11 @@ type Config struct {
 
 // A Publisher implements api.Publisher. Its own box needs no room.
 type Publisher struct {
-	cfg     Config
-	disks   disks
-	slow    slowSites
-	retries retryBudget
+	cfg      Config
+	disks    disks
+	families families
+	slow     slowSites
+	retries  retryBudget
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving  sync.Map
 	uploads atomic.Int32 // how many those are
@@ -54,6 +56,7 @@ type Publisher struct {
 func New(cfg Config) *Publisher {
 	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}, faults: map[roster.Box]time.Time{}}, aborts: make(chan struct{}, maxAborts)}
 	p.spareChunks = make(chan struct{}, spareChunks)
+	p.families.progress.Store(rand.Uint64()) // so that a restart does not go back to the same copysets
 	cfg.Ledger.Watch(p.disks.observe)
 	cfg.Net.Handle(peer.KindWanted, p.answerWanted)
 	return p
@@ -72,6 +75,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	}
 	u := p.newUpload(in)
 	err := u.save(ctx)
+	p.families.notePublish(u.draft.Size)
 	if err == nil && in.Permit != nil {
 		err = in.Permit()
 	}

@@ -55,13 +55,7 @@ func (u *upload) roomNeeded() int64 {
 	if u.body.declared >= 0 {
 		return u.body.declared
 	}
-	bytes := int64(assumedBytes)
-	for _, m := range u.cfg.Ledger.Roster().Members() {
-		if m.DiskBytes > 0 {
-			bytes = min(bytes, m.DiskBytes)
-		}
-	}
-	return bytes
+	return min(assumedBytes, u.families.of(u.cfg.Ledger.Roster()).SmallestDisk())
 }
 
 // fanOut gets each chunk to every holder that is still standing. Only an error from the body is returned.

@@ -42,6 +42,8 @@ type upload struct {
 	draft  object.Record
 	ticket ledger.Ticket
 	intent []byte // signed
+	// cost is as in custody.Need.
+	cost func(roster.Site) int
 
 	mu       sync.Mutex
 	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed

@@ -13,6 +13,9 @@ import (
 const (
 	// drawnCopysets is how many of the family compete for one version.
 	drawnCopysets = 32
+	// Among more than warmBoxes, most holders would need a handshake. So a publisher keeps to workingCopysets at a time.
+	warmBoxes       = 64
+	workingCopysets = 8
 	// drawnBoxes is how many compete to stand in for a holder. That is asked most often when the publisher is overloaded,
 	// so it must cost no more than the first choice did, however large the network.
 	drawnBoxes = FloorBoxes * drawnCopysets
@@ -31,6 +34,10 @@ type Need struct {
 	// Have are the boxes that have taken it already.
 	Have []roster.Member
 	Seed uint64
+	// Rotation, unless zero, picks the publisher's working copysets. Each step changes one of them.
+	Rotation uint64
+	// Cost, if set, chooses among copysets that are equally good for the disks: the least sum over their boxes' sites wins.
+	Cost func(roster.Site) int
 	// Candidate says what the publisher believes about a box.
 	Candidate func(roster.Member) Candidate
 }
@@ -47,36 +54,63 @@ type Candidate struct {
 }
 
 // Choose returns the boxes that complete n.Have to a floor, or nil if there are none.
-// It keeps to the family when it can, and otherwise takes any boxes that will do.
-func (f *Family) Choose(n Need) []roster.Member {
-	if len(n.Have) == 0 {
-		if copyset := f.draw(n); copyset != nil {
-			return copyset
-		}
+// It keeps to the working copysets when it can, then to the family, and otherwise takes any boxes that will do.
+func (f *Family) Choose(n Need) (chosen []roster.Member) {
+	if len(n.Have) > 0 {
+		return f.complete(n)
 	}
-	return f.complete(n)
+	if n.Rotation != 0 && len(f.members) > warmBoxes {
+		count := workingCopysets
+		if n.Cost != nil { // the cheapest wins every time, so more choice takes no more handshakes
+			count = drawnCopysets
+		}
+		chosen = f.draw(n, n.Rotation, count)
+	}
+	if chosen == nil {
+		chosen = f.draw(n, roster.Score("draw", n.Seed), min(drawnCopysets, 2*len(f.copysets)))
+	}
+	if chosen == nil {
+		chosen = f.complete(n)
+	}
+	return chosen
+}
+
+// distance is a copyset's Cost. With none, it is whether every copy would cross the publisher's uplink.
+func (n Need) distance(copyset *Copyset) (sum int) {
+	if n.Cost == nil {
+		if shares(copyset[:], roster.Member{Site: n.Home}, siteOf) {
+			return 0
+		}
+		return 1
+	}
+	for _, m := range copyset {
+		sum += n.Cost(m.Site)
+	}
+	return sum
 }
 
 // draw is consistent hashing with bounded loads. It takes the first copyset that is as good as any, avoiding boxes that the
-// version would overload and seeking those that are short. Among equals it prefers a box at home, whose copy crosses no uplink.
-func (f *Family) draw(n Need) []roster.Member {
-	random := rand.New(rand.NewPCG(n.Seed, 0))
+// version would overload and seeking those that are short. Among equals it prefers the least distance.
+// It draws count copysets, from the place first in an endless random sequence of them.
+func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
+	if len(f.copysets) == 0 {
+		return nil
+	}
 	type candidate struct {
 		copyset *Copyset
 		loads   [FloorBoxes]float64
 		slow    [FloorBoxes]bool
-		away    bool // none of its boxes is in the publisher's site
 	}
 	var drawn []candidate
 	var bytes, parts float64
-	for range min(drawnCopysets, 2*len(f.copysets)) {
-		c := candidate{copyset: &f.copysets[random.IntN(len(f.copysets))], away: true}
+	for turn := range uint64(count) {
+		place := first + (n.Seed+turn)%uint64(count) // so that equals take turns
+		c := candidate{copyset: &f.copysets[roster.Score("copyset", place)%uint64(len(f.copysets))]}
 		usable := true
 		for i, m := range c.copyset {
 			p := n.Candidate(m)
 			c.loads[i] = f.load(n, m, p)
 			c.slow[i] = p.Slow
-			c.away = c.away && m.Site != n.Home
 			if p.RuledOut || p.Suspect || !n.fits(m, p) {
 				usable = false
 			}
@@ -103,7 +137,7 @@ func (f *Family) draw(n Need) []roster.Member {
 		return sum
 	}
 	return slices.Clone(slices.MinFunc(drawn, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(cost(a), cost(b)), before(!a.away, !b.away))
+		return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(n.distance(a.copyset), n.distance(b.copyset)))
 	}).copyset[:])
 }
 

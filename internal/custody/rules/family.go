@@ -16,6 +16,8 @@ type Copyset = [FloorBoxes]roster.Member
 type Family struct {
 	members  []roster.Member
 	copysets []Copyset
+	// largestFirst has the members by their capacity.
+	largestFirst []roster.Member
 	division
 }
 
@@ -28,6 +30,7 @@ func NewFamily(r *roster.Roster) *Family {
 		return f
 	}
 	f.division = divide(f.members)
+	f.largestFirst = slices.SortedFunc(slices.Values(f.members), func(a, b roster.Member) int { return cmp.Compare(capacity(b), capacity(a)) })
 	type point struct {
 		at  uint64
 		box int
@@ -83,4 +86,29 @@ func keyOf(members []roster.Member) (key uint64) {
 		key ^= roster.Score(m.Box, 0)
 	}
 	return key
+}
+
+// capacity takes a box that has not said how large its disk is to have room for anything.
+func capacity(m roster.Member) int64 { return cmp.Or(m.DiskBytes, math.MaxInt64) }
+
+// SmallestDisk is the least capacity of any member.
+func (f *Family) SmallestDisk() int64 {
+	if len(f.largestFirst) == 0 {
+		return math.MaxInt64
+	}
+	return capacity(f.largestFirst[len(f.largestFirst)-1])
+}
+
+// MayFit reports whether the disks that are large enough for a version make a floor, leaving out some that are full.
+func (f *Family) MayFit(bytes int64, full []roster.Member) bool {
+	var floor []roster.Member
+	for _, m := range f.largestFirst {
+		if len(floor) == FloorBoxes || capacity(m) < bytes {
+			break
+		}
+		if helps(floor, m) && !shares(full, m, boxOf) {
+			floor = append(floor, m)
+		}
+	}
+	return Whole(floor)
 }
