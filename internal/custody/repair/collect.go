@@ -3,7 +3,6 @@ package repair
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -63,6 +62,7 @@ func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
 
 // collectGarbage deletes the files that were released, and looks into those that have no record.
 func (rp *Repairer) collectGarbage(ctx context.Context) {
+	var looked time.Time
 	for sleep.OrWake(ctx, collectInterval, rp.collectWake) {
 		rp.mu.Lock()
 		released := rp.released
@@ -79,8 +79,11 @@ func (rp *Repairer) collectGarbage(ctx context.Context) {
 		if rp.recheck.Swap(false) {
 			rp.reviewHoldings()
 		}
-		rp.resolve(rp.unboundFiles())
-		rp.cfg.Floor.Tidy()
+		if time.Since(looked) >= collectInterval/2 {
+			looked = time.Now()
+			rp.resolve(rp.unboundFiles())
+			rp.cfg.Floor.Tidy()
+		}
 	}
 }
 
@@ -96,6 +99,16 @@ func (rp *Repairer) reviewHoldings() {
 func (rp *Repairer) unbind(rec object.Record, name object.Name) {
 	rp.cfg.Floor.NoteName(rec.Upload, name)
 	rp.forget(rec)
+	label, hasFile := rp.cfg.Floor.Label(rec.Upload)
+	if hasFile {
+		rp.noteUnbound(label)
+	}
+}
+
+func (rp *Repairer) noteUnbound(label store.Label) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.unbound[label.Upload] = true
 }
 
 // resolve binds the files that have a record, deletes those for which there is proof, and notes the orphans.
@@ -140,23 +153,20 @@ func (rp *Repairer) lookup(v object.Version) (rec object.Record, found, passed b
 	return rec, found && !rec.Deleted, !found && v <= min(position, rp.cfg.Ledger.Position())
 }
 
-// unboundFiles finds the files that are neither holdings nor orphans: all of them at the start, and later those whose publish has yet to be resolved.
-func (rp *Repairer) unboundFiles() []store.Label {
+// unboundFiles lists the files that are neither holdings nor orphans, such as those whose publish has yet to be resolved.
+func (rp *Repairer) unboundFiles() (labels []store.Label) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	if rp.cfg.Floor.Count() == len(rp.copies)+len(rp.orphans) {
-		return nil
-	}
-	unbound := map[object.UploadID]store.Label{}
-	for _, label := range rp.cfg.Floor.Labels() {
-		if rp.orphans[label.Upload] == nil {
-			unbound[label.Upload] = label
+	for upload := range rp.unbound {
+		label, hasFile := rp.cfg.Floor.Label(upload)
+		if hasFile && rp.orphans[upload] == nil {
+			labels = append(labels, label)
+		} else {
+			delete(rp.unbound, upload)
 		}
 	}
-	for _, h := range rp.copies {
-		delete(unbound, h.upload)
-	}
-	return slices.SortedFunc(maps.Values(unbound), byUpload)
+	slices.SortFunc(labels, byUpload)
+	return labels
 }
 
 func byUpload(a, b store.Label) int { return bytes.Compare(a.Upload[:], b.Upload[:]) }

@@ -58,6 +58,7 @@ func (h *holding) isSharedWith(box roster.Box) bool { return slices.Contains(h.o
 func (rp *Repairer) bindLocked(rec object.Record) *holding {
 	h := rp.copies[rec.Version]
 	if h != nil && h.upload == rec.Upload {
+		delete(rp.unbound, rec.Upload)
 		return h
 	} else if h != nil {
 		return nil // it is of the history that this box has just left, and is about to be reviewed
@@ -76,6 +77,7 @@ func (rp *Repairer) bindLocked(rec object.Record) *holding {
 		chosenAmong: len(rp.cfg.Ledger.Roster().Members()),
 	}
 	rp.copies[rec.Version] = h
+	delete(rp.unbound, rec.Upload)
 	delete(rp.orphans, rec.Upload)
 	rp.cfg.Floor.Weigh(rec)
 	rp.setNamesLocked(h, rec)

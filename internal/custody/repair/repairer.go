@@ -113,6 +113,7 @@ type Repairer struct {
 	sponsoring map[roster.Box]bool
 	claims     map[object.Version]chan struct{}
 	debts      map[object.Version]debt
+	unbound    map[object.UploadID]bool
 	orphans    map[object.UploadID]*orphan
 	released   []object.Record // whose files are still to be removed
 	turns      int             // under way
@@ -156,6 +157,7 @@ func New(cfg Config) *Repairer {
 		sponsoring:    map[roster.Box]bool{},
 		losses:        newLosses(),
 		orphans:       map[object.UploadID]*orphan{},
+		unbound:       map[object.UploadID]bool{},
 		orphanWake:    make(chan struct{}, 1),
 		debts:         map[object.Version]debt{},
 		claims:        map[object.Version]chan struct{}{},
@@ -172,12 +174,16 @@ func New(cfg Config) *Repairer {
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Ledger.Watch(rp.observeMissing)
 	cfg.Floor.OnRot(rp.noteRot)
+	cfg.Floor.OnSeal(rp.noteUnbound)
 	return rp
 }
 
 // Run keeps the floor until ctx ends.
 func (rp *Repairer) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, rp.stop)
+	for _, label := range rp.cfg.Floor.Labels() {
+		rp.noteUnbound(label)
+	}
 	rp.resolve(rp.unboundFiles())
 	rp.bound.Store(true)
 	var parts sync.WaitGroup
