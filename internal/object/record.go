@@ -26,8 +26,12 @@ type Record struct {
 	Upload UploadID `cbor:"6,keyasint,omitzero"`
 	// Holders are the boxes that the ledger names for the floor copies, longest named first. A move's destination is
 	// named before it has its copy, and a box that has died stays named. In a Record that was kept, they may be out of date.
-	Holders     []roster.Box `cbor:"7,keyasint,omitempty"`
-	ContentType string       `cbor:"8,keyasint,omitempty"`
+	Holders []roster.Box `cbor:"7,keyasint,omitempty"`
+	// Copyset is the one that the version is in. Holders are then its Names, which the catalogue fills in as the record is read.
+	Copyset CopysetID `cbor:"112,keyasint,omitempty"`
+	// Key 113 is kept for the manifest of a version that is stored in parts, each a staged version with its own copyset.
+
+	ContentType string `cbor:"8,keyasint,omitempty"`
 	// PublishedUnixMs orders nothing, and nothing is deleted by it.
 	PublishedUnixMs int64 `cbor:"9,keyasint,omitempty"`
 	// MD5 and Parts make up the ETag that S3 tools expect. Parts is zero unless the upload was multipart.
