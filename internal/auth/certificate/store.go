@@ -55,13 +55,27 @@ func (s *Store) TLS() *tls.Config {
 	if s == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		host := hello.ServerName
-		if host == "" { // as from a client that dialled an address
-			host, _, _ = net.SplitHostPort(hello.Conn.LocalAddr().String())
-		}
-		return choose(s.fromFiles(), s.shared.Load(), host, time.Now()), nil
-	}}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, CipherSuites: tls12Ciphers, GetCertificate: s.certificateFor}
+	s.useTickets(config)
+	return config
+}
+
+// tls12Ciphers are those that HTTP/2 allows: each has forward secrecy, and authenticates as it encrypts.
+var tls12Ciphers = []uint16{
+	tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+	tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+	tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+	tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+	tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+	tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+}
+
+func (s *Store) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	host := hello.ServerName
+	if host == "" { // as from a client that dialled an address
+		host, _, _ = net.SplitHostPort(hello.Conn.LocalAddr().String())
+	}
+	return choose(s.fromFiles(), s.shared.Load(), host, time.Now()), nil
 }
 
 // choose gives the network's certificate for the names that it has, so that a trusted box keeps its own for publishers.
