@@ -57,8 +57,15 @@ type Jar struct {
 }
 
 // ParseCookies reads a request's Cookie headers. A cookie that is plainly damaged has seen nothing.
-func (n Network) ParseCookies(headers ...string) Jar {
-	j := Jar{network: n}
+func (n Network) ParseCookies(headers ...string) (j Jar) {
+	j.Refill(n, headers...)
+	return j
+}
+
+// Refill is ParseCookies into a Jar that is done with. It reuses the Jar's memory, so that a read allocates none.
+func (j *Jar) Refill(n Network, headers ...string) {
+	clear(j.notes)
+	*j = Jar{network: n, notes: j.notes[:0], Seen: j.Seen, Shown: j.Shown.emptied()}
 	for _, header := range headers {
 		j.bytes += len(header)
 		for cookie := range strings.SplitSeq(header, ";") {
@@ -66,7 +73,6 @@ func (n Network) ParseCookies(headers ...string) Jar {
 		}
 	}
 	j.gather()
-	return j
 }
 
 func (j *Jar) take(cookie string) {
@@ -90,14 +96,14 @@ func (j *Jar) take(cookie string) {
 		j.notes = append(j.notes, note{cookie: cookie})
 	default:
 		if n, ok := parseNote(cookie, name); ok {
-			j.notes = append(withRoom(j.notes, 2*groupNotes), n)
+			j.notes = append(j.notes, n)
 		}
 	}
 }
 
 // gather puts together what the cookies say.
 func (j *Jar) gather() {
-	j.Seen = Parse(j.whole)
+	j.Seen.parse(j.whole)
 	if len(j.Seen.marks) >= maxMarks {
 		j.reach = j.Seen.marks[len(j.Seen.marks)-1].From
 	}

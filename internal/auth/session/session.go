@@ -87,6 +87,9 @@ func (v *Versions) NoteRelease(name object.Name, release object.Version) {
 // NoteHost records the position at which the host name was given to the bucket that the client is about to see, or was freed.
 func (v *Versions) NoteHost(since object.Version) { v.raise(hostKey, since) }
 
+// emptied has seen nothing, and has v's memory.
+func (v *Versions) emptied() Versions { return Versions{pairs: v.pairs[:0], marks: v.marks[:0]} }
+
 func (v *Versions) isEmpty() bool { return len(v.pairs) == 0 && v.cells == nil }
 
 func (v *Versions) positions() []object.Version {

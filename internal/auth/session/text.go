@@ -31,19 +31,27 @@ const (
 
 // Parse undoes Text. Any text is safe to use. That of the wrong shape has seen nothing, and other damage harms only its sender.
 func Parse(text string) (v Versions) {
+	v.parse(text)
+	return v
+}
+
+// parse is Parse into v's memory.
+func (v *Versions) parse(text string) {
+	const usualMarkPairs = 8 * maxMarks // so many can stay on the stack
+	*v = v.emptied()
 	if len(text) <= headDigits || len(text) > maxBytes {
-		return v
+		return
 	}
 	width := digit(text[0])
 	pairsAt := headDigits + min(digit(text[1]), 1)*2*rowCells*width
 	if width < 1 || width > maxWidth || len(text) < pairsAt || (len(text)-pairsAt)%(keyDigits+width) != 0 {
-		return v
+		return
 	}
 	for i := range (pairsAt - headDigits) / width {
 		v.raiseCell(i, number(text[headDigits+i*width:][:width]))
 	}
-	v.pairs = make([]pair, 0, (len(text)-pairsAt)/(keyDigits+width)+groupNotes)
-	var marks []pair
+	v.pairs = slices.Grow(v.pairs, (len(text)-pairsAt)/(keyDigits+width))
+	marks := make([]pair, 0, usualMarkPairs)
 	for rest := text[pairsAt:]; rest != ""; rest = rest[keyDigits+width:] {
 		p := pair{key: key([]byte(rest[:keyDigits])), version: number(rest[keyDigits:][:width])}
 		if p.key[0] == fromSign || p.key[0] == throughSign {
@@ -57,7 +65,6 @@ func Parse(text string) (v Versions) {
 			v.addMark(markOf(marks[i-1:]))
 		}
 	}
-	return v
 }
 
 // markOf reads the mark with which some pairs begin.

@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -21,12 +22,15 @@ type source interface {
 // An adder puts a header on an answer. The name is a valid one, in canonical form.
 type adder func(name, value string)
 
+// jars are reused, since a new one's lists would be most of what a hit allocates.
+var jars = sync.Pool{New: func() any { return new(session.Jar) }}
+
 // A lookup is what one read has found out. It lives on the stack. The connection and the ask are passed
 // beside it: as fields, they would escape to the heap along with its strings.
 type lookup struct {
 	proof api.Proof
 	// jar is what the client has seen, and what this read shows it.
-	jar session.Jar
+	jar *session.Jar
 	// query has no name if the request was malformed.
 	query  api.Query
 	answer api.Answer
@@ -54,7 +58,9 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 
 	var l lookup
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
-	l.jar = a.network.ParseCookies(l.proof.Cookies)
+	l.jar = jars.Get().(*session.Jar)
+	defer jars.Put(l.jar)
+	l.jar.Refill(a.network, l.proof.Cookies)
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)

@@ -15,7 +15,7 @@ import (
 
 // applyRule is for a rule that holds whether or not its path has a file.
 func (fe *Frontend) applyRule(ctx context.Context, a *ask, l *lookup) (err error) {
-	l.answer.Stale, err = fe.awaitRules(ctx, l.query, &l.jar)
+	l.answer.Stale, err = fe.awaitRules(ctx, l.query, l.jar)
 	if err != nil || a.target.Kind == site.Redirect {
 		return err
 	}

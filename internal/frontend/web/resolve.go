@@ -104,9 +104,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	if a.target.Kind != site.Own {
 		name = a.site.Document(a.path)
 	}
-	l.query, err = a.query(string(name), &l.jar)
-	if fe.mayBeAtUnknownSite(a, &l.jar, position) {
-		fe.awaitHost(ctx, a, &l.jar)
+	l.query, err = a.query(string(name), l.jar)
+	if fe.mayBeAtUnknownSite(a, l.jar, position) {
+		fe.awaitHost(ctx, a, l.jar)
 		err = errUnknownHost
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ func (fe *Frontend) boundBySite(a *ask, l *lookup, position object.Version) {
 	// A file is served at its own path whatever the number. What can take its place is noted by its name, its release or the host name.
 	isOwnFile := a.target.Kind == site.Own && !a.site.IsFolder(a.path)
 	if l.proof.Cookies != "" && !isOwnFile {
-		bound(notedNumber(a, &l.jar))
+		bound(notedNumber(a, l.jar))
 	}
 }
 
