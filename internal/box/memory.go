@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/memory"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/tune"
 )
@@ -14,9 +15,9 @@ import (
 const (
 	// hugeHeapBytes of the heap get huge pages, which is all of it unless the box is crowded.
 	hugeHeapBytes = 72 << 20
-	// Chunks that are read often may take one part in cacheShare of the box's memory.
-	cacheShare        = 4
-	targetMemoryBytes = 2 << 30
+	// Chunks that are read often may take one part in cacheShare of the memory that is left after ownBytes.
+	cacheShare = 4
+	ownBytes   = 256 << 20
 
 	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
 	trimEvery  = 5 * time.Second
@@ -29,7 +30,7 @@ const (
 
 // wireMemory sizes the cache, and has the heap kept small.
 func (b *box) wireMemory() error {
-	b.delivery.Fetcher.Cache.LimitMemory(targetMemoryBytes / cacheShare)
+	b.delivery.Fetcher.Cache.LimitMemory((memory.Limit() - ownBytes) / cacheShare)
 	b.add("memory", b.trimMemory)
 	if b.cfg.PaceCollector {
 		b.add("collector", tune.PaceCollector)
