@@ -159,11 +159,11 @@ func (c *call) decide(prefix string, rec *object.Record) (status int, span objec
 	ifMatch := h.Get(prefix + "If-Match")
 	ifNoneMatch := h.Get(prefix + "If-None-Match")
 	ifRange := h.Get(prefix + "If-Range")
-	unmodified, unmodifiedErr := http.ParseTime(h.Get(prefix + "If-Unmodified-Since"))
-	modified, modifiedErr := http.ParseTime(h.Get(prefix + "If-Modified-Since"))
+	unmodified, hasUnmodified := parseDate(h.Get(prefix + "If-Unmodified-Since"))
+	modified, hasModified := parseDate(h.Get(prefix + "If-Modified-Since"))
 	// A date counts only where there is no ETag to test.
-	changedSince := ifMatch == "" && unmodifiedErr == nil && !c.unchangedSince(rec, unmodified)
-	unchangedSince := ifNoneMatch == "" && modifiedErr == nil && c.unchangedSince(rec, modified)
+	changedSince := ifMatch == "" && hasUnmodified && !c.unchangedSince(rec, unmodified)
+	unchangedSince := ifNoneMatch == "" && hasModified && c.unchangedSince(rec, modified)
 	switch {
 	case ifMatch != "" && !listsETag(ifMatch, tag), changedSince:
 		return http.StatusPreconditionFailed, span
@@ -174,6 +174,15 @@ func (c *call) decide(prefix string, rec *object.Record) (status int, span objec
 	}
 	span, outcome := byterange.Select(h.Get(prefix+"Range"), rec.Size)
 	return outcome.Status(), span
+}
+
+// parseDate spares a header that is absent, as nearly all are, the three errors that http.ParseTime would build.
+func parseDate(header string) (date time.Time, ok bool) {
+	if header == "" {
+		return date, false
+	}
+	date, err := http.ParseTime(header)
+	return date, err == nil
 }
 
 func (c *call) describe(answer *api.Answer, status int, span object.Span) {

@@ -119,6 +119,7 @@ type Table struct {
 	// rent is about the worth of the copies that a full disk has lately turned out.
 	rent     Worth
 	forecast forecast
+	lessons  sampler
 	hints    hints
 	// account is this box's, and pooled its neighbourhood's. Together they give the price of a wasted byte, and the wait that is slow.
 	account, pooled Account
@@ -218,7 +219,9 @@ type Reading struct {
 // do of the first read of an object, the second, the fourth and so on.
 func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news bool) {
 	e := t.find(r.Piece)
-	t.train(e)
+	if t.lessons.takes(now, t.random) {
+		t.train(e)
+	}
 	if e == nil {
 		e = t.enter(facts(), now)
 		e.opening = 0 // this read is better evidence than the usual estimate

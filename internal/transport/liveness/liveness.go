@@ -53,13 +53,13 @@ func (d *Detector) timeout(p Path) time.Duration {
 
 // Patience is how long any peer must ignore a question, on the Clock, to count as out of reach. A mistake costs a client the newest version.
 func (d *Detector) Patience() time.Duration {
-	return max(8*Turn, 4*d.uplink.length(), 4*d.site.length())
+	return 4 * d.site.atLeast(d.uplink.atLeast(2*Turn))
 }
 
 // A queue is the longest that answers have lately waited, beyond their round trip.
 type queue struct {
 	mu   sync.Mutex
-	peak time.Duration
+	peak atomic.Int64 // a Duration, which may be read without the lock
 	at   time.Time
 }
 
@@ -68,9 +68,17 @@ func (q *queue) note(waited time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if length := q.lengthLocked(); waited > length {
-		q.peak = min(waited, 2*length+leastTimeout, longestQueue)
+		q.peak.Store(int64(min(waited, 2*length+leastTimeout, longestQueue)))
 		q.at = time.Now()
 	}
+}
+
+// atLeast is the greater of the length and a floor. Every read asks, so it takes no lock while the queue is short.
+func (q *queue) atLeast(floor time.Duration) time.Duration {
+	if time.Duration(q.peak.Load()) <= floor {
+		return floor
+	}
+	return max(floor, q.length())
 }
 
 func (q *queue) length() time.Duration {
@@ -80,7 +88,7 @@ func (q *queue) length() time.Duration {
 }
 
 func (q *queue) lengthLocked() time.Duration {
-	return time.Duration(float64(q.peak) * math.Exp2(-float64(time.Since(q.at))/float64(queueHalfLife)))
+	return time.Duration(float64(q.peak.Load()) * math.Exp2(-float64(time.Since(q.at))/float64(queueHalfLife)))
 }
 
 // A Record is all that is known of whether one peer is alive, and how quick. It takes no lock while the peer is well. The zero value is ready.
