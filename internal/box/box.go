@@ -4,13 +4,11 @@ package box
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
@@ -30,18 +28,10 @@ import (
 	"harborline.example/tidewater/internal/read/origin"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh"
-)
-
-const (
-	// readyPoll is how often a starting box checks whether it has caught up.
-	readyPoll = 20 * time.Millisecond
-	// stopTimeout is how long one part may take to stop. A box is safe to kill at any moment, so it need not wait long.
-	stopTimeout = 3 * time.Second
 )
 
 // A box is the parts that other parts are wired to.
@@ -92,12 +82,6 @@ type box struct {
 	diskFull atomic.Bool
 	// displaced is set while the data directory's path doesn't lead to the volume.
 	displaced atomic.Bool
-}
-
-// A part runs until its context ends. If it returns an error before then, the box stops.
-type part struct {
-	name string
-	run  func(context.Context) error
 }
 
 // Run runs a box until ctx ends or a part fails. It joins a network first if it has to.
@@ -168,62 +152,6 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 			return err
 		}
 	}
-	b.add("readiness", b.becomeReady)
+	b.addDoor("readiness", b.takeRoles)
 	return b.runParts(ctx)
-}
-
-// add has a part run with the box.
-func (b *box) add(name string, run func(context.Context) error) {
-	b.parts = append(b.parts, part{name, run})
-}
-
-func (b *box) becomeReady(ctx context.Context) error {
-	began := time.Now()
-	for !b.ledger.Ready() {
-		if !sleep.For(ctx, readyPoll) {
-			return nil
-		}
-	}
-	if b.mesh.Settle(ctx) != nil {
-		return nil
-	}
-	b.ready.Store(true)
-	b.log.Info("ready", "after", time.Since(began).Round(time.Millisecond), "boxes", len(b.ledger.Roster().Members()), "position", b.ledger.Position())
-	<-ctx.Done()
-	b.ready.Store(false)
-	return nil
-}
-
-func (b *box) runParts(ctx context.Context) error {
-	ctx = sleep.Together(ctx)
-	failed := make(chan error, len(b.parts))
-	var stops []func()
-	for _, p := range b.parts {
-		life, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			if err := p.run(life); err != nil && !errors.Is(err, context.Canceled) {
-				failed <- fmt.Errorf("%s: %w", p.name, err)
-			}
-		}()
-		stops = append(stops, func() {
-			cancel()
-			select {
-			case <-done:
-			case <-time.After(stopTimeout):
-				b.log.Warn("gave up waiting for a part to stop", "part", p.name)
-			}
-		})
-	}
-	var err error
-	select {
-	case <-ctx.Done():
-	case err = <-failed:
-	}
-	b.log.Info("stopping")
-	for _, stop := range slices.Backward(stops) {
-		stop()
-	}
-	return err
 }

@@ -45,9 +45,9 @@ func (b *box) wireAccess() error {
 	return nil
 }
 
-// wireFrontends opens the box to clients and operators. The admin frontend comes first, so that it stops last.
+// wireFrontends opens the box to clients and operators. The admin port is no door, so /readyz answers while the others close.
 func (b *box) wireFrontends() error {
-	b.serve("admin frontend", b.ports.admin, admin.New(admin.Config{
+	operators := admin.New(admin.Config{
 		Self:        b.self,
 		Keyring:     b.keyring,
 		Gate:        b.gate,
@@ -65,7 +65,8 @@ func (b *box) wireFrontends() error {
 		Recovery:    b.recovery(),
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
-	}))
+	})
+	b.add("admin frontend", func(ctx context.Context) error { return b.ports.admin.Serve(ctx, operators) })
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	order := writes.New(b.ledger)
 	b.add("connections' fences", server.NewFences(b.ledger, b.ports.web, b.ports.s3).Run)
@@ -114,5 +115,5 @@ func (b *box) wireFrontends() error {
 }
 
 func (b *box) serve(name string, port *server.Server, frontend http.Handler) {
-	b.add(name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
+	b.addDoor(name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
 }

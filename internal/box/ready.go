@@ -1,6 +1,42 @@
 package box
 
-import "harborline.example/tidewater/internal/ledger"
+import (
+	"context"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// readyPoll is how often a starting box checks whether it has caught up.
+	readyPoll = 20 * time.Millisecond
+	// standAsideTime lets the farthest box hear that this one is going, and finish what it had begun here: four far round trips.
+	standAsideTime = 320 * time.Millisecond
+)
+
+// takeRoles lets other boxes rely on this one from when it has caught up, and hands its roles over when ctx ends.
+func (b *box) takeRoles(ctx context.Context) error {
+	b.mesh.StandAside(true)
+	began := time.Now()
+	for !b.ledger.Ready() {
+		if !sleep.For(ctx, readyPoll) {
+			return nil
+		}
+	}
+	if b.mesh.Settle(ctx) != nil {
+		return nil
+	}
+	b.mesh.StandAside(false)
+	b.ready.Store(true)
+	b.log.Info("ready", "after", time.Since(began).Round(time.Millisecond), "boxes", len(b.ledger.Roster().Members()), "position", b.ledger.Position())
+	<-ctx.Done()
+	b.ready.Store(false)
+	b.mesh.StandAside(true)
+	b.ledger.AwaitHandover(context.WithoutCancel(ctx))
+	time.Sleep(standAsideTime)
+	return nil
+}
 
 // isReady is /readyz. Whoever asks may be about to stop another voter, so it may listen a moment for a leader.
 func (b *box) isReady() bool { return !b.ledger.Reseating() && b.readyAt(b.ledger.Status()) }

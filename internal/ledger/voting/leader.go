@@ -33,6 +33,9 @@ type leaderState struct {
 	unplaced []*proposal    // appended, at indexes not yet known
 	accepted []*proposal    // in the log's order
 	dating   dating
+	// foundSlowBy has each seat's latest verdict on this one.
+	foundSlowBy map[uint64]bool
+	handedOver  time.Time // when it last tried to
 }
 
 // A probe asks a majority to confirm that this node still leads, which is where all freshness comes from.
@@ -150,8 +153,7 @@ func (n *node) trackLeadership() {
 		n.leadTerm.Store(0)
 	}
 	if leading && n.leaderState == nil {
-		n.voter.Log.Info("leading the ledger", "term", status.Term)
-		n.leaderState = &leaderState{term: status.Term, began: time.Now()}
+		n.leaderState = &leaderState{term: status.Term, began: time.Now(), foundSlowBy: map[uint64]bool{}}
 		n.leadTerm.Store(status.Term)
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()

@@ -63,6 +63,7 @@ type node struct {
 	boxes       map[uint64]roster.Box
 	heard       map[uint64]time.Time
 	ledAt       time.Time // when it last heard from a leader
+	leaderTimed time.Time // when it last probed one
 	candidacy   candidacy
 	vacancy     vacancy
 	leaderState *leaderState // nil unless it leads
@@ -201,7 +202,11 @@ func (n *node) tick() error {
 		n.ledAt = time.Now()
 		n.leaderState.ticks++
 		n.leaderTick()
+		if n.isUnfitToLead() {
+			n.handOver(n.fitHeirs(), "this box is slow, or is stopping")
+		}
 	case leader != raft.None:
+		n.timeLeader(leader)
 		n.ledAt = n.heard[leader]
 		if time.Since(n.ledAt) > 2*electionTicks*tickEvery {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
@@ -282,6 +287,7 @@ func (n *node) step(in inboundMessage) {
 		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
 	}
 	n.noteLateVote(in.message)
+	n.noteVerdict(in.message)
 	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
@@ -305,6 +311,7 @@ func (n *node) send(m raftpb.Message) {
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()
+		n.judgeLeader(&m)
 	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
 		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Body: body})

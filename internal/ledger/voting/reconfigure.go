@@ -3,7 +3,6 @@ package voting
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,9 +26,6 @@ const (
 	nearlyCaughtUp = 512
 	// A box that did not answer, or did not work out, is passed over for passOverTime.
 	passOverTime = 15 * time.Second
-	// A leader hands over no sooner than leastInOffice, by when the orders that the last one held have reached it.
-	// Otherwise voters that all want to leave would pass the lead round for ever.
-	leastInOffice = time.Second
 	// candidatesAsked is how many candidates are asked at once.
 	candidatesAsked = 8
 )
@@ -196,15 +192,13 @@ func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, cand
 	return catalog.Seat{}, false
 }
 
-// transferLeadership hands the lead to another voter, who can then dismiss this one. It picks any that could
-// lead, since the first may have died a moment ago.
+// transferLeadership hands the lead to another voter, who can then dismiss this one.
 func (s *reconfigurer) transferLeadership(ctx context.Context, members []member) {
-	heirs := slices.DeleteFunc(slices.Clone(members), func(m member) bool {
-		return m.leads || m.Learner || m.health > draining || !m.caughtUp
-	})
-	s.do(ctx, func() {
-		if len(heirs) > 0 && s.leaderState != nil && time.Since(s.leaderState.began) >= leastInOffice {
-			s.raft.TransferLeader(heirs[rand.IntN(len(heirs))].ID)
+	var heirs []catalog.Seat
+	for _, m := range members {
+		if !m.leads && !m.Learner && m.health <= draining && m.caughtUp {
+			heirs = append(heirs, m.Seat)
 		}
-	})
+	}
+	s.do(ctx, func() { s.handOver(heirs, "this box is to lose its seat") })
 }

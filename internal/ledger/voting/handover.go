@@ -1,0 +1,107 @@
+package voting
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// The lead is a role like any other: a box that is slow, or is stopping, gives it to one that is not. See journal/handing-over.md.
+
+const (
+	// A leader hands over no sooner than leastInOffice, by when the orders that the last one held have reached it.
+	// Otherwise voters that all want to leave would pass the lead round for ever.
+	leastInOffice = time.Second
+	// handoverEvery spaces the attempts. Raft takes no proposal during one, and gives it up after an election's time.
+	handoverEvery = 2 * electionTicks * tickEvery
+	// handoverTime is how long a box that is stopping waits for another to lead.
+	handoverTime = leastInOffice + handoverEvery
+	// An heir has been heard within heirSilence, in which it should have answered twice.
+	heirSilence = 3 * replica.RenewEvery / 2
+)
+
+// judgeLeader has a follower's answer to a heartbeat say whether it finds the leader slow, in a field that Raft doesn't use there.
+func (n *node) judgeLeader(answer *raftpb.Message) {
+	answer.Reject = n.voter.Net.Link(n.boxOf(answer.To)).Slow
+}
+
+// timeLeader keeps a follower's measure of its leader current.
+func (n *node) timeLeader(leader uint64) {
+	if time.Since(n.leaderTimed) >= replica.RenewEvery {
+		n.leaderTimed = time.Now()
+		n.voter.Net.Probe(n.boxOf(leader))
+	}
+}
+
+// noteVerdict is judgeLeader's other end.
+func (n *node) noteVerdict(m raftpb.Message) {
+	if m.Type == raftpb.MsgHeartbeatResp && n.leaderState != nil {
+		n.leaderState.foundSlowBy[m.From] = m.Reject
+	}
+}
+
+// isUnfitToLead goes by this box's own word, or by that of most of the other voters. One of them alone may be the slow one.
+func (n *node) isUnfitToLead() bool {
+	others := 0
+	complaints := 0
+	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
+		if seat.Learner || seat.ID == n.disk.id {
+			continue
+		}
+		others++
+		if n.leaderState.foundSlowBy[seat.ID] {
+			complaints++
+		}
+	}
+	return 2*complaints > others || n.voter.Net.Link(n.voter.Net.Self().Box).Slow
+}
+
+// fitHeirs lists the voters that could lead at once, and would do it well.
+func (n *node) fitHeirs() []catalog.Seat {
+	matched := n.matched()
+	committed := n.raft.BasicStatus().Commit
+	var heirs []catalog.Seat
+	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
+		isReady := !seat.Learner && time.Since(n.heard[seat.ID]) < heirSilence && matched[seat.ID]+nearlyCaughtUp >= committed
+		if seat.ID != n.disk.id && isReady && !n.voter.Net.Link(seat.Box).Unfit() {
+			heirs = append(heirs, seat)
+		}
+	}
+	return heirs
+}
+
+// handOver gives the lead to one of some voters. It picks any, since the first may have died a moment ago.
+func (n *node) handOver(heirs []catalog.Seat, why string) {
+	lead := n.leaderState
+	if lead == nil || len(heirs) == 0 || time.Since(lead.began) < leastInOffice || time.Since(lead.handedOver) < handoverEvery {
+		return
+	}
+	heir := heirs[rand.IntN(len(heirs))]
+	n.voter.Log.Info("handing over the lead", "to", heir.Box, "because", why)
+	lead.handedOver = time.Now()
+	n.raft.TransferLeader(heir.ID)
+}
+
+// AwaitHandover is for a box that stands aside because it is stopping. It returns once its going would cause no election:
+// at once if it only follows, or if nobody could take its place.
+func (v *Voter) AwaitHandover(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	defer cancel()
+	n := v.node.Load()
+	for n != nil && v.Replica.Catalog.Summary().VoterSet.Leader == v.Net.Self().Box {
+		hasHope := false
+		n.do(ctx, func() {
+			justLed := n.vacancy.since.IsZero() || time.Since(n.vacancy.since) < handoverEvery
+			hasHope = n.leaderState == nil && justLed || n.leaderState != nil && len(n.fitHeirs()) > 0
+		})
+		if !hasHope || !sleep.For(ctx, reviewSeatsSoon) {
+			return
+		}
+	}
+}
