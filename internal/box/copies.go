@@ -17,6 +17,7 @@ func (b *box) wireDelivery() (err error) {
 		return err
 	}
 	b.closers = append(b.closers, b.volume)
+	b.liveness.Disk.Test = b.diskDelay
 	disk := store.Watch(b.volume)
 	b.budget = store.NewBlockBudget(b.cfg.DiskBytes, store.BlockBytes)
 	b.floor, err = store.OpenFloor(disk, b.budget)
