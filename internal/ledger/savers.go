@@ -74,11 +74,11 @@ func (s *savers) nearestVoters() []roster.Box {
 	}
 	voters := slices.DeleteFunc(s.catalog.Summary().VoterSet.Voters(), func(box roster.Box) bool { return s.net.Link(box).Suspect })
 	slices.SortStableFunc(voters, func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
-	return voters
+	return peer.SlowLast(s.net, voters)
 }
 
 // candidates lists all the boxes that may be asked, best first. Any will do, so after the voters and the holders they are drawn
-// from sites at random, and those that are probably out of reach come last.
+// from sites at random, and those that are slow or probably out of reach come last.
 func (s *savers) candidates(leader roster.Box, holders []roster.Box) []roster.Box {
 	members := s.catalog.Roster()
 	known := []roster.Box{s.net.Self().Box, leader}
@@ -87,7 +87,7 @@ func (s *savers) candidates(leader roster.Box, holders []roster.Box) []roster.Bo
 	for _, site := range sample(members.Sites(), saverSites) {
 		taken := 0
 		for _, m := range sample(members.In(site), moreSavers) {
-			if s.net.Link(m.Box).Suspect {
+			if s.net.Link(m.Box).Unfit() {
 				suspects = append(suspects, m.Box)
 			} else if taken < saversPerSite && !slices.Contains(known, m.Box) {
 				likely = append(likely, m.Box)

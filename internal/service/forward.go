@@ -173,7 +173,11 @@ func (s *Services) nearestOf(hosts []hosting.Host, avoid []roster.Box) (host hos
 		} else if !measured {
 			rtt = unmeasuredRTT
 		}
-		suspected := candidate.Box != self.Box && s.Net.Link(candidate.Box).Suspect
+		link := s.Net.Link(candidate.Box)
+		if link.Slow {
+			rtt += unmeasuredRTT + link.Service
+		}
+		suspected := candidate.Box != self.Box && link.Suspect
 		if suspected || slices.Contains(avoid, candidate.Box) {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // firstCopiesTime is how long one request may go on beginning first copies. The versions that are left count as withheld.
@@ -60,7 +61,7 @@ func (k *Keeper) findBare(ctx context.Context, versions []object.Version) (bare 
 
 // isWithheld has a keeper fetch a version's first copy. It is true if one may have room, and did not get the bytes.
 func (k *Keeper) isWithheld(ctx context.Context, rec object.Record) bool {
-	for _, m := range custody.RankKeepers(k.inReach(), rec.Version) {
+	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankKeepers(k.inReach(), rec.Version)) {
 		if m.Draining || m.Box != k.self.Box && k.cfg.Net.Link(m.Box).Suspect {
 			continue
 		}

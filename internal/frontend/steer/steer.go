@@ -193,11 +193,11 @@ func (d *Directory) choose() []roster.Member {
 	return slices.Concat([]roster.Member{self}, d.sample(self.Site, maxMates), others)
 }
 
-// sample takes only boxes that are connected and not suspected, so a look neither dials nor waits for the known dead.
+// sample takes only boxes that are connected, and neither suspected nor slow, so a look neither dials nor waits for the known dead.
 func (d *Directory) sample(site roster.Site, most int) []roster.Member {
 	members := slices.DeleteFunc(slices.Clone(d.cfg.Roster().In(site)), func(m roster.Member) bool {
 		link := d.cfg.Net.Link(m.Box)
-		return m.Box == d.cfg.Net.Self().Box || !link.Warm || link.Suspect
+		return m.Box == d.cfg.Net.Self().Box || !link.Warm || link.Unfit()
 	})
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members[:min(len(members), most)]

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -252,6 +253,7 @@ func (f *Follower) refreshUpstream() {
 // turn to connections that are open anyway, and dial nobody for as long as their leases last.
 func (f *Follower) choose() roster.Box {
 	_, leading := f.voting()
+	isVoter := slices.Contains(f.replica.Catalog.Summary().VoterSet.Voters(), f.net.Self().Box)
 	fresh := f.replica.Lease.Within(replica.LeaseTime)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -260,7 +262,11 @@ func (f *Follower) choose() roster.Box {
 	if leading {
 		return ""
 	}
-	for _, box := range f.upstream {
+	candidates := f.upstream
+	if !isVoter { // a voter keeps to the leader, or two could follow each other
+		candidates = peer.SlowLast(f.net, candidates)
+	}
+	for _, box := range candidates {
 		link := f.net.Link(box)
 		_, excluded := f.excluded[box]
 		switch {

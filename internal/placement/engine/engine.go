@@ -187,6 +187,9 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 	floor := farthest
 	inSite := e.Cache.OnFloor(rec)
 	for _, box := range e.Locator.Holders(rec) {
+		if e.Net.Link(box).Slow {
+			continue // reads go round it
+		}
 		m, _ := members.Lookup(box)
 		if rtt, ok := e.Net.RTT(m.Site); ok {
 			floor = min(floor, rtt)

@@ -184,10 +184,10 @@ func (h *Handover) nextStart(r placement.Range) (object.Record, object.Span, boo
 // gatewayKey differs from scent's, so that in most sites the two jobs fall to different boxes.
 const gatewayKey object.LeadKey = 1
 
-// lead is a site's first box for a key that isn't suspect, or "" if it has none.
+// lead is a site's first box for a key that is neither suspect nor slow, or "" if it has none.
 func (h *Handover) lead(site roster.Site, key object.LeadKey) roster.Box {
-	suspect := func(box roster.Box) bool { return h.Net.Link(box).Suspect }
-	lead, _ := placement.Lead(h.Catalog.Roster().In(site), key, suspect)
+	unfit := func(box roster.Box) bool { return h.Net.Link(box).Unfit() }
+	lead, _ := placement.Lead(h.Catalog.Roster().In(site), key, unfit)
 	return lead.Box
 }
 

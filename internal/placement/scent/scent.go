@@ -36,8 +36,6 @@ const (
 	accountLife = 10 * time.Second
 	// maxItems bounds what waits for any one box. More are dropped.
 	maxItems = 8192
-	// leadsTried is how many site-mates a box will ask before it fetches for itself.
-	leadsTried = 2
 )
 
 // A Listener hears the news. Its methods may look things up, but not wait.
@@ -142,42 +140,4 @@ func (s *Scent) Run(ctx context.Context) {
 		}
 		s.flush()
 	}
-}
-
-func (s *Scent) suspect(box roster.Box) bool { return s.net.Link(box).Suspect }
-
-// lead is the first box of a site for a key that isn't suspect. A gateway is the lead for key zero.
-// If all are suspect it is the first of all: news is told only once, and a box that is merely paused will still read it.
-func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, bool) {
-	first, ok := placement.Lead(site, key, nil)
-	if !ok || !s.suspect(first.Box) {
-		return first, ok
-	}
-	if next, ok := placement.Lead(site, key, s.suspect); ok {
-		return next, true
-	}
-	return first, true
-}
-
-// IsLead reports whether this box is the first of a piece's Leads.
-func (s *Scent) IsLead(name object.Name, piece int) bool {
-	first, ok := s.lead(s.roster().In(s.self.Site), name.LeadKey(piece))
-	return !ok || first.Box == s.self.Box
-}
-
-// Leads lists, in order, the boxes that fetch and keep a piece for this site.
-// It passes over suspects, and ends with this box, which can always lead for itself.
-func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
-	site := s.roster().In(s.self.Site)
-	key := name.LeadKey(piece)
-	leads := make([]roster.Member, 0, leadsTried+1)
-	next, ok := s.lead(site, key)
-	for ok && next.Box != s.self.Box {
-		leads = append(leads, next)
-		if len(leads) == leadsTried {
-			break
-		}
-		next, ok = placement.Lead(site, key, func(box roster.Box) bool { return box == leads[0].Box || s.suspect(box) })
-	}
-	return append(leads, s.self)
 }

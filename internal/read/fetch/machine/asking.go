@@ -30,6 +30,8 @@ const (
 	ignoredFor = time.Minute
 	// leadWait is how long a lead may take over its own source, which it hedges by itself. No source is expected to take longer.
 	leadWait = 500 * time.Millisecond
+	// A lead whose service time is over longestMateService is not waited for like that, since the delay is its own.
+	longestMateService = 40 * time.Millisecond
 	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
 	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
 	hedgeShare = 0.04
@@ -155,7 +157,7 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 	}
 }
 
-// choose finds the source to try next: the first site-mate, or else whichever box should answer soonest.
+// choose finds the source to try next: the first site-mate that isn't slow, or else whichever box should answer soonest.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
 	if piece := j.rec.PieceOf(j.near); piece != c.piece {
 		c.piece = piece
@@ -164,16 +166,22 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 	var soonest time.Duration
 	for _, list := range [...][]Source{j.pointed, c.sources} {
 		for _, s := range list {
-			if j.tried(s) || s.Role == Lead && j.direct || c.view.Contact(s.Box).Suspect {
+			if j.tried(s) || s.Role == Lead && j.direct {
 				continue
 			}
-			ignores := c.ignores(s.Box)
-			if s.Mate && !ignores {
+			contact := c.view.Contact(s.Box)
+			if contact.Suspect {
+				continue
+			}
+			isLastResort := contact.Slow || c.ignores(s.Box)
+			if s.Mate && !isLastResort {
 				return s, true
 			}
 			wait := s.Setup + c.uplink.expect(s, j.bytes(), c.now)
-			if ignores {
+			if c.ignores(s.Box) {
 				wait += lostAfter
+			} else if contact.Slow {
+				wait += min(leadWait+contact.Service, lostAfter)
 			}
 			if s.Answered {
 				wait -= stalledAfter // which is what it costs to find out that another doesn't
@@ -337,8 +345,9 @@ func (c *chooser) overdue(j *job, i int) {
 // That is made in a queue too, until a second box is seen to be as slow: one that sends slowly looks like a thin uplink.
 func (c *chooser) hedge(j *job, late *attempt) {
 	isStalled := !late.Mate && c.now-late.sent >= stalledAfter && !c.view.Starved()
-	isQueued := c.queued(j, late)
-	isFree := !isQueued && (c.isMute(late.Box) || isStalled && c.isOvertaken(late))
+	contact := c.view.Contact(late.Box)
+	isQueued := c.queued(j, late) && !(late.Mate && contact.Service > longestMateService)
+	isFree := !isQueued && (contact.Slow || c.isMute(late.Box) || isStalled && c.isOvertaken(late))
 	isPaid := !isFree && !isQueued && c.hedges < hedgeBurst
 	isTrial := !isFree && !isPaid && isStalled && c.now >= c.nextTrial && !(isQueued && isRecent(c.flow.sharedAt, c.now))
 	if !isFree && !isPaid && !isTrial {
@@ -348,7 +357,7 @@ func (c *chooser) hedge(j *job, late *attempt) {
 	switch {
 	case ok && !c.mayAskAgain(j, late):
 		return
-	case ok && (isPaid || !c.ignores(from.Box)):
+	case ok && (isPaid || !c.ignores(from.Box) && (isStalled || !c.view.Contact(from.Box).Slow)):
 		c.Stats.Hedges++
 		c.ask(j, from)
 	case isStalled && !isQueued && !j.found:

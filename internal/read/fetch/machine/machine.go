@@ -74,6 +74,9 @@ type Source struct {
 type Contact struct {
 	// Suspect is whether it is late with a probe or has failed, and MayAnswer whether a way to it is open and no search has given it up.
 	Suspect, MayAnswer bool
+	// Slow is whether to ask it last, and Service how long it takes to answer, beyond the round trip.
+	Slow    bool
+	Service time.Duration
 }
 
 // A View is what the machine may look up.
