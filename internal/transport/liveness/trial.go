@@ -21,6 +21,8 @@ const (
 	// at zero. Meanwhile a late probe adds two, so it takes over half of them to condemn a peer, and under a third to clear it.
 	guiltyScore  = 5
 	highestScore = 10
+	// A delay of over longDelay lasts as long as several probes would, and counts twice. One pause still delays only one probe.
+	longDelay = 150 * time.Millisecond
 	// A probe of over largeProbeBytes is an average over many packets, and is dear. It counts largeProbeWeight times.
 	largeProbeBytes  = 64 << 10
 	largeProbeWeight = 3
@@ -70,14 +72,29 @@ func (t *Trial) Outlier() bool { return t.outlier }
 // Over reports whether the peer needs no more probes.
 func (t *Trial) Over() bool { return t.score == 0 && !t.outlier }
 
-// Weigh takes the outcome of one probe of so many bytes. Unless mayCondemn is set, a verdict of guilty only ends the trial.
-func (t *Trial) Weigh(late bool, bytes int, mayCondemn bool, now time.Time) {
-	weight := 1
-	if bytes > largeProbeBytes {
-		weight = largeProbeWeight
-	}
+// A Probe is one measurement of a peer that is on trial.
+type Probe struct {
+	Bytes int
+	Delay time.Duration
+	// Late is whether enough controls were within the ControlLimit.
+	Late bool
+}
+
+func (p Probe) weight() int {
 	switch {
-	case !late:
+	case p.Bytes > largeProbeBytes:
+		return largeProbeWeight
+	case p.Delay > longDelay:
+		return 2
+	}
+	return 1
+}
+
+// Weigh takes the outcome of a probe. Unless mayCondemn is set, a verdict of guilty only ends the trial.
+func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
+	weight := p.weight()
+	switch {
+	case !p.Late:
 		t.score = max(0, t.score-weight)
 		t.lateInRow = 0
 	case t.outlier:

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
 // This file holds the trials that package liveness weighs. A late answer only starts one: the verdict rests on probes alone.
@@ -41,10 +42,10 @@ func (m *Mesh) Straggled(box roster.Box, bytes int) {
 	m.beginTrialLocked(l)
 }
 
-// doubtLocked puts a box that has been late on trial, unless it or another has been tried too lately.
+// doubtLocked puts a box that has been late on trial, unless it has just been found prompt, or another's trial has just begun.
 func (m *Mesh) doubtLocked(l *link) {
 	now := time.Now()
-	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest {
+	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest && !l.current.isOftenLate() {
 		return
 	}
 	last := &m.mateTriedAt
@@ -77,21 +78,23 @@ func (m *Mesh) beginTrialLocked(l *link) {
 func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
-	// Most lateness has passed by now, and one probe with no controls shows that.
 	path := c.path()
-	delay, err := c.probeService(m.life, path, bytes)
-	if err != nil || delay <= path.Tolerance() {
-		return
+	if bytes > 0 || !c.isOftenLate() {
+		// Most lateness has passed by now, and one probe with no controls shows that.
+		delay, err := c.probeService(m.life, path, bytes)
+		if err != nil || delay <= path.Tolerance() {
+			return
+		}
 	}
 	for {
 		r, ok := m.nextRound(l, path)
 		if !ok {
 			return
 		}
-		late, err := r.run(m.life)
+		probe, err := r.run(m.life)
 		gap := tick // silence is no evidence here: it makes the box a suspect
 		if err == nil {
-			gap, ok = m.weigh(r, late)
+			gap, ok = m.weigh(r, probe)
 		}
 		// At even gaps, the probes could keep step with a box that runs in snatches.
 		if !ok || !sleep.For(m.life, gap/2+rand.N(gap)) {
@@ -101,13 +104,13 @@ func (m *Mesh) try(c *connection, bytes int) {
 }
 
 // weigh counts a round. It returns the time until the next, if there is to be one.
-func (m *Mesh) weigh(r round, late bool) (gap time.Duration, more bool) {
+func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := r.subject.link
 	trial := &l.alive.Trial
 	was := trial.Outlier()
-	trial.Weigh(late, r.bytes, r.path.Far || m.maySpareMateLocked(l), time.Now())
+	trial.Weigh(probe, r.path.Far || m.maySpareMateLocked(l), time.Now())
 	if trial.Outlier() != was {
 		m.announceVerdictLocked(l)
 	}
@@ -175,5 +178,7 @@ func (l *link) slow() bool {
 }
 
 func (l *link) fit() bool { return !l.slow() && !l.alive.Suspect() }
+
+func (c *connection) isOftenLate() bool { return c.link.alive.Service() > c.path().Tolerance() }
 
 func (c *connection) isFar() bool { return c.peer.Site != c.mesh.cfg.Self.Site }

@@ -67,8 +67,8 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	return controls[:min(len(controls), controlsPerRound)]
 }
 
-// run reports whether the subject was late where enough controls were not. It fails if the subject is silent.
-func (r round) run(ctx context.Context) (late bool, err error) {
+// run finds whether the subject is late where enough controls are not. It fails if the subject is silent.
+func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	delays := make(chan time.Duration, len(r.controls))
@@ -76,9 +76,10 @@ func (r round) run(ctx context.Context) (late bool, err error) {
 		go func() { delays <- r.probeControl(ctx, c) }()
 	}
 	delay, err := r.subject.probeService(ctx, r.path, r.bytes)
+	probe := liveness.Probe{Bytes: r.bytes, Delay: delay}
 	limit := r.path.ControlLimit(delay)
 	if err != nil || limit <= 0 {
-		return false, err
+		return probe, err
 	}
 	witnesses := 0
 	for range r.controls {
@@ -86,10 +87,11 @@ func (r round) run(ctx context.Context) (late bool, err error) {
 			witnesses++
 		}
 		if witnesses == liveness.Witnesses {
-			return true, nil
+			probe.Late = true
+			break
 		}
 	}
-	return false, nil
+	return probe, nil
 }
 
 func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
