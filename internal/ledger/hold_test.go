@@ -10,7 +10,6 @@ import (
 
 func newHeldShelf(t *testing.T, rule Retention) shelf {
 	s := newShelf(t, rule)
-	s.do(catalog.BeginFormat(catalog.Format4, 0))
 	s.do(catalog.HoldReleases(1, 0))
 	return s
 }

@@ -20,12 +20,9 @@ func TestOnlyATrustedBoxMayReplaceHolders(t *testing.T) {
 
 func TestAReleaseSaysWhetherARuleMadeIt(t *testing.T) {
 	s := newShelf(t, Retention{KeepVersions: 2})
-	versions := s.publish("b/menu", 3)
+	versions := s.publish("b/menu", 4)
 	commands := []catalog.Command{{Op: catalog.OpRelease, Record: object.Record{Name: "b/menu", Version: versions[1]}}}
-	applyRetention(s.Catalog, "b", func(_ bucketPolicy, due []catalog.Command) bool {
-		commands = append(commands, due...)
-		return true
-	})
+	commands = append(commands, catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: 1}})
 	var byRule []bool
 	for _, c := range commands {
 		c.ID = catalog.NewRequestID()

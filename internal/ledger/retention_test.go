@@ -17,19 +17,31 @@ import (
 // A shelf is a catalogue with no network, whose days pass in one tick. Its one bucket is "b".
 type shelf struct {
 	*catalog.Catalog
-	t *testing.T
+	t testing.TB
 }
 
-func newShelf(t *testing.T, rule Retention) shelf {
+const forgetAfter = 24 * time.Hour
+
+func newUnformattedShelf(t testing.TB) shelf {
 	c, err := catalog.Open(filepath.Join(t.TempDir(), "catalog.db"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
 	s := shelf{Catalog: c, t: t}
+	return s
+}
+
+func newShelf(t testing.TB, rule Retention) shelf {
+	s := newUnformattedShelf(t)
+	s.do(catalog.BeginFormat(catalog.Format4, 0))
+	s.retain(rule)
+	return s
+}
+
+func (s shelf) retain(rule Retention) {
 	value, _ := json.Marshal(rule)
 	s.do(catalog.Command{Op: catalog.OpSet, Key: RetentionKey("b"), Value: value})
-	return s
 }
 
 func (s shelf) do(c catalog.Command) object.Version {
@@ -66,31 +78,25 @@ func (s shelf) expireAfter(d time.Duration) {
 	s.do(catalog.Command{Op: catalog.OpConfigure, Key: "b", Bucket: object.BucketChange{ExpireAfterMs: new(d.Milliseconds())}})
 }
 
-// wait lets time pass, and then has the leader scan as it would at the next few ticks.
+func (s shelf) tick(d time.Duration) object.Version {
+	return s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: d.Milliseconds()}})
+}
+
+// wait lets some time pass, and finishes the sweep as a leader would.
 func (s shelf) wait(d time.Duration) {
-	s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: d.Milliseconds()}})
-	for range 3 {
-		s.scan(func(catalog.Command) bool { return true })
+	s.tick(max(d, time.Millisecond))
+	for s.NeedsSweep() {
+		s.sweep()
 	}
 }
 
-// scan applies the rules once. Only the entries that arrive take effect.
-func (s shelf) scan(arrives func(catalog.Command) bool) {
-	applyRetention(s.Catalog, "b", func(_ bucketPolicy, commands []catalog.Command) bool {
-		for _, c := range commands {
-			if arrives(c) {
-				s.do(c)
-			}
-		}
-		return true
-	})
-}
+func (s shelf) sweep() { s.do(catalog.Command{Op: catalog.OpSweep}) }
 
 // keeps checks which of a name's versions have bytes, oldest first.
 func (s shelf) keeps(name object.Name, want ...object.Version) {
 	s.t.Helper()
 	var got []object.Version
-	for _, r := range slices.Backward(s.Versions(string(name), "", 0, 100)) {
+	for _, r := range slices.Backward(s.Versions(string(name), "", 0, 10_000)) {
 		if !r.Deleted {
 			got = append(got, r.Version)
 		}
@@ -125,10 +131,7 @@ func TestARuleKeepsADeletedNamesVersionsForADayAndThenFreesThem(t *testing.T) {
 	s.wait(24 * time.Hour)
 	s.keeps("b/a", v[1:]...)
 
-	// An entry of the scan that is lost must not make the deletion look like the release of one version.
-	s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: time.Minute.Milliseconds()}})
-	s.scan(func(c catalog.Command) bool { return c.Record.Version != v[1] })
-	s.wait(0)
+	s.wait(time.Minute)
 	if left := s.Versions("b/", "", 0, 100); len(left) > 0 {
 		t.Errorf("%+v is left", left)
 	}
@@ -219,28 +222,26 @@ func TestAVersionExpiresWithTheNextPublishThoughADeletionCameBetween(t *testing.
 	s.keeps("b/")
 }
 
-func TestAnExpiryThatALeaderLeftHalfDoneIsFinishedAtOnce(t *testing.T) {
-	s := newShelf(t, Retention{})
-	s.expireAfter(time.Hour)
-	v := s.publish("b/a", 2)
-	s.do(catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: (61 * time.Minute).Milliseconds()}})
-	s.scan(func(c catalog.Command) bool { return c.Record.Version == v[1] })
-	s.keeps("b/a", v[0])
-	s.wait(0)
-	s.keeps("b/a")
-}
-
 func TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota(t *testing.T) {
 	const roomForRecords = 10
 	s := newShelf(t, Retention{})
 	s.do(catalog.Command{Op: catalog.OpConfigure, Key: "b", Bucket: object.BucketChange{QuotaBytes: new(int64(roomForRecords * 256))}})
+	published := s.publish("b/published", 1)
 	for i := range 10 * roomForRecords {
 		s.delete(object.Name(fmt.Sprint("b/", i)))
+		s.delete("b/again")
+		s.delete("b/published")
 	}
 	s.wait(2 * forgetAfter)
-	if kept := s.Summary().Records; kept > roomForRecords {
-		t.Skipf("known bug: deletions-outgrow-the-quota: %d records are kept, in a quota that has room for %d", kept, roomForRecords)
+	s.keeps("b/", published...)
+	if newest, _ := s.Newest("b/published"); !newest.Deleted {
+		t.Error("a deleted version came back")
 	}
+	if kept := s.Summary().Records; kept > roomForRecords {
+		t.Errorf("%d records are kept, in a quota that has room for %d", kept, roomForRecords)
+	}
+	s.release("b/published", published[0])
+	s.remembers("b/published", false)
 }
 
 func TestSettingAnExpiryAgainDoesNotPutItOff(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *testing.T) {
-	s := newShelf(t, Retention{})
+	s := newUnformattedShelf(t)
 	holder := roster.Member{Box: "pier-1", DiskBytes: 400}
 	s.do(catalog.Command{Op: catalog.OpEnrol, Member: holder})
 	s.do(catalog.BeginFormat(catalog.Format4, 1))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -81,29 +80,6 @@ func (l *Ledger) vetRound(ctx context.Context, lane *lane) error {
 	}
 	proposals.Wait()
 	return nil
-}
-
-// proposeWhile proposes commands of the leader's own in one round, if what they rest on still holds. No request
-// of their subject can come between that test and any of them. They may fail singly, and are offered to no other leader.
-func (l *Ledger) proposeWhile(ctx context.Context, subject string, holds func() bool, commands []catalog.Command) error {
-	lane := l.laneOf(subject)
-	select {
-	case lane.turn <- struct{}{}:
-		defer func() { <-lane.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	barrier, err := l.passBarrier(ctx)
-	if err != nil || !holds() {
-		return err
-	}
-	errs := make([]error, len(commands))
-	var proposals sync.WaitGroup
-	for i, c := range commands {
-		proposals.Go(func() { _, errs[i] = l.voter.ProposeAfter(ctx, barrier, c) })
-	}
-	proposals.Wait()
-	return cmp.Or(errs...)
 }
 
 // passBarrier commits an empty entry. The log may hold a request that an earlier leader vetted, or whose asker gave up.

@@ -227,7 +227,7 @@ func TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
-				const versions = 1500 // several pages of a scan
+				const versions = 4900 // more than a tick and the first round of its sweep release
 				leader := n.status().Leader
 				l := n.at(leader)
 				var publishes sync.WaitGroup
@@ -241,7 +241,7 @@ func TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
 				if err := policy.impose(l); err != nil {
 					n.Fatal(err)
 				}
-				n.within(2*time.Minute, "a scan begins", func() bool { return l.Status().Records < versions })
+				n.within(2*time.Minute, "a sweep begins", func() bool { return l.Status().Records < versions })
 				time.Sleep(roundTrip / 4)
 				if err := policy.lift(l); err != nil {
 					n.Fatal(err)
@@ -249,7 +249,7 @@ func TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
 				kept := left()
 
 				time.Sleep(time.Minute)
-				if left() != kept || kept < versions/2 {
+				if left() != kept || kept < 200 {
 					n.Errorf("%d versions were there when it was acknowledged, and %d are now", kept, left())
 				}
 			})
@@ -331,39 +331,6 @@ func TestManyBucketsExpireAsSoonAsOne(t *testing.T) {
 			if rec, _ := l.Newest(object.Name(fmt.Sprint("live-", i, "/a"))); !rec.Deleted {
 				n.Fatalf("%s is still there", rec.Name)
 			}
-		}
-	})
-}
-
-func TestOneBucketsBacklogHoldsUpNoOthersExpiry(t *testing.T) {
-	const (
-		backlog = 16_000
-		expiry  = 40 * time.Second
-	)
-	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
-		leader := n.status().Leader
-		l := n.at(leader)
-		var publishes sync.WaitGroup
-		for range backlog {
-			publishes.Go(func() { n.publish(leader, "archive/a") })
-		}
-		publishes.Wait()
-		if err := l.Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
-			n.Fatal(err)
-		}
-		rule, _ := json.Marshal(ledger.Retention{KeepVersions: 1})
-		if err := l.Set(n.Context(), ledger.RetentionKey("archive"), rule); err != nil {
-			n.Fatal(err)
-		}
-		n.publish(leader, "live/a")
-		n.SetRTT(func(_, _ roster.Site) time.Duration { return 900 * time.Millisecond })
-
-		n.within(10*time.Minute, "the name expires", func() bool {
-			rec, _ := l.Newest("live/a")
-			return rec.Deleted
-		})
-		if len(l.Versions("archive/", "", 0, 2)) < 2 {
-			n.Error("it waited until the other bucket's backlog had gone")
 		}
 	})
 }

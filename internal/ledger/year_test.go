@@ -23,7 +23,7 @@ type anyoneSigns struct{}
 func (anyoneSigns) Sign([]byte) ([]byte, error) { return []byte("signed"), nil }
 func (anyoneSigns) Verify(_, _ []byte) bool     { return true }
 
-// One replica takes a year's entries, with one long tick and one retention scan for each day. Every day brings new names,
+// One replica takes a year's entries, with one long tick for each day. Every day brings new names,
 // the deletion of those from a week before, and a new version of each name that lasts.
 func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T) {
 	t.Parallel()
@@ -43,7 +43,7 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			<-stopped
 			r.Close()
 		})
-		commit := func(commands []catalog.Command) bool {
+		commit := func(commands []catalog.Command) {
 			var entries []chain.Entry
 			for i, c := range commands {
 				c.ID = catalog.NewRequestID()
@@ -53,10 +53,9 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 			if err := r.Commit(entries); err != nil {
 				t.Fatal(err)
 			}
-			return true
 		}
 		rule, _ := json.Marshal(Retention{KeepVersions: 2, KeepDays: 3})
-		commit([]catalog.Command{{Op: catalog.OpSet, Key: RetentionKey("clips"), Value: rule}})
+		commit([]catalog.Command{catalog.BeginFormat(catalog.Format4, 0), {Op: catalog.OpSet, Key: RetentionKey("clips"), Value: rule}})
 
 		type size struct{ records, snapshotBytes, diskBytes int64 }
 		var sizes []size
@@ -74,7 +73,6 @@ func TestUnderARuleAYearOfPublishesAndDeletionsLeavesTheLedgerFlat(t *testing.T)
 				}
 			}
 			commit(append(commands, catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: (24 * time.Hour).Milliseconds()}}))
-			applyRetention(r.Catalog, "clips", func(_ bucketPolicy, commands []catalog.Command) bool { return commit(commands) })
 			if day == 7 {
 				deletion, _ = r.Catalog.Newest("clips/day0/0")
 			}

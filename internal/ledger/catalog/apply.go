@@ -48,14 +48,14 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 	}
 }
 
-// nextEdit reads as many entries as are applied at once. A release ends them, since it may change 20,000 names.
+// nextEdit reads as many entries as are applied at once. A release or a sweep ends them, since it may change many names.
 func nextEdit(entries []chain.Entry) []Command {
 	entries = entries[:min(len(entries), entriesPerEdit)]
 	commands := make([]Command, 0, len(entries))
 	for _, e := range entries {
 		c := commandOf(e.Command)
 		commands = append(commands, c)
-		if c.isRelease() {
+		if c.isRelease() || c.Op == OpTick || c.Op == OpSweep {
 			break
 		}
 	}
@@ -80,11 +80,7 @@ func (s *step) applyOnce(c Command) {
 	key := resultKey(c.Until, c.Request())
 	expired := c.Until < s.Tick
 	if !expired && s.Get(results, key) == nil && s.passFence(&c) {
-		first := len(s.changes)
 		result := s.request(c)
-		if c.ByRule {
-			s.markReleasesByRule(first)
-		}
 		result.Position = s.Mark.Position
 		s.Put(results, key, encodeRow(result))
 	}
@@ -97,6 +93,7 @@ func (s *step) apply(c Command) {
 	switch c.Op {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
 		s.Upgraded = s.Upgraded || s.Format == 0 && s.hasMembers()
+		s.beginTimelines(c.Format)
 		s.Format = max(s.Format, c.Format)
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
@@ -111,6 +108,9 @@ func (s *step) apply(c Command) {
 		s.advanceTime(c.Time)
 		s.endGrace()
 		s.dateReleases()
+		s.sweep()
+	case OpSweep:
+		s.sweep()
 	case OpDate:
 		s.advanceTime(c.Time)
 	}
@@ -155,7 +155,7 @@ func (s *step) request(c Command) Result {
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
 	case OpRelease:
-		return Result{Refused: s.release(c.Record, c.ByRule)}
+		return Result{Refused: s.release(c.Record)}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
@@ -178,6 +178,7 @@ func (s *step) request(c Command) Result {
 			c.Value = nil
 		}
 		s.Put(settings, c.Key, c.Value)
+		s.noteSetting(c.Key)
 		return Result{}
 	case OpFormat:
 		return Result{}
@@ -192,6 +193,7 @@ func (s *step) publish(r, previous object.Record) {
 	r.Staged = false
 	r = s.store(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
+	s.setEvents(&r, false, true)
 	s.noteWithheld(r, previous)
 	s.newest.forget(r.Name)
 	s.changes = append(s.changes, Change{Record: r, Previous: s.variant(previous, object.Plain)})
@@ -229,7 +231,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	return r
 }
 
-func (s *step) release(which object.Record, byRule bool) object.Reason {
+func (s *step) release(which object.Record) object.Reason {
 	r, ok := at(&s.View, which.Name, which.Version)
 	if !ok && s.discard(which.Name, which.Version) {
 		return 0
@@ -240,25 +242,29 @@ func (s *step) release(which object.Record, byRule bool) object.Reason {
 		// Otherwise an older version would resurface.
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
 	}
-	if !byRule { // a rule releases all the older ones too
-		s.leaveStub(r)
-	}
+	s.leaveStub(r)
 	s.remove(r)
+	s.reviewDeletion(r.Name)
 	return 0
 }
 
-// forget drops a name altogether. The bucket's horizon stands in for its deletion from then on.
+// forget carries out an OpForget, which only earlier builds propose.
 func (s *step) forget(which object.Record) object.Reason {
 	r, _ := before(&s.View, which.Name, anyVersion)
 	_, hasOlder := before(&s.View, which.Name, r.Version)
 	if hasOlder || !r.Deleted || r.Version != which.Version {
 		return object.NotFound
 	}
+	s.forgetName(r)
+	return 0
+}
+
+// forgetName drops a deletion that is all that is left of its name. The bucket's horizon stands in for it from then on.
+func (s *step) forgetName(r object.Record) {
 	horizon, _ := get[object.Version](&s.View, horizons, r.Name.Bucket())
 	s.Put(horizons, r.Name.Bucket(), encodeRow(max(horizon, r.Version)))
 	s.newest.forget(r.Name)
 	s.remove(r)
-	return 0
 }
 
 // remove takes a record away from its name.
@@ -271,6 +277,7 @@ func (s *step) remove(r object.Record) {
 	}
 	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
 	s.Delete(names, nameKey(r.Name, r.Version))
+	s.setEvents(&r, isLink, false)
 	if r.Stored != 0 {
 		s.countLinks(r.Name.Bucket(), -1)
 	}

@@ -65,4 +65,5 @@ func (s *step) putBucket(name string, b object.Bucket) {
 		s.Put(buckets, name, row)
 	}
 	s.buckets = indexBuckets(&s.View)
+	s.sweepSoon(name)
 }

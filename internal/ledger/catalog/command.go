@@ -100,8 +100,6 @@ type Command struct {
 	Markings []Marking `cbor:"35,keyasint,omitempty"`
 	// Fork is what an OpAlarm records.
 	Fork Fork `cbor:"68,keyasint,omitzero"`
-	// ByRule marks an OpRelease that a bucket's rule or expiry called for.
-	ByRule bool `cbor:"80,keyasint,omitempty"`
 	// Fence, if set, may turn the request back, with no Result. See passFence.
 	Fence *object.Fence `cbor:"84,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.

@@ -114,34 +114,19 @@ func (c *Catalog) wasRemoved(name object.Name) bool {
 // ErrFileReleased refuses a release that needs a version which is gone.
 var ErrFileReleased = object.Refuse(object.ConditionFailed, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
 
-// CarriedMs is the ledger's time until which a bucket's links count as having been published again: a deploy
-// publishes all of its files, but gives the unchanged ones new links only if the bucket has an expiry by then.
-// For an earlier build's release that is the present, until the next tick dates it.
-func (c *Catalog) CarriedMs(bucket string) (ms int64) {
-	c.store.View(func(v *tables.View) {
-		if h, deployed := get[dating](v, releases, bucket); deployed {
-			ms = *cmp.Or(h.CarriedMs, new(c.Summary().Time.ElapsedMs))
-		}
-	})
-	return ms
-}
-
 // dating is all of a history that a tick needs to decode.
 type dating struct {
 	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
 }
 
-// dateReleases gives each release of an earlier build the latest time that it can have had, so that an expiry is not early.
-// That build may have applied the entry that set the expiry too, so this can't be left to that entry.
+// dateReleases is what a tick did before Format4, when there was no sweep to date a release.
 func (s *step) dateReleases() {
+	if s.Format >= Format4 {
+		return
+	}
 	for bucket, b := range s.buckets.byName {
-		if b.ExpireAfterMs == 0 {
-			continue
-		}
-		if d, deployed := get[dating](&s.View, releases, bucket); deployed && d.CarriedMs == nil {
-			h, _ := get[history](&s.View, releases, bucket)
-			h.CarriedMs = new(s.Time.ElapsedMs)
-			s.Put(releases, bucket, encodeRow(h))
+		if b.ExpireAfterMs != 0 {
+			s.dateRelease(bucket)
 		}
 	}
 }

@@ -151,6 +151,7 @@ func filesOf(view *tables.View, bucket string, steps Files) (files []object.Reco
 func (s *step) link(r, previous, predecessor object.Record) {
 	r = s.stamp(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), encodeRow(r))
+	s.setEvents(&r, true, true)
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {
 		s.succeed(r, predecessor, object.Plain, object.Brotli, object.Gzip)

@@ -266,16 +266,13 @@ func TestAReleaseThatAnEarlierBuildMadeAndGaveAnExpiryIsNoOlderThanTheUpgrade(t 
 	undated.CarriedMs = nil // as that build wrote it
 	s.store.Update(func(edit *tables.Edit) { edit.Put(releases, "app", wire.Encode(undated)) })
 
-	isAsOf := func(want time.Duration) {
-		t.Helper()
-		if got := time.Duration(s.CarriedMs("app")) * time.Millisecond; got != want {
-			t.Errorf("its files count as published at %v, and not %v", got, want)
-		}
-	}
-	isAsOf(time.Minute)
-	s.wait(time.Minute)
+	s.order(BeginFormat(Format4, 0))
 	s.wait(time.Hour)
-	isAsOf(2 * time.Minute)
+	s.wait(time.Minute) // the first sweep of the bucket dates it
+	s.wait(time.Hour)
+	s.serves(map[string]int64{"logo": 1})
+	s.wait(time.Minute)
+	s.serves(map[string]int64{})
 }
 
 func TestTheHeadersOfEarlierReleasesAreKnownUntilTheRulesHaveChangedManyTimes(t *testing.T) {

@@ -8,10 +8,3 @@ func (s *step) replaceHolders(c Command) Result {
 	}
 	return Result{}
 }
-
-// markReleasesByRule has the changes from first on say that a bucket's rule or expiry made them.
-func (s *step) markReleasesByRule(first int) {
-	for i := first; i < len(s.changes); i++ {
-		s.changes[i].ByRule = s.changes[i].Released
-	}
-}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -31,9 +30,7 @@ func (c Command) Subject() string {
 	case c.Premise.Revocations != nil:
 		return "revocations"
 	case c.isRelease() || c.Op == OpConfigure && c.Bucket.ExpireAfterMs != nil:
-		return BucketSubject(c.Key)
-	case c.Op == OpSet && strings.HasPrefix(c.Key, RetentionPrefix):
-		return BucketSubject(strings.TrimPrefix(c.Key, RetentionPrefix))
+		return "bucket " + c.Key
 	case c.usesToken():
 		return "token " + c.Admission.Token
 	case c.Op == OpUninvite: // so that no box joins once this has been acknowledged
@@ -41,12 +38,6 @@ func (c Command) Subject() string {
 	}
 	return ""
 }
-
-// RetentionPrefix and a bucket's name are the setting that holds its retention rule.
-const RetentionPrefix = "retention/"
-
-// BucketSubject is the subject of the requests that change what a bucket keeps: its releases, its rule and its expiry.
-func BucketSubject(bucket string) string { return "bucket " + bucket }
 
 // usesToken reports whether a command admits a box by a join token.
 func (c Command) usesToken() bool { return c.Op == OpEnrol && c.Admission.Token != "" }

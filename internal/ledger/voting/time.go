@@ -15,7 +15,7 @@ const (
 	// LedgerTick is the least time between two ticks. Requests expire by their count.
 	LedgerTick = 10 * time.Second
 	// MaxStep is the most that one tick adds to the time elapsed, and so the most by which a record's stamp is early.
-	MaxStep = LedgerTick * 3 / 2
+	MaxStep = catalog.MaxStep
 	// maxDateAge is how old the log's date may be when a lease is confirmed. A box that is fresh takes that date for the present.
 	maxDateAge = replica.ClockTolerance - replica.LeaseTime
 )
