@@ -227,7 +227,7 @@ func TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut(t *testing
 			n.Fatal("the mate has lost the version")
 		}
 		if n.at(late).Position() < rec.Version {
-			n.Skip("known bug: snapshot-needs-a-trusted-box: it lacks a version that its mate serves")
+			n.Error("it lacks a version that its mate serves")
 		}
 	})
 }

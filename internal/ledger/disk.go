@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"os"
-	"path/filepath"
-
 	"harborline.example/tidewater/internal/ledger/replica"
 )
 
@@ -18,11 +15,5 @@ const workingBytes = 32 << 20
 func (l *Ledger) Unrecorded() error { return l.replica.Unrecorded() }
 
 // Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
-// beside the catalogue, both as pages and as tables.
-func (l *Ledger) Headroom() int64 {
-	info, err := os.Stat(filepath.Join(l.config.Dir, CatalogFile))
-	if err != nil {
-		return workingBytes
-	}
-	return workingBytes + 2*info.Size()
-}
+// or a merge beside the catalogue.
+func (l *Ledger) Headroom() int64 { return workingBytes + l.catalog.Store().DiskBytes() }

@@ -78,9 +78,11 @@ func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.
 	simulate(t, shape{sites: 14, boxes: 3, trusted: func(site, _ int) bool { return site < 2 }}, func(n *network) {
 		time.Sleep(3 * time.Minute)
 		n.kill("s2-1")
+		n.withholdSnapshots() // and so their seals
 		n.fill([]roster.Box{n.status().Leader}, 256, 4000, 5<<10)
 		time.Sleep(4 * time.Minute)
 		n.IsolateSites("s0", "s1")
+		n.SetFilter(nil)
 		n.start("s2-1")
 		n.IsolateSites("s0", "s1")  // again, since a cut parts only the boxes that are running
 		time.Sleep(6 * time.Second) // for it to forget what it heard from other sites in between

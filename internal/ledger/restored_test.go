@@ -23,7 +23,7 @@ import (
 var oneTrustedInEachSite = shape{sites: 3, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}
 
 // restoreAllVoters puts every trusted box back from before a publish. The ordinary boxes have it, in their
-// catalogues alone: their logs begin after it, as they would after 16 MB of entries.
+// catalogues alone: their logs begin after it, as they would after 16 MB of entries. No snapshot gets through until the filter is lifted.
 func restoreAllVoters(n *network) (rec object.Record, voters, ordinary []roster.Box) {
 	voters = n.status().Voters
 	ordinary = without(n.all, voters...)
@@ -37,7 +37,23 @@ func restoreAllVoters(n *network) (rec object.Record, voters, ordinary []roster.
 	for _, box := range voters {
 		n.restore(box)
 	}
+	n.withholdSnapshots()
 	return rec, voters, ordinary
+}
+
+func (n *network) withholdSnapshots() {
+	n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerSnapshot })
+}
+
+func TestRestoredVotersCatchUpByAnOrdinaryBoxsSignedCheckpoint(t *testing.T) {
+	simulate(t, oneTrustedInEachSite, func(n *network) {
+		rec, voters, _ := restoreAllVoters(n)
+		n.SetFilter(nil)
+		n.start(voters...)
+		n.seen(10*time.Second, rec, voters)
+		n.settle(3)
+		n.publishesAgain(voters)
+	})
 }
 
 // trimLogs has boxes forget the entries that their catalogues have on disk, which is all that they have now.
@@ -77,6 +93,7 @@ func TestRestoredVotersWaitUntilAnOrdinaryBoxsCatalogueIsRecoveredFrom(t *testin
 		}
 		n.recoverOn(voters[0])
 		n.start(voters[0], ordinary[0])
+		n.SetFilter(nil)
 		n.seen(30*time.Second, rec, n.all)
 		n.settle(3)
 		n.seen(5*time.Second, n.publish(voters[1], "maps/next"), n.all)

@@ -84,8 +84,8 @@ func TestARecoveryTakesATrustedBoxsSnapshotIfNoLogReachesBack(t *testing.T) {
 	simulate(t, sixTrustedAndTwoOrdinary, func(n *network) {
 		behind, missed := leaveOneBehind(n)
 		survivor := n.status().Voters[0]
+		n.trimLogs([]roster.Box{survivor})
 		n.kill(without(n.alive(), survivor)...)
-		n.trimLogs(n.alive())
 		if r := n.search(behind); r.Source != string(survivor) || len(r.Unobtained) > 0 {
 			n.Errorf("the report is %+v", r)
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -32,8 +34,13 @@ func TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce(t *testing.T) {
 		site := n.inSite("s5-0")
 		pagesHeld := func() (most int) {
 			for _, box := range site {
-				pages, _ := os.ReadDir(filepath.Join(n.config(box).Dir, "pages"))
-				most = max(most, len(pages))
+				packs, _ := os.ReadDir(tables.PacksOf(filepath.Join(n.config(box).Dir, ledger.CatalogFile)))
+				var bytes int64
+				for _, pack := range packs {
+					info, _ := pack.Info()
+					bytes += info.Size()
+				}
+				most = max(most, int(bytes/(128<<10)))
 			}
 			return most
 		}
@@ -60,6 +67,6 @@ func TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce(t *testing.T) {
 		gained = pagesHeld() - before
 	})
 	if gained < enoughGained {
-		t.Skipf("known bug: thinning-link-wastes-a-snapshot: %d pages were gained in %v, where the link carries %d", gained, watched, carried)
+		t.Errorf("%d pages were gained in %v, where the link carries %d", gained, watched, carried)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"harborline.example/tidewater/lab/overlay"
 )
@@ -18,8 +17,6 @@ var (
 	tlsSource string
 	//go:embed patches/roster.go.txt
 	rosterSource string
-	//go:embed tables/tables.go
-	tablesSource string
 )
 
 func allPatches(shortLog bool) ([]overlay.Patch, error) {
@@ -27,15 +24,11 @@ func allPatches(shortLog bool) ([]overlay.Patch, error) {
 	if err != nil {
 		return nil, err
 	}
-	storage, err := sharedStorage(project)
-	if err != nil {
-		return nil, err
-	}
 	kinds, err := os.ReadFile(filepath.Join(project, "internal/transport/peer/kinds.go"))
 	if err != nil {
 		return nil, err
 	}
-	patches := slices.Concat(simulatedCPUs(), standInTLS(), storage)
+	patches := slices.Concat(simulatedCPUs(), standInTLS(), sharedStorage())
 	patches = append(patches, overlay.Patch{
 		File: filepath.Join(project, "lab/scale/world/kinds.go"),
 		Old:  `const kindsSource = ""`,
@@ -93,31 +86,23 @@ func standInTLS() []overlay.Patch {
 	}
 }
 
-// sharedStorage lets boxes share the catalogue and the roster for as long as theirs are the same. No power is cut, so nothing is synced.
-func sharedStorage(project string) ([]overlay.Patch, error) {
-	replaced, err := filepath.Glob(filepath.Join(project, "internal/ledger/tables/*.go"))
-	if err != nil {
-		return nil, err
-	}
-	patches := []overlay.Patch{
-		{File: "$INTERNAL/ledger/tables/simulated.go", New: tablesSource},
+// sharedStorage lets boxes share the roster for as long as theirs are the same, and shrinks what each keeps in memory of
+// the catalogue. No power is cut and nothing rots, so nothing is synced, or checked at a start.
+func sharedStorage() []overlay.Patch {
+	return []overlay.Patch{
+		{File: "$INTERNAL/ledger/tables/segment/segment.go", Old: "cachedBlocks = 1024", New: "cachedBlocks = 64"},
+		{File: "$INTERNAL/ledger/tables/root.go", Old: "checkedAtStartBytes = 64 << 20", New: "checkedAtStartBytes = 0"},
+		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "cutBytes = 24 << 20", New: "cutBytes = 1 << 20"},
 		{File: "$INTERNAL/roster/simulated.go", New: rosterSource},
 		{File: "$INTERNAL/roster/roster.go", Old: "func fromSorted(", New: "func simFromSorted("},
 		{File: "$GOROOT/src/os/file_posix.go", Old: "if e := f.pfd.Fsync(); e != nil {", New: "if e := error(nil); e != nil {"},
 	}
-	for _, file := range replaced {
-		if !strings.HasSuffix(file, "_test.go") {
-			patches = append(patches, overlay.Patch{File: file, New: "package tables\n"})
-		}
-	}
-	return patches, nil
 }
 
 // shortenedLog keeps under two minutes of the default publishes, so that a cut of a few minutes ends in snapshots as a long one does.
 func shortenedLog() []overlay.Patch {
 	return []overlay.Patch{
-		{File: "$INTERNAL/ledger/replica/flush.go", Old: "flushEvery = 2 * time.Minute", New: "flushEvery = 5 * time.Second"},
-		{File: "$INTERNAL/ledger/replica/flush.go", Old: ">= flushAtLatest", New: ">= flushEvery"},
+		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "mostCutTicks  = 30 * cutTicks", New: "mostCutTicks = 3"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "segmentBytes = 2 << 20", New: "segmentBytes = 48 << 10"},
 		{File: "$INTERNAL/ledger/chain/log.go", Old: "keptSegments = 8", New: "keptSegments = 2"},
 	}

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/archive"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -209,7 +210,7 @@ func (t *taking) dropCatalogue() {
 	if t.catalogue != nil {
 		t.catalogue.Close()
 		t.catalogue = nil
-		os.Remove(t.cataloguePath())
+		tables.Remove(t.cataloguePath())
 	}
 }
 

@@ -34,7 +34,7 @@ func (m Manifest) Claim() chain.Claim {
 	for _, page := range m.Pages {
 		digest.Write(page[:])
 	}
-	digest.Write([]byte("backup")) // of a length that no snapshot's claim ends in
+	digest.Write([]byte("backup")) // of a length that no earlier build's snapshot's claim ends in
 	return chain.Summarised(m.Mark, Digest(digest.Sum(nil)))
 }
 
@@ -117,18 +117,11 @@ func Build(path string, fill func(add func(page []byte) error) (chain.Mark, erro
 			c.Close()
 		}
 	}()
-	arriving, err := c.BeginImport()
-	if err != nil {
-		return nil, err
-	}
-	defer arriving.Discard()
-	mark, err := fill(arriving.Add)
-	if err == nil {
-		err = checkFormat(arriving.Format())
-	}
-	if err == nil {
-		err = c.Adopt(arriving)
-	}
+	var mark chain.Mark
+	err = c.Import(func(add func([]byte) error) (err error) {
+		mark, err = fill(add)
+		return err
+	})
 	if err == nil && c.Summary().Mark != mark {
 		err = fmt.Errorf("the catalogue's pages are not those of position %d", mark.Position)
 	}

@@ -23,6 +23,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		s.changes = changes[:0]
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
+			c.cutter.begin(edit)
 			for i, e := range part {
 				if e.Term != s.Mark.Term { // a new leader grants leases from its first entry on
 					s.Dated = false
@@ -31,6 +32,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				s.Mark = s.Mark.Then(e)
 				s.recordHistory(previous, commands[i].Op)
 				s.apply(commands[i])
+				c.cutter.follow(e, edit, &s.Summary)
 			}
 			if len(s.enrolled) > 0 {
 				c.members.Store(s.members.with(s.enrolled))

@@ -108,8 +108,9 @@ func (m *membership) with(changes []enrolment) *membership {
 
 // A Catalog may be read from anywhere, but changed by one goroutine at a time.
 type Catalog struct {
-	path  string
-	store *tables.Store
+	path   string
+	store  *tables.Store
+	cutter cutter // guarded by the store's lock
 
 	// These mirror the store for the hot path. They change only while it is locked for writing.
 	summary  atomic.Pointer[Summary]
@@ -129,6 +130,9 @@ func Open(path string) (*Catalog, error) {
 	}
 	c := &Catalog{path: path, store: store, newest: newNewestCache()}
 	store.View(c.load)
+	if CheckpointOf(store.Saved()[0]).Mark != c.Summary().Mark { // it has just been migrated
+		c.cutNow()
+	}
 	return c, nil
 }
 
@@ -140,6 +144,7 @@ func (c *Catalog) load(v *tables.View) {
 	c.buckets.Store(indexBuckets(v))
 	s, _ := get[Summary](v, summary, "")
 	c.summary.Store(&s)
+	c.cutter = cutterAt(&s)
 }
 
 func (c *Catalog) loadMembers(v *tables.View) {
@@ -155,15 +160,6 @@ func (c *Catalog) loadMembers(v *tables.View) {
 	})
 	c.members.Store(&membership{roster.New(members), gone})
 }
-
-// Unflushed is about how much memory Flush would free.
-func (c *Catalog) Unflushed() int { return c.store.Unflushed() }
-
-// Flush makes the catalogue durable. It may run beside Apply.
-func (c *Catalog) Flush() error { return c.store.Flush() }
-
-// CheckStuck stops the process if damage has trapped a reader. Call it a few times a second.
-func (c *Catalog) CheckStuck() { c.store.CheckStuck() }
 
 // Close closes the file without flushing. From then on the catalogue is at position
 // zero, so that what can no longer be read is not mistaken for released.

@@ -35,15 +35,11 @@ func (c *Catalog) do(command Command) (changes []Change) {
 
 func copyOf(t testing.TB, c *Catalog) *Catalog {
 	twin := open(t)
-	arriving, err := twin.BeginImport()
+	err := twin.Import(func(add func([]byte) error) error {
+		_, err := c.Export(add)
+		return err
+	})
 	if err != nil {
-		t.Fatal(err)
-	}
-	defer arriving.Discard()
-	if _, err := c.Export(arriving.Add); err != nil {
-		t.Fatal(err)
-	}
-	if err := twin.Adopt(arriving); err != nil {
 		t.Fatal(err)
 	}
 	return twin
@@ -205,12 +201,7 @@ func FuzzImport(f *testing.F) {
 	}); err != nil {
 		f.Fatal(err)
 	}
-	arriving, err := c.BeginImport()
-	if err != nil {
-		f.Fatal(err)
-	}
-	defer arriving.Discard()
-	f.Fuzz(func(_ *testing.T, page []byte) { _ = arriving.Add(page) })
+	f.Fuzz(func(_ *testing.T, page []byte) { _ = c.importPage(page) })
 }
 
 // A new leader can confirm leases as soon as Raft's own empty entry is committed, which comes before its OpLead.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -36,15 +35,4 @@ func FormatBegunBy(entries []chain.Entry) (latest Format) {
 		}
 	}
 	return latest
-}
-
-// Format is the one in force in a snapshot.
-func (i *Import) Format() (f Format) {
-	i.store.View(func(v *tables.View) {
-		s, _ := get[struct {
-			Format Format `cbor:"60,keyasint"`
-		}](v, summary, "")
-		f = s.Format
-	})
-	return f
 }

@@ -23,9 +23,6 @@ const (
 	keptSegments = 8
 )
 
-// spareSegments is how far the log may outgrow that before it is worth a flush of the catalogue to trim it.
-const spareSegments = 4
-
 // ErrForgotten means that the log no longer reaches back to a position.
 var ErrForgotten = errors.New("the log does not reach back that far")
 
@@ -208,13 +205,6 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 		}
 	}
 	return all, nil
-}
-
-// Overgrown reports whether the log is overdue for a Trim.
-func (l *Log) Overgrown() bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return len(l.segments) > keptSegments+spareSegments
 }
 
 // Trim lets go of old segments, but of nothing beyond saved, which is how far the catalogue is durable.

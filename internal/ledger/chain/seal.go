@@ -20,7 +20,12 @@ type Seal []byte
 // Committed claims that a history is committed.
 func Committed(m Mark) Claim { return append(Claim("tidewater ledger head\x00"), m.Bytes()...) }
 
-// Summarised claims that the snapshot with this digest is the catalogue that a history leads to.
+// Summarised claims that the backup with this digest is the catalogue that a history leads to.
 func Summarised(m Mark, digest [sha256.Size]byte) Claim {
 	return append(append(Claim("tidewater ledger snapshot\x00"), m.Bytes()...), digest[:]...)
+}
+
+// Checkpointed claims that the manifest with this digest names the catalogue which the history in it leads to.
+func Checkpointed(digest [sha256.Size]byte) Claim {
+	return append(Claim("tidewater ledger checkpoint\x00"), digest[:]...)
 }

@@ -43,7 +43,7 @@ type Config struct {
 	Net     peer.Network
 	Replica *replica.Replica
 	Seeds   []roster.Member
-	// Dir is where the pages of snapshots are kept.
+	// Dir is the ledger's directory.
 	Dir string
 	// Voting reports whether this box is getting its entries from a Raft leader, and whether it is that leader.
 	Voting func() (fed, leading bool)
@@ -141,6 +141,7 @@ func New(c Config) *Follower {
 		Dir:          c.Dir,
 		Net:          c.Net,
 		Replica:      c.Replica,
+		Parent:       f.Parent,
 		Sources:      f.snapshotSources,
 		Spares:       f.spareSnapshotSources,
 		Receiving:    f.adverts.noteSnapshot,

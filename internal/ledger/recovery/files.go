@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidewater/internal/ledger/replica"
-	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/ledger/tables"
 )
 
 const (
@@ -65,7 +65,7 @@ func (s *Search) clearScratch() error { return os.RemoveAll(filepath.Join(s.cfg.
 
 // replaceLedger moves a flushed catalogue into dir. The old log goes second, and a start would drop it anyway, since it doesn't join up.
 func replaceLedger(dir, from string) error {
-	if err := durable.Rename(catalogIn(from), catalogIn(dir)); err != nil {
+	if err := tables.Move(catalogIn(from), catalogIn(dir)); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(dir, logDir))
@@ -74,8 +74,10 @@ func replaceLedger(dir, from string) error {
 // CopyLedger copies whatever a stopped box's ledger directory has of its history into an empty folder.
 func CopyLedger(to, from string) error {
 	err := copyFile(catalogIn(to), catalogIn(from))
-	if err == nil {
-		err = os.CopyFS(filepath.Join(to, logDir), os.DirFS(filepath.Join(from, logDir)))
+	for _, folder := range []string{tables.PacksOf(replica.CatalogFile), logDir} {
+		if err == nil || errors.Is(err, fs.ErrNotExist) { // an earlier build has no packs
+			err = os.CopyFS(filepath.Join(to, folder), os.DirFS(filepath.Join(from, folder)))
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("copy the ledger in %s: %w", from, err)

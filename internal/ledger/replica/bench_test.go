@@ -160,7 +160,6 @@ func BenchmarkBusyLedger(b *testing.B) {
 			l.Close()
 			l.open()
 		}
-		b.ReportMetric(float64(l.Catalog.Unflushed())/1e6, "unflushed-MB")
 	})
 	b.Run("catching up after 75 s", func(b *testing.B) {
 		b.ReportAllocs()

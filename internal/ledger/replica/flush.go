@@ -6,24 +6,35 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/tables"
-	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
-	// Nothing waits for a flush: the log already has every entry. But what is unflushed must be replayed at a start.
-	flushBytes = 3 << 19
-	flushEvery = 2 * time.Minute
-	// A flush that is due waits for one to three times flushDelay. All boxes have the same entries, and would otherwise flush
-	// at the same instant. And it often falls due in catching up after a start or a heal, when readers need the CPU most.
-	flushDelay = 10 * time.Second
-	// A flush also reads every row, so a large catalogue waits until about a sixteenth of it has changed, or for flushAtLatest.
-	flushBytesPerRecord = 25
-	flushAtLatest       = time.Hour
+	// Nothing waits for a flush, since the log has every entry. So each is put off by up to flushDelay, or all boxes would flush at the same instant.
+	flushDelay = 3 * time.Second
+	// flushRetry is the time between tries on a disk that is full or failing.
+	flushRetry = 10 * time.Second
 )
 
-// askForFlush wakes keepFlushing, which sees for itself whether one is due.
+// keepFlushing saves the catalogue's checkpoints as they are cut.
+func (r *Replica) keepFlushing(ctx context.Context) {
+	for {
+		select {
+		case <-r.flushWanted:
+		case <-ctx.Done():
+			return
+		}
+		for delay := rand.N(flushDelay); r.Catalog.Store().Unsaved() > 0 && sleep.For(ctx, delay); delay = flushRetry {
+			err := r.flush()
+			if err == nil {
+				break
+			}
+			r.slog.Error("could not flush the catalogue", "err", err)
+		}
+	}
+}
+
 func (r *Replica) askForFlush() {
 	select {
 	case r.flushWanted <- struct{}{}:
@@ -31,69 +42,12 @@ func (r *Replica) askForFlush() {
 	}
 }
 
-// keepFlushing bounds both the changes in memory and the log on disk, which can be trimmed only as far as the last flush.
-func (r *Replica) keepFlushing(ctx context.Context) {
-	var saved object.Version
-	for r.awaitFlush(ctx) {
-		for {
-			position := r.Position()
-			err := r.Catalog.Flush()
-			if err == nil {
-				saved = position
-			}
-			// Also after a failure, since the room that it frees may be what the flush lacks.
-			err = errors.Join(err, r.log.Trim(saved))
-			if err == nil {
-				break
-			}
-			r.slog.Error("could not flush the catalogue", "err", err)
-			if !sleep.For(ctx, flushDelay) {
-				return
-			}
-		}
-	}
-}
-
-// awaitFlush waits until the next flush is due. It reports false if ctx ended.
-func (r *Replica) awaitFlush(ctx context.Context) bool {
-	for began := time.Now(); !r.mustFlushAtOnce(); {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(flushEvery/2 + rand.N(flushEvery)):
-			if time.Since(began) >= flushAtLatest || !r.littleHasChanged() {
-				return true
-			}
-		case <-r.flushWanted:
-			if r.Catalog.Unflushed() >= flushBytes { // otherwise it was for the log, or from before the last flush
-				return r.delayFlush(ctx)
-			}
-		}
-	}
-	return ctx.Err() == nil
-}
-
-// delayFlush waits for a flush's turn, or until changes have piled up. It reports false if ctx ended.
-func (r *Replica) delayFlush(ctx context.Context) bool {
-	turn := time.After(flushDelay + rand.N(2*flushDelay))
-	for !r.mustFlushAtOnce() {
-		select {
-		case <-r.flushWanted:
-		case <-turn:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-// mustFlushAtOnce reports whether changes or entries have piled up. An entry need not change anything.
-func (r *Replica) mustFlushAtOnce() bool {
-	return r.Catalog.Unflushed() >= tables.BulkBytes || r.log.Overgrown()
-}
-
-// littleHasChanged reports whether the changes since the last flush are too few to be worth reading every row for.
-func (r *Replica) littleHasChanged() bool {
-	return int64(r.Catalog.Unflushed()) < r.Catalog.Summary().Records*flushBytesPerRecord
+// flush also trims the log, even after a failure, since that room may be what it lacks.
+// The log goes on from every checkpoint that is kept, so whoever takes one can follow.
+func (r *Replica) flush() error {
+	defer r.Flushed.Raise()
+	err := r.Catalog.Store().Flush()
+	saved := r.Catalog.Store().Saved()
+	oldest := catalog.CheckpointOf(saved[len(saved)-1])
+	return errors.Join(err, r.log.Trim(oldest.Mark.Position))
 }

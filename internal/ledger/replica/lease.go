@@ -207,10 +207,9 @@ func (l *Lease) detectPauseLocked() {
 	l.suspended.Store(suspended) // last, since Fresh reads it first
 }
 
-// watch runs the timer that notices pauses. It calls the function also at each tick, which saves an idle box a second timer.
-func (l *Lease) watch(ctx context.Context, also func()) {
+// watch runs the timer that notices pauses.
+func (l *Lease) watch(ctx context.Context) {
 	for alive := true; alive; alive = sleep.Tick(ctx, pulseEvery) {
 		l.AsOf()
-		also()
 	}
 }

@@ -12,7 +12,7 @@ func TestALeaseRunsFromTheConfirmationAndNotFromItsArrival(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		l := newLease(new(Signal))
-		go l.watch(ctx, func() {})
+		go l.watch(ctx)
 		asked := time.Now()
 		time.Sleep(LeaseTime - time.Second)
 		l.Confirm(asked, asked)

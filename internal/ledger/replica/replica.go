@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -38,6 +39,8 @@ type Replica struct {
 	Lease   *Lease
 	// Moved is raised when the position or the lease moves on, and Reorganised when the roster or the voter set changes.
 	Moved, Reorganised *Signal
+	// Flushed is raised when the catalogue may have saved a checkpoint.
+	Flushed Signal
 
 	log         *chain.Log
 	slog        *slog.Logger
@@ -178,9 +181,6 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	}
 	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
 	r.apply(run.Entries)
-	if r.log.Overgrown() {
-		r.askForFlush()
-	}
 	return nil
 }
 
@@ -194,7 +194,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
 	}
-	if r.Catalog.Unflushed() >= flushBytes {
+	if r.Catalog.Store().Unsaved() > 0 {
 		r.askForFlush()
 	}
 }
@@ -205,14 +205,16 @@ func (r *Replica) announce(c catalog.Change) {
 	}
 }
 
-// Adopt replaces the replica with a verified snapshot at a position, unless it has got that far meanwhile.
-func (r *Replica) Adopt(snapshot *catalog.Import, position object.Version) error {
+// Adopt replaces the replica with a verified checkpoint whose pages have all come, unless it has got that far meanwhile.
+func (r *Replica) Adopt(snapshot tables.Manifest) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if position <= r.Position() {
+	checkpoint := catalog.CheckpointOf(snapshot)
+	position := checkpoint.Mark.Position
+	if position <= r.Position() && !r.IsProvisional() {
 		return nil
 	}
-	if err := r.admitFormatLocked(snapshot.Format()); err != nil {
+	if err := r.admitFormatLocked(checkpoint.Format); err != nil {
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // before any read can see it
@@ -243,7 +245,7 @@ func (r *Replica) Await(ctx context.Context, position object.Version) error {
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { r.Lease.watch(ctx, r.Catalog.CheckStuck) })
+	wg.Go(func() { r.Lease.watch(ctx) })
 	wg.Go(func() {
 		for failing := false; sleep.Tick(ctx, progressEvery); {
 			err := r.saveProgress()

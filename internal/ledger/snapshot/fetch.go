@@ -16,12 +16,12 @@ func Fetch(ctx context.Context, net peer.Network, from roster.Box, dir string, i
 		Dir:       dir,
 		Net:       askingOnly{net},
 		Replica:   into,
+		Parent:    func() roster.Box { return "" },
 		Sources:   func() []roster.Box { return []roster.Box{from} },
 		Spares:    func() []roster.Box { return nil },
 		Receiving: func(object.Version) {},
 		Log:       slog.New(slog.DiscardHandler),
 	})
-	defer s.stop()
 	return s.take(ctx, 0)
 }
 

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// maxWindow pages in flight keep a far link busy: 2 MB a round trip is 200 Mbit/s at 80 ms.
-	maxWindow   = 16
+	// maxWindow pages in flight keep a far link busy: 4 MB a round trip is 400 Mbit/s at 80 ms.
+	maxWindow   = 32
 	firstWindow = 4
-	// A page that took maxQueueing longer than the quickest halves the window, so that none nears callTime by waiting behind the others.
+	// A page that took maxQueueing longer than the quickest halves the window, so that a thin link's queue stays short.
 	maxQueueing = 2 * time.Second
 	// slowBytesPerS is 4 Mbit/s, which takes three minutes over the target's catalogue. Below it, another source is tried.
 	slowBytesPerS = 512 << 10

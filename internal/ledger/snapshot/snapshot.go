@@ -1,36 +1,42 @@
-// Package snapshot brings the whole catalogue to a box that the log has left behind.
+// Package snapshot brings a box that the log has left behind to a later checkpoint of the catalogue.
 //
-// A trusted box cuts its catalogue into pages, and signs a manifest of their hashes. From then on a page is known by its
-// hash alone, so any box can supply it, and none can alter it. Each box asks the one that it follows, which asks its own
-// parent for what it lacks, and keeps it for whoever asks next. So a page crosses each link of the tree once, however
-// many boxes below want it, and a box that loses its source goes on from another with all that it has.
+// Every box cuts the same checkpoints, and so has the same pages. A trusted box signs each one's manifest, and from
+// then on a page is known by its hash alone: any box can supply it, and none can alter it. A box fetches only the pages
+// that it lacks, from the one that it follows, and passes each on as it comes. So a page crosses each link of the tree
+// once, and a box that loses its source goes on from another with all that it has.
 package snapshot
 
 import (
 	"context"
 	"log/slog"
-	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// idleLife is how long pages are kept after their last use. It covers the stragglers after a heal, and a box's restart.
-const idleLife = 2 * time.Minute
+const (
+	// holdTime is how long a question waits at a box that is getting the answer, before it is told to ask again.
+	holdTime = time.Second
+	// tidyEvery is how often a box that did not finish a snapshot looks whether it has caught up without.
+	tidyEvery = time.Minute
+)
 
 // Config is what a Service needs.
 type Config struct {
-	// Dir is the ledger's directory. The pages are kept in a folder of it.
+	// Dir is the ledger's directory.
 	Dir     string
 	Net     peer.Network
 	Replica *replica.Replica
+	// Parent is the box that this one follows, if any.
+	Parent func() roster.Box
 	// Sources lists the boxes to ask, best first.
 	Sources func() []roster.Box
 	// Spares lists more, in random order, which may cost a dial. They are asked only once a source has proved slow.
@@ -42,45 +48,37 @@ type Config struct {
 	Log          *slog.Logger
 }
 
-// A Service fetches snapshots for its own box, and for the boxes that ask it.
+// A Service fetches snapshots for its own box, and gives them to the boxes that ask.
 type Service struct {
 	Config
-	spool  *spool
+	store  *tables.Store
+	seals  *seals
 	wanted chan object.Version // a position that no log continues from
-	// busy is set while this box wants a snapshot, and target is the position of the one that it is taking.
-	busy   atomic.Bool
-	target atomic.Uint64
-	// lostOwn is the position of a snapshot that this box made before it lost its disk, and has just failed to take. Only Run uses it.
-	lostOwn object.Version
 
-	// life ends with Run. Transfers run under it, since each may outlast the caller that began it.
-	life    context.Context
-	end     context.CancelFunc
-	workers sync.WaitGroup
+	// busy is set while this box wants a snapshot. target is the one that it is taking, and source whom it is asking.
+	busy     atomic.Bool
+	target   atomic.Pointer[offer]
+	source   atomic.Pointer[roster.Box]
+	gaveUpAt atomic.Pointer[time.Time]
+	// sealIsDue is set while the seal of the newest checkpoint is expected at any moment.
+	sealIsDue atomic.Bool
+	// progressed is raised whenever there may be more to give.
+	progressed replica.Signal
 
-	// lastMade holds the timing of the last snapshot made here. It is taken out while one is made, so it is also a lock.
-	lastMade chan makeTiming
-
-	mu        sync.Mutex
-	transfers map[questionKey]*transfer
-	firsts    map[hash]*transfer // for each page, the one that the others wait for; under the zero hash, the manifest's
-	sources   sourceRecord
-	pace      pace
+	// These are for whichever goroutine takes snapshots.
+	pace     pace
+	failed   map[roster.Box]time.Time
+	timeouts int
+	furthest object.Version // of the snapshots that have been begun
 }
 
 // New makes a Service, and registers its handler.
 func New(c Config) *Service {
-	s := &Service{
-		Config:    c,
-		spool:     newSpool(filepath.Join(c.Dir, "pages")),
-		wanted:    make(chan object.Version, 1),
-		lastMade:  make(chan makeTiming, 1),
-		transfers: map[questionKey]*transfer{},
-		firsts:    map[hash]*transfer{},
-	}
-	s.lastMade <- makeTiming{}
-	s.resetPace()
-	s.life, s.end = context.WithCancel(context.Background())
+	s := &Service{Config: c, store: c.Replica.Catalog.Store(), wanted: make(chan object.Version, 1)}
+	s.seals = openSeals(c.Dir, c.Replica.Signer, s.store.Saved()[0])
+	s.source.Store(new(roster.Box))
+	s.gaveUpAt.Store(new(time.Time))
+	s.forgetSources()
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
 }
@@ -97,87 +95,101 @@ func (s *Service) Want(stuck object.Version) {
 func (s *Service) Busy() bool { return s.busy.Load() }
 
 // Target is the position of the snapshot that this box is taking, or zero.
-func (s *Service) Target() object.Version { return object.Version(s.target.Load()) }
+func (s *Service) Target() object.Version {
+	if target := s.target.Load(); target != nil {
+		return target.position()
+	}
+	return 0
+}
 
-// Run fetches what is wanted, and frees what is not, until ctx ends.
+// Run fetches what is wanted, and the seals of this box's own checkpoints, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	defer s.stop()
-	cleanup := time.NewTicker(idleLife / 2)
-	defer cleanup.Stop()
-	var unfinished bool // the pages so far are kept through a cut of any length
+	var sealing sync.WaitGroup
+	defer sealing.Wait()
+	sealing.Go(func() { s.keepSealed(ctx) })
 	var stuck object.Version
+	var tidy <-chan time.Time
 	for {
 		select {
 		case stuck = <-s.wanted:
 			s.catchUp(ctx, stuck)
-			unfinished = true
-		case <-cleanup.C:
-			unfinished = unfinished && s.Replica.Position() == stuck
-			if !unfinished {
-				s.spool.clearIfUnusedFor(idleLife)
-				s.resetPace()
-			}
+		case <-tidy:
 		case <-ctx.Done():
 			return
+		}
+		tidy = nil
+		if s.Replica.Position() == stuck { // the pages so far are kept through a cut of any length
+			tidy = time.After(tidyEvery)
+		} else {
+			s.store.ExpectOnly(tables.Manifest{})
+			s.forgetSources()
 		}
 	}
 }
 
-func (s *Service) stop() {
-	s.mu.Lock()
-	s.end() // under the lock, so that no transfer begins afterwards
-	s.mu.Unlock()
-	s.workers.Wait()
-}
-
-// A question asks for a page or, without one, for a manifest.
+// A question asks for a page, for a seal or, with neither, for an offer.
 type question struct {
-	Page hash `cbor:"1,keyasint,omitzero"`
-	// Maker is that of the page's manifest.
-	Maker roster.Box `cbor:"2,keyasint,omitempty"`
-	// After is a position that the manifest must lie beyond.
+	Page tables.Hash `cbor:"1,keyasint,omitzero"`
+	// After is a position that the offer must lie beyond.
 	After object.Version `cbor:"3,keyasint,omitempty"`
-	// Via lists the boxes that wait for the answer, none of whom can therefore give it.
-	Via []roster.Box `cbor:"4,keyasint,omitempty"`
+	// Follows says that the box is the asker's parent. No other keeps it waiting for an offer, so boxes don't wait in a ring.
+	Follows bool `cbor:"106,keyasint,omitempty"`
+	// SealAt is the position of a checkpoint whose seal is wanted.
+	SealAt object.Version `cbor:"107,keyasint,omitempty"`
 }
-
-func (q question) forManifest() bool { return q.Page == hash{} }
 
 type answer struct {
-	Manifest manifest `cbor:"1,keyasint,omitzero"`
-	Page     []byte   `cbor:"2,keyasint,omitempty"`
+	Page []byte `cbor:"2,keyasint,omitempty"`
 	// Pending means that it is on its way to the box that was asked, which is worth asking again.
-	Pending bool `cbor:"3,keyasint,omitempty"`
+	Pending bool       `cbor:"3,keyasint,omitempty"`
+	Offer   offer      `cbor:"106,keyasint,omitzero"`
+	Seal    chain.Seal `cbor:"107,keyasint,omitempty"`
 }
 
-// answer gives what this box has, or can get within holdTime.
-func (s *Service) answer(ctx context.Context, from roster.Member, q question) (answer, error) {
-	if len(q.Via) >= maxHops {
-		return answer{}, object.Refuse(object.NotNow, "a question about a snapshot has passed through %d boxes", len(q.Via))
-	}
-	if q.forManifest() && !s.expectsBeyond(q.After) {
-		return answer{}, object.Refuse(object.NotNow, "%s knows of no snapshot beyond %d", s.Net.Self().Box, q.After)
-	}
-	q.Via = append(slices.Clip(q.Via), from.Box)
-	t := s.begin(q)
-	hold := time.NewTimer(holdTime)
-	defer hold.Stop()
-	select {
-	case <-t.done:
-		return answer{Manifest: t.result.Manifest.asSent(), Page: t.result.Page, Pending: t.result.Pending}, t.err
-	case <-hold.C:
-		return answer{Pending: true}, nil
-	case <-ctx.Done():
-		return answer{}, ctx.Err()
-	}
+// answer gives what this box has, or gets within holdTime. It passes no question on.
+func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a answer, err error) {
+	hold, cancel := context.WithTimeout(ctx, holdTime)
+	defer cancel()
+	_ = s.progressed.Until(hold, func() bool { // running out of time leaves the answer pending
+		switch {
+		case q.SealAt != 0:
+			a = s.giveSeal(q.SealAt)
+		case q.Page != tables.Hash{}:
+			a, err = s.givePage(from.Box, q.Page)
+		default:
+			a, err = s.giveOffer(from.Box, q)
+		}
+		return !a.Pending
+	})
+	return a, err
 }
 
-// expectsBeyond reports whether this box has reason to think that a snapshot beyond a position can be had. Everyone
-// who wants a manifest shares one transfer, so a stolen box could otherwise keep them all waiting on questions that must fail.
-func (s *Service) expectsBeyond(position object.Version) bool {
+func (s *Service) givePage(asker roster.Box, page tables.Hash) (answer, error) {
+	mayCome := s.target.Load() != nil && *s.source.Load() != asker
+	data := s.store.Page(page)
+	if data == nil && !mayCome {
+		return answer{}, object.Refuse(object.NotFound, "%s no longer has page %x of the catalogue", s.Net.Self().Box, page[:8])
+	}
+	return answer{Page: data, Pending: data == nil}, nil
+}
+
+func (s *Service) giveOffer(asker roster.Box, q question) (answer, error) {
+	if target := s.target.Load(); target != nil && target.position() > q.After && *s.source.Load() != asker {
+		return answer{Offer: *target}, nil
+	}
+	for _, m := range s.store.Saved() {
+		if o := s.seals.offerOf(m); o.Seal != nil && o.position() > q.After {
+			return answer{Offer: o}, nil
+		}
+	}
 	own := s.Replica.Position()
-	if position < max(own, s.Target()) {
-		return true
+	if s.Replica.Lease.Within(replica.LeaseTime) {
+		if own > q.After && s.sealIsDue.Load() {
+			return answer{Pending: true}, nil
+		}
+	} else if q.Follows && own >= q.After && *s.source.Load() != asker && time.Since(*s.gaveUpAt.Load()) >= failedTime {
+		s.Want(own) // it may need the same snapshot, and then its site fetches that once
+		return answer{Pending: true}, nil
 	}
-	return position == own && !s.Replica.Lease.Within(replica.LeaseTime) // it may need the same snapshot
+	return answer{}, object.Refuse(object.NotNow, "%s has no signed checkpoint beyond %d", s.Net.Self().Box, q.After)
 }

@@ -1,18 +1,27 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// errOvertaken means that entries have come after all, so that no snapshot may be needed.
-var errOvertaken = errors.New("the replica has moved on without a snapshot")
+var (
+	// errOvertaken means that entries have come after all, so that no snapshot may be needed.
+	errOvertaken = errors.New("the replica has moved on without a snapshot")
+	errStalled   = errors.New("the source has given nothing for too long")
+	// errSwitching means that the pace has picked another source, through no failure of this one's.
+	errSwitching = errors.New("another source is to be tried")
+)
+
+// An ownError is this box's failure, and no source's.
+type ownError struct{ error }
 
 // catchUp gets this box past a position that no log continues from, or finds that it can't for now.
 func (s *Service) catchUp(ctx context.Context, stuck object.Version) {
@@ -21,116 +30,127 @@ func (s *Service) catchUp(ctx context.Context, stuck object.Version) {
 	}
 	s.busy.Store(true)
 	defer s.busy.Store(false)
-	for {
-		err := s.take(ctx, stuck)
-		if err == nil || errors.Is(err, errOvertaken) || ctx.Err() != nil {
-			s.resetPace()
-			return
-		}
+	defer s.progressed.Raise()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		_ = s.Replica.Await(ctx, stuck+1) // it fails only once ctx has ended
+		cancel(errOvertaken)
+	}()
+	after := stuck
+	if s.Replica.IsProvisional() { // its positions are not the network's
+		after = 0
+	}
+	err := s.take(ctx, after)
+	if err != nil {
 		s.Log.Debug("could not take a snapshot", "err", err)
-		if errors.Is(err, errNoSource) {
-			s.Unobtainable()
-		}
-		// Whoever next says that this box needs a snapshot is a new source, and has it wanted again.
-		if !isGone(err) || !sleep.For(ctx, askGap) {
-			return
-		}
+		s.gaveUpAt.Store(new(time.Now()))
+	}
+	if errors.Is(err, errNoSource) {
+		s.Unobtainable()
 	}
 }
 
-// take replaces the catalogue with one snapshot. The pages that it gets stay in the spool, whatever happens.
-func (s *Service) take(ctx context.Context, stuck object.Version) (err error) {
-	// Others go on offering a snapshot until its maker tells them that a page is gone, and they can't ask one who is asking them.
-	after := max(stuck, s.lostOwn)
-	s.lostOwn = 0
-	a, err := s.await(ctx, s.begin(question{After: after}), stuck)
-	if err != nil {
-		return err
-	}
-	m := a.Manifest
-	defer func() {
-		if err != nil && m.Maker == s.Net.Self().Box {
-			s.lostOwn = m.Mark.Position
+// take replaces the catalogue with a checkpoint beyond a position, from each source in turn. The pages that it gets stay, whatever happens.
+func (s *Service) take(ctx context.Context, after object.Version) error {
+	defer s.target.Store(nil)
+	defer s.source.Store(new(roster.Box))
+	var tried []roster.Box
+	for ctx.Err() == nil {
+		box := s.choose(tried)
+		if box == "" {
+			return errNoSource
 		}
-	}()
-	s.target.Store(uint64(m.Mark.Position))
-	defer s.target.Store(0)
+		s.source.Store(&box)
+		err := s.takeFrom(ctx, box, after)
+		if _, isOwn := errors.AsType[ownError](err); err == nil || isOwn {
+			return err
+		}
+		if errors.Is(err, errStalled) {
+			s.timeouts++
+			s.pace.window = 1
+		}
+		if !errors.Is(err, errSwitching) {
+			s.Log.Debug("a source of snapshots failed", "box", box, "err", err)
+			s.failed[box] = time.Now()
+			tried = append(tried, box)
+		}
+	}
+	return context.Cause(ctx)
+}
 
-	arriving, err := s.Replica.Catalog.BeginImport()
-	if err != nil {
-		return s.Replica.Missed(m.Mark.Position, err)
-	}
-	defer arriving.Discard()
-	var window []*transfer
-	for i := range m.Pages {
-		for next := i + len(window); next < min(len(m.Pages), i+s.window()); next++ {
-			window = append(window, s.begin(question{Page: m.Pages[next], Maker: m.Maker}))
-		}
-		a, err := s.await(ctx, window[0], stuck)
+// takeFrom takes a box's checkpoint. If the box moves on meanwhile, and drops a page of that, it takes the next.
+func (s *Service) takeFrom(ctx context.Context, box roster.Box, after object.Version) error {
+	ctx, stop := peer.WhileAlive(ctx, s.Net, box)
+	defer stop()
+	for {
+		o, err := s.askForOffer(ctx, box, after)
 		if err != nil {
 			return err
 		}
-		s.noteArrival(window[0])
-		window[0] = nil // or the slice's array would keep the page
-		window = window[1:]
-		s.Receiving(m.Mark.Position)
-		if err := arriving.Add(a.Page); err != nil {
-			return s.Replica.Missed(m.Mark.Position, err)
+		s.target.Store(&o)
+		s.progressed.Raise()
+		err = s.gather(ctx, box, o)
+		if err == nil {
+			return s.adopt(o, box)
 		}
+		if refusal, refused := errors.AsType[*object.Refusal](err); !refused || refusal.Reason != object.NotFound {
+			return err
+		}
+		after = o.position()
 	}
-	s.Log.Info("took a snapshot of the catalogue", "made_by", m.Maker, "position", m.Mark.Position, "pages", len(m.Pages))
-	return s.Replica.Missed(m.Mark.Position, s.Replica.Adopt(arriving, m.Mark.Position))
 }
 
-// await returns a transfer's result, unless the replica gets past a position first.
-func (s *Service) await(ctx context.Context, t *transfer, stuck object.Version) (answer, error) {
+func (s *Service) askForOffer(ctx context.Context, box roster.Box, after object.Version) (offer, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, s.patience(), errStalled)
+	defer cancel()
+	a, err := s.ask(ctx, box, question{After: after, Follows: box == s.Parent()})
+	o := a.Offer
+	origin := s.Replica.Origin()
+	switch {
+	case err != nil:
+		return o, err
+	case o.position() <= after:
+		return o, fmt.Errorf("the checkpoint at %d is not beyond %d", o.position(), after)
+	case !s.Replica.Signer.Verify(claimOf(o.Manifest), o.Seal):
+		return o, fmt.Errorf("no trusted box signed the checkpoint at %d", o.position())
+	case catalog.CheckpointOf(o.Manifest).Origin != origin && origin != 0:
+		return o, fmt.Errorf("the checkpoint at %d is of another ledger", o.position())
+	case catalog.CheckpointOf(o.Manifest).Origin == 0 && s.Replica.IsProvisional():
+		return o, fmt.Errorf("the checkpoint at %d is from before the network had three voters", o.position())
+	}
+	return o, nil
+}
+
+// gather fetches the pages of an offer that this box lacks.
+func (s *Service) gather(ctx context.Context, box roster.Box, o offer) error {
 	for {
-		moved := s.Replica.Moved.Next()
-		if s.Replica.Position() != stuck {
-			return answer{}, errOvertaken
+		missing, err := s.store.Expect(o.Manifest)
+		if err != nil || len(missing) == 0 {
+			return s.missed(o, err)
 		}
-		select {
-		case <-t.done:
-			return t.result, t.err
-		case <-moved:
-		case <-ctx.Done():
-			return answer{}, ctx.Err()
+		if o.position() > s.furthest && s.store.ExpectOnly(o.Manifest) { // an older offer may be a thief's, and must cost no pages
+			s.furthest = o.position()
+		}
+		if err := s.fetchPages(ctx, box, o, missing); err != nil {
+			return err
 		}
 	}
 }
 
-func (s *Service) window() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.pace.window
+func (s *Service) adopt(o offer, from roster.Box) error {
+	s.seals.keep(o)
+	if err := s.Replica.Adopt(o.Manifest); err != nil {
+		return s.missed(o, err)
+	}
+	s.Log.Info("took a snapshot of the catalogue", "from", from, "position", o.position())
+	return nil
 }
 
-// noteArrival shows the pace a page that is about to be used.
-func (s *Service) noteArrival(t *transfer) {
-	if t.began.IsZero() {
-		return
+// missed tells the replica of an error of this box's own, if there is one.
+func (s *Service) missed(o offer, err error) error {
+	if err == nil {
+		return nil
 	}
-	spares := s.Spares()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	source := cmp.Or(t.source, s.sources.last) // it has none of its own if it waited for another's
-	a := arrival{source: source, bytes: len(t.result.Page), asked: t.began, came: t.ended}
-	members := s.Replica.Catalog.Roster()
-	if member, _ := members.Lookup(source); member.Site == s.Net.Self().Site {
-		a.mates = len(members.In(member.Site))
-	}
-	for _, box := range spares {
-		if box != source && box != s.Net.Self().Box && !s.Net.Link(box).Suspect {
-			a.spare = box
-			break
-		}
-	}
-	s.pace.note(a, time.Now())
-}
-
-func (s *Service) resetPace() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pace = newPace(rand.Float64())
-	s.sources.timeouts = 0
+	return ownError{s.Replica.Missed(o.position(), err)}
 }

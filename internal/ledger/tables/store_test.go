@@ -2,115 +2,247 @@ package tables
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 )
 
-const (
-	spreadRows     = 100
-	spreadRowBytes = 1 << 10
-)
-
-// spread makes some edits, each of which sets the same rows to its own number. A file that has part of one has rows that disagree.
-func spread(s *Store, edits int) {
-	for number := range edits {
-		s.Update(func(e *Edit) {
-			for row := range spreadRows {
-				e.Put('R', fmt.Sprint(row), fmt.Appendf(nil, "%0*d", spreadRowBytes, number))
-			}
-			e.Put('n', fmt.Sprint(number), []byte("x"))
-			e.Delete('n', fmt.Sprint(number-1))
-		})
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
-// lastEdit is the number of the edit that a Store's rows are from.
-func lastEdit(t *testing.T, s *Store) (number int) {
+func openAt(t testing.TB, path string) *Store {
 	t.Helper()
-	s.View(func(v *View) {
-		first := string(v.Get('R', "0"))
-		number, _ = strconv.Atoi(first)
-		for row := range spreadRows {
-			if string(v.Get('R', fmt.Sprint(row))) != first {
-				t.Fatalf("row %d is not from edit %d", row, number)
-			}
+	s, err := Open(path)
+	check(t, err)
+	return s
+}
+
+func open(t testing.TB) *Store {
+	s := openAt(t, filepath.Join(t.TempDir(), "tables.db"))
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// A model is a store as a plain map, by table and key. As a change, an empty value deletes.
+type model map[string]string
+
+func (m model) cutInto(s *Store) {
+	s.Update(func(e *Edit) {
+		for row, value := range m {
+			e.Put(Table(row[0]), row[1:], []byte(value))
 		}
-		if v.Get('n', fmt.Sprint(number)) == nil || v.Get('n', fmt.Sprint(number-1)) != nil {
-			t.Fatalf("the second table is not from edit %d", number)
+		e.Cut(nil)
+	})
+}
+
+func (m model) saveIn(t testing.TB, s *Store) {
+	m.cutInto(s)
+	check(t, s.Flush())
+}
+
+func (m model) apply(change model) {
+	maps.Copy(m, change)
+	maps.DeleteFunc(m, func(_, value string) bool { return value == "" })
+}
+
+const testTables = "Rn\xff"
+
+func rowsOf(s *Store) model {
+	found := model{}
+	s.View(func(v *View) {
+		for _, table := range []Table(testTables) {
+			v.Ascend(table, "", func(key string, value []byte) bool {
+				found[table.row(key)] = string(value)
+				return true
+			})
 		}
 	})
-	return number
+	return found
 }
 
-func TestACrashBetweenAFlushsTransactionsLeavesWholeEdits(t *testing.T) {
-	const edits = 60
-	dir := t.TempDir()
-	s, err := Open(filepath.Join(dir, "tables.db"))
-	if err != nil {
-		t.Fatal(err)
+// numbered gives rows whose keys count up, as records' do.
+func numbered(from, to int, value string) model {
+	rows := model{}
+	for i := from; i < to; i++ {
+		rows[fmt.Sprintf("R%08d", i)] = fmt.Sprintf("%s %0200d", value, i)
 	}
-	defer s.Close()
-	spread(s, edits)
-	transactions := split(s.edits, s.Unflushed())
-	if len(transactions) != 3 {
-		t.Fatalf("%d bytes make %d transactions", s.Unflushed(), len(transactions))
-	}
-	written := 0
-	for _, transaction := range transactions {
-		if err := s.commit(transaction); err != nil {
-			t.Fatal(err)
-		}
-		written += len(transaction)
-		content, _ := os.ReadFile(s.path)
-		copied := filepath.Join(dir, fmt.Sprint("after ", written))
-		os.WriteFile(copied, content, 0o600)
-		restarted, err := Open(copied)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if found := lastEdit(t, restarted); found != written-1 {
-			t.Errorf("after %d edits were written, the file is as edit %d left it", written, found)
-		}
-		restarted.Close()
-	}
-	if written != edits {
-		t.Errorf("%d edits of %d were written", written, edits)
-	}
+	return rows
 }
 
-func TestReadersSeeOnlyTheNewestRowsAllThroughALargeFlush(t *testing.T) {
-	const edits = 60
-	s, err := Open(filepath.Join(t.TempDir(), "tables.db"))
-	if err != nil {
-		t.Fatal(err)
+func anyKey(number int) string {
+	if number == 0 {
+		return ""
 	}
-	defer s.Close()
-	spread(s, edits)
-	flushed := make(chan error, 1)
-	go func() { flushed <- s.Flush() }()
-	for ended := false; !ended; {
-		ended = len(flushed) > 0
-		if found := lastEdit(t, s); found != edits-1 {
-			t.Fatalf("a reader was taken back to edit %d", found)
-		}
-	}
-	if err := <-flushed; err != nil {
-		t.Fatal(err)
-	}
+	return fmt.Sprint(number) + strings.Repeat("k", number%100/99*1000)
 }
 
-func TestManyShortReadsAreNotTakenForOneThatIsStuck(t *testing.T) {
-	s := stocked(t, filepath.Join(t.TempDir(), "tables.db"))
-	defer s.Close()
-	for range 4 * stuckChecks {
+// anyChange comes in runs, which fill and empty whole pages.
+func anyChange(random *rand.Rand) model {
+	change := model{}
+	for range 1 + random.IntN(3) {
+		table := Table(testTables[random.IntN(len(testTables))])
+		from := random.IntN(3000)
+		valueBytes := random.IntN(2) << random.IntN(11)
+		for i := range 1 << random.IntN(12) {
+			change[table.row(anyKey((from+i)%3000))] = strings.Repeat(fmt.Sprint(random.IntN(10)), valueBytes)
+		}
+		change[table.row(anyKey(random.IntN(3000)))] = strings.Repeat("x", 1<<random.IntN(19))
+	}
+	return change
+}
+
+func TestAStoreAgreesWithAMapThroughCutsFlushesAndRestarts(t *testing.T) {
+	seed := rand.Uint64()
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := open(t)
+	want := model{}
+	for round := range 150 {
+		change := anyChange(random)
+		want.apply(change)
+		change.cutInto(s)
+		if random.IntN(3) > 0 {
+			check(t, s.Flush())
+		}
+		if s.Unsaved() == 0 && random.IntN(5) == 0 {
+			check(t, s.Close())
+			s = openAt(t, s.path)
+		}
+		if !maps.Equal(rowsOf(s), want) {
+			t.Fatalf("with seed %d, the rows are wrong in round %d", seed, round)
+		}
+		rows := slices.Sorted(maps.Keys(want))
 		s.View(func(v *View) {
-			v.Get('R', "0")
-			s.CheckStuck()
+			for range 200 {
+				table := Table(testTables[random.IntN(len(testTables))])
+				key := anyKey(random.IntN(3100))
+				var next, wantNext string
+				v.Ascend(table, key, func(key string, _ []byte) bool {
+					next = table.row(key)
+					return false
+				})
+				if at, _ := slices.BinarySearch(rows, table.row(key)); at < len(rows) && Table(rows[at][0]) == table {
+					wantNext = rows[at]
+				}
+				if string(v.Get(table, key)) != want[table.row(key)] || next != wantNext {
+					t.Fatalf("with seed %d, a search for %q is wrong in round %d", seed, table.row(key), round)
+				}
+			}
 		})
-		if s.busyChecks >= stuckChecks {
-			t.Fatal("the whole file is being searched for a loop")
+	}
+	check(t, s.Close())
+}
+
+func TestStoresThatAreCutAlikeHaveTheSamePagesWheneverTheyFlush(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	eager := open(t)
+	lazy := open(t)
+	for range 60 {
+		change := anyChange(random)
+		change.saveIn(t, eager)
+		change.cutInto(lazy)
+	}
+	check(t, lazy.Flush())
+	if !reflect.DeepEqual(eager.Saved(), lazy.Saved()) {
+		t.Error("their manifests differ")
+	}
+
+	atOnce := open(t)
+	rowsOf(eager).cutInto(atOnce)
+	for _, s := range []*Store{eager, atOnce} {
+		s.Update(func(e *Edit) { e.CutAfresh(nil) })
+		check(t, s.Flush())
+	}
+	if !reflect.DeepEqual(eager.Saved()[0], atOnce.Saved()[0]) {
+		t.Error("after CutAfresh, the pages still depend on how the rows came")
+	}
+}
+
+func TestARowThatComesAndGoesBetweenTwoCutsLeavesNothing(t *testing.T) {
+	open(t).Update(func(e *Edit) {
+		e.Put('R', "brief", []byte("x"))
+		e.Delete('R', "brief")
+		if e.Uncut() != 0 {
+			t.Errorf("%d bytes are left", e.Uncut())
+		}
+	})
+}
+
+func TestRowsThatAreReplacedForEverTakeBoundedRoomAndFiles(t *testing.T) {
+	const (
+		live = 20_000
+		step = 400
+	)
+	s := open(t)
+	numbered(0, live, "a").saveIn(t, s)
+	size := s.DiskBytes()
+	for i := 0; i < 3*live; i += step {
+		change := numbered(live+i, live+i+step, "b")
+		for row := range numbered(i, i+step, "") {
+			change[row] = ""
+		}
+		change.saveIn(t, s)
+		if files, _ := os.ReadDir(PacksOf(s.path)); s.DiskBytes() > 4*size || len(files) > 20 {
+			t.Fatalf("%d bytes of rows take %d, in %d files", size, s.DiskBytes(), len(files))
 		}
 	}
+}
+
+func TestReadersSeeWholeEditsAndNeverGoBackAllThroughFlushes(t *testing.T) {
+	s := open(t)
+	done := make(chan struct{})
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for seen := ""; ; {
+			select {
+			case <-done:
+				return
+			default:
+			}
+			s.View(func(v *View) {
+				first, _, _ := strings.Cut(string(v.Get('R', "00000000")), " ")
+				last, _, _ := strings.Cut(string(v.Get('R', "00001999")), " ")
+				if first != last || first < seen {
+					t.Errorf("after edit %s, a reader saw %s and %s", seen, first, last)
+				}
+				seen = first
+			})
+		}
+	})
+	for edit := range 30 {
+		numbered(0, 2000, fmt.Sprintf("%02d", edit)).saveIn(t, s)
+	}
+	close(done)
+	reading.Wait()
+}
+
+// A backup that lacked the disk's rows would be signed all the same.
+func TestAClosedStoreExportsAndSavesNothing(t *testing.T) {
+	s := open(t)
+	numbered(0, 10, "a").cutInto(s)
+	s.Close()
+	if s.Export(func(*View) error { return nil }) == nil || s.Flush() == nil {
+		t.Error("it was used as if it were empty")
+	}
+}
+
+func TestAStoreThatIsInUseIsNeitherOpenedNorSetAside(t *testing.T) {
+	s := open(t)
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := Open(s.path); err == nil {
+			t.Error("it was opened")
+		}
+	})
+	_, err := os.Stat(s.path)
+	check(t, err)
 }

@@ -1,219 +1,136 @@
 package tables
 
 import (
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
+	"slices"
 
-	bolt "go.etcd.io/bbolt"
-	berrors "go.etcd.io/bbolt/errors"
+	"github.com/tidwall/btree"
+
+	"harborline.example/tidewater/internal/ledger/tables/segment"
 )
 
-// A View reads the buffers and the file as one. The values that it returns last only as long as it does.
+// rowOverheadBytes is roughly what a buffer spends on a row, beyond its key and value.
+const rowOverheadBytes = 64
+
+// A buffer holds the changes between two cuts, by table and key. A nil value hides a row below.
+type buffer struct {
+	rows  btree.Map[string, []byte]
+	bytes int // of keys and values
+	// These are given at the cut.
+	note    []byte
+	rewrite bool
+}
+
+// A View reads the buffers and the segments as one. Do not modify the values that it returns.
 type View struct {
-	store           *Store
-	fresh, flushing *buffer
-	tx              *bolt.Tx // begun when first needed
-	// trusted has the file's links, and during a flush those that it is about to have. With none, any are believed.
-	trusted [2]links
+	disk *segment.Disk
+	// Both slices have the oldest first. They are replaced, and never modified.
+	segments []*segment.Segment
+	cut      []*buffer
+	fresh    *buffer
 }
 
-// An Edit is a View that can also write.
-type Edit struct {
-	View
-	edit edit
-}
-
-// Put sets a row. value must not be empty, and belongs to the Store from now on.
-func (e *Edit) Put(t Table, key string, value []byte) {
-	row := t.row(key)
-	e.fresh.Set(row, value)
-	e.edit.changes = append(e.edit.changes, change{row: row, value: value})
-	e.edit.bytes += rowOverheadBytes + len(key) + len(value)
-}
-
-// Delete removes a row.
-func (e *Edit) Delete(t Table, key string) { e.Put(t, key, nil) }
-
-// row is a key as it is stored. The table's letter also keeps it from being empty, which bbolt refuses.
+// row is a key as it is stored.
 func (t Table) row(key string) string { return string([]byte{byte(t)}) + key }
 
 // Get returns a row's value, or nil.
 func (v *View) Get(t Table, key string) []byte {
 	row := t.row(key)
-	if value, ok := v.fresh.Get(row); ok {
+	if value, ok := v.fresh.rows.Get(row); ok {
 		return value
 	}
-	if value, ok := v.flushing.Get(row); ok {
-		return value
+	return v.atLastCut(row)
+}
+
+func (v *View) atLastCut(row string) []byte {
+	for _, b := range slices.Backward(v.cut) {
+		if value, ok := b.rows.Get(row); ok {
+			return value
+		}
 	}
-	if key, value := v.walkFile(t, row).next(); string(key) == row {
-		return value
-	}
-	return nil
+	return v.disk.Get(v.segments, []byte(row))
 }
 
 // Ascend visits a table's rows in order, from a key onwards, until visit returns false. visit must not write.
 func (v *View) Ascend(t Table, from string, visit func(key string, value []byte) bool) {
-	v.ascend(t, from, func(row string, value []byte) bool { return visit(row[1:], value) })
-}
-
-func (v *View) ascend(t Table, from string, visit func(row string, value []byte) bool) {
 	from = t.row(from)
-	file := v.walkFile(t, from)
-	layers := [...]cursor{walk(v.fresh, from), walk(v.flushing, from), func() (string, []byte) {
-		row, value := file.next()
-		return string(row), value
-	}}
-	var rows [len(layers)]string
-	var values [len(layers)][]byte
-	for i, next := range layers {
-		rows[i], values[i] = next()
+	layers := make(segment.Layers, 0, len(v.segments)+len(v.cut)+1)
+	for _, s := range v.segments {
+		layers = append(layers, v.disk.Seek(s, []byte(from)))
 	}
-	for {
-		top := 0 // of the layers that have the lowest row, the newest
-		for i, row := range rows {
-			if row != "" && (rows[top] == "" || row < rows[top]) {
-				top = i
-			}
-		}
-		row := rows[top]
-		value := values[top]
-		if row == "" || Table(row[0]) != t {
+	for _, b := range v.cut {
+		layers = append(layers, b.seek(from))
+	}
+	layers = append(layers, v.fresh.seek(from))
+	for top := layers.Top(); top != nil && Table(top.Key()[0]) == t; top = layers.Top() {
+		if value := top.Value(); value != nil && !visit(string(top.Key()[1:]), value) {
 			return
 		}
-		if value != nil && !visit(row, value) {
-			return
-		}
-		for i, next := range layers {
-			if rows[i] == row {
-				rows[i], values[i] = next()
-			}
-		}
+		layers.Pass(top)
 	}
 }
 
-// A cursor returns one layer's next row, or "" at the end.
-type cursor func() (row string, value []byte)
+// bufferRows are the segment.Rows of a buffer.
+type bufferRows struct {
+	iter btree.MapIter[string, []byte]
+	key  []byte
+}
 
-func walk(b *buffer, from string) cursor {
-	it := b.Iter()
-	more := it.Seek(from)
-	return func() (row string, value []byte) {
-		if more {
-			row = it.Key()
-			value = it.Value()
-			more = it.Next()
-		}
-		return row, value
+func (b *buffer) seek(from string) *bufferRows {
+	r := &bufferRows{iter: b.rows.Iter()}
+	r.arrive(r.iter.Seek(from))
+	return r
+}
+
+func (r *bufferRows) arrive(atRow bool) {
+	if atRow {
+		r.key = append(r.key[:0], r.iter.Key()...)
+	} else {
+		r.key = nil
 	}
 }
 
-// A fileWalk reads a table's rows from the file, from a row onwards, and believes none that it hasn't checked.
-type fileWalk struct {
-	view   *View
-	table  Table
-	from   string
-	cursor *bolt.Cursor // nil until the first step
-	last   mark
-	ended  bool
-}
+func (r *bufferRows) Key() []byte   { return r.key }
+func (r *bufferRows) Value() []byte { return r.iter.Value() }
+func (r *bufferRows) Next()         { r.arrive(r.iter.Next()) }
 
-func (v *View) walkFile(t Table, from string) *fileWalk {
-	return &fileWalk{view: v, table: t, from: from, last: t.edge(), ended: !v.begin()}
-}
+// An Edit is a View that can also write.
+type Edit struct{ View }
 
-// next returns no row at the end.
-func (w *fileWalk) next() (row, value []byte) {
-	if w.ended {
-		return nil, nil
-	}
-	defer w.view.store.stopAtPanic()
-	var stored []byte
-	if w.cursor != nil {
-		row, stored = w.cursor.Next()
-	} else if bucket := w.view.tx.Bucket([]byte{byte(w.table)}); bucket != nil {
-		row, stored = w.seek(bucket)
-	}
-	here := w.markOf(row, stored)
-	if !w.view.trusts(linkOf(w.last, here)) {
-		panic("a row is missing, or out of its place")
-	}
-	w.last = here
-	w.ended = row == nil
-	if w.ended {
-		return nil, nil
-	}
-	return row, stored[:len(stored)-crc32.Size]
-}
-
-// trusts reports whether a step from one row to the next is one that the file has, or is about to have.
-func (v *View) trusts(step link) bool {
-	return v.trusted[0] == nil || v.trusted[0].has(step) || v.trusted[1].has(step)
-}
-
-// seek finds the first row, and notes the one before it. If those are neighbours, and on either side of the place, it is the right one.
-func (w *fileWalk) seek(bucket *bolt.Bucket) (row, stored []byte) {
-	w.cursor = bucket.Cursor()
-	row, stored = w.cursor.Seek([]byte(w.from))
-	before, storedBefore := w.cursor.Prev()
-	overshot := before != nil && string(before) >= w.from
-	fellShort := row != nil && string(row) < w.from
-	if overshot || fellShort {
-		panic("a search ended in the wrong place")
-	}
-	w.last = w.markOf(before, storedBefore)
-	if before != nil { // otherwise the cursor has stayed on the first row
-		w.cursor.Next()
-	}
-	return row, stored
-}
-
-func (w *fileWalk) markOf(row, stored []byte) mark {
-	if row == nil {
-		return w.table.edge()
-	}
-	if !intact(row, stored) {
-		panic("a row's checksum is wrong")
-	}
-	return markOf(stored)
-}
-
-// begin reports false only after Close.
-func (v *View) begin() bool {
-	if v.tx == nil {
-		defer v.store.stopAtPanic()
-		tx, err := v.store.file.Load().Begin(false)
-		if errors.Is(err, berrors.ErrDatabaseNotOpen) {
-			return false
-		}
-		if err != nil {
-			v.store.stopUnreadable(err)
-		}
-		v.tx = tx
-		v.store.inFile.Add(1)
-	}
-	return true
-}
-
-func (v *View) close() {
-	if v.tx != nil {
-		_ = v.tx.Rollback() // ending a read cannot fail
-		v.store.leaveFile()
+// Put sets a row, or deletes it if value is empty. value belongs to the Store from now on.
+func (e *Edit) Put(t Table, key string, value []byte) {
+	row := t.row(key)
+	if len(value) > 0 {
+		e.fresh.set(row, value)
+	} else if e.atLastCut(row) != nil {
+		e.fresh.set(row, nil)
+	} else if old, had := e.fresh.rows.Delete(row); had { // so a row that comes and goes between two cuts leaves nothing
+		e.fresh.bytes -= len(row) + len(old)
 	}
 }
 
-// bbolt has checksums only on its root pages, so each row gets its own.
-func checksum[Row string | []byte](row Row, value []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE([]byte(row)), crc32.IEEETable, value)
+func (b *buffer) set(row string, value []byte) {
+	old, had := b.rows.Set(row, value)
+	b.bytes += len(value) - len(old)
+	if !had {
+		b.bytes += len(row)
+	}
 }
 
-func withChecksum(row string, value []byte) []byte {
-	stored := append(make([]byte, 0, len(value)+crc32.Size), value...)
-	return binary.BigEndian.AppendUint32(stored, checksum(row, value))
+// Delete removes a row.
+func (e *Edit) Delete(t Table, key string) { e.Put(t, key, nil) }
+
+// Uncut is about how much memory the changes since the last cut take.
+func (v *View) Uncut() int { return v.fresh.bytes + rowOverheadBytes*v.fresh.rows.Len() }
+
+// Cut makes the present rows a checkpoint, which the next Flush saves. Its Manifest will have the note.
+func (e *Edit) Cut(note []byte) {
+	e.fresh.note = note
+	e.cut = append(slices.Clip(e.cut), e.fresh)
+	e.fresh = new(buffer)
 }
 
-func intact(row, stored []byte) bool {
-	n := len(stored) - crc32.Size
-	return n > 0 && binary.BigEndian.Uint32(stored[n:]) == checksum(row, stored[:n])
+// CutAfresh is Cut for a checkpoint whose pages depend only on its rows, and on no earlier cut. Saving it reads every row.
+func (e *Edit) CutAfresh(note []byte) {
+	e.fresh.rewrite = true
+	e.Cut(note)
 }

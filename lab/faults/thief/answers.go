@@ -222,16 +222,19 @@ func (t *Thief) spoilPoll(ctx context.Context, poll, truth fields) fields {
 // spoilSnapshot passes on a real manifest, with the thief as its maker half the time, and gives no page that is right.
 func (t *Thief) spoilSnapshot(_ context.Context, _, truth fields) fields {
 	const (
-		manifest = 1
+		manifest = 106
 		page     = 2
 		pending  = 3
-		maker    = uint64(4)
+		contents = uint64(1)
+		segments = uint64(2)
 	)
 	t.count("snapshot")
 	real, isManifest := truth[manifest].(map[any]any)
 	switch {
 	case isManifest && rand.IntN(2) == 0:
-		real[maker] = t.net.self.Box
+		if listed, ok := real[contents].(map[any]any); ok {
+			delete(listed, segments)
+		}
 		return truth
 	case isManifest:
 		return truth

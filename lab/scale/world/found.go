@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -13,6 +15,8 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
@@ -145,26 +149,29 @@ func draftOf(name object.Name, content content, pool pool, holders []roster.Memb
 	return draft
 }
 
-// shareCatalogue copies the founder's file, which only names its contents, to every ordinary box.
+// shareCatalogue gives every box the founder's catalogue. Its files are never modified, so they are linked and not copied.
 func (w *world) shareCatalogue() error {
-	const file = "catalog.db"
-	text, err := os.ReadFile(filepath.Join(w.trusted[0].ledgerDir(), file))
+	founder := w.trusted[0]
+	r, err := replica.Open(founder.ledgerDir(), replica.Progress{}, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
+	err = errors.Join(r.Catalog.Flush(), r.Close())
 	for _, b := range w.boxes {
 		b.machine.SetCores(boxCores)
-		if b.Trusted {
-			continue
-		}
-		err := os.MkdirAll(b.ledgerDir(), 0o700)
-		if err != nil {
-			return err
-		}
-		err = os.WriteFile(filepath.Join(b.ledgerDir(), file), text, 0o600)
-		if err != nil {
-			return err
+		if err == nil && b != founder {
+			err = linkCatalogue(filepath.Join(founder.ledgerDir(), replica.CatalogFile), filepath.Join(b.ledgerDir(), replica.CatalogFile))
 		}
 	}
-	return nil
+	return err
+}
+
+func linkCatalogue(from, to string) error {
+	_ = tables.Remove(to) // only a trusted box has one
+	packs, err := os.ReadDir(tables.PacksOf(from))
+	err = errors.Join(err, os.MkdirAll(tables.PacksOf(to), 0o700), os.Link(from, to))
+	for _, pack := range packs {
+		err = errors.Join(err, os.Link(filepath.Join(tables.PacksOf(from), pack.Name()), filepath.Join(tables.PacksOf(to), pack.Name())))
+	}
+	return err
 }

@@ -15,13 +15,13 @@ type patch struct{ file, old, new string }
 // forgetful is for odd seeds. It shrinks the ledger's files, so that a run of two minutes
 // goes through what would take weeks: flushes, trimmed logs, compactions and snapshots.
 var forgetful = []patch{
-	{file: "$INTERNAL/ledger/replica/flush.go", old: "flushEvery = 2 * time.Minute", new: "flushEvery = 10 * time.Second"},
+	{file: "$INTERNAL/ledger/catalog/checkpoint.go", old: "mostCutTicks  = 30 * cutTicks", new: "mostCutTicks = 1"},
 	{file: "$INTERNAL/ledger/chain/log.go", old: "segmentBytes = 2 << 20", new: "segmentBytes = 512"},
 	{file: "$INTERNAL/ledger/chain/log.go", old: "keptSegments = 8", new: "keptSegments = 1"},
 	{file: "$INTERNAL/ledger/voting/disk.go", old: "compactBytes = 8 << 20", new: "compactBytes = 2 << 10"},
 	{file: "$INTERNAL/ledger/voting/disk.go", old: "keptEntries = 2048", new: "keptEntries = 4"},
-	{file: "$INTERNAL/ledger/catalog/snapshot.go", old: "pageBytes    = 128 << 10", new: "pageBytes = 1 << 10"},
-	{file: "$INTERNAL/ledger/tables/store.go", old: "growthBytes = 1 << 20", new: "growthBytes = 32 << 10"},
+	{file: "$INTERNAL/ledger/tables/segment/writer.go", old: "pageBytes    = 128 << 10", new: "pageBytes = 1 << 10"},
+	{file: "$INTERNAL/ledger/tables/segment/writer.go", old: "blockBytes = 1800", new: "blockBytes = 200"},
 }
 
 // build makes both binaries in dir.

@@ -1,93 +1,95 @@
-package tables
+// Package boltfile reads the bbolt file in which formats 1 to 3 kept the catalogue, so that it can be migrated.
+package boltfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"runtime/debug"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 	berrors "go.etcd.io/bbolt/errors"
 )
 
 // rowCounter is the table, with no rows of its own, whose sequence number counts the rows of all the others.
-const rowCounter Table = 0
+const rowCounter = 0
 
-var errDamaged = errors.New("the file is damaged")
+// lockTimeout lets a process that has just been killed finish dying.
+const lockTimeout = 2 * time.Second
 
-// check reads a whole file before it is trusted. A row's checksum speaks only when the row is
-// found, and a row whose key or page has rotted is not: its version would pass for released.
-// It gives the file's links, or none if there is no file to read. Any error but errDamaged is not the file's fault.
-func check(path string) (found links, err error) {
+// leastBytes is the four pages with which bbolt begins a file.
+const leastBytes = 4 * 4096
+
+// ErrDamaged means that the file can't be believed.
+var ErrDamaged = errors.New("the file is damaged")
+
+// Read shows visit every row in order, with its table as the key's first byte. They count only if it returns nil: a row whose
+// key or page has rotted would be missing, and its version would pass for released. Any error but ErrDamaged is not the file's fault.
+func Read(path string, visit func(key, value []byte)) (err error) {
 	info, err := os.Stat(path)
-	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
-		return nil, nil // it is about to be made
+	switch {
+	case err != nil || info.Size() == 0: // an empty one was about to be made
+		return err
+	case info.Size() < leastBytes:
+		return ErrDamaged
 	}
 	// bbolt trusts its pages, and follows a rotten one out of its mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
+			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
 		}
 	}()
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, InitialMmapSize: mappedBytes, ReadOnly: true})
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, ReadOnly: true})
 	if errors.Is(err, berrors.ErrInvalid) || errors.Is(err, berrors.ErrChecksum) || errors.Is(err, berrors.ErrVersionMismatch) {
-		return nil, errors.Join(errDamaged, err)
+		return errors.Join(ErrDamaged, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("opening %s (is a box already using it?): %w", path, err)
+		return fmt.Errorf("opening %s (is a box already using it?): %w", path, err)
 	}
 	defer db.Close()
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	// Not tx.Check, which faults on a rotten page in a goroutine of its own, where nothing can recover.
-	err = db.View(func(tx *bolt.Tx) error {
-		rows := &rowCheck{tx: tx}
+	return db.View(func(tx *bolt.Tx) error {
+		rows := &rowCheck{tx: tx, visit: visit}
 		if !pagesFormATree(file, tx, rows) || rows.found != rows.want {
-			return errDamaged
+			return ErrDamaged
 		}
-		found = rows.links()
 		return nil
 	})
-	return found, err
 }
 
 // A rowCheck is shown a file's tables and keys in their order. It makes sure that every row is intact, and that a search will find it.
 type rowCheck struct {
 	tx          *bolt.Tx
 	found, want uint64
-	set         links
-	// ends has the last mark of each table that has been read.
-	ends map[Table]mark
+	visit       func(key, value []byte)
 
 	begun bool
-	table Table
-	last  mark
+	table byte
 	// lastRow is the table's last so far, and least what the branches above say of the next.
 	lastRow, least []byte
 }
 
 func (c *rowCheck) beginTable(name []byte, header page) bool {
-	inOrder := len(name) == 1 && (!c.begun || Table(name[0]) > c.table)
+	inOrder := len(name) == 1 && (!c.begun || name[0] > c.table)
 	if !inOrder || c.tx.Bucket(name) == nil {
 		return false
 	}
 	c.begun = true
-	c.table = Table(name[0])
-	c.last = c.table.edge()
+	c.table = name[0]
 	c.lastRow = c.lastRow[:0]
 	c.least = c.least[:0]
-	if c.table != rowCounter {
-		return true
+	if c.table == rowCounter {
+		c.want = header.u64(sequenceAt)
 	}
-	c.want = header.u64(sequenceAt)
-	if c.want > uint64(c.tx.Size()/elementBytes) {
-		return false
-	}
-	c.set = newLinks(int(c.want) + tableCount)
 	return true
 }
 
@@ -103,35 +105,18 @@ func (c *rowCheck) comesNext(key []byte) bool {
 }
 
 func (c *rowCheck) row(row, stored []byte) bool {
-	inPlace := c.comesNext(row) && Table(row[0]) == c.table
+	inPlace := c.comesNext(row) && row[0] == c.table
 	if !inPlace || !intact(row, stored) || c.found == c.want {
 		return false
 	}
 	c.found++
-	c.set.add(linkOf(c.last, markOf(stored)))
-	c.last = markOf(stored)
+	c.visit(row, stored[:len(stored)-crc32.Size])
 	c.lastRow = append(c.lastRow[:0], row...)
 	return true
 }
 
-func (c *rowCheck) endTable() {
-	if c.ends == nil {
-		c.ends = map[Table]mark{}
-	}
-	c.ends[c.table] = c.last
-}
-
-// links completes the set with each table's last step.
-func (c *rowCheck) links() links {
-	if c.set == nil {
-		c.set = newLinks(tableCount)
-	}
-	for t := Table(tableCount); t > rowCounter; t-- {
-		last, exists := c.ends[t]
-		if !exists {
-			last = t.edge()
-		}
-		c.set.add(linkOf(last, t.edge()))
-	}
-	return c.set
+// intact tests the checksum, of key and value, with which a stored value ends.
+func intact(row, stored []byte) bool {
+	n := len(stored) - crc32.Size
+	return n > 0 && binary.BigEndian.Uint32(stored[n:]) == crc32.Update(crc32.ChecksumIEEE(row), crc32.IEEETable, stored[:n])
 }

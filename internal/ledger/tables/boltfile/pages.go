@@ -1,4 +1,4 @@
-package tables
+package boltfile
 
 import (
 	"encoding/binary"
@@ -40,7 +40,7 @@ const (
 	sequenceAt = 8
 )
 
-// A page is the bytes of one page and its overflow. Reading past its end panics, which check takes for damage.
+// A page is the bytes of one page and its overflow. Reading past its end panics, which Read takes for damage.
 type page []byte
 
 func (p page) u16(at int) int    { return int(binary.NativeEndian.Uint16(p[at:])) }
@@ -58,11 +58,11 @@ type pageOwners struct {
 	left      int
 	// spare pages are read into again, or a large file would be that much garbage.
 	spare []page
-	rows  *rowCheck // may be nil
+	rows  *rowCheck
 }
 
 // pagesFormATree reports whether every page is either free or in exactly one place in the tree.
-// If rows is not nil, it must pass every table, key and row too.
+// rows must pass every table, key and row too.
 func pagesFormATree(file io.ReaderAt, tx *bolt.Tx, rows *rowCheck) bool {
 	c := pageOwners{file: file, pageBytes: tx.DB().Info().PageSize, rows: rows}
 	c.left = int(tx.Size()) / c.pageBytes
@@ -159,7 +159,7 @@ func (c *pageOwners) tree(id uint64, top bool) bool {
 func (c *pageOwners) children(branch page, top bool) bool {
 	for i := range branch.count() {
 		element := branch.element(i)
-		if c.rows != nil && !top && !c.rows.branch(element.branchKey()) {
+		if !top && !c.rows.branch(element.branchKey()) {
 			return false
 		}
 		if !c.tree(element.u64(childAt), top) {
@@ -172,14 +172,11 @@ func (c *pageOwners) children(branch page, top bool) bool {
 func (c *pageOwners) tables(leaf page) bool {
 	for i := range leaf.count() {
 		element := leaf.element(i)
-		if c.rows != nil && !c.rows.beginTable(element.key(), element.value()) {
+		if !c.rows.beginTable(element.key(), element.value()) {
 			return false
 		}
 		if !c.table(element.value()) {
 			return false
-		}
-		if c.rows != nil {
-			c.rows.endTable()
 		}
 	}
 	return true
@@ -196,9 +193,6 @@ func (c *pageOwners) table(header page) bool {
 }
 
 func (c *pageOwners) leaf(p page) bool {
-	if c.rows == nil {
-		return true
-	}
 	for i := range p.count() {
 		element := p.element(i)
 		if element.u32(flagsAt) != 0 || !c.rows.row(element.key(), element.value()) {

@@ -1,10 +1,9 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"math"
+	"slices"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -14,12 +13,12 @@ import (
 )
 
 const (
-	// pageBytes is the mean size of a snapshot's pages. The largest, with one more row of any size, is well inside a message.
+	// pageBytes is the mean size of a backup's pages.
 	pageBytes    = 128 << 10
 	maxPageBytes = 4 * pageBytes
 	// leastPageBytes keeps whoever chooses rows' keys from making each row a page.
 	leastPageBytes = pageBytes / 8
-	// importBufferBytes is how much of an arriving snapshot is held in memory.
+	// importBufferBytes is how much of an import is held in memory.
 	importBufferBytes = 8 << 20
 )
 
@@ -37,7 +36,7 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 		s, _ = get[Summary](v, summary, "")
 		var page []row
 		size := 0
-		for _, t := range []tables.Table(allTables) {
+		for t := range tables.Table(math.MaxUint8) {
 			v.Ascend(t, "", func(key string, value []byte) bool {
 				page = append(page, row{Table: t, Key: []byte(key), Value: value})
 				size += len(key) + len(value)
@@ -58,54 +57,44 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 }
 
 // endsPage picks the rows that may end a page. It goes by the row alone, and not by those before it, so two
-// snapshots have the same page wherever nothing changed between them.
+// backups have the same page wherever nothing changed between them.
 func endsPage(key string, value []byte) bool {
 	return roster.Score(key, 0)%pageBytes < uint64(len(key)+len(value))
 }
 
-// An Import is a catalogue that is arriving, beside the one in use. There can be one at a time.
-type Import struct {
-	path  string
-	store *tables.Store
-}
-
-// BeginImport starts an Import. Discard it afterwards, whether or not it was adopted.
-func (c *Catalog) BeginImport() (*Import, error) {
-	path := c.path + ".arriving"
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	store, err := tables.OpenArriving(path)
-	return &Import{path, store}, err
-}
-
-// Add takes one page from Export. The caller has checked it against a signed hash.
-func (i *Import) Add(page []byte) error {
-	rows, err := wire.DecodeRow[[]row](page)
-	if err != nil {
-		return fmt.Errorf("decode a page of a snapshot: %w", err)
-	}
-	i.store.Update(func(e *tables.Edit) {
-		for _, r := range rows {
-			if len(r.Value) == 0 {
-				err = object.Refuse(object.Malformed, "a snapshot has an empty row")
-				return
-			}
-			e.Put(r.Table, string(r.Key), r.Value)
-		}
-	})
-	if err != nil || i.store.Unflushed() < importBufferBytes {
+// Import fills a new catalogue, durably, with the pages from Export that fill adds. The caller checks those against
+// a signed hash. After an error, the catalogue is of no use.
+func (c *Catalog) Import(fill func(add func(page []byte) error) error) error {
+	if err := fill(c.importPage); err != nil {
 		return err
 	}
-	return i.store.Flush()
+	type opening struct {
+		Format Format `cbor:"60,keyasint"`
+	}
+	var s opening
+	c.store.View(func(v *tables.View) { s, _ = get[opening](v, summary, "") })
+	if s.Format > NewestFormat {
+		return fmt.Errorf("the catalogue is in format %d, and this build knows only up to %d: upgrade tidewater", s.Format, NewestFormat)
+	}
+	c.store.Update(func(e *tables.Edit) { c.load(&e.View) })
+	return c.Flush()
 }
 
-// Discard deletes what is left of the Import.
-func (i *Import) Discard() {
-	// The next Import removes the file if this fails.
-	_ = i.store.Close()
-	_ = os.Remove(i.path)
+func (c *Catalog) importPage(page []byte) error {
+	rows, err := wire.DecodeRow[[]row](page)
+	if err != nil {
+		return fmt.Errorf("decode a page of a catalogue: %w", err)
+	}
+	if slices.ContainsFunc(rows, func(r row) bool { return len(r.Value) == 0 }) {
+		return object.Refuse(object.Malformed, "a page of a catalogue has an empty row")
+	}
+	c.store.Update(func(e *tables.Edit) {
+		for _, r := range rows {
+			e.Put(r.Table, string(r.Key), r.Value)
+		}
+		if e.Uncut() >= importBufferBytes {
+			e.Cut(nil)
+		}
+	})
+	return c.store.Flush()
 }
-
-// Adopt durably replaces the catalogue with a complete and verified Import.
-func (c *Catalog) Adopt(i *Import) error { return c.store.Replace(i.store, c.load) }

@@ -1,0 +1,63 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A fetched is what became of one question for a page.
+type fetched struct {
+	arrival
+	err error
+}
+
+// fetchPages gets some of an offer's pages from one box, a window at a time. It waits for those under way before it switches to another.
+func (s *Service) fetchPages(ctx context.Context, box roster.Box, o offer, pages []tables.Hash) error {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan fetched, maxWindow)
+	preferred := s.pace.prefer
+	for underWay := 0; len(pages)+underWay > 0; underWay-- {
+		for ; len(pages) > 0 && underWay < s.pace.window && s.pace.prefer == preferred; underWay++ {
+			page := pages[0]
+			pages = pages[1:]
+			asking.Go(func() { results <- s.fetchPage(ctx, box, o, page) })
+		}
+		if underWay == 0 {
+			return errSwitching
+		}
+		select {
+		case result := <-results:
+			if result.err != nil {
+				return result.err
+			}
+			s.noteArrival(result.arrival)
+			s.Receiving(o.position())
+		case <-time.After(s.patience()):
+			return errStalled
+		}
+	}
+	return nil
+}
+
+func (s *Service) fetchPage(ctx context.Context, box roster.Box, o offer, page tables.Hash) fetched {
+	asked := time.Now()
+	a, err := s.ask(ctx, box, question{Page: page})
+	if err != nil {
+		return fetched{err: err}
+	}
+	if sha256.Sum256(a.Page) != page {
+		return fetched{err: fmt.Errorf("page %x from %s does not match its hash", page[:8], box)}
+	}
+	came := arrival{source: box, bytes: len(a.Page), asked: asked, came: time.Now()}
+	defer s.progressed.Raise()
+	return fetched{arrival: came, err: s.missed(o, s.store.Receive(page, a.Page))}
+}

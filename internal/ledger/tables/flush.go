@@ -1,0 +1,135 @@
+package tables
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/tables/packs"
+	"harborline.example/tidewater/internal/ledger/tables/segment"
+)
+
+// growth is how many times as large as all newer ones together a segment must be, to be left out of a merge.
+// More would mean fewer segments to search, and more rewriting.
+const growth = 3
+
+// A Hash names a page.
+type Hash = packs.Hash
+
+// A Manifest names all the rows of a checkpoint.
+type Manifest struct {
+	Note []byte `cbor:"1,keyasint,omitempty"`
+	// Segments has the lists of each, the oldest first.
+	Segments [][]Hash `cbor:"2,keyasint,omitempty"`
+}
+
+// A checkpoint is the rows as they were at a cut.
+type checkpoint struct {
+	note     []byte
+	segments []*segment.Segment
+}
+
+func (c checkpoint) manifest() Manifest {
+	m := Manifest{Note: c.note}
+	for _, s := range c.segments {
+		m.Segments = append(m.Segments, s.Lists)
+	}
+	return m
+}
+
+func (c checkpoint) pages() (pages []Hash) {
+	for _, s := range c.segments {
+		pages = s.AppendHashes(pages)
+	}
+	return pages
+}
+
+// Saved gives the checkpoint that is on the disk and then, if its pages are still kept, the one before.
+func (s *Store) Saved() (manifests []Manifest) {
+	for _, c := range *s.saved.Load() {
+		manifests = append(manifests, c.manifest())
+	}
+	return manifests
+}
+
+// Unsaved counts the checkpoints that wait for a Flush.
+func (s *Store) Unsaved() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.rows.cut)
+}
+
+// Flush makes every checkpoint that has been cut durable, in order.
+func (s *Store) Flush() error {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	for range s.Unsaved() {
+		err := s.saveNext()
+		if err != nil { // the room may be what it lacks
+			s.saved.Store(new((*s.saved.Load())[:1]))
+		}
+		s.freePages()
+		if err != nil {
+			return fmt.Errorf("flush %s: %w", s.path, s.stopIfDamaged(err))
+		}
+	}
+	return nil
+}
+
+func (s *Store) saveNext() error {
+	s.mu.RLock()
+	last := checkpoint{note: (*s.saved.Load())[0].note, segments: s.rows.segments}
+	changes := s.rows.cut[0]
+	s.mu.RUnlock()
+	segments, err := s.merge(last.segments, changes)
+	if err != nil {
+		return err
+	}
+	next := checkpoint{note: changes.note, segments: segments}
+	if err := s.commit(next); err != nil {
+		return err
+	}
+	s.saved.Store(&[]checkpoint{next, last})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rows.segments = segments
+	s.rows.cut = append([]*buffer(nil), s.rows.cut[1:]...) // in a new array, which does not hold on to the saved buffer
+	return nil
+}
+
+// merge gives the segments that follow from some changes.
+func (s *Store) merge(segments []*segment.Segment, changes *buffer) (kept []*segment.Segment, err error) {
+	var merged *segment.Segment
+	if changes.rewrite {
+		merged, err = s.disk.Rewrite(segments, changes.seek(""))
+	} else {
+		kept = slices.Clip(segments[:leftOut(segments, int64(changes.bytes))])
+		merged, err = s.disk.Merge(kept, segments[len(kept):], changes.seek(""))
+	}
+	if err == nil && merged.Bytes() > 0 {
+		kept = append(kept, merged)
+	}
+	return kept, err
+}
+
+// leftOut counts the oldest segments, which are too large to be merged with so many bytes of changes.
+func leftOut(segments []*segment.Segment, bytes int64) int {
+	count := len(segments)
+	for count > 0 && segments[count-1].Bytes() <= growth*bytes {
+		count--
+		bytes += segments[count].Bytes()
+	}
+	return count
+}
+
+// freePages lets go of those that are neither in a saved checkpoint, nor expected.
+func (s *Store) freePages() {
+	wanted := packs.Set{}
+	maps.Copy(wanted, s.expected)
+	for _, c := range *s.saved.Load() {
+		for _, page := range c.pages() {
+			wanted[page] = true
+		}
+	}
+	s.disk.Packs.Retain(wanted)
+}

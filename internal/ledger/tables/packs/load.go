@@ -1,0 +1,129 @@
+package packs
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+// An Index says where some pages are. Whoever uses the Folder keeps it.
+type Index []packIndex
+
+type packIndex struct {
+	_     struct{} `cbor:",toarray"`
+	Name  string
+	Pages []pageIndex
+}
+
+type pageIndex struct {
+	_             struct{} `cbor:",toarray"`
+	Hash          Hash
+	Offset, Bytes uint32
+}
+
+// Load finds the pages of the last Index that was committed. After an error the Folder has no pages.
+func (f *Folder) Load(index Index) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	for _, listed := range index {
+		if err := f.loadLocked(listed); err != nil {
+			f.unloadLocked()
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Folder) loadLocked(listed packIndex) error {
+	p, err := f.openLocked(listed.Name)
+	if errors.Is(err, fs.ErrNotExist) || durable.Damaged(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	p.indexed = true
+	p.synced = true
+	for _, page := range listed.Pages {
+		if int64(page.Offset)+int64(page.Bytes) > p.bytes {
+			return fmt.Errorf("%s is cut short: %w", p.name, ErrDamaged)
+		}
+		f.noteLocked(page.Hash, place{pack: p, offset: page.Offset, bytes: page.Bytes})
+	}
+	return nil
+}
+
+func (f *Folder) openLocked(name string) (*pack, error) {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	p := &pack{name: name, file: file, bytes: info.Size()}
+	f.packs = append(f.packs, p)
+	f.bytes.Add(p.bytes)
+	f.strays = slices.DeleteFunc(f.strays, func(stray string) bool { return stray == name })
+	return p, nil
+}
+
+// Unload undoes Load, when a page has proved damaged. Salvage can then find the sound ones.
+func (f *Folder) Unload() {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.unloadLocked()
+}
+
+func (f *Folder) unloadLocked() {
+	f.mu.Lock()
+	clear(f.places)
+	f.mu.Unlock()
+	for _, p := range f.packs {
+		_ = p.file.Close() // it was only read
+		f.strays = append(f.strays, p.name)
+	}
+	f.packs = nil
+	f.bytes.Store(0)
+}
+
+// Salvage reads the packs that no Index named at the start, as a crash or damage leaves them. Each page
+// is named for the bytes that are found, so nobody will ask for one that is damaged.
+func (f *Folder) Salvage() {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if f.places == nil {
+		return
+	}
+	for _, name := range slices.Clone(f.strays) {
+		p, err := f.openLocked(name)
+		if err == nil { // otherwise its pages are fetched again
+			f.scanLocked(p)
+		}
+	}
+}
+
+func (f *Folder) scanLocked(p *pack) {
+	var length [lengthBytes]byte
+	var data []byte
+	for offset := int64(lengthBytes); ; offset += int64(len(data)) + lengthBytes {
+		_, err := p.file.ReadAt(length[:], offset-lengthBytes)
+		bytes := int64(binary.BigEndian.Uint32(length[:]))
+		if err != nil || bytes == 0 || offset+bytes > p.bytes {
+			return
+		}
+		data = slices.Grow(data[:0], int(bytes))[:bytes]
+		if _, err := p.file.ReadAt(data, offset); err != nil {
+			return
+		}
+		if page := sha256.Sum256(data); !f.Has(page) {
+			f.noteLocked(page, place{pack: p, offset: uint32(offset), bytes: uint32(bytes)})
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package tables
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harborline.example/tidewater/internal/ledger/tables/boltfile"
+	"harborline.example/tidewater/internal/ledger/tables/packs"
+	"harborline.example/tidewater/internal/ledger/tables/segment"
+	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// rootMagic begins the root file. The hash of the rest follows.
+	rootMagic = "tidewater tables 1\n"
+	// checkedAtStartBytes of the newest pages are read at a start, which is under a second of cheap flash.
+	// Damage in the rest is found when it is read, which costs a restart.
+	checkedAtStartBytes = 64 << 20
+)
+
+// A root is the one file that is ever replaced. So a crash leaves one checkpoint or the next, whole.
+type root struct {
+	Manifest Manifest    `cbor:"1,keyasint"`
+	Index    packs.Index `cbor:"2,keyasint"`
+}
+
+// commit makes a checkpoint the one on the disk.
+func (s *Store) commit(c checkpoint) error {
+	return s.disk.Packs.Commit(c.pages(), func(index packs.Index) error {
+		body := wire.Encode(root{Manifest: c.manifest(), Index: index})
+		sum := sha256.Sum256(body)
+		if err := durable.WriteFile(s.path, slices.Concat([]byte(rootMagic), sum[:], body)); err != nil {
+			return err
+		}
+		return s.home.Check() // or the root that counts is still the old one
+	})
+}
+
+// load finds the checkpoint on the disk, and leaves an empty one if there is no sound one.
+func (s *Store) load() (checkpoint, error) {
+	c, err := s.read()
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !errors.Is(err, packs.ErrDamaged):
+	case errors.Is(err, packs.ErrDamaged) || errors.Is(err, boltfile.ErrDamaged):
+		s.disk.Packs.Unload()
+		if err := durable.SetAside(s.path); err != nil {
+			return checkpoint{}, err
+		}
+	default:
+		return c, err
+	}
+	return checkpoint{}, s.commit(checkpoint{})
+}
+
+func (s *Store) read() (checkpoint, error) {
+	data, err := readRoot(s.path)
+	if errors.Is(err, errNotARoot) {
+		return s.migrate()
+	} else if err != nil {
+		return checkpoint{}, err
+	}
+	body := data[min(len(data), sha256.Size):]
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) {
+		return checkpoint{}, packs.ErrDamaged
+	}
+	r, err := wire.DecodeRow[root](body)
+	if err == nil {
+		err = s.disk.Packs.Load(r.Index)
+	}
+	if err != nil {
+		return checkpoint{}, err
+	}
+	c, err := s.open(r.Manifest)
+	if err != nil {
+		return checkpoint{}, err
+	}
+	return c, s.checkNewest(c)
+}
+
+var errNotARoot = errors.New("the file is not a root")
+
+// readRoot gives what follows a file's rootMagic.
+func readRoot(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, int64(len(rootMagic))))
+	if err == nil && string(data) != rootMagic {
+		return nil, errNotARoot
+	} else if err == nil {
+		data, err = io.ReadAll(file)
+	}
+	if durable.Damaged(err) {
+		err = fmt.Errorf("%w: %w", packs.ErrDamaged, err)
+	}
+	return data, err
+}
+
+// open reads a checkpoint's lists.
+func (s *Store) open(m Manifest) (checkpoint, error) {
+	c := checkpoint{note: m.Note}
+	for _, lists := range m.Segments {
+		opened, err := s.disk.Open(lists)
+		if err != nil {
+			return checkpoint{}, err
+		}
+		c.segments = append(c.segments, opened)
+	}
+	return c, nil
+}
+
+func (s *Store) checkNewest(c checkpoint) error {
+	checked := 0
+	for _, page := range slices.Backward(c.pages()) {
+		if checked >= checkedAtStartBytes {
+			break
+		}
+		data, err := s.disk.Packs.Read(page)
+		if err != nil {
+			return err
+		}
+		checked += len(data)
+	}
+	return nil
+}
+
+// migrate copies the rows of an earlier build's file into a segment. The root then takes that file's place, in one rename.
+func (s *Store) migrate() (c checkpoint, err error) {
+	s.disk.Packs.Salvage() // what an earlier try wrote, so that no number of them fills the disk
+	w := s.disk.NewWriter()
+	err = boltfile.Read(s.path, w.Add)
+	if err == nil {
+		c.segments = make([]*segment.Segment, 1)
+		c.segments[0], err = w.Finish()
+	}
+	if err == nil {
+		err = s.commit(c)
+	}
+	if err != nil {
+		s.disk.Packs.Retain(nil)
+	}
+	return c, err
+}
