@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"harborline.example/tidewater/internal/httpd/accesslog"
-	"harborline.example/tidewater/internal/httpd/server"
+	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/tally"
 )
@@ -22,10 +22,10 @@ func (b *box) wireRecords() (err error) {
 		}
 		b.add("access log", b.accessLog.Run)
 	}
-	b.ports.admin.Record = server.Record{Counts: b.requests.admin}
-	b.ports.web.Record = server.Record{Counts: b.requests.web, Log: b.accessLog}
+	b.ports.admin.Record = exchange.Record{Counts: b.requests.admin}
+	b.ports.web.Record = exchange.Record{Counts: b.requests.web, Log: b.accessLog}
 	if b.ports.s3 != nil {
-		b.ports.s3.Record = server.Record{Counts: b.requests.s3, Log: b.accessLog}
+		b.ports.s3.Record = exchange.Record{Counts: b.requests.s3, Log: b.accessLog}
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/read/admission"
 )
@@ -15,10 +15,10 @@ import (
 // usualHeaders is as many as the box adds to nearly any answer.
 const usualHeaders = 12
 
-// Takes implements express.Handler.
+// Takes implements exchange.Reader.
 func (fe *Frontend) Takes(path string) bool { return !strings.HasPrefix(path, "/-/") }
 
-// TakeUp implements express.Handler.
+// TakeUp implements exchange.Reader.
 func (fe *Frontend) TakeUp() time.Duration {
 	if fe.cfg.Admission == nil {
 		return 0
@@ -26,8 +26,8 @@ func (fe *Frontend) TakeUp() time.Duration {
 	return fe.cfg.Admission.TakeUp()
 }
 
-// ServeRead implements express.Handler. It answers just as ServeHTTP would.
-func (fe *Frontend) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
+// ServeRead implements exchange.Reader. It answers just as ServeHTTP would.
+func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exchange.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawPath: r.RawPath, rawQuery: r.RawQuery, head: r.Head}
 	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
 	switch err := fe.read(ctx, w, w.Add, &a, r); err {

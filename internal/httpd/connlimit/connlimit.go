@@ -65,7 +65,7 @@ func New(limits Limits) *Limiter {
 func (c *Limiter) Admit(conn net.Conn, accepted time.Time, bytes int) *Slot {
 	s := &Slot{limiter: c, conn: conn, Accepted: accepted, since: c.now()}
 	s.Kept, s.cancel = context.WithCancel(context.Background())
-	s.Backlog.turn = make(chan struct{}, 1)
+	s.activeAt = s.since
 	s.Hold(bytes)
 	c.mu.Lock()
 	c.slots[s] = struct{}{}
@@ -95,18 +95,8 @@ func (c *Limiter) Churning() bool {
 // FreeSlots is how many more connections the limit allows.
 func (c *Limiter) FreeSlots() int { return c.limits.Connections - int(c.open.Load()) }
 
-// CloseConns closes the idle connections, or all of them, and says how many are left.
-func (c *Limiter) CloseConns(busyToo bool) (left int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for s := range c.slots {
-		if busyToo || !s.Busy() {
-			c.removeLocked(s)
-			s.conn.Close()
-		}
-	}
-	return len(c.slots)
-}
+// FreeBytes is how much more memory the limit allows.
+func (c *Limiter) FreeBytes() int64 { return c.limits.Bytes - c.held.Load() }
 
 func (c *Limiter) now() time.Duration { return time.Since(c.began) }
 

@@ -17,17 +17,17 @@ func TestWhoIsEvicted(t *testing.T) {
 	for name, scene := range map[string]func(victim, other *Slot){
 		"the one that has been still for longer": func(_, other *Slot) {
 			time.Sleep(time.Second)
-			other.Begin()
+			other.Begin(false)
 		},
 		"the one that holds more, though it began later": func(victim, _ *Slot) {
 			time.Sleep(time.Second)
-			victim.Begin()
+			victim.Begin(false)
 			victim.Hold(900 * kB)
 			time.Sleep(2 * grace)
 		},
 		"not a large request that has only just begun": func(_, other *Slot) {
 			time.Sleep(grace / 4)
-			other.Begin()
+			other.Begin(false)
 			other.Hold(900 * kB)
 			time.Sleep(grace / 4)
 		},
@@ -41,70 +41,70 @@ func TestWhoIsEvicted(t *testing.T) {
 			}
 		},
 		"not a download whose write is slow to return, if its client is taking bytes": func(victim, other *Slot) {
-			other.Begin()
+			other.Begin(false)
 			other.Hold(190 * kB)
 			other.Watch(func() (int64, time.Duration, bool) { return 128 * kB, 0, true })
 			time.Sleep(grace)
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(grace)
 		},
 		"a download whose client took much, and then stopped": func(victim, other *Slot) {
-			victim.Begin()
+			victim.Begin(false)
 			victim.Watch(func() (int64, time.Duration, bool) { return 1 << 30, 2 * grace, true })
 			time.Sleep(2 * grace)
-			other.Begin()
+			other.Begin(false)
 			time.Sleep(grace / 2)
 		},
 		"one that takes turn after turn and finishes nothing, before an older request": func(victim, other *Slot) {
-			other.Begin()
+			other.Begin(false)
 			time.Sleep(grace / 4)
-			victim.Begin()
+			victim.Begin(false)
 			victim.limiter.pressedUntil = time.Hour
 			for range 2 * leastStay / streamGap {
-				victim.AwaitStream(freeStreams)
+				time.Sleep(victim.StreamDelay(freeStreams))
 			}
 		},
 		"not one that finishes requests between its turns": func(victim, other *Slot) {
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(grace / 4)
-			other.Begin()
+			other.Begin(false)
 			other.limiter.pressedUntil = time.Hour
 			for range 2 * leastStay / streamGap {
-				other.AwaitStream(freeStreams)
-				other.Begin()
+				time.Sleep(other.StreamDelay(freeStreams))
+				other.Begin(false)
 				other.End()
 			}
 		},
 		"one that ends small requests beside a stalled one": func(victim, other *Slot) {
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(time.Second)
-			other.Begin()
+			other.Begin(false)
 			time.Sleep(time.Second)
-			victim.Begin()
+			victim.Begin(false)
 			victim.End()
 		},
 		"not one that waits for the box": func(victim, other *Slot) {
 			other.WaitsForBox(true)
 			time.Sleep(grace / 4)
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(grace / 4)
 		},
 		"not one whose first bytes the box has yet to read, however long it takes": func(victim, other *Slot) {
 			other.FirstBytesCame()
 			time.Sleep(2 * grace)
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(grace / 4)
 		},
 		"one that waits for what may never come, before an older handshake": func(victim, _ *Slot) {
 			time.Sleep(grace / 4)
-			victim.Begin()
+			victim.Begin(false)
 			victim.ForfeitGrace()
 			time.Sleep(time.Millisecond)
 		},
 		"never one that has shown a token": func(victim, other *Slot) {
 			other.Vouch(1)
 			time.Sleep(time.Minute)
-			victim.Begin()
+			victim.Begin(false)
 			time.Sleep(time.Second)
 		},
 	} {
@@ -177,14 +177,14 @@ func TestWhileRequestsAreEvictedAConnectionsFurtherStreamsTakeTurns(t *testing.T
 			s := slot(c, 0)
 			began := time.Now()
 			for open := range streams {
-				s.AwaitStream(open)
+				time.Sleep(s.StreamDelay(open))
 			}
 			return time.Since(began)
 		}
 		evict := func(requests int) {
 			s := slot(c, 0)
 			for range requests {
-				s.Begin()
+				s.Begin(false)
 			}
 			s.Hold(101)
 		}

@@ -1,10 +1,6 @@
 package connlimit
 
-import (
-	"time"
-
-	"harborline.example/tidewater/internal/sys/sleep"
-)
+import "time"
 
 // One HTTP/2 connection can open hundreds of requests with one packet, and come back whenever it is evicted. A box that is short
 // of CPU then begins them faster than the evicted ones can end. So while requests are being evicted, the many take turns.
@@ -16,19 +12,20 @@ const (
 	pressedSpan = 2 * time.Second
 )
 
-// AwaitStream returns when the connection may open one more request, besides some that have yet to Begin.
-// It waits no longer than the grace, or than the connection is kept.
-func (s *Slot) AwaitStream(unbegun int) {
-	s.mu.Lock()
-	free := s.requests+unbegun < freeStreams || s.vouched > 0
-	s.mu.Unlock()
-	if free {
-		return
+// StreamDelay is how long a connection that has so many requests must wait to begin another. That is the grace at most.
+func (s *Slot) StreamDelay(requests int) time.Duration {
+	if requests < freeStreams {
+		return 0
 	}
-	if wait := s.limiter.takeTurn(); wait > 0 {
+	_, _, vouched := s.standing(0)
+	if vouched {
+		return 0
+	}
+	wait := s.limiter.takeTurn()
+	if wait > 0 {
 		s.notePaced(wait)
-		sleep.For(s.Kept, wait)
 	}
+	return wait
 }
 
 // notePaced takes the grace from a connection that goes on asking, and finishes nothing. Taking turns keeps it

@@ -19,8 +19,7 @@ type Slot struct {
 	// Fence is the port's own: a position in the ledger at which the client had yet to leave.
 	Fence atomic.Uint64
 	// Kept ends when the connection is evicted or closed.
-	Kept    context.Context
-	Backlog Backlog
+	Kept context.Context
 
 	limiter *Limiter
 	conn    net.Conn
@@ -36,6 +35,11 @@ type Slot struct {
 	held              int64
 	requests, vouched int // in progress
 	served, gone      bool
+	// clientWaits counts those who wait for the client to send or to take. activeAt is when that or requests last changed.
+	clientWaits int
+	activeAt    time.Duration
+	// sendAway may be nil.
+	sendAway func()
 	// delivery may be nil. It was last asked at lookedAt, and had then counted delivered bytes.
 	delivery  Delivery
 	lookedAt  time.Duration
@@ -44,6 +48,9 @@ type Slot struct {
 
 // Hold adds to the memory that the connection is reckoned to hold, or takes from it.
 func (s *Slot) Hold(bytes int) {
+	if bytes == 0 {
+		return
+	}
 	s.mu.Lock()
 	over := !s.gone && s.holdLocked(int64(bytes)) > s.limiter.limits.Bytes
 	s.mu.Unlock()
@@ -85,7 +92,7 @@ func (s *Slot) Watch(delivery Delivery) {
 func (s *Slot) creditDelivered(now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.delivery == nil || s.requests == 0 || now-s.since <= grace || s.lookedAt == now {
+	if s.delivery == nil || !s.isBusyLocked() || now-s.since <= grace || s.lookedAt == now {
 		return false
 	}
 	bytes, ago, more := s.delivery()
@@ -136,39 +143,65 @@ func (s *Slot) FirstBytesRead() {
 	}
 }
 
-// Begin marks the start of a request, and reports whether it is the connection's first.
-func (s *Slot) Begin() (first bool) {
+// Begin marks the start of a request, which waits for the box if it is whole.
+func (s *Slot) Begin(isWhole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.requests++
-	if s.requests == 1 {
-		s.since = s.limiter.now()
+	s.activeAt = s.limiter.now()
+	if s.requests == 1 && s.clientWaits == 0 {
+		s.since = s.activeAt
+	}
+	s.excusedUntil = 0
+	if isWhole {
+		s.excusedUntil = s.activeAt + grace
 	}
 	if s.served {
 		s.limiter.repeats.Add(1)
 	}
-	return !s.served && s.requests == 1
 }
 
-// End marks the end of a request. That is progress, unless others on the connection are still open.
+// End marks the end of a request. That is progress, unless something else on the connection is still open.
 func (s *Slot) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.requests--
-	if s.requests == 0 {
-		s.since = s.limiter.now()
+	s.activeAt = s.limiter.now()
+	if !s.isBusyLocked() {
+		s.since = s.activeAt
 	}
 	s.served = true
 	s.paced = 0
 	s.excusedUntil = 0
 }
 
-// Busy reports whether a request is in progress.
+// AwaitClient says that something has begun to wait for the client to send or to take, and holds some bytes meanwhile.
+func (s *Slot) AwaitClient(bytes int) {
+	s.mu.Lock()
+	s.clientWaits++
+	s.activeAt = s.limiter.now()
+	s.excusedUntil = 0
+	s.mu.Unlock()
+	s.Hold(bytes)
+}
+
+// Resume undoes AwaitClient.
+func (s *Slot) Resume(bytes int) {
+	s.mu.Lock()
+	s.clientWaits--
+	s.activeAt = s.limiter.now()
+	s.mu.Unlock()
+	s.Hold(-bytes)
+}
+
+// Busy reports whether a request or an answer is in progress.
 func (s *Slot) Busy() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.requests > 0
+	return s.isBusyLocked()
 }
+
+func (s *Slot) isBusyLocked() bool { return s.requests+s.clientWaits > 0 }
 
 // Vouch adds 1 or -1 to the requests in progress that have shown a token. While there is one, the connection is not evicted.
 func (s *Slot) Vouch(change int) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -32,14 +33,11 @@ const (
 	diskQuarters = 1
 	// These are roughly what a port reckons for a request, for TLS under it, and for a header beside its text.
 	requestBytes = 48 << 10
-	tlsBytes     = 24 << 10
+	tlsBytes     = 8 << 10
 	headerBytes  = 128
-	// spareBytes of that are for work that an HTTP/1.1 upload does only once it has been let in, and then its claim covers it.
+	// spareBytes of that are for work that an upload does only once it has been let in, and then its claim covers it.
 	// One that waits has been measured at 20 KB.
 	spareBytes = 24 << 10
-	// unreadBytes is half of an HTTP/2 connection's window. Its streams share that, so if those
-	// that wait could fill it with their bodies, the ones that they wait for could not finish.
-	unreadBytes = 512 << 10
 )
 
 // A Ledger is what a Gate needs of *ledger.Ledger.
@@ -67,12 +65,11 @@ type Door struct {
 	gate *Gate
 	// Under the gate's lock.
 	places pool
-	unread map[string]int64 // by HTTP/2 connection
 }
 
 // Door makes one for a port whose connections may hold so much memory.
 func (g *Gate) Door(portBytes int64) *Door {
-	return &Door{gate: g, places: newPool(portBytes / 4 * portQuarters), unread: map[string]int64{}}
+	return &Door{gate: g, places: newPool(portBytes / 4 * portQuarters)}
 }
 
 // An Upload is a request that has shown a right to write, and whose body is unread.
@@ -97,7 +94,7 @@ func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, e
 		client.Vouch()
 		return nil, nil
 	}
-	p := d.newPass(r, u)
+	p := &Pass{door: d, upload: u}
 	err := p.enter(client, r)
 	if err != nil {
 		p.Leave()
@@ -108,7 +105,10 @@ func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, e
 }
 
 func placeFor(r *http.Request) int64 {
-	bytes := requestBytes + len(r.RequestURI)
+	bytes := requestBytes - spareBytes + len(r.RequestURI)
+	if r.ProtoMajor > 1 { // where the start of a body that waits lies in memory
+		bytes += int(min(uint64(r.ContentLength), exchange.UnaskedBytes)) // an unknown length counts as the longest
+	}
 	if r.TLS != nil {
 		bytes += tlsBytes
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -47,7 +48,7 @@ func (r *rig) end() {
 	}
 	synctest.Wait()
 	b := &r.door.gate.books
-	if left := len(b.waiting) + len(b.memory.byToken) + len(b.disk.byToken) + len(b.byBucket) + len(r.door.places.byToken) + len(r.door.unread); left > 0 {
+	if left := len(b.waiting) + len(b.memory.byToken) + len(b.disk.byToken) + len(b.byBucket) + len(r.door.places.byToken); left > 0 {
 		r.t.Errorf("the books still have %+v, and the door %+v", b, r.door)
 	}
 }
@@ -236,13 +237,14 @@ func TestAnUploadMustKeepMovingAndItsLineIsNotEndless(t *testing.T) {
 	})
 }
 
-func TestStreamsThatWaitCannotFillTheirConnectionsWindow(t *testing.T) {
+func TestTheBodiesOfStreamsThatWaitCountTowardTheirTokensShareOfThePort(t *testing.T) {
 	scenario(t, func(r *rig) {
 		http2 := func(request *http.Request) { request.ProtoMajor = 2 }
-		for r.open("importer", "clips", unreadBytes, http2).admitted {
+		for r.open("importer", "clips", 512<<10, http2).refusal == 0 {
 		}
-		r.expect(r.uploads[len(r.uploads)-1], false, 0)
-		r.expect(r.open("importer", "clips", unreadBytes, http2), false, object.NotNow)
+		if admitted, waiting, _ := r.count(); waiting == 0 || (admitted+waiting)*exchange.UnaskedBytes > portBytes*3/4 {
+			t.Errorf("%d are being read, and %d wait", admitted, waiting)
+		}
 	})
 }
 

@@ -11,36 +11,19 @@ import (
 type entry struct {
 	// placeBytes is its share of the port's memory.
 	placeBytes int64
-	// connection is set in HTTP/2, where a body of bodyBytes lies in that connection's window while it waits.
-	connection string
-	bodyBytes  int64
 	// claim is set once it stands at the gate.
 	claim *claim
 
 	// Under the gate's lock.
-	unreadBytes int64 // of its connection's window
-	hasLeft     bool
-}
-
-func (d *Door) newPass(r *http.Request, u Upload) *Pass {
-	p := &Pass{door: d, upload: u}
-	if r.ProtoMajor > 1 && r.ContentLength != 0 {
-		p.connection = r.RemoteAddr
-		p.bodyBytes = r.ContentLength
-	}
-	return p
+	hasLeft bool
 }
 
 // enter returns when the upload has been let in or refused. It doesn't end with the request's context: a client may send a whole request, and leave.
 func (p *Pass) enter(client api.Client, r *http.Request) error {
-	spare := 0
-	if r.ProtoMajor == 1 {
-		spare = spareBytes
-	}
-	if !p.takePlace(placeFor(r) - int64(spare)) {
+	if !p.takePlace(placeFor(r)) {
 		return errBusy("has too many uploads open")
 	}
-	client.Hold(-spare)
+	client.Hold(-spareBytes)
 	client.Vouch()
 	if err := p.goToGate(); err != nil {
 		return err
@@ -92,14 +75,6 @@ func (p *Pass) goToGate() (err error) {
 	defer d.gate.mu.Unlock()
 	p.claim = c
 	d.gate.books.join(c)
-	if c.isAdmitted() || p.connection == "" {
-		return nil
-	}
-	if p.bodyBytes < 0 || p.bodyBytes > unreadBytes-d.unread[p.connection] {
-		return errBusy("has too many uploads open on this connection")
-	}
-	p.unreadBytes = p.bodyBytes
-	addTo(d.unread, p.connection, p.unreadBytes)
 	return nil
 }
 
@@ -107,17 +82,9 @@ func (p *Pass) goToGate() (err error) {
 func (p *Pass) lookAtGate() (isAdmitted, hasMovedUp bool) {
 	p.door.gate.mu.Lock()
 	defer p.door.gate.mu.Unlock()
-	if p.claim.isAdmitted() {
-		p.stopWaitingLocked()
-	}
 	hasMovedUp = p.claim.hasMovedUp
 	p.claim.hasMovedUp = false
 	return p.claim.isAdmitted(), hasMovedUp
-}
-
-func (p *Pass) stopWaitingLocked() {
-	addTo(p.door.unread, p.connection, -p.unreadBytes)
-	p.unreadBytes = 0
 }
 
 // leaveGate may be called again.
@@ -129,7 +96,6 @@ func (p *Pass) leaveGate() {
 		return
 	}
 	p.hasLeft = true
-	p.stopWaitingLocked()
 	p.door.places.add(p.upload.Token, -p.placeBytes)
 	if p.claim != nil {
 		g.books.leave(p.claim)

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
-	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
 // aCrowd is a frontend that gives each connection one answer in each round of the scheduler, as a starved box does.
@@ -38,7 +38,7 @@ func (c *aCrowd) TakeUp() time.Duration {
 	return 0
 }
 
-func (c *aCrowd) ServeRead(_ context.Context, w *express.Response, r *express.Request) {
+func (c *aCrowd) ServeRead(_ context.Context, w *exchange.Response, r *exchange.Request) {
 	w.Add("Content-Length", "0")
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -10,24 +11,17 @@ import (
 // 4 MB for each that doesn't read, and a slow reader's progress would show only once in megabytes.
 const maxUnsentBytes = 256 << 10
 
-// limitUnsent is a listener's Control. Its connections inherit the setting.
-func limitUnsent(_, _ string, raw syscall.RawConn) error {
-	return raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // the port works without it
-	})
-}
+// quietSeconds pass before the kernel asks whether a client is still there. Go's 15 would keep waking every idle phone's radio.
+const quietSeconds = 120
 
-// aheadBytes is how far a publisher may send ahead of its answers. The kernel caps it at about tcp_rmem's maximum.
-const aheadBytes = 8 << 20
-
-// receiveAhead lets the kernel take a publisher's next requests while the box works on this one: those still in
-// the sender's queue are lost when it closes. Raising the low-water mark for a moment grows the buffer, where
-// SO_RCVBUF would be capped at 200 KB and would stop it from growing by itself.
-func receiveAhead(conn syscall.Conn) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, aheadBytes)
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+// listenConfig sets options on the listener. Its connections inherit them, which spares each some system calls.
+func listenConfig() net.ListenConfig {
+	return net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { // the port works without any of these
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, quietSeconds)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, quietSeconds/8)
 		})
-	}
+	}}
 }

@@ -2,8 +2,6 @@
 
 package server
 
-import "syscall"
+import "net"
 
-func limitUnsent(string, string, syscall.RawConn) error { return nil }
-
-func receiveAhead(syscall.Conn) {}
+func listenConfig() net.ListenConfig { return net.ListenConfig{} }

@@ -41,7 +41,7 @@ func NewFences(ledger Ledger, ports ...*Server) *Fences {
 func (f *Fences) Run(ctx context.Context) error {
 	for {
 		changed := f.ledger.Changed()
-		f.advance()
+		f.Advance()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -50,16 +50,16 @@ func (f *Fences) Run(ctx context.Context) error {
 	}
 }
 
-// position is zero for a nil Fences.
-func (f *Fences) position() object.Version {
+// Position is zero for a nil Fences.
+func (f *Fences) Position() object.Version {
 	if f == nil {
 		return 0
 	}
 	return f.ledger.Position()
 }
 
-// advance gives the present position to the connections that have yet to be opened. A nil Fences does nothing.
-func (f *Fences) advance() {
+// Advance gives the present position to the connections that have yet to be opened. A nil Fences does nothing.
+func (f *Fences) Advance() {
 	if f == nil {
 		return
 	}
@@ -110,6 +110,15 @@ func (l *fencedListener) advance(position object.Version) {
 	defer l.accepting.Unlock()
 	_ = l.SetDeadline(time.Time{})
 	l.lookLocked()
+}
+
+// closeSoon first lets accept take the connections in the kernel's queue, which closing would reset.
+func (l *fencedListener) closeSoon() {
+	const patience = 100 * time.Millisecond
+	for began := time.Now(); !isQueueEmpty(l.TCPListener) && time.Since(began) < patience; {
+		time.Sleep(floodPause)
+	}
+	l.Close()
 }
 
 func (l *fencedListener) lookLocked() {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
-	"harborline.example/tidewater/internal/httpd/express"
 )
 
 // As much of HTTP/2 as a hoarder needs.
@@ -47,7 +46,7 @@ func hoardFor(t *testing.T, answerTimeout time.Duration, h http.HandlerFunc) *ho
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.answerTimeout = answerTimeout
+	s.timeouts.Stall = answerTimeout
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { s.Serve(t.Context(), h) })
@@ -86,42 +85,6 @@ func (c *hoarder) await(kind byte) {
 	}
 }
 
-func TestAShortAnswerIsChargedUntilItsClientTakesIt(t *testing.T) {
-	const answers = 50
-	c := hoard(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "short") })
-	for range answers {
-		c.get()
-	}
-	if _, held, _ := c.port.Stats(); held < answers*streamBytes {
-		t.Errorf("%d unread answers were charged %d bytes", answers, held)
-	}
-}
-
-func TestAClientThatTakesNoAnswerWaitsForTheNextAndStillGetsIt(t *testing.T) {
-	c := hoard(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 64<<10)) })
-	for range 8 {
-		c.get()
-	}
-	asked := time.Now()
-	c.get()
-	if waited := time.Since(asked); waited < time.Second { // a slow machine only makes it longer
-		t.Errorf("the ninth answer was made after %v", waited)
-	}
-}
-
-func TestAnAnswerThatNoHandlerMadeIsChargedToo(t *testing.T) {
-	const answers = 50
-	c := hoard(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "short") })
-	for range answers {
-		c.open(wholeRequest, getRoot+badHeader)
-		c.await(headersFrame)
-	}
-	c.get()
-	if _, held, _ := c.port.Stats(); held < answers*streamBytes {
-		t.Errorf("%d unread refusals were charged %d bytes", answers, held)
-	}
-}
-
 func TestAskingWhetherTheServerIsThereWaitsForNoBody(t *testing.T) {
 	c := hoard(t, nil)
 	c.open(openRequest, optionsStar)
@@ -148,26 +111,4 @@ func TestEveryAnswerThatIsNotTakenIsBrokenOff(t *testing.T) {
 			c.await(resetFrame)
 		})
 	}
-}
-
-func TestTheBodiesOfAConnectionAreChargedForTheOneWindowThatTheyShare(t *testing.T) {
-	const streams = 100
-	var begun sync.WaitGroup
-	begun.Add(streams)
-	c := hoard(t, func(_ http.ResponseWriter, r *http.Request) {
-		if r.TLS == nil {
-			t.Error("the handler was not told of TLS")
-		}
-		begun.Done()
-		<-r.Context().Done()
-	})
-	for range streams {
-		c.open(openRequest, postRoot)
-	}
-	begun.Wait()
-	least := int64(express.WindowBytes + streams*streamBytes)
-	if _, held, _ := c.port.Stats(); held < least || held > 3*least {
-		t.Errorf("%d requests with one window between them were charged %d bytes", streams, held)
-	}
-	c.conn.Close()
 }

@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
-	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/h1"
 )
 
 // A rider whose first packet was lost is silent for some hundreds of milliseconds, and a flood fills a port in less.
 func TestARiderWhoIsSlowToSpeakOutlastsACrowdThatSaysNothing(t *testing.T) {
 	const roomFor = 20
-	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 1000, Bytes: roomFor * express.ConnectionBytes}, nil, slog.New(slog.DiscardHandler))
+	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 1000, Bytes: roomFor * h1.ConnectionBytes}, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

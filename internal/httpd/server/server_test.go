@@ -13,7 +13,8 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
-	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/httpd/h1"
 )
 
 func start(t *testing.T, limit int, secure *tls.Config) string {
@@ -64,14 +65,14 @@ func TestSilentConnectionsCannotLockARiderOut(t *testing.T) {
 }
 
 func TestHugeHeadersAreRefused(t *testing.T) {
-	if got := ask(dial(t, start(t, 3, nil)), "Cookie: "+strings.Repeat("x", 2*express.MaxHeaderBytes)+"\r\n"); got != http.StatusRequestHeaderFieldsTooLarge {
+	if got := ask(dial(t, start(t, 3, nil)), "Cookie: "+strings.Repeat("x", 2*exchange.MaxHeaderBytes)+"\r\n"); got != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("got %d", got)
 	}
 }
 
 func TestTheLinesOfEachHeaderAreLimitedAndThoseOfABodyAreNot(t *testing.T) {
 	conn := dial(t, start(t, 3, nil))
-	most := strings.Repeat("a:\r\n", express.MaxHeaderLines-3) // besides the request's line, its Host and the blank one
+	most := strings.Repeat("a:\r\n", h1.MaxHeaderLines-3) // besides the request's line, its Host and the blank one
 	for range 2 {
 		if got := ask(conn, most); got != http.StatusOK {
 			t.Fatalf("the longest header got %d", got)

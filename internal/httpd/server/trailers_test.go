@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/binary"
 	"io"
 	"log/slog"
 	"net/http"
@@ -14,9 +13,6 @@ import (
 	"harborline.example/tidewater/internal/httpd/connlimit"
 )
 
-// mapPlaceBytes is the least that a name takes in an http.Header.
-const mapPlaceBytes = 40
-
 // shortNames is so many different names, each followed by a separator.
 func shortNames(count int, separator string) string {
 	var names strings.Builder
@@ -24,34 +20,6 @@ func shortNames(count int, separator string) string {
 		names.WriteString(strconv.FormatInt(int64(i), 36) + separator)
 	}
 	return names.String()
-}
-
-// field is an HTTP/2 header's line, whose name is short and whose value is long.
-func field(name, value string) string {
-	const longLength = 127
-	head := append([]byte{0, byte(len(name))}, name...)
-	head = binary.AppendUvarint(append(head, longLength), uint64(len(value)-longLength))
-	return string(head) + value
-}
-
-func TestTheTrailersThatAStreamAnnouncesAreCharged(t *testing.T) {
-	const (
-		streams = 20
-		names   = 4000
-	)
-	for what, header := range map[string]string{"with a handler": getRoot, "without one": getRoot + badHeader} {
-		t.Run(what, func(t *testing.T) {
-			c := hoard(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "short") })
-			for range streams {
-				c.open(wholeRequest, header+field("trailer", shortNames(names, ",")))
-				c.await(headersFrame)
-			}
-			c.get() // whose handler must not take their charge away
-			if _, held, _ := c.port.Stats(); held < streams*names*mapPlaceBytes {
-				t.Errorf("%d streams that each announce %d trailers were charged %d bytes", streams, names, held)
-			}
-		})
-	}
 }
 
 func TestAWaitingRequestTakesNoMoreThanItIsChargedWhateverTrailersFollowedItsBody(t *testing.T) {

@@ -87,7 +87,7 @@ func (b *oneName) apply(value int64, fence object.Fence) object.Version {
 
 func (b *oneName) commitElsewhere(value int64) {
 	b.apply(value, object.Fence{Position: b.Position()})
-	b.fences.advance()
+	b.fences.Advance()
 }
 
 func (b *oneName) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -356,8 +356,7 @@ func TestAResetStreamUndoesNoWriteElsewhereThoughItsConnectionIsSeenWaitingAfter
 	b.expect(2, 2, 3)
 }
 
-// This is expected to fail: see journal/bugs/reset-streams-of-one-name-have-no-order.md.
-func TestKnownIssueTheLastOfResetStreamsThatOpenTogetherTakesEffect(t *testing.T) {
+func TestTheLastOfResetStreamsThatOpenTogetherTakesEffect(t *testing.T) {
 	const streams = 9
 	b, client := newOneNameInHTTP2(t)
 	for value := 1; value <= streams; value++ {
@@ -373,6 +372,6 @@ func TestKnownIssueTheLastOfResetStreamsThatOpenTogetherTakesEffect(t *testing.T
 		t.Fatalf("the name has had %v", got)
 	}
 	if !slices.Contains(got, streams) {
-		t.Skipf("known bug: reset-streams-of-one-name-have-no-order: the name has had %v", got)
+		t.Errorf("the last was dropped: the name has had %v", got)
 	}
 }

@@ -1,25 +1,29 @@
-package express
+package h1
 
 import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/read/admission"
 )
 
-type handler func(context.Context, *Response)
+type handler func(context.Context, *exchange.Response)
 
-func (handler) TakeUp() time.Duration                                    { return 0 }
-func (handler) Takes(string) bool                                        { return true }
-func (h handler) ServeRead(ctx context.Context, w *Response, _ *Request) { h(ctx, w) }
+func (handler) ServeHTTP(http.ResponseWriter, *http.Request)                               {}
+func (handler) TakeUp() time.Duration                                                      { return 0 }
+func (handler) Takes(string) bool                                                          { return true }
+func (h handler) ServeRead(ctx context.Context, w *exchange.Response, _ *exchange.Request) { h(ctx, w) }
 
-// serve gives a client of the fast path, and a channel that is closed when the fast path has let it go.
-func serve(t *testing.T, l *FastPath) (net.Conn, <-chan struct{}) {
+// serve gives a client, and a channel that is closed when it has been let go.
+func serve(t *testing.T, cfg exchange.Config) (net.Conn, <-chan struct{}) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,9 +39,16 @@ func serve(t *testing.T, l *FastPath) (net.Conn, <-chan struct{}) {
 	go func() {
 		defer close(ended)
 		defer tcp.Close()
-		l.Serve(tcp.(*net.TCPConn), connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes))
+		serveOn(tcp, cfg)
 	}()
 	return client, ended
+}
+
+func serveOn(tcp net.Conn, cfg exchange.Config) {
+	slot := connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes)
+	conn, _ := wire.New(tcp.(*net.TCPConn), slot, cfg.Timeouts.Stall)
+	tcp.SetReadDeadline(time.Now().Add(cfg.Timeouts.Header))
+	Serve(exchange.NewPort(context.Background(), cfg), conn)
 }
 
 const (
@@ -54,10 +65,10 @@ func await(t *testing.T, ended <-chan struct{}) {
 	}
 }
 
-func empty(_ context.Context, w *Response) { w.Add("Content-Length", "0") }
+func empty(_ context.Context, w *exchange.Response) { w.Add("Content-Length", "0") }
 
 func TestAClientThatNeverAsksIsLetGo(t *testing.T) {
-	_, ended := serve(t, &FastPath{Handler: handler(empty), HandshakeTimeout: soon, IdleTimeout: never})
+	_, ended := serve(t, exchange.Config{Handler: handler(empty), Timeouts: exchange.Timeouts{Header: soon, Idle: never}})
 	await(t, ended)
 }
 
@@ -66,7 +77,7 @@ func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 		greet = time.Second
 		idle  = 2 * time.Second
 	)
-	client, ended := serve(t, &FastPath{Handler: handler(empty), HandshakeTimeout: greet, IdleTimeout: idle})
+	client, ended := serve(t, exchange.Config{Handler: handler(empty), Timeouts: exchange.Timeouts{Header: greet, Idle: idle}})
 	began := time.Now()
 	io.WriteString(client, plain+"\r\n")
 	await(t, ended)
@@ -76,7 +87,7 @@ func TestAClientThatHasAskedMayRestUntilTheIdleTimeout(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
-	client, ended := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, StallTimeout: soon, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, exchange.Config{Timeouts: exchange.Timeouts{Header: never, Idle: never, Stall: soon}, Handler: handler(func(_ context.Context, w *exchange.Response) {
 		w.Add("Content-Length", strconv.Itoa(1<<30))
 		for piece := make([]byte, 1<<20); w.FlushError() == nil; {
 			w.Write(piece)
@@ -87,7 +98,7 @@ func TestAClientThatStopsReadingIsLetGo(t *testing.T) {
 }
 
 func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
-	client, ended := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(_ context.Context, w *Response) {
+	client, ended := serve(t, exchange.Config{Timeouts: exchange.Timeouts{Header: never, Idle: never}, Handler: handler(func(_ context.Context, w *exchange.Response) {
 		w.Add("Content-Length", "5")
 		io.WriteString(w, "four")
 	})})
@@ -98,7 +109,7 @@ func TestAnAnswerShortOfItsLengthEndsTheConnection(t *testing.T) {
 func TestTheTimeThatAReadIsHeldWasNotSpentInItsSocket(t *testing.T) {
 	const held = 500 * time.Millisecond
 	told := make(chan time.Duration, 1)
-	client, _ := serve(t, &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(ctx context.Context, w *Response) {
+	client, _ := serve(t, exchange.Config{Timeouts: exchange.Timeouts{Header: never, Idle: never}, Handler: handler(func(ctx context.Context, w *exchange.Response) {
 		time.Sleep(held)
 		told <- ctx.Value(admission.Unread{}).(time.Duration)
 		empty(ctx, w)
@@ -131,11 +142,11 @@ func TestAWaitForTheBoxToStartIsNotTakenForOverload(t *testing.T) {
 	tcp, _ := listener.Accept()
 	defer tcp.Close()
 	unread := time.Duration(-1)
-	fastPath := &FastPath{HandshakeTimeout: never, IdleTimeout: never, Handler: handler(func(ctx context.Context, w *Response) {
+	cfg := exchange.Config{Timeouts: exchange.Timeouts{Header: never, Idle: never}, Handler: handler(func(ctx context.Context, w *exchange.Response) {
 		unread = ctx.Value(admission.Unread{}).(time.Duration)
 		empty(ctx, w)
 	})}
-	fastPath.Serve(tcp.(*net.TCPConn), connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, started, ConnectionBytes))
+	serveOn(tcp, cfg)
 	if serving := time.Since(started); unread < 0 || unread > serving {
 		t.Errorf("the gate was told of %v in the socket, at a box that had served for %v", unread, serving)
 	}

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
-	"harborline.example/tidewater/internal/httpd/express"
+	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
 // twoWays is a frontend whose answers say which way they came.
@@ -37,8 +37,8 @@ func (d *twoWays) TakeUp() time.Duration { return 0 }
 
 func (d *twoWays) Takes(path string) bool { return path != "/service" }
 
-func (d *twoWays) ServeRead(ctx context.Context, w *express.Response, r *express.Request) {
-	body := []byte("express " + r.Path)
+func (d *twoWays) ServeRead(ctx context.Context, w *exchange.Response, r *exchange.Request) {
+	body := []byte("direct " + r.Path)
 	if r.Path == "/large" {
 		body = d.large
 	}
@@ -64,7 +64,7 @@ func (d *twoWays) ServeRead(ctx context.Context, w *express.Response, r *express
 	w.Write(body)
 }
 
-type fastPathRig struct {
+type twoWaysRig struct {
 	*twoWays
 	t      *testing.T
 	addr   string
@@ -73,7 +73,7 @@ type fastPathRig struct {
 }
 
 // bothSchemes runs a scenario over plain HTTP/1.1, and over TLS.
-func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, fastPathRig)) {
+func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, twoWaysRig)) {
 	donor := httptest.NewTLSServer(nil) // only for its certificate
 	defer donor.Close()
 	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: donor.TLS.Certificates}} {
@@ -88,7 +88,7 @@ func bothSchemes(t *testing.T, limit int, scenario func(*testing.T, fastPathRig)
 			stopped := make(chan error)
 			go func() { stopped <- s.Serve(ctx, frontend) }()
 			t.Cleanup(func() { <-stopped })
-			scenario(t, fastPathRig{twoWays: frontend, t: t, addr: s.Addr().String(), secure: secure, stop: stop})
+			scenario(t, twoWaysRig{twoWays: frontend, t: t, addr: s.Addr().String(), secure: secure, stop: stop})
 		})
 	}
 }
@@ -98,7 +98,7 @@ type caller struct {
 	answers *bufio.Reader
 }
 
-func (r fastPathRig) dial() caller {
+func (r twoWaysRig) dial() caller {
 	conn := dial(r.t, r.addr)
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	if r.secure != nil {
@@ -136,37 +136,22 @@ func (c caller) want(t *testing.T, bodies ...string) {
 	}
 }
 
-func TestAConnectionLeavesTheLaneWithoutLosingAByte(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
+func TestReadsAndOtherRequestsShareAConnectionWithoutLosingAByte(t *testing.T) {
+	bothSchemes(t, 9, func(t *testing.T, r twoWaysRig) {
 		r.dial().send(get("/1"), get("/large"), "PUT /3 HTTP/1.1\r\nHost: box\r\nContent-Length: 9000\r\n\r\n", strings.Repeat("x", 9000), get("/4")).
-			want(t, "express /1", string(r.large), "HTTP/1.1 /3 "+strings.Repeat("x", 9000), "HTTP/1.1 /4 ")
+			want(t, "direct /1", string(r.large), "HTTP/1.1 /3 "+strings.Repeat("x", 9000), "direct /4")
 		r.dial().send(get("/service")).want(t, "HTTP/1.1 /service ")
 
 		halved := r.dial().send(get("/1"), get("/2")[:20])
-		halved.want(t, "express /1")
-		halved.send(get("/2")[20:]).want(t, "HTTP/1.1 /2 ")
-	})
-}
-
-func TestHTTP2GoesPastTheLane(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
-		if r.secure == nil {
-			return
-		}
-		transport := &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
-		defer transport.CloseIdleConnections()
-		answer, err := (&http.Client{Transport: transport}).Get("https://" + r.addr)
-		if err != nil || answer.ProtoMajor != 2 {
-			t.Fatal(answer, err)
-		}
-		answer.Body.Close()
+		halved.want(t, "direct /1")
+		halved.send(get("/2")[20:]).want(t, "direct /2")
 	})
 }
 
 func TestAPanicCostsOneConnection(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
+	bothSchemes(t, 9, func(t *testing.T, r twoWaysRig) {
 		r.dial().send(get("/panic")).want(t, "broken")
-		r.dial().send(get("/1")).want(t, "express /1")
+		r.dial().send(get("/1")).want(t, "direct /1")
 	})
 }
 
@@ -174,7 +159,7 @@ func TestAWaitingReadSendsWhatItHasAndEndsWhenItsClientGoes(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux is asked whether the client has gone")
 	}
-	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
+	bothSchemes(t, 9, func(t *testing.T, r twoWaysRig) {
 		c := r.dial().send(get("/slow"))
 		answer, err := http.ReadResponse(c.answers, nil)
 		if err == nil {
@@ -193,35 +178,35 @@ func TestAWaitingReadSendsWhatItHasAndEndsWhenItsClientGoes(t *testing.T) {
 }
 
 func TestAReadThatWaitsByChoiceGivesWayAndIsCalledOff(t *testing.T) {
-	bothSchemes(t, 1, func(t *testing.T, r fastPathRig) {
+	bothSchemes(t, 1, func(t *testing.T, r twoWaysRig) {
 		r.dial().send(get("/speculative"))
 		<-r.begun
-		r.dial().send(get("/1")).want(t, "express /1")
+		r.dial().send(get("/1")).want(t, "direct /1")
 		<-r.givenUp
 	})
 }
 
 func TestAReadInProgressKeepsItsPlace(t *testing.T) {
-	bothSchemes(t, 2, func(t *testing.T, r fastPathRig) {
+	bothSchemes(t, 2, func(t *testing.T, r twoWaysRig) {
 		busy := r.dial().send(get("/slow"))
 		<-r.begun
 		silent := r.dial()
-		r.dial().send(get("/1")).want(t, "express /1")
+		r.dial().send(get("/1")).want(t, "direct /1")
 		silent.send(get("/1")).want(t, "broken")
 		close(r.resume)
-		busy.want(t, "express /slow")
+		busy.want(t, "direct /slow")
 	})
 }
 
 func TestStoppingClosesIdleConnectionsAndLetsAReadFinish(t *testing.T) {
-	bothSchemes(t, 9, func(t *testing.T, r fastPathRig) {
+	bothSchemes(t, 9, func(t *testing.T, r twoWaysRig) {
 		idle := r.dial().send(get("/1"))
 		busy := r.dial().send(get("/slow"))
-		idle.want(t, "express /1")
+		idle.want(t, "direct /1")
 		<-r.begun
 		r.stop()
 		idle.want(t, "broken")
 		close(r.resume)
-		busy.want(t, "express /slow", "broken")
+		busy.want(t, "direct /slow", "broken")
 	})
 }

@@ -1,4 +1,4 @@
-package express
+package h1
 
 import (
 	"bufio"
@@ -6,6 +6,8 @@ import (
 	"net/textproto"
 	"strings"
 	"testing"
+
+	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
 const plain = "GET /b/k HTTP/1.1\r\nHost: box\r\n"
@@ -28,7 +30,7 @@ func TestAnythingButAPlainReadIsLeftAlone(t *testing.T) {
 		"GET http://box/b/k HTTP/1.1\r\nHost: box\r\n\r\n",
 		"PUT /b/k HTTP/1.1\r\nHost: box\r\n\r\n",
 	} {
-		if new(Request).parse([]byte(text)) != 0 {
+		if parsePlain(new(exchange.Request), []byte(text)) != 0 {
 			t.Errorf("took %q", text)
 		}
 	}
@@ -36,9 +38,9 @@ func TestAnythingButAPlainReadIsLeftAlone(t *testing.T) {
 
 // Two parsers on one connection must not disagree about what a request says, or where it ends.
 func mustMeanTheSameToNetHTTP(t *testing.T, text string) {
-	var ours Request
+	var ours exchange.Request
 	data := []byte(text)
-	taken := ours.parse(data)
+	taken := parsePlain(&ours, data)
 	if string(data) != text {
 		t.Fatalf("%q was changed, and can't be put back", text)
 	}
@@ -69,8 +71,8 @@ func mustMeanTheSameToNetHTTP(t *testing.T, text string) {
 			t.Fatalf("%q: %s is %q, not %q", text, name, ours.Joined(name, "|"), values)
 		}
 	}
-	if len(ours.fields) != lines {
-		t.Fatalf("%q has %d headers, not %d", text, lines, len(ours.fields))
+	if len(ours.Fields) != lines {
+		t.Fatalf("%q has %d headers, not %d", text, lines, len(ours.Fields))
 	}
 }
 

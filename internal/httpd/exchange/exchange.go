@@ -1,0 +1,178 @@
+package exchange
+
+import (
+	"io"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/wire"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// handlerBytes is roughly a handler's stack, and what it keeps while it waits. standardBytes is added for an http.Handler.
+	handlerBytes  = 20 << 10
+	standardBytes = 14 << 10
+	// usualFields is the most for which a recycled Request keeps room.
+	usualFields = 64
+)
+
+// A Stream is a protocol's side of one exchange.
+type Stream interface {
+	// Send sends the head, unless that is nil, and then up to a chunk of the body. It keeps neither.
+	Send(head *Head, body []byte, isLast bool) error
+	// Inform sends an interim status.
+	Inform(status int)
+	// SetReadDeadline limits the wait for the request's body. Any goroutine may call it, and the next two.
+	SetReadDeadline(time.Time) error
+	// WillWait says that the handler is about to wait for something.
+	WillWait()
+	// MayHaveLeft reports whether the client's leaving may be among the bytes that had reached the box at the call, or behind them.
+	MayHaveLeft() bool
+}
+
+// An Exchange is a request's context and its api.Client. Those may outlast it, so it is never used again.
+type Exchange struct {
+	// Request is for the adapter to fill in before Serve. It is gone after Close.
+	Request *Request
+
+	port   *Port
+	conn   *wire.Conn
+	stream Stream
+	parts  *parts
+	// readable is the soonest that the request could have been read, and opened is when it was.
+	readable, opened time.Time
+	// fence is what the connection's was at the opening.
+	fence                 object.Version
+	isMultiplexed, isRead bool
+	// isDirect is set if a Reader has the request.
+	isDirect      bool
+	held, vouched atomic.Int64
+
+	watch
+}
+
+// parts is the memory that exchanges pass on to each other.
+type parts struct {
+	request  Request
+	response Response
+}
+
+var spareParts = sync.Pool{New: func() any { return new(parts) }}
+
+// Open begins an exchange. Each of a connection's must be opened at a later time than the last, since that orders their writes.
+// readable is when the connection was last seen to have nothing to read, or zero.
+func (x *Exchange) Open(port *Port, conn *wire.Conn, stream Stream, readable, opened time.Time) {
+	x.port = port
+	x.conn = conn
+	x.stream = stream
+	x.readable = readable
+	x.opened = opened
+	x.fence = object.Version(conn.Slot.Fence.Load())
+	x.parts = spareParts.Get().(*parts)
+	x.Request = &x.parts.request
+	x.parts.response.x = x
+}
+
+// Close ends the exchange, whether or not it was served.
+func (x *Exchange) Close() {
+	x.Cancel()
+	p := x.parts
+	x.parts = nil
+	x.Request = nil
+	if p.response.isStandard || cap(p.request.Fields) > usualFields { // an http.Handler may have left a goroutine with its writer
+		return
+	}
+	clear(p.request.Fields)
+	p.request = Request{Fields: p.request.Fields[:0]}
+	p.response.reset()
+	spareParts.Put(p)
+}
+
+// Serve has the frontend answer the request, and reports whether the whole answer was sent.
+func (x *Exchange) Serve() (isWhole bool) {
+	r := x.Request
+	x.isMultiplexed = r.Major > 1
+	x.isRead = r.IsRead()
+	reader := x.port.reader
+	x.isDirect = x.isRead && reader != nil && len(r.Path) > 0 && r.Path[0] == '/' && reader.Takes(r.Path)
+	if x.isDirect && reader.TakeUp() > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
+		return false
+	}
+	bytes := handlerBytes + r.HeaderBytes()
+	if !x.isDirect {
+		bytes += standardBytes + mappedBytes*len(r.Fields)
+	}
+	x.hasWholeRequest.Store(r.Body == nil)
+	x.conn.Slot.Begin(r.Body == nil)
+	x.Hold(bytes)
+	isWhole = x.handle() && x.parts.response.finish()
+	x.conn.Slot.Hold(-int(x.held.Swap(0)))
+	x.Unvouch()
+	x.conn.Slot.End()
+	return isWhole
+}
+
+// Refuse answers a request that no frontend should see.
+func (x *Exchange) Refuse(status int) (isWhole bool) {
+	w := &x.parts.response
+	http.Error(w, http.StatusText(status), status)
+	return w.finish()
+}
+
+// handle reports whether the handler returned.
+func (x *Exchange) handle() (returned bool) {
+	w := &x.parts.response
+	defer func() {
+		fault := recover()
+		if fault != nil && fault != http.ErrAbortHandler {
+			x.port.Log.Error("a request panicked", "client", x.conn.Socket.RemoteAddr(), "err", fault, "stack", string(debug.Stack()))
+		}
+		x.record()
+	}()
+	if x.isDirect {
+		x.port.reader.ServeRead(x, w, x.Request)
+	} else if x.Request.Method != http.MethodOptions || x.Request.Target != "*" { // which asks only whether the server is there
+		x.handleStandard(w)
+	}
+	return true
+}
+
+func (x *Exchange) handleStandard(w *Response) {
+	w.isStandard = true
+	bare := x.Request.standard()
+	r := bare.WithContext(api.WithClient(x, x))
+	r.RemoteAddr, r.TLS = x.conn.Describe()
+	if x.Request.Body != nil {
+		r.Body = io.NopCloser(body{from: x.Request.Body, x: x})
+	}
+	if finder, ok := x.port.Handler.(bucketFinder); ok {
+		w.Bucket = finder.BucketOf(r)
+	}
+	x.port.Handler.ServeHTTP(w, r)
+}
+
+// A body tells the connection's slot of its progress and of its end, after which the client has done its part.
+type body struct {
+	from io.Reader
+	x    *Exchange
+}
+
+func (b body) Read(p []byte) (int, error) {
+	slot := b.x.conn.Slot
+	slot.AwaitClient(0)
+	n, err := b.from.Read(p)
+	slot.Resume(0)
+	slot.Moved(n)
+	if err == io.EOF {
+		slot.WaitsForBox(true)
+	}
+	if err != nil {
+		b.x.hasWholeRequest.Store(true)
+	}
+	return n, err
+}

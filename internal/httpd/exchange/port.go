@@ -1,0 +1,74 @@
+// Package exchange is one request and its answer, whatever protocol carries them. It charges the request to its connection,
+// gives it to the frontend, and records the answer. Packages h1 and h2 adapt their protocols to it.
+//
+// A read that needs no waiting makes no map, goroutine or timer here.
+package exchange
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// A Reader is a frontend that can answer a GET or HEAD without the cost of an http.Request.
+type Reader interface {
+	// TakeUp returns when there is time to look at another read, and says how long that took.
+	TakeUp() time.Duration
+	// Takes reports whether a read of this path is for ServeRead.
+	Takes(path string) bool
+	// ServeRead must keep neither w nor r. ctx ends soon after the client has gone. As under net/http, a panic breaks the answer off.
+	ServeRead(ctx context.Context, w *Response, r *Request)
+}
+
+// Fences gives new connections their first fence (api.Peer).
+type Fences interface {
+	// Position is the ledger's.
+	Position() object.Version
+	// Advance gives the present position to the connections that have yet to be opened.
+	Advance()
+}
+
+// Timeouts are a client's.
+type Timeouts struct {
+	// Header is for a handshake and the first request, and for each header once it has begun.
+	Header time.Duration
+	// Idle is between requests in HTTP/1.1.
+	Idle time.Duration
+	// Stall is for taking each piece of an answer.
+	Stall time.Duration
+}
+
+// Config is what a port's exchanges share.
+type Config struct {
+	// Handler may also be a Reader.
+	Handler  http.Handler
+	Fences   Fences
+	Record   Record
+	Timeouts Timeouts
+	Log      *slog.Logger
+}
+
+// A Port is where exchanges take place.
+type Port struct {
+	Config
+	// serving ends when the port begins to send its clients away.
+	serving context.Context
+	opened  time.Time
+	// reader is nil unless the handler is one.
+	reader                Reader
+	earlyPolls, latePolls *sleep.Queue
+}
+
+// NewPort makes a Port that begins to stop when serving ends.
+func NewPort(serving context.Context, cfg Config) *Port {
+	p := &Port{Config: cfg, serving: serving, opened: time.Now(), earlyPolls: sleep.NewQueue(earlyPoll), latePolls: sleep.NewQueue(latePoll)}
+	p.reader, _ = cfg.Handler.(Reader)
+	return p
+}
+
+// IsStopping reports whether clients should be told to go elsewhere.
+func (p *Port) IsStopping() bool { return p.serving.Err() != nil }

@@ -1,0 +1,134 @@
+package exchange
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+const (
+	// MaxHeaderBytes leaves room for the longest key, a signature, metadata and a full cookie.
+	MaxHeaderBytes = 32 << 10
+	// UnaskedBytes is how much of a body may come before its handler reads any, in HTTP/2. That lies in memory, and not in the socket.
+	UnaskedBytes = 256 << 10
+	// fieldBytes is the memory of a field beside its text, in a slice that has doubled. mappedBytes is added in an http.Header.
+	fieldBytes  = 64
+	mappedBytes = 96
+)
+
+// A Field is a line of a header.
+type Field struct{ Name, Value string }
+
+// A Request is what a client has asked. Its strings may be kept.
+type Request struct {
+	Method string
+	// Target is as it was sent. Path is decoded, and RawPath and RawQuery are not.
+	Target, Path, RawPath, RawQuery string
+	Head                            bool
+	// Major and Minor are the version of HTTP.
+	Major, Minor int
+	// Fields have their names in any case. Host is among them.
+	Fields []Field
+	// Body is nil if there is none. ContentLength is -1 if it is unknown.
+	Body          io.Reader
+	ContentLength int64
+}
+
+// SetLine sets the method and the target, and reports whether that is well formed.
+func (r *Request) SetLine(method, target string) bool {
+	r.Method = method
+	r.Head = method == http.MethodHead
+	r.Target = target
+	for i := range len(target) {
+		if target[i] <= ' ' || target[i] == 0x7f {
+			return false
+		}
+	}
+	if !strings.HasPrefix(target, "/") {
+		whole, err := url.ParseRequestURI(target)
+		if err != nil {
+			return false
+		}
+		target = whole.EscapedPath() + "?" + whole.RawQuery
+	}
+	var err error
+	r.RawPath, r.RawQuery, _ = strings.Cut(target, "?")
+	r.Path, err = url.PathUnescape(r.RawPath)
+	return err == nil
+}
+
+// IsRead reports whether the request is a GET or HEAD with no body.
+func (r *Request) IsRead() bool { return r.Body == nil && (r.Head || r.Method == http.MethodGet) }
+
+// Is reports whether the field has a name, in any case.
+func (f *Field) Is(name string) bool {
+	return len(f.Name) == len(name) && strings.EqualFold(f.Name, name)
+}
+
+// First is the first line of a header.
+func (r *Request) First(name string) string {
+	for i := range r.Fields {
+		if r.Fields[i].Is(name) {
+			return r.Fields[i].Value
+		}
+	}
+	return ""
+}
+
+// Joined is all the lines of a header, with a separator between them.
+func (r *Request) Joined(name, separator string) string {
+	values := make([]string, 0, 16) // on the stack
+	for i := range r.Fields {
+		if r.Fields[i].Is(name) {
+			values = append(values, r.Fields[i].Value)
+		}
+	}
+	return strings.Join(values, separator)
+}
+
+// HeaderBytes is roughly the memory of the request's header.
+func (r *Request) HeaderBytes() int {
+	bytes := len(r.Method) + len(r.Target) + len(r.Path)
+	for _, f := range r.Fields {
+		bytes += fieldBytes + len(f.Name) + len(f.Value)
+	}
+	return bytes
+}
+
+// Proto names the version of HTTP.
+func (r *Request) Proto() string {
+	switch {
+	case r.Major == 2:
+		return "HTTP/2.0"
+	case r.Minor == 0:
+		return "HTTP/1.0"
+	}
+	return "HTTP/1.1"
+}
+
+// standard is the request as net/http would have given it, but for its body and its connection.
+func (r *Request) standard() http.Request {
+	header := make(http.Header, len(r.Fields))
+	for _, f := range r.Fields {
+		if !f.Is("Host") {
+			header.Add(f.Name, f.Value)
+		}
+	}
+	if r.Major == 2 && len(header["Cookie"]) > 1 {
+		header.Set("Cookie", r.Joined("Cookie", "; "))
+	}
+	target, _ := url.ParseRequestURI(r.Target) // SetLine has checked it
+	return http.Request{
+		Method:        r.Method,
+		URL:           target,
+		RequestURI:    r.Target,
+		Proto:         r.Proto(),
+		ProtoMajor:    r.Major,
+		ProtoMinor:    r.Minor,
+		Host:          r.First("Host"),
+		Header:        header,
+		Body:          http.NoBody,
+		ContentLength: r.ContentLength,
+	}
+}

@@ -1,0 +1,138 @@
+package exchange
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// latePoll is how soon a request that is waiting learns that its client has closed the connection. In an
+	// overload thousands wait, and looking more often would take the time that they are waiting for.
+	latePoll = 1500 * time.Millisecond
+	// earlyPoll is the first look for a request that may be costly to go on with, such as a service's call.
+	earlyPoll = 100 * time.Millisecond
+)
+
+// A watch is an Exchange's state as a context. Only when something waits on it does it take a channel, and look for the client's leaving.
+type watch struct {
+	isCancelled, isWatched, isAged atomic.Bool
+	// hasWholeRequest is set at the end of the body. Until then a client that has closed its end still has something to say.
+	hasWholeRequest atomic.Bool
+	// isEnding is set once an answer of known length has begun.
+	isEnding atomic.Bool
+
+	mu     sync.Mutex
+	inner  context.Context
+	cancel context.CancelFunc
+	poll   *sleep.Ticket
+	// forgetStop is set for a wait of the client's choosing.
+	forgetStop func() bool
+}
+
+// Deadline implements context.Context.
+func (x *Exchange) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+// Done implements context.Context.
+func (x *Exchange) Done() <-chan struct{} {
+	inner := x.context()
+	if !x.isWatched.Load() && !x.isWatched.Swap(true) {
+		x.stream.WillWait()
+		if x.isDirect {
+			x.pollLater(x.port.latePolls)
+		} else {
+			x.pollLater(x.port.earlyPolls)
+		}
+	}
+	return inner.Done()
+}
+
+// Err implements context.Context.
+func (x *Exchange) Err() error {
+	if !x.isCancelled.Load() && x.Kept().Err() == nil {
+		return nil
+	}
+	inner := x.context()
+	x.Cancel() // which whoever began it may have yet to finish
+	return inner.Err()
+}
+
+// Value answers admission.Unread, once for each request. It may be asked long after the request was read, as of one that
+// was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
+func (x *Exchange) Value(key any) any {
+	if key == (admission.Unread{}) && x.isRead && !x.isAged.Swap(true) {
+		sinceReadable := min(x.conn.Socket.SinceData(), time.Since(x.readable), time.Since(x.port.opened))
+		return max(0, sinceReadable-time.Since(x.opened))
+	}
+	if !x.isWatched.Load() {
+		return nil
+	}
+	return x.context().Value(key) // by which a derived context needs no goroutine
+}
+
+// Cancel ends the context. Any goroutine may call it.
+func (x *Exchange) Cancel() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.isCancelled.Store(true)
+	if x.cancel != nil {
+		x.cancel()
+	}
+	if x.poll != nil {
+		x.poll.Stop()
+		x.poll = nil
+	}
+	if x.forgetStop != nil {
+		x.forgetStop()
+	}
+}
+
+func (x *Exchange) context() context.Context {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.inner == nil {
+		x.inner, x.cancel = context.WithCancel(x.Kept())
+		if x.isCancelled.Load() {
+			x.cancel()
+		}
+	}
+	return x.inner
+}
+
+func (x *Exchange) pollLater(polls *sleep.Queue) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if !x.isCancelled.Load() {
+		x.poll = polls.AfterFunc(x.look)
+	}
+}
+
+func (x *Exchange) look() {
+	if x.hasWholeRequest.Load() && x.conn.Socket.HungUp() {
+		x.Cancel()
+	}
+	if x.port.IsStopping() && x.isRead && time.Since(x.opened) >= latePoll {
+		x.dismiss()
+	}
+	x.pollLater(x.port.latePolls)
+}
+
+// dismissAtStop is for a request that may wait as long as its client likes.
+func (x *Exchange) dismissAtStop() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.forgetStop == nil && !x.isCancelled.Load() {
+		x.forgetStop = context.AfterFunc(x.port.serving, x.dismiss)
+	}
+}
+
+// dismiss ends a wait that would hold up the port's stopping. Another box can answer sooner.
+func (x *Exchange) dismiss() {
+	if !x.isEnding.Load() {
+		x.Cancel()
+	}
+}
