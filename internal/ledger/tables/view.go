@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -52,7 +53,13 @@ func (v *View) atLastCut(row string) []byte {
 
 // Ascend visits a table's rows in order, from a key onwards, until visit returns false. visit must not write.
 func (v *View) Ascend(t Table, from string, visit func(key string, value []byte) bool) {
-	from = t.row(from)
+	v.AscendPrefix(t, "", from, visit)
+}
+
+// AscendPrefix is Ascend for the keys that begin with a prefix. It does not pass through the deleted rows beyond them, which may be many.
+func (v *View) AscendPrefix(t Table, prefix, from string, visit func(key string, value []byte) bool) {
+	from = t.row(max(from, prefix))
+	within := []byte(t.row(prefix))
 	layers := make(segment.Layers, 0, len(v.segments)+len(v.cut)+1)
 	for _, s := range v.segments {
 		layers = append(layers, v.disk.Seek(s, []byte(from)))
@@ -61,7 +68,7 @@ func (v *View) Ascend(t Table, from string, visit func(key string, value []byte)
 		layers = append(layers, b.seek(from))
 	}
 	layers = append(layers, v.fresh.seek(from))
-	for top := layers.Top(); top != nil && Table(top.Key()[0]) == t; top = layers.Top() {
+	for top := layers.Top(); top != nil && bytes.HasPrefix(top.Key(), within); top = layers.Top() {
 		if value := top.Value(); value != nil && !visit(string(top.Key()[1:]), value) {
 			return
 		}
