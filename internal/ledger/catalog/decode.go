@@ -5,21 +5,18 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// commandOf reads an entry. Raft's own are empty, and do nothing. So does one that can't be read, on every box alike.
-func commandOf(entry []byte) Command {
-	c, err := wire.DecodeOwn[Command](entry)
-	if err != nil {
-		return Command{}
-	}
-	return c
-}
-
 // decode reads a row that this package wrote, and whose checksum held.
-func decode[T any](value []byte) T {
-	row, err := wire.DecodeRow[T](value)
+func decode[T any](value []byte) (row T) {
+	var err error
+	if r, isRecord := any(&row).(*object.Record); isRecord {
+		*r, err = decodeRecord(value)
+	} else {
+		row, err = wire.DecodeRow[T](value)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("the catalogue holds a row that it can't read: %v", err))
 	}
@@ -29,8 +26,15 @@ func decode[T any](value []byte) T {
 // rowEncoder's options are valid.
 var rowEncoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
 
-// encodeRow writes maps in the order of their keys. Every box must give a row the same bytes, since boxes exchange pages of rows by their hashes.
-func encodeRow(row any) []byte {
+func encodeRow[T any](row T) []byte {
+	if r, isRecord := any(&row).(*object.Record); isRecord {
+		return encodeRecord(*r)
+	}
+	return encodeCBOR(row)
+}
+
+// encodeCBOR writes maps in the order of their keys. Every box must give a row the same bytes, since boxes exchange pages of rows by their hashes.
+func encodeCBOR(row any) []byte {
 	value, err := rowEncoder.Marshal(row)
 	if err != nil {
 		panic(fmt.Sprintf("encoding a %T: %v", row, err))

@@ -29,6 +29,9 @@ func FormatBegunBy(entries []chain.Entry) (latest Format) {
 		Format Format `cbor:"60,keyasint"`
 	}
 	for _, e := range entries {
+		if chain.IsCompact(e.Command) {
+			continue
+		}
 		o, err := wire.DecodeOwn[opening](e.Command)
 		if err == nil && o.Op == OpFormat {
 			latest = max(latest, o.Format)

@@ -278,6 +278,9 @@ func (c *Catalog) FindUploads(uploads []object.UploadID, after object.Version) (
 }
 
 func mentionsAny(record []byte, uploads map[object.UploadID]bool) bool {
+	if record[0] == compactRecord {
+		return uploads[uploadOf(record)]
+	}
 	for {
 		_, rest, ok := bytes.Cut(record, []byte(uploadField))
 		if !ok || len(rest) < len(object.UploadID{}) {

@@ -200,6 +200,10 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 			if err != nil {
 				return Run{}, fmt.Errorf("decode the log's entries up to %d: %w", stored.end, err)
 			}
+			maxBytes -= max(0, run.PlainBytes()-stored.place.Bytes) // it may not be packed when it is sent
+			if maxBytes < 0 && len(all.Entries) > 0 {
+				return all, nil
+			}
 			news := slices.DeleteFunc(run.Entries, func(e Entry) bool { return e.Position <= position })
 			all = Run{Entries: append(all.Entries, news...), Head: run.Head, Seal: run.Seal}
 		}

@@ -71,7 +71,7 @@ func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Com
 	if n == nil {
 		return Receipt{}, notLeading
 	}
-	p := &proposal{command: wire.Encode(c), term: earlier.Term, outcome: make(chan Receipt, 1)}
+	p := &proposal{command: c.Entry(v.Replica.Catalog.Summary().Format), term: earlier.Term, outcome: make(chan Receipt, 1)}
 	queue := n.proposals
 	if c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke {
 		defer v.leavers.add(c.Member.Box, c.Op)()
