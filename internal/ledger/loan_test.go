@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -263,7 +264,7 @@ func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
 			n.Fatalf("it was lent %+v, and could not keep that", loan)
 		}
 		from, id := n.at(leader).Tenure(changed.Version)
-		want := object.Tenure{ID: id, From: from, Through: changed.Version}
+		want := object.Tenure{ID: id, From: from, Through: loan.AsOf}
 		if lent := n.at(late).Lent(); len(lent) != 1 || lent[0] != want {
 			n.Errorf("it knows of %+v, and not %+v", lent, want)
 		}
@@ -271,6 +272,32 @@ func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
 		time.Sleep(time.Minute)
 		if lent := n.at(late).Lent(); len(lent) != 0 {
 			n.Errorf("having caught up, it still has %+v", lent)
+		}
+	})
+}
+
+// The loan answers for every position up to its own, and another ledger may have given a client any of those.
+func TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late = "s3-1"
+		first := n.status().Leader
+		n.seen(5*time.Second, n.publish(first, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+		changed := n.publish(first, "maps/a")
+		n.kill(first)
+		time.Sleep(10 * time.Second)
+
+		loan := n.at(late).loanOf(changed.Name)
+		if loan == nil || n.at(late).Keep(changed.Name, loan) != nil {
+			n.Fatalf("it was lent %+v, and could not keep that", loan)
+		}
+		for position := n.at(late).Position() + 1; position <= loan.AsOf; position++ {
+			_, id := n.at("s3-0").Tenure(position)
+			has := func(t object.Tenure) bool { return t.ID == id && t.From <= position && position <= t.Through }
+			if lent := n.at(late).Lent(); len(lent) < 2 || !slices.ContainsFunc(lent, has) {
+				n.Errorf("position %d is in none of %+v", position, lent)
+			}
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 // loansDir, in the ledger's folder, has the loans that are kept.
 const loansDir = "loans"
 
-// maxTraced bounds the records that are looked up for one loan. It is a day of a name that is published every few minutes.
+// maxTraced bounds the records, and the tenures, that are looked up for one loan. It is a day of a name that is published every few minutes.
 const maxTraced = 512
 
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
@@ -150,6 +150,10 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	if from, id := l.Tenure(loan.Newest.Version); id != 0 {
 		loan.Tenure = object.Tenure{ID: id, From: from, Through: loan.Newest.Version}
 	}
+	loan.Spanned = l.tenuresBetween(borrower.Position, loan.AsOf)
+	if len(loan.Spanned) == maxTraced {
+		return nil
+	}
 	for _, v := range []object.Version{loan.Newest.Stored, loan.Newest.Encoded.Brotli, loan.Newest.Encoded.Gzip} {
 		if staged, ok := l.Lookup(v); ok {
 			loan.Staged = append(loan.Staged, staged)
@@ -163,6 +167,19 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	loan.Private = bucket.Private
 	loan.Terms = l.termsOf(bucket)
 	return loan
+}
+
+// tenuresBetween lists up to maxTraced of those that have the positions after one and up to another, the latest first.
+func (l *Ledger) tenuresBetween(after, through object.Version) (tenures []object.Tenure) {
+	for through > after && len(tenures) < maxTraced {
+		from, id := l.Tenure(through)
+		if id == 0 {
+			break
+		}
+		tenures = append(tenures, object.Tenure{ID: id, From: from, Through: through})
+		through = from - 1
+	}
+	return tenures
 }
 
 // traceBack follows a name back from a record, until it meets a deletion or a release. unbroken is the first

@@ -27,6 +27,8 @@ type Loan struct {
 	AfterRelease Version `cbor:"7,keyasint,omitempty"`
 	// Tenure is the one in which Newest was written, as far as that version.
 	Tenure Tenure `cbor:"8,keyasint,omitzero"`
+	// Spanned are all those after the borrower's position, as far as AsOf. They show which of a client's positions are another ledger's.
+	Spanned []Tenure `cbor:"106,keyasint,omitempty"`
 }
 
 // A Tenure is some of the positions that one leader wrote, from its first. It says which ledger they are of.

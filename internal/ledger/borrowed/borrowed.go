@@ -142,7 +142,7 @@ func (s *Store) Of(name object.Name) []object.Loan {
 	return s.names[name].Loans
 }
 
-// Tenures gives those of the lent versions, each as far as the highest. Do not modify them.
+// Tenures gives those that the loans span, each as far as the furthest. Do not modify them.
 func (s *Store) Tenures() []object.Tenure {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -258,6 +258,9 @@ func (s *Store) put(e entry, fileBytes int) {
 	s.names[e.Name] = e
 	for _, loan := range e.Loans {
 		s.tenures = withTenure(s.tenures, loan.Tenure)
+		for _, tenure := range loan.Spanned {
+			s.tenures = withTenure(s.tenures, tenure)
+		}
 	}
 }
 

@@ -1,0 +1,28 @@
+package session
+
+import (
+	"testing"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// The lent version, 450, is from before the two ledgers parted.
+func TestABorrowerKnowsAnotherLedgersVersionByTheTenuresThatItsLoanSpans(t *testing.T) {
+	behind := ledger{position: 400, elections: []object.Version{100}}
+	lender := ledger{position: 900, elections: []object.Version{100, 500}}
+	var lent []object.Tenure
+	for _, through := range []object.Version{499, 900} {
+		from, id := lender.Tenure(through)
+		lent = append(lent, object.Tenure{ID: id, From: from, Through: through})
+	}
+	for _, elections := range [][]object.Version{{100}, {100, 550}} {
+		for kind, c := range everyKindOfJar() {
+			c.history = ledger{position: 900, elections: elections}
+			c.ask("app/map", 600)()
+			c.history = borrower{ledger: behind, lent: lent}
+			if got := c.minVersion("app/map"); got != 600 {
+				t.Errorf("%s, after elections at %v, would be given version %d", kind, elections, got)
+			}
+		}
+	}
+}
