@@ -38,11 +38,13 @@ type audits struct {
 	raised map[roster.Box]int
 }
 
-// A suspicion is a version whose floor is to be audited. audits.mu guards next and isCleared, and the rest is the audit's own.
+// A suspicion is a version whose floor is to be audited. audits.mu guards next, isCleared and isRenewed, and the rest is the audit's own.
 type suspicion struct {
 	by        roster.Box
 	next      time.Time
 	isCleared bool
+	// isRenewed says that this keeper has had a new reason since the last audit began, which that one can't answer.
+	isRenewed bool
 	// unprovedSince is when no holder could last be shown to have a copy, and failed are those that failed the last challenge.
 	unprovedSince time.Time
 	failed        []roster.Box
@@ -64,6 +66,7 @@ func (k *Keeper) suspect(v object.Version, by roster.Box) (isTaken bool) {
 		a.suspected[v] = &suspicion{by: by}
 	} else if known != nil && by == k.self.Box {
 		known.isCleared = false
+		known.isRenewed = true
 	}
 	return a.suspected[v] != nil
 }
@@ -155,6 +158,7 @@ func (a *audits) due() map[object.Version]*suspicion {
 			a.raised[s.by]--
 		case len(due) < auditsPerTick:
 			s.next = now.Add(underWay)
+			s.isRenewed = false
 			due[v] = s
 		}
 	}
@@ -164,10 +168,12 @@ func (a *audits) due() map[object.Version]*suspicion {
 func (a *audits) finish(s *suspicion, isCleared bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.isCleared = isCleared
+	s.isCleared = isCleared && !s.isRenewed
 	s.next = time.Now().Add(confirmAfter)
-	if isCleared {
+	if s.isCleared {
 		s.next = time.Now().Add(clearedFor)
+	}
+	if isCleared {
 		s.unprovedSince = time.Time{}
 		s.failed = nil
 	}

@@ -182,6 +182,6 @@ func (k *Keeper) Retain(rec object.Record, chunk func(index int) ([]byte, error)
 	err := writeChunks(st, rec, chunk)
 	st.finish()
 	if errors.Join(err, k.install(st, rec)) != nil {
-		k.shelf.losses.Add(1)
+		k.shelf.losses.add(rec.Version)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,11 +58,9 @@ type Config struct {
 
 // A Keeper is one box's part in keeping. It implements repair.Keepers.
 type Keeper struct {
-	cfg   Config
-	shelf *Shelf
-	self  roster.Member
-	// run is random, and sets this run's count of losses apart from the last one's.
-	run     uint64
+	cfg     Config
+	shelf   *Shelf
+	self    roster.Member
 	members atomic.Pointer[membership]
 	// needsSweep is set when anything may have changed, and catalogues counts the snapshots that have replaced the catalogue.
 	needsSweep atomic.Bool
@@ -82,7 +80,7 @@ func New(cfg Config) *Keeper {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, shelf: cfg.Shelf, self: cfg.Net.Self(), run: rand.Uint64(), fetching: make(chan struct{}, maxFetching)}
+	k := &Keeper{cfg: cfg, shelf: cfg.Shelf, self: cfg.Net.Self(), fetching: make(chan struct{}, maxFetching)}
 	wire.Handle(cfg.Net, peer.KindChallenge, fromTrusted(k.answerChallenge))
 	if k.shelf == nil {
 		return k
@@ -130,13 +128,27 @@ type membership struct {
 	self roster.Member
 }
 
+// hasKeepersOf reports whether two rosters give each version the same keepers, with the same need of them.
+func (m *membership) hasKeepersOf(other *membership) bool {
+	isSame := func(a, b roster.Member) bool {
+		return a.Box == b.Box && a.Site == b.Site && a.Draining == b.Draining && a.DiskBytes == b.DiskBytes
+	}
+	return m.hasOrdinary() == other.hasOrdinary() && slices.EqualFunc(m.keepers, other.keepers, isSame)
+}
+
+func (m *membership) hasOrdinary() bool { return len(m.keepers) < len(m.Members()) }
+
 func (k *Keeper) membership() *membership {
 	present := k.cfg.Ledger.Roster()
 	known := k.members.Load()
 	if known == nil || known.Roster != present {
+		was := known
 		known = &membership{Roster: present, keepers: custody.Keepers(present)}
 		known.self, _ = present.Lookup(k.self.Box)
 		k.members.Store(known)
+		if was != nil && !known.hasKeepersOf(was) {
+			k.needsSweep.Store(true)
+		}
 		k.shelf.budget.SetDemandRoom(custody.DemandRoom(present, k.self.DiskBytes))
 	}
 	return known
@@ -146,13 +158,7 @@ func (k *Keeper) membership() *membership {
 func (k *Keeper) hasBegun() bool { return k.shelf != nil && k.cfg.Ledger.Format() >= catalog.Format4 }
 
 // isNeeded reports whether the network has any box that might be stolen. If not, no copy is made, and nothing is sent.
-func (k *Keeper) isNeeded() bool {
-	if !k.hasBegun() {
-		return false
-	}
-	m := k.membership()
-	return len(m.keepers) < len(m.Members())
-}
+func (k *Keeper) isNeeded() bool { return k.hasBegun() && k.membership().hasOrdinary() }
 
 // isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
 func (k *Keeper) isActive() bool {
@@ -175,8 +181,7 @@ func (k *Keeper) observe(c ledger.Change) {
 	case c.Reset:
 		k.catalogues.Add(1)
 		k.needsSweep.Store(true)
-	case c.Roster:
-		k.needsSweep.Store(true)
+	case c.Roster: // membership notices if it concerns a keeper
 	case c.Released:
 		k.work.forget(c.Record.Version)
 		k.noteRelease(c)

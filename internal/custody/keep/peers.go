@@ -28,6 +28,8 @@ type survey struct {
 	Uploads []object.UploadID `cbor:"1,keyasint,omitempty"`
 	// Verify, in their place, asks for one version's copy to be read again and hashed.
 	Verify object.Record `cbor:"2,keyasint,omitzero"`
+	// Losses is what the keeper last gave the asker as its own.
+	Losses uint64 `cbor:"122,keyasint,omitempty"`
 }
 
 type surveyReply struct {
@@ -37,6 +39,8 @@ type surveyReply struct {
 	Room  int64  `cbor:"3,keyasint,omitempty"`
 	// Losses changes whenever the keeper restarts, or loses a copy.
 	Losses uint64 `cbor:"4,keyasint,omitempty"`
+	// Lost has the versions that it has lost since the survey's Losses, if it can list them all.
+	Lost []object.Version `cbor:"122,keyasint,omitempty"`
 	// Caught is sent only when the survey asks how the keeper is.
 	Caught []catch `cbor:"5,keyasint,omitempty"`
 }
@@ -52,8 +56,10 @@ type peerState struct {
 	// isKnown is set once it has answered or failed to. silentSince is zero unless it last failed.
 	isKnown     bool
 	silentSince time.Time
-	room        int64
-	losses      uint64
+	// isGivenUp is set once it has been silent for its grace.
+	isGivenUp bool
+	room      int64
+	losses    uint64
 }
 
 func (p *peers) get(box roster.Box) peerState {
@@ -121,20 +127,21 @@ func (k *Keeper) watchPeers(ctx context.Context) {
 	}
 }
 
-// ask puts a survey to a keeper, and has the catalogue swept if that one has gone, come back or lost anything.
+// ask puts a survey to a keeper, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
 func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
 	asked := time.Now()
+	question.Losses = k.peers.get(box).losses
 	if box == k.self.Box {
 		reply, err = k.answerSurvey(ctx, question)
 	} else {
 		reply, err = call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, askTimeout+transferTime(question.Verify.Size))
 	}
 	k.hearOfCatches(reply.Caught, asked)
+	for _, v := range reply.Lost {
+		k.lookSoon(v, changed)
+	}
 	k.peers.edit(box, func(s *peerState) {
-		isNews := s.isSilent() != (err != nil) || err == nil && s.isKnown && s.losses != reply.Losses
-		if isNews {
-			k.needsSweep.Store(true)
-		}
+		was := *s
 		s.isKnown = true
 		s.room = reply.Room
 		switch {
@@ -143,6 +150,12 @@ func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (repl
 			s.losses = reply.Losses
 		case !s.isSilent():
 			s.silentSince = time.Now()
+		}
+		// This box gets no grace: while its disk hangs it takes charge of nothing, and so must catch up afterwards.
+		s.isGivenUp = s.isSilent() && (time.Since(s.silentSince) >= grace || box == k.self.Box)
+		areLossesListed := reply.Losses == was.losses || reply.Losses-question.Losses == uint64(len(reply.Lost))
+		if s.isGivenUp != was.isGivenUp || err == nil && was.isKnown && !areLossesListed {
+			k.needsSweep.Store(true)
 		}
 	})
 	return reply, err
@@ -183,7 +196,8 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 			kept.SetBit(&kept, i, 1)
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room(), Losses: k.run + k.shelf.losses.Load()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room()}
+	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.Caught = k.caught()
 	}

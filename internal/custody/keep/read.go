@@ -100,7 +100,7 @@ func (s *Shelf) condemn(rec object.Record, err error) error {
 	s.edit(rec.Upload, func(c *keptCopy) {
 		if !c.bad && durable.FileAtFault(err) && !errors.Is(err, store.ErrStalled) {
 			c.bad = true
-			s.losses.Add(1)
+			s.losses.add(rec.Version)
 			offer(s.rotted, rec.Version)
 		}
 	})

@@ -38,8 +38,7 @@ type Shelf struct {
 	hashing  singleflight.Group
 	// hashers are slots for that, since any box may ask for a chunk of any copy.
 	hashers chan struct{}
-	// losses counts the copies that have rotted or made way, so that other keepers can tell when to look again.
-	losses atomic.Uint64
+	losses  *lossLog
 	// rotted and sought have the versions whose copies were found bad, and those that a reader came here for.
 	rotted, sought chan object.Version
 
@@ -72,6 +71,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	s := &Shelf{
 		disk:     store.Watch(disk),
 		budget:   budget,
+		losses:   newLossLog(),
 		rotted:   make(chan object.Version, queued),
 		sought:   make(chan object.Version, queued),
 		hashers:  make(chan struct{}, maxHashing),
@@ -244,8 +244,9 @@ func (s *Shelf) makeWay(need int64) {
 		return need > 0
 	})
 	for _, upload := range doomed {
+		c, _ := s.look(upload)
 		if s.remove(upload) > 0 {
-			s.losses.Add(1)
+			s.losses.add(c.version)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// New and moved versions are seen to one by one. But nothing records what a keeper had, so when one comes, goes or loses anything,
+// New, moved and lost copies are seen to one by one. But nothing records what a keeper had, so when one comes, goes or restarts,
 // the others sweep the catalogue. However often that happens, sweeping takes only a small share of their time.
 
 const (

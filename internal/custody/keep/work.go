@@ -149,7 +149,10 @@ func (k *Keeper) due() map[object.Version]cause {
 	k.work.mu.Lock()
 	defer k.work.mu.Unlock()
 	for v, l := range k.work.soon {
-		if len(due) < batch && !now.Before(l.at) {
+		if len(due) == batch {
+			return due
+		}
+		if !now.Before(l.at) {
 			due[v] = l.cause
 			delete(k.work.soon, v)
 		}
