@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -69,7 +70,9 @@ func TestAFullKeeperThatLosesCopiesOneByOneHasOnlyThoseLookedInto(t *testing.T) 
 		records, surveyed := publishAndAwaitQuiet(t, n, versions)
 		b := n.Box(keepers[0])
 		copies := b.Keeper.Status().Copies
-		for _, bytes := range []int64{b.Budget.KeptRoom(), 2000, 2000, 2000} {
+		used := b.Floor.Usage()
+		spare := used.Limit - used.Floor - used.Kept - custody.DemandRoom(roster.New(members(roomy, roomy, roomy)), roomy)
+		for _, bytes := range []int64{spare, 2000, 2000, 2000} {
 			stage, err := b.Floor.Stage(bytes)
 			if err != nil {
 				t.Fatal(err)

@@ -123,5 +123,8 @@ func BenchmarkExpiringPublish(b *testing.B) {
 			parts.position++
 			c.Apply([]chain.Entry{{Position: parts.position, Term: 1 << 60, Command: Command{Op: OpSweep}.Entry(Format4)}}, func(Change) {})
 		}
+		if c.Store().Unsaved() > 0 && c.Store().Flush() != nil {
+			b.Fatal("the flush failed")
+		}
 	}
 }

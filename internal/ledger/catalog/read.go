@@ -69,9 +69,9 @@ func (c *Catalog) Newest(name object.Name) (object.Record, bool) {
 func (c *Catalog) loadNewest(name object.Name) (object.Record, bool) {
 	var r *object.Record
 	c.store.View(func(v *tables.View) {
-		found, version, row := seek(v, nameKey(name, anyVersion-1))
+		version, row := rowBefore(v, name, anyVersion)
 		switch {
-		case row == nil || found != name:
+		case row == nil:
 		case string(row) == present:
 			r = c.rememberVersion(v, version)
 		default:
@@ -106,11 +106,31 @@ func (c *Catalog) Before(name object.Name, version object.Version) (r object.Rec
 
 func before(v *tables.View, name object.Name, below object.Version) (r object.Record, ok bool) {
 	if below > 0 {
-		if found, version, row := seek(v, nameKey(name, below-1)); row != nil && found == name {
+		if version, row := rowBefore(v, name, below); row != nil {
 			return recordOf(v, version, row)
 		}
 	}
 	return r, false
+}
+
+// descend visits a name's rows below a version, newest first, until visit returns false. It doesn't step over
+// the deleted rows of the names that follow, of which an expiry leaves thousands.
+func descend(v *tables.View, name object.Name, below object.Version, visit func(object.Version, []byte) bool) {
+	from := nameKey(name, below-1)
+	v.AscendPrefix(names, from[:len(name)+1], from, func(key string, row []byte) bool {
+		of, version := splitNameKey(key)
+		return of == name && visit(version, row)
+	})
+}
+
+// rowBefore finds a name's newest row below a version. It is nil if there is none.
+func rowBefore(v *tables.View, name object.Name, below object.Version) (version object.Version, row []byte) {
+	descend(v, name, below, func(found object.Version, value []byte) bool {
+		version = found
+		row = value
+		return false
+	})
+	return version, row
 }
 
 // At returns one of a name's unreleased records. Do not modify what it points to.

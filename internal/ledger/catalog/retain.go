@@ -11,12 +11,9 @@ const keysPerStep = 32
 
 // versionsBefore lists up to limit of a name's versions below one, newest first. It reads no record.
 func (w *sweep) versionsBefore(name object.Name, below object.Version, limit int) (versions []object.Version) {
-	w.Ascend(names, nameKey(name, below-1), func(key string, _ []byte) bool {
-		of, version := splitNameKey(key)
-		if of == name {
-			versions = append(versions, version)
-		}
-		return of == name && len(versions) < limit
+	descend(&w.View, name, below, func(version object.Version, _ []byte) bool {
+		versions = append(versions, version)
+		return len(versions) < limit
 	})
 	return versions
 }
@@ -33,11 +30,7 @@ func (w *sweep) newestOf(r *object.Record) (_ *object.Record, isAlone bool) {
 
 // nthWithBytes finds a name's nth newest version, not counting deletions.
 func (w *sweep) nthWithBytes(name object.Name, n int) (found object.Record, exists bool) {
-	w.Ascend(names, nameKey(name, anyVersion), func(key string, row []byte) bool {
-		of, version := splitNameKey(key)
-		if of != name {
-			return false
-		}
+	descend(&w.View, name, anyVersion, func(version object.Version, row []byte) bool {
 		w.stepsLeft--
 		if r, _ := recordOf(&w.View, version, row); !r.Deleted {
 			found = r

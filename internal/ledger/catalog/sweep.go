@@ -48,7 +48,7 @@ func countPeriod(p policy) int64 {
 	return 1 - MaxStep.Milliseconds()
 }
 
-// cursors' order is that of progress.Passed, which is on disks.
+// cursors' order is that of progress.From, which is on disks.
 var cursors = [cursorCount]cursor{
 	{timeline: publishes, periodMs: expiryPeriod, visit: (*sweep).expire},
 	{timeline: publishes, periodMs: keepPeriod, visit: (*sweep).age},
@@ -63,8 +63,8 @@ const cursorCount = 6
 // A progress is how far a bucket has been swept under one policy. Another policy begins again.
 type progress struct {
 	Policy policy `cbor:"1,keyasint"`
-	// Passed has each cursor's last event.
-	Passed [cursorCount][]byte `cbor:"2,keyasint"`
+	// From has, for each cursor, the least that its next event can be.
+	From [cursorCount][]byte `cbor:"2,keyasint"`
 	// Aged is the last version that is known to be older than the policy's KeepMs.
 	Aged object.Version `cbor:"3,keyasint,omitempty"`
 	// RestartMs, unless zero, is when to begin again, for links that were passed over since a later deploy had carried them.
@@ -150,7 +150,7 @@ func (w *sweep) run() {
 	w.resume()
 	nextMs := int64(math.MaxInt64)
 	for i := range cursors {
-		nextMs = min(nextMs, w.advance(i))
+		nextMs = min(nextMs, w.advance(cursors[i], &w.From[i]))
 	}
 	if w.RestartMs != 0 {
 		nextMs = min(nextMs, w.RestartMs)
@@ -180,38 +180,41 @@ func (w *sweep) resume() {
 }
 
 // advance moves one cursor, and returns the time at which its next event is due, or MaxInt64.
-func (w *sweep) advance(which int) (nextMs int64) {
-	c := cursors[which]
+func (w *sweep) advance(c cursor, from *[]byte) (nextMs int64) {
 	periodMs := c.periodMs(w.Policy)
 	for periodMs != 0 {
-		events := w.eventsAfter(c.timeline, event(w.Passed[which]), periodMs)
+		if next := event(*from); next != "" && !w.hasPassed(next.atMs(), periodMs) {
+			return dueMs(next.atMs(), periodMs) // with no search, which would step over all that a faster cursor has deleted
+		}
+		events := w.eventsFrom(c.timeline, event(*from), periodMs)
 		if len(events) == 0 {
 			break
 		}
 		for _, e := range events {
-			if !w.hasPassed(e.atMs(), periodMs) || w.stepsLeft <= 0 {
-				return dueMs(e.atMs(), periodMs)
+			if !w.hasPassed(e.atMs(), periodMs) {
+				*from = []byte(e[:numberKeyBytes])
+				break
+			}
+			if w.stepsLeft <= 0 {
+				return w.Time.ElapsedMs
 			}
 			if r, exists := e.record(&w.View, w.bucket); exists && !c.visit(w, &r) {
 				return w.Time.ElapsedMs
 			}
 			w.stepsLeft--
-			w.Passed[which] = append(w.Passed[which][:0], e...)
+			*from = append(append((*from)[:0], e...), 0)
 		}
 	}
 	return math.MaxInt64
 }
 
-// eventsAfter reads the next few events of a timeline, as far as the first that is not due.
-func (w *sweep) eventsAfter(t timeline, passed event, periodMs int64) (events []event) {
+// eventsFrom reads the next few events of a timeline, as far as the first that is not due.
+func (w *sweep) eventsFrom(t timeline, from event, periodMs int64) (events []event) {
 	prefix := t.prefix(w.bucket)
-	w.Ascend(timelines, prefix+string(passed)+"\x00", func(key string, _ []byte) bool {
-		e, isOurs := strings.CutPrefix(key, prefix)
-		if !isOurs {
-			return false
-		}
-		events = append(events, event(e))
-		return len(events) < eventsAtOnce && w.hasPassed(event(e).atMs(), periodMs)
+	w.AscendPrefix(timelines, prefix, prefix+string(from), func(key string, _ []byte) bool {
+		e := event(key[len(prefix):])
+		events = append(events, e)
+		return len(events) < eventsAtOnce && w.hasPassed(e.atMs(), periodMs)
 	})
 	return events
 }
