@@ -37,7 +37,10 @@ type forwardedChunk struct {
 	offset  int64
 	length  int
 	sum     object.ChunkHashes
+	had     []roster.Box // were sent it in the opening
 }
+
+func (p forwardedChunk) wasSentTo(m roster.Member) bool { return slices.Contains(p.had, m.Box) }
 
 func (u *upload) newChain(holders []roster.Member) *chain {
 	c := &chain{upload: u}
@@ -59,10 +62,13 @@ func (u *upload) newChain(holders []roster.Member) *chain {
 // carry returns once every holder has the chunk, or has failed.
 func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 	send := func(to roster.Member) error {
+		if p.wasSentTo(to) {
+			return nil
+		}
 		began := time.Now()
 		err := c.sendEncoded(ctx, to.Box, p.encoded)
 		if err == nil && time.Since(began) > c.scaledByLoad(takeTimeout) { // along a chain there may be no other to compare it with
-			c.slow.note(to.Site)
+			c.cfg.Net.Straggled(to.Box, windowBytes)
 		}
 		return err
 	}
@@ -76,7 +82,12 @@ func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 
 	var last roster.Box // the latest to have the chunk
 	for _, m := range c.far {
-		if c.failed(m) {
+		if p.wasSentTo(m) && !c.failed(m) {
+			last = m.Box
+		}
+	}
+	for _, m := range c.far {
+		if p.wasSentTo(m) || c.failed(m) {
 			continue
 		}
 		taken, err := c.order(ctx, hop{last, m.Box}, p)

@@ -20,35 +20,22 @@ const (
 	maxFailedBoxes = 16
 )
 
-const (
-	// The boxes being waited for are checked every lateCheckInterval.
-	// One that was suspect at silentChecks checks in a row has ignored a ping for longer than any round trip.
-	// peer.WhileAlive sends that ping after 400 ms, so a paused box is found silent after 600.
-	lateCheckInterval = 150 * time.Millisecond
-	silentChecks      = 2
-)
-
-// A stragglerPolicy says what gather does about a box that is silent, or straggles.
-type stragglerPolicy bool
-
-const (
-	// hedged asks a stand-in as well, and takes whichever is first. The other is lost to this upload.
-	hedged stragglerPolicy = true
-	// patient waits until the box has failed, for when more may be needed later.
-	patient stragglerPolicy = false
-)
+// The boxes being waited for are checked once in each of their step's grace. One that was suspect at silentChecks checks in a row
+// is silent. peer.WhileAlive pings it after 400 ms, so a paused box is found silent after about 600.
+const silentChecks = 2
 
 var errNotNeeded = errors.New("other boxes were quicker")
 
-// gather runs step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
-func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, policy stragglerPolicy, step func(context.Context, roster.Member) error) ([]roster.Member, error) {
+// gather runs a step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
+// Beside a box that is silent or straggles it asks a stand-in, and takes whichever is first. The other is lost to this upload.
+func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, step step) ([]roster.Member, error) {
 	type result struct {
 		roster.Member
 		err error
 	}
 	results := make(chan result)
 	waiting := map[roster.Member]*attempt{}
-	steps := race{Publisher: u.Publisher}
+	steps := race{Publisher: u.Publisher, step: step}
 	have = slices.Clone(have)
 	asking, cancel := context.WithCancel(ctx)
 	defer func() {
@@ -57,7 +44,7 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 			u.recordOutcome((<-results).Member, errNotNeeded)
 		}
 	}()
-	checks := time.NewTicker(lateCheckInterval)
+	checks := time.NewTicker(step.grace)
 	defer checks.Stop()
 
 	for changed := true; !custody.Whole(floorOf(have)); {
@@ -67,7 +54,7 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 		if changed {
 			for _, m := range u.recruits(have, waiting, bytes) {
 				waiting[m] = &attempt{began: time.Now()}
-				go func() { results <- result{m, step(asking, m)} }()
+				go func() { results <- result{m, step.run(asking, m)} }()
 			}
 		}
 		if len(waiting) == 0 {
@@ -84,7 +71,7 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 			delete(waiting, r.Member)
 			changed = true
 		case <-checks.C:
-			changed = policy == hedged && u.markLate(waiting, &steps)
+			changed = u.markLate(waiting, &steps)
 		}
 	}
 	return floorOf(have), nil
@@ -212,7 +199,8 @@ func (u *upload) failed(m roster.Member) bool {
 
 // candidate is what this upload has learnt of a box, for custody to choose by.
 func (u *upload) candidate(m roster.Member) custody.Candidate {
-	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: u.cfg.Net.Link(m.Box).Suspect, Slow: u.slow.has(m.Site)}
+	link := u.cfg.Net.Link(m.Box)
+	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: link.Suspect, Slow: link.Slow}
 	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box)
 	for asked, err := range u.outcomes {
 		if err == nil {

@@ -40,7 +40,6 @@ type Publisher struct {
 	cfg      Config
 	disks    disks
 	families families
-	slow     slowSites
 	retries  retryBudget
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving  sync.Map

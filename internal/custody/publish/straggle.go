@@ -1,26 +1,36 @@
 package publish
 
 import (
-	"sync"
+	"context"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A holder straggles if it takes far longer than another over the same bytes. Loss, a thin or shared link and a slow disk
 // all look like that, and the publisher's own uplink, which slows every holder, does not.
 const (
 	straggleFactor = 2
-	// A holder is also allowed these round trips, for a handshake and slow start, and this long for a sync.
+	// A holder is also allowed these round trips, for a handshake and slow start.
 	straggleTrips = 6
-	straggleSync  = 150 * time.Millisecond
-	// slowFor is how long a straggler's site is then avoided. Finding that it is still slow costs one slow publish.
-	slowFor = 10 * time.Minute
+	// It has syncGrace more for a step that ends in a sync, and writeGrace for one that doesn't.
+	syncGrace  = 150 * time.Millisecond
+	writeGrace = 40 * time.Millisecond
 )
 
-// A race is some holders being given the same bytes. Only one goroutine at a time may use it.
+// A step is what gather has each holder do.
+type step struct {
+	run func(context.Context, roster.Member) error
+	// bytes is how many it sends, and grace how long a holder may take over it, whatever its link.
+	bytes int64
+	grace time.Duration
+}
+
+// A race is some holders being given the same step. Only one goroutine at a time may use it.
 type race struct {
 	*Publisher
+	step
 	// best is the shortest time of any holder in another site, or zero.
 	best time.Duration
 }
@@ -31,13 +41,13 @@ func (r *race) finished(m roster.Member, took time.Duration) {
 	}
 }
 
-// straggles judges a holder that has taken so long, finished or not, and if so remembers its site.
+// straggles judges a holder that has taken so long, finished or not, and if so has the network probe it.
 func (r *race) straggles(m roster.Member, took time.Duration) bool {
 	rtt, _ := r.cfg.Net.RTT(m.Site)
-	if r.best == 0 || took <= r.scaledByLoad(straggleFactor*r.best+straggleTrips*rtt+straggleSync) {
+	if r.best == 0 || took <= r.scaledByLoad(straggleFactor*r.best+straggleTrips*rtt+r.grace) {
 		return false
 	}
-	r.slow.note(m.Site)
+	r.cfg.Net.Straggled(m.Box, int(min(r.bytes, peer.MaxBodyBytes)))
 	return true
 }
 
@@ -45,14 +55,4 @@ func (r *race) straggles(m roster.Member, took time.Duration) bool {
 // disks are the busiest, and going round them would add to the load, and fill the small ones.
 func (p *Publisher) scaledByLoad(alone time.Duration) time.Duration {
 	return alone * time.Duration(max(1, p.uploads.Load()))
-}
-
-// slowSites remembers when each site last had a straggler.
-type slowSites struct{ since sync.Map }
-
-func (s *slowSites) note(site roster.Site) { s.since.Store(site, time.Now()) }
-
-func (s *slowSites) has(site roster.Site) bool {
-	since, ok := s.since.Load(site)
-	return ok && time.Since(since.(time.Time)) < slowFor
 }

@@ -43,6 +43,30 @@ func TestPublishesGoRoundASlowBoxAndThenAvoidIt(t *testing.T) {
 	})
 }
 
+func TestNoLongPublishWaitsForOneSlowBoxOfFour(t *testing.T) {
+	scenario(t, 4, 1, 10*roomy, func(t *testing.T, n *custodytest.Network) {
+		slowDown(n, "s3-0")
+		for range 6 {
+			began := time.Now()
+			rec, err := n.Try("s0-0", n.Upload(3_000_000))
+			if took := time.Since(began); err != nil || took > time.Second || slices.Contains(rec.Holders, "s3-0") {
+				t.Fatalf("it went to %v in %v of simulated time: %v", rec.Holders, took, err)
+			}
+		}
+	})
+}
+
+func TestASlowBoxIsSentNothingWhileOthersHaveAmpleRoom(t *testing.T) {
+	scenario(t, 4, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		n.SetSlow("s3-0", true)
+		for _, rec := range n.Publish(40, 100_000) {
+			if slices.Contains(rec.Holders, "s3-0") {
+				t.Fatalf("version %d went to %v", rec.Version, rec.Holders)
+			}
+		}
+	})
+}
+
 func TestASlowBoxIsStillUsedWhenThereIsNoOther(t *testing.T) {
 	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
 		slowDown(n, "s2-0")

@@ -23,15 +23,12 @@ type source func(ctx context.Context, index int) ([]byte, error)
 
 // stream sends head and the rest of the body to a copyset, and returns those of them who sealed it: at least one.
 func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, error) {
-	reserve := max(u.body.declared, 0)
-	// Reserve before any byte is spent, since the body can be read only once.
-	holders, err := u.gather(ctx, nil, u.roomNeeded(), patient, func(ctx context.Context, to roster.Member) error {
-		return u.send(ctx, to.Box, piece{Upload: u.draft.Upload, Reserve: reserve})
-	})
+	opening := &opening{upload: u, head: head}
+	holders, err := u.gather(ctx, nil, u.roomNeeded(), step{run: opening.sendTo, bytes: racedChunks * object.ChunkBytes, grace: writeGrace})
 	if err != nil {
 		return nil, err
 	}
-	if err := u.fanOut(ctx, holders, head); err != nil {
+	if err := u.fanOut(ctx, holders, opening); err != nil {
 		return nil, err
 	}
 	holders = u.surviving(holders)
@@ -58,8 +55,9 @@ func (u *upload) roomNeeded() int64 {
 	return min(assumedBytes, u.families.of(u.cfg.Ledger.Roster()).SmallestDisk())
 }
 
-// fanOut gets each chunk to every holder that is still standing. Only an error from the body is returned.
-func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]byte) error {
+// fanOut gets each chunk to every holder that lacks it and is still standing. Only an error from the body is returned.
+func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *opening) error {
+	head := opening.head
 	window := u.newWindow(new(errgroup.Group))
 	defer window.Wait()
 	chain := u.newChain(holders)
@@ -79,7 +77,7 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, head [][]b
 		if err != nil {
 			return err
 		}
-		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset)}
+		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset), had: opening.holdersOf(offset)}
 		window.start(func() error {
 			chain.carry(ctx, p)
 			return nil

@@ -94,9 +94,8 @@ func (u *upload) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	holders, err = u.gather(ctx, holders, u.draft.Size, hedged, func(ctx context.Context, to roster.Member) error {
-		return u.copyTo(ctx, to, source)
-	})
+	fill := func(ctx context.Context, to roster.Member) error { return u.copyTo(ctx, to, source) }
+	holders, err = u.gather(ctx, holders, u.draft.Size, step{run: fill, bytes: u.draft.Size, grace: syncGrace})
 	u.draft.Holders = custody.Boxes(holders)
 	return err
 }

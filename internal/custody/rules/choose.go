@@ -22,7 +22,7 @@ const (
 	// Within leeway of its part, a box's floor is left to chance. Otherwise every small object would go to whichever
 	// three boxes were emptiest. Either way, it is less than the gap at which copies are moved.
 	leeway = 0.07
-	// slowPrice is how much further over its part a box may go, so that a slow one can be avoided.
+	// slowPrice is how much further over its part a box that is half full may go, so that a slow one can be avoided.
 	slowPrice = 0.25
 )
 
@@ -100,6 +100,7 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 		copyset *Copyset
 		loads   [FloorBoxes]float64
 		slow    [FloorBoxes]bool
+		tight   bool // one of its boxes would be over half full
 	}
 	var drawn []candidate
 	var bytes, parts float64
@@ -111,6 +112,7 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 			p := n.Candidate(m)
 			c.loads[i] = f.load(n, m, p)
 			c.slow[i] = p.Slow
+			c.tight = c.tight || m.DiskBytes != 0 && p.FloorBytes+n.Bytes > m.DiskBytes/2
 			if p.RuledOut || p.Suspect || !n.fits(m, p) {
 				usable = false
 			}
@@ -121,8 +123,12 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 			drawn = append(drawn, c)
 		}
 	}
-	if len(drawn) == 0 {
+	isSlow := func(c candidate) bool { return slices.Contains(c.slow[:], true) }
+	if !slices.ContainsFunc(drawn, func(c candidate) bool { return !isSlow(c) }) {
 		return nil
+	}
+	if slices.ContainsFunc(drawn, func(c candidate) bool { return !isSlow(c) && !c.tight }) {
+		drawn = slices.DeleteFunc(drawn, isSlow)
 	}
 	usual := bytes / parts
 	cost := func(c candidate) (sum float64) {
@@ -174,8 +180,8 @@ func (f *Family) complete(n Need) []roster.Member {
 			return cmp.Or(
 				before(!a.Suspect, !b.Suspect),
 				before(n.fits(a.Member, a.Candidate), n.fits(b.Member, b.Candidate)),
-				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
 				before(!a.Slow, !b.Slow),
+				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
 				cmp.Compare(f.load(n, a.Member, a.Candidate), f.load(n, b.Member, b.Candidate)),
 				cmp.Compare(roster.Score(a.Box, n.Seed), roster.Score(b.Box, n.Seed)))
 		}).Member)

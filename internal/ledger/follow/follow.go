@@ -254,7 +254,7 @@ func (f *Follower) refreshUpstream() {
 // turn to connections that are open anyway, and dial nobody for as long as their leases last.
 func (f *Follower) choose() roster.Box {
 	_, leading := f.voting()
-	isVoter := slices.Contains(f.replica.Catalog.Summary().VoterSet.Voters(), f.net.Self().Box)
+	leader := f.replica.Catalog.Summary().VoterSet.Leader
 	fresh := f.replica.Lease.Within(replica.LeaseTime)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -264,7 +264,7 @@ func (f *Follower) choose() roster.Box {
 		return ""
 	}
 	candidates := f.upstream
-	if !isVoter { // a voter keeps to the leader, or two could follow each other
+	if slices.Index(candidates, leader) != 0 { // there is no way round the leader, and two voters could follow each other
 		candidates = peer.SlowLast(f.net, candidates)
 	}
 	for _, box := range candidates {

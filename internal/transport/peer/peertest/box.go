@@ -31,6 +31,8 @@ type Box struct {
 	ignored  map[roster.Box]time.Time
 	resumed  chan struct{} // nil unless paused
 	slow     bool
+	// slowUntil has the boxes that have straggled.
+	slowUntil map[roster.Box]time.Time
 }
 
 var _ peer.Network = (*Box)(nil)
@@ -200,7 +202,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	}
 	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
 	slow := running && w.boxes[to].slow
-	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow, Aside: slow}
+	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow || b.findsSlowLocked(to), Aside: slow}
 }
 
 // answersLocked reports whether a probe of another box would be answered now.

@@ -1,6 +1,13 @@
 package peertest
 
-import "harborline.example/tidewater/internal/roster"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// slowFor is about how long a mesh takes to clear a box that has recovered.
+const slowFor = 10 * time.Second
 
 // SetSlow has a box stand aside until it is restarted, so that every Link to it is Slow. It delays no message.
 func (w *World) SetSlow(box roster.Box, slow bool) {
@@ -9,5 +16,17 @@ func (w *World) SetSlow(box roster.Box, slow bool) {
 	w.boxes[box].slow = slow
 }
 
-// Straggled implements peer.Network. A World holds no trials: see SetSlow.
-func (b *Box) Straggled(roster.Box, int) {}
+// Straggled implements peer.Network. A World holds no trials, so a box of another site that answers is Slow for slowFor.
+func (b *Box) Straggled(to roster.Box, _ int) {
+	w := b.world
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if b.answersLocked(to) && w.boxes[to].self.Site != b.self.Site {
+		b.slowUntil[to] = time.Now().Add(slowFor)
+	}
+}
+
+func (b *Box) findsSlowLocked(box roster.Box) bool {
+	until, straggled := b.slowUntil[box]
+	return straggled && time.Now().Before(until)
+}

@@ -59,6 +59,7 @@ func New(seed uint64) *World {
 // Until a handler is registered, messages of its kind are refused.
 func (w *World) Add(self roster.Member) *Box {
 	b := &Box{world: w, self: self, handlers: map[peer.Kind]peer.Handler{}, inline: map[peer.Kind]peer.InlineHandler{}, links: map[roster.Box]*liveness.Record{}}
+	b.slowUntil = map[roster.Box]time.Time{}
 	b.ignored = map[roster.Box]time.Time{}
 	b.life, b.kill = context.WithCancel(context.Background())
 	w.mu.Lock()
