@@ -47,6 +47,7 @@ type doubt struct{ box *url.URL }
 type convoy struct {
 	box    *url.URL // the last that one of them has tried
 	writes int
+	sentTo []*url.URL // the boxes to which any of them has had a connection
 }
 
 // A failure is that of a write to connect.
@@ -124,6 +125,23 @@ func (b *boxes) noteTry(name string, box *url.URL) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.underWay[name].box = box
+}
+
+// noteSent records that a write has a connection to a box.
+func (b *boxes) noteSent(name string, box *url.URL) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if writes := b.underWay[name]; writes != nil && !slices.Contains(writes.sentTo, box) {
+		writes.sentTo = append(writes.sentTo, box)
+	}
+}
+
+// mayHaveWriteOf reports, to a write that is under way, whether another of its name may yet take effect at a box.
+func (b *boxes) mayHaveWriteOf(name string, box *url.URL) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	earlier := b.doubts[name]
+	return earlier != nil && earlier.box == box || slices.Contains(b.underWay[name].sentTo, box)
 }
 
 func (b *boxes) endWrite(name string) {

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,7 +45,7 @@ type Config struct {
 	Token string
 	// HTTP, if set, replaces http.DefaultClient, and is used as it is. Otherwise writes go by HTTP/1.1, at most 512 short
 	// and 128 long ones at once, and the rest wait their turn. Do likewise for a wide import, or the box will refuse some.
-	// Those writes go by a copy of http.DefaultTransport, which is made once, so change that before the first New.
+	// Those writes go by a copy of http.DefaultTransport, as it is when New is called.
 	HTTP *http.Client
 	// Patience is how long a box may be silent before a read tries the next. The default is 1 s.
 	// It doubles with each round of the boxes, so a network that is only slow still gets to answer.
@@ -63,6 +64,9 @@ type Client struct {
 	// writing sets no limit if Config.HTTP was given.
 	writing writePlaces
 	boxes   boxes
+	bursts  map[*url.URL]*burst // one for each box that was given
+	// isScouting is set while a request in the background looks for a box that answers.
+	isScouting atomic.Bool
 
 	mu   sync.Mutex
 	seen map[string]sighting
@@ -85,13 +89,14 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience <= 0 {
 		cfg.Patience = time.Second
 	}
-	c := &Client{cfg: cfg, writer: writer, writing: writing, seen: map[string]sighting{}}
+	c := &Client{cfg: cfg, writer: writer, writing: writing, bursts: map[*url.URL]*burst{}, seen: map[string]sighting{}}
 	for _, box := range cfg.Boxes {
 		u, err := parseBox(box)
 		if err != nil {
 			return nil, err
 		}
 		c.boxes.given = append(c.boxes.given, u)
+		c.bursts[u] = newBurst()
 	}
 	others := c.boxes.given[1:]
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })

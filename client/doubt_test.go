@@ -165,6 +165,22 @@ func TestAWriteLeavesABoxThatClosesItsHandshakes(t *testing.T) {
 	}, "https://first", "https://second")
 	_, err := c.Delete(t.Context(), "menus/north")
 	if errors.Is(err, ErrUnsure) || !triedSecond.Load() {
-		t.Skipf("known bug: write-stays-at-a-failed-handshake: nothing was sent, and the write gave: %v", err)
+		t.Errorf("nothing was sent, and the write gave: %v", err)
+	}
+}
+
+func TestAWriteDoesNotLeaveAFailedHandshakeWhileAnotherOfItsNameIsAtThatBox(t *testing.T) {
+	c := dialling(t, func(_ context.Context, _, address string) (net.Conn, error) {
+		if address == "second:443" {
+			t.Error("the write went to another box")
+		}
+		near, far := net.Pipe()
+		far.Close()
+		return near, nil
+	}, "https://first", "https://second")
+	c.boxes.beginWrite("menus/north")
+	c.boxes.noteSent("menus/north", c.boxes.given[0])
+	if _, err := c.Delete(t.Context(), "menus/north"); err == nil || errors.Is(err, ErrUnsure) {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }

@@ -33,7 +33,7 @@ type Refusal struct {
 	Detail string `json:"detail"`
 	// Version is the deletion's, if that is why a name was not found.
 	Version uint64 `json:"-"`
-	// Stale is set if the name may have been published since that deletion, unknown to the box, or may no longer redirect to what was refused.
+	// Stale is set if the name may have been published since that deletion, unknown to the box, or may no longer redirect to what was refused, or be private.
 	Stale bool `json:"-"`
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +15,8 @@ const (
 	rounds = 5
 	// firstPause comes before the second round, and doubles: in all, time for a box to restart.
 	firstPause = 100 * time.Millisecond
+	// scoutPatience is ample for a request that a box answers with no work.
+	scoutPatience = time.Second
 )
 
 var errSilent = errors.New("the box stopped answering")
@@ -26,7 +30,44 @@ type attempt func(ctx context.Context, box *url.URL, alive func()) error
 
 // failOver repeats a request that is safe to repeat, until a box gives a final answer.
 // A stale refusal stands only when the round has ended with nothing better.
-func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) (err error) {
+func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try attempt) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var isHeard atomic.Bool // in the latest try
+	err := c.goRound(ctx, order, c.cfg.Patience, func(ctx context.Context, box *url.URL, alive func()) error {
+		isHeard.Store(false)
+		return try(ctx, box, func() {
+			isHeard.Store(true)
+			alive()
+		})
+	})
+	if err != nil && ctx.Err() == context.DeadlineExceeded && !isHeard.Load() && c.isScouting.CompareAndSwap(false, true) {
+		go c.scout(order)
+	}
+	return err
+}
+
+// scout fails over on behalf of requests whose deadlines are too short for that, and leaves them a warm connection
+// to a box that answers. Their own silence shows nothing, since the box may only have been fetching.
+func (c *Client) scout(order func() []*url.URL) {
+	defer c.isScouting.Store(false)
+	_ = c.goRound(context.Background(), order, min(c.cfg.Patience, scoutPatience), func(ctx context.Context, box *url.URL, _ func()) error {
+		req, err := newRequest(ctx, http.MethodOptions, box, "-/boxes", nil, nil)
+		if err != nil {
+			return err
+		}
+		resp, err := c.cfg.HTTP.Do(req)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		return RefusalOf(resp)
+	})
+}
+
+// goRound is failOver with some patience at first.
+func (c *Client) goRound(ctx context.Context, order func() []*url.URL, patience time.Duration, try attempt) (err error) {
 	var boxes []*url.URL
 	wasSilent := map[*url.URL]bool{}
 	for round := range rounds {
@@ -40,7 +81,7 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 		var stale error
 		boxes = order()
 		for _, box := range boxes {
-			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, c.cfg.Patience<<round, try)
+			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, patience<<round, try)
 			wasSilent[box] = errors.Is(err, errSilent)
 			if err == nil || final(err) {
 				c.boxes.prefer(box)

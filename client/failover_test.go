@@ -75,7 +75,7 @@ func TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent(t *testi
 			return
 		}
 	}
-	t.Skipf("known bug: go-reads-stay-on-a-dead-h2-connection: no read with a short deadline left it: %v", err)
+	t.Errorf("no read with a short deadline left it: %v", err)
 }
 
 func TestADeadlineThatEndsBeforeAConnectionIsMadeCostsNoLaterOne(t *testing.T) {
@@ -95,4 +95,19 @@ func TestADeadlineThatEndsBeforeAConnectionIsMadeCostsNoLaterOne(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestReadsWithShortDeadlinesLeaveASilentBox(t *testing.T) {
+	silent := serving(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	rider := clientOf(t, silent, serving(t, holding(map[string]uint64{"/b/k": 7})))
+	var err error
+	for range 100 {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_, _, err = rider.Get(ctx, "b/k", ReadOptions{})
+		cancel()
+		if err == nil {
+			return
+		}
+	}
+	t.Errorf("no read left it: %v", err)
 }

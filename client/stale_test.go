@@ -301,13 +301,11 @@ func TestA401BehindAStaleRedirectIsNotTakenForADeletion(t *testing.T) {
 // The first box answers as a real one does that was cut off before its bucket was made public.
 func TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate(t *testing.T) {
 	cutOff := serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerStale, "1")
 		w.WriteHeader(http.StatusUnauthorized)
 	})
 	inTouch := serving(t, holding(map[string]uint64{"/was/a": 7}))
 	_, _, err := patientClientOf(t, cutOff, inTouch).Get(t.Context(), "was/a", ReadOptions{})
-	if refusal, refused := errors.AsType[*Refusal](err); refused && refusal.Status == http.StatusUnauthorized {
-		t.Skipf("known bug: cut-off-box-refuses-a-public-bucket: %v", err)
-	}
 	if err != nil {
 		t.Error(err)
 	}

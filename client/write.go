@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -28,9 +27,6 @@ const (
 	// mostIdleConnections to a box carry the writes that end together over to those that wait. It is few, since a write on one can't move on if the box has died.
 	mostIdleConnections = 32
 )
-
-// writeTransports has, for each default transport, the copy that writes go by. Clients share it, since they have no Close.
-var writeTransports sync.Map
 
 var errNotSent = errors.New("the write was not sent")
 
@@ -124,16 +120,18 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			return 0, err
 		}
 		var resp *http.Response
-		resp, err = c.sendWrite(box, req, success, answer)
-		if errors.Is(err, errNotSent) {
-			return 0, err
-		}
-		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		if isUntrusted && earlier != nil && earlier.box == box {
-			return 0, fmt.Errorf("%w, since an earlier one of %s is in doubt at that box: %w", errNotSent, name, err)
-		}
-		if isUntrusted || couldNotDial(err) {
-			c.boxes.noteUnreachable(box, isUntrusted)
+		began := time.Now()
+		resp, err = c.sendWrite(name, box, req, success, answer)
+		if failed, isUnconnected := errors.AsType[unconnected](err); isUnconnected {
+			if ctx.Err() == nil || time.Since(began) >= c.cfg.Patience {
+				c.boxes.noteUnreachable(box, failed.inHandshake)
+			}
+			if ctx.Err() != nil {
+				return 0, fmt.Errorf("%w: %w", errNotSent, err)
+			}
+			if failed.inHandshake && c.boxes.mayHaveWriteOf(name, box) {
+				return 0, fmt.Errorf("%w, since an earlier one of %s is in doubt at that box: %w", errNotSent, name, err)
+			}
 			continue
 		}
 		if err == nil {
@@ -156,10 +154,24 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 	return 0, fmt.Errorf("no box took a connection (tried %d); the last: %w", len(c.boxes.given), err)
 }
 
-// couldNotDial leaves out a handshake that only timed out, since a paused box with a write in doubt gives that.
-func couldNotDial(err error) bool {
-	op, isOfNetwork := errors.AsType[*net.OpError](err)
-	return isOfNetwork && op.Op == "dial"
+// An unconnected write never had a connection, so no box has seen it.
+type unconnected struct {
+	error
+	// inHandshake is as in a failure.
+	inHandshake bool
+}
+
+func (e unconnected) Unwrap() error { return e.error }
+
+// asUnconnected marks the errors that show, with no trace, that a write had no connection.
+func asUnconnected(err error) error {
+	if op, isOfNetwork := errors.AsType[*net.OpError](err); isOfNetwork && op.Op == "dial" {
+		return unconnected{error: err}
+	}
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return unconnected{error: err, inHandshake: true}
+	}
+	return err
 }
 
 // writing is held for reading by each write on the connections that Clients share. To close the idle ones under
@@ -168,36 +180,40 @@ var writing sync.RWMutex
 
 // sendWrite is authorised, and learns from a write that gets no answer. Later ones leave the box only
 // once it takes no connection, since no other box can keep a write that is in doubt from undoing them.
-func (c *Client) sendWrite(box *url.URL, req *http.Request, success int, answer any) (*http.Response, error) {
+func (c *Client) sendWrite(name string, box *url.URL, req *http.Request, success int, answer any) (*http.Response, error) {
 	if c.writer == c.cfg.HTTP { // the caller's, whose connections may be scarce, or out of a trace's sight
-		return c.authorised(c.writer, req, success, answer)
+		resp, err := c.authorised(c.writer, req, success, answer)
+		return resp, asUnconnected(err)
+	}
+	burst := c.bursts[box]
+	defer burst.leave()
+	if err := burst.join(req.Context(), c.cfg.Patience, func() error { return checkDial(c.writer.Transport, req) }); err != nil {
+		return nil, unconnected{error: err}
 	}
 	var sought, beganHandshake, connected atomic.Bool
 	ctx := httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
 		GetConn:           func(string) { sought.Store(true) },
 		TLSHandshakeStart: func() { beganHandshake.Store(true) },
-		GotConn:           func(httptrace.GotConnInfo) { connected.Store(true) },
+		GotConn: func(httptrace.GotConnInfo) {
+			connected.Store(true)
+			c.boxes.noteSent(name, box)
+		},
 	})
-	began := time.Now()
 	writing.RLock()
 	resp, err := c.authorised(c.writer, req.WithContext(ctx), success, answer)
 	writing.RUnlock()
 	if _, isUnanswered := errors.AsType[*url.Error](err); !isUnanswered {
+		burst.note(nil)
 		return resp, err
 	}
-	switch {
-	case connected.Load():
-		if writing.TryLock() {
-			c.writer.CloseIdleConnections() // if the box has died, each would cost another write
-			writing.Unlock()
-		}
-	case sought.Load() && ctx.Err() != nil:
-		if time.Since(began) >= c.cfg.Patience {
-			c.boxes.noteUnreachable(box, beganHandshake.Load())
-		}
-		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	if sought.Load() && !connected.Load() {
+		return nil, unconnected{error: err, inHandshake: beganHandshake.Load()}
 	}
-	return nil, err
+	if connected.Load() && writing.TryLock() {
+		c.writer.CloseIdleConnections() // if the box has died, each would cost another write
+		writing.Unlock()
+	}
+	return nil, asUnconnected(err)
 }
 
 // writePlaces has one for each write that may be under way. The zero value sets no limit.
@@ -212,24 +228,6 @@ func (p writePlaces) placesFor(size int64) chan struct{} {
 		return p.long
 	}
 	return p.short
-}
-
-// forWrites gives each write a connection of its own: a box can keep those waiting, but must refuse the streams of HTTP/2 that it has no room for.
-func forWrites(via http.Client) *http.Client {
-	usual, isPlain := cmp.Or(via.Transport, http.DefaultTransport).(*http.Transport)
-	if !isPlain {
-		return &via
-	}
-	transport := usual.Clone()
-	transport.MaxIdleConnsPerHost = mostIdleConnections
-	transport.Protocols = new(http.Protocols)
-	transport.Protocols.SetHTTP1(true)
-	if transport.TLSClientConfig != nil {
-		transport.TLSClientConfig.NextProtos = nil // which offered HTTP/2
-	}
-	shared, _ := writeTransports.LoadOrStore(usual, transport)
-	via.Transport = shared.(*http.Transport)
-	return &via
 }
 
 func noRoom(err error) bool {

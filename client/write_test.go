@@ -258,8 +258,25 @@ func TestABurstIsNotSpentOnASilentBoxsIdleConnections(t *testing.T) {
 		_, unsure = writeAtOnce(ctx, c, mostIdleConnections)
 	})
 	if unsure > 2 {
-		t.Skipf("known bug: go-client-stays-at-a-dead-box: %d writes are in doubt", unsure)
+		t.Errorf("%d writes are in doubt", unsure)
 	}
+}
+
+func TestABurstOfWritesCostsOneNewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		box := new(aMortalBox)
+		c := dialling(t, func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dials.Add(1)
+			return box.dial(ctx)
+		}, "http://box")
+		t.Cleanup(c.writer.CloseIdleConnections)
+		writeAtOnce(t.Context(), c, mostIdleConnections)
+		dials.Store(0)
+		if failed, _ := writeAtOnce(t.Context(), c, mostIdleConnections); failed > 0 || dials.Load() > 1 {
+			t.Errorf("%d writes failed, and %d connections were made", failed, dials.Load())
+		}
+	})
 }
 
 func TestANewClientsWritesFollowAChangeToTheDefaultTransport(t *testing.T) {
@@ -268,7 +285,7 @@ func TestANewClientsWritesFollowAChangeToTheDefaultTransport(t *testing.T) {
 	usual.TLSClientConfig = &tls.Config{ServerName: "box"}
 	got := forWrites(http.Client{Transport: usual}).Transport.(*http.Transport).TLSClientConfig
 	if got == nil || got.ServerName != "box" {
-		t.Skip("known bug: go-client-stays-at-a-dead-box: writes keep the settings that the first Client found")
+		t.Error("writes keep the settings that the first Client found")
 	}
 }
 
