@@ -26,6 +26,7 @@ func (b *box) wireAccess() error {
 	b.gate = private.New(private.Config{
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private },
 		Position:  b.ledger.Position,
+		Fresh:     b.ledger.Fresh,
 		Authority: b.credentials,
 		Clock:     b.ledger,
 		Keyring:   b.keyring,

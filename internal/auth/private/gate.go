@@ -41,7 +41,9 @@ type Config struct {
 	// IsPrivate must be at least as new as any record that the box has shown.
 	IsPrivate func(bucket string) bool
 	// Position is the ledger's. It moves with anything that could end a proof, but for the passing of time.
-	Position  func() object.Version
+	Position func() object.Version
+	// Fresh, if set, reports whether the box has lately heard all that was committed.
+	Fresh     func(context.Context) bool
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
@@ -182,6 +184,16 @@ type guard struct {
 	isModule func(context.Context, object.Record) (bool, error)
 }
 
+// markIfStale has a client look past the refusal of a box that is out of touch: the bucket may be public by now.
+func (g *guard) markIfStale(ctx context.Context, err error) error {
+	refusal := *object.AsRefusal(err)
+	if refusal.Reason == object.NotNow || g.cfg.Fresh == nil || g.cfg.Fresh(ctx) {
+		return err
+	}
+	refusal.Stale = true
+	return &refusal
+}
+
 func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
 	var byLink bool
 	var refusal error
@@ -192,7 +204,7 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 		admittedAt = g.cfg.Position()
 		byLink, refusal = g.admit(q.Name, q.Proof)
 		if refusal != nil {
-			return answer, refusal
+			return answer, g.markIfStale(ctx, refusal)
 		}
 	}
 	answer, err = g.next.Open(ctx, q)

@@ -207,3 +207,14 @@ func BenchmarkGuard(b *testing.B) {
 		})
 	}
 }
+
+func TestARefusalIsMarkedStaleOnlyByABoxThatIsOutOfTouch(t *testing.T) {
+	g, _ := newGate()
+	for _, isFresh := range []bool{true, false} {
+		g.cfg.Fresh = func(context.Context) bool { return isFresh }
+		_, err := g.Guard(nil, nil).Open(t.Context(), api.Query{Name: "paid/a"})
+		if refusal := object.AsRefusal(err); refusal.Reason != object.Unauthenticated || refusal.Stale == isFresh {
+			t.Errorf("fresh: %t, and the refusal is %+v", isFresh, *refusal)
+		}
+	}
+}
