@@ -4,13 +4,11 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-// usualSync is how long a sync may take at a disk that is well, and busy with publishes.
-const usualSync = 250 * time.Millisecond
-
 // diskDelay reads the data directory's label from the medium, and syncs it, which writes nothing. It returns the time that
-// the read took, and the sync beyond usualSync. Only time is measured here: a disk that fails is the floor's to notice.
+// the read took, and the sync beyond the usual. Only time is measured here: a disk that fails is the floor's to notice.
 func (b *box) diskDelay() time.Duration {
 	store.Uncache(b.volume, labelFile)
 	began := time.Now()
@@ -22,5 +20,5 @@ func (b *box) diskDelay() time.Duration {
 	_, _ = file.ReadAt(make([]byte, 1), 0)
 	read := time.Since(began)
 	_ = file.Sync()
-	return max(read, time.Since(began)-usualSync)
+	return max(read, time.Since(began)-liveness.UsualSync)
 }

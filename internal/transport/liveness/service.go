@@ -12,8 +12,10 @@ const (
 	// longestService bounds what one answer, or a peer's word about its disk, counts for.
 	longestService = 5 * time.Second
 	// A disk is tested once in wellDiskGap while peers ask about it, and once in sickDiskGap after a test that was slow.
-	wellDiskGap = time.Second
+	wellDiskGap = 500 * time.Millisecond
 	sickDiskGap = 100 * time.Millisecond
+	// UsualSync is how long a sync may take at a disk that is well, and busy with publishes.
+	UsualSync = 250 * time.Millisecond
 )
 
 // A serviceTime is how long a peer takes to answer, beyond the round trip to its site.
@@ -50,7 +52,7 @@ type DiskGauge struct {
 	next  time.Time
 }
 
-// Delay is the latest test's result. It never waits, and starts a test if one is due.
+// Delay is the latest test's result, or more if the one under way is already later. It never waits, and starts a test if one is due.
 func (g *DiskGauge) Delay() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -59,20 +61,17 @@ func (g *DiskGauge) Delay() time.Duration {
 		g.began = now
 		go g.run()
 	}
-	if !g.began.IsZero() && now.Sub(g.began) >= longestService {
-		return longestService
+	if g.began.IsZero() {
+		return g.delay
 	}
-	return g.delay
+	return max(g.delay, now.Sub(g.began)-UsualSync)
 }
 
 func (g *DiskGauge) run() {
 	delay := g.Test()
-	if delay > nearTolerance {
-		delay = min(delay, g.Test()) // so that one hiccup counts for nothing
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.delay = min(delay, longestService)
+	g.delay = delay
 	g.began = time.Time{}
 	g.next = time.Now().Add(wellDiskGap)
 	if delay > nearTolerance {

@@ -39,6 +39,8 @@ const (
 	outlierGap     = 250 * time.Millisecond
 	probeBytesPerS = 64 << 10
 	mostBackoff    = 3
+	// DiskGap is the time that a peer needs, from a first probe, to find that its disk is slow. The controls are given that.
+	DiskGap = UsualSync + 150*time.Millisecond
 	// Large probes cross uplinks that are thin, and likely to stay so.
 	mostLargeBackoff = 7
 )
@@ -75,7 +77,8 @@ func (t *Trial) Over() bool { return t.score == 0 && !t.outlier }
 // A Probe is one measurement of a peer that is on trial.
 type Probe struct {
 	Bytes int
-	Delay time.Duration
+	// Delay is the service time that it found, and Disk the part of that which the peer reported.
+	Delay, Disk time.Duration
 	// Late is whether enough controls were within the ControlLimit.
 	Late bool
 }
@@ -131,13 +134,16 @@ func (t *Trial) Drop(now time.Time) {
 	t.lateInRow = 0
 }
 
-// Gap is how long to wait before the next probe of so many bytes.
-func (t *Trial) Gap(bytes int) time.Duration {
-	if !t.outlier {
+// Gap is how long to wait after a probe.
+func (t *Trial) Gap(last Probe) time.Duration {
+	switch {
+	case !t.outlier && last.Disk > nearTolerance:
+		return DiskGap
+	case !t.outlier:
 		return trialGap
 	}
-	gap := max(outlierGap, time.Duration(bytes)*time.Second/probeBytesPerS)
-	if bytes > largeProbeBytes {
+	gap := max(outlierGap, time.Duration(last.Bytes)*time.Second/probeBytesPerS)
+	if last.Bytes > largeProbeBytes {
 		return gap << min(t.lateInRow, mostLargeBackoff)
 	}
 	return gap << min(t.lateInRow, mostBackoff)

@@ -35,9 +35,9 @@ type link struct {
 	soughtAt time.Time // when it last had the probe that is kept for trusted boxes
 
 	// onTrial is set while a goroutine probes its service time, with pings of probeBytes.
-	onTrial              bool
-	probeBytes           int
-	triedAt, straggledAt time.Time
+	onTrial                bool
+	probeBytes             int
+	triedAt, mayStraggleAt time.Time
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired

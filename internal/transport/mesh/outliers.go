@@ -12,9 +12,9 @@ import (
 // This file holds the trials that package liveness weighs. A late answer only starts one: the verdict rests on probes alone.
 
 const (
-	// A box is not tried again for trialRest, nor with large probes for largeTrialRest.
-	trialRest      = 500 * time.Millisecond
-	largeTrialRest = 30 * time.Second
+	// A box is not tried again for trialRest. Nor is it for straggling, until the probe's bytes average out at straggleBytesPerS.
+	trialRest         = 500 * time.Millisecond
+	straggleBytesPerS = 8 << 10
 	// However many boxes are late, one trial of a site-mate begins in each mateTrialGap, and one of another box in each farTrialGap.
 	mateTrialGap = 50 * time.Millisecond
 	farTrialGap  = 250 * time.Millisecond
@@ -31,14 +31,14 @@ func (m *Mesh) Straggled(box roster.Box, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.links[box]
-	if l == nil || !m.mayTryLocked(l) || time.Since(l.straggledAt) < largeTrialRest {
+	if l == nil || !m.mayTryLocked(l) || time.Now().Before(l.mayStraggleAt) {
 		return
 	}
-	l.straggledAt = time.Now()
 	l.probeBytes = min(bytes, mateProbeBytes)
 	if l.current.isFar() {
 		l.probeBytes = min(bytes, farProbeBytes)
 	}
+	l.mayStraggleAt = time.Now().Add(trialRest + time.Duration(l.probeBytes)*time.Second/straggleBytesPerS)
 	m.beginTrialLocked(l)
 }
 
@@ -79,12 +79,8 @@ func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
 	path := c.path()
-	if bytes > 0 || !c.isOftenLate() {
-		// Most lateness has passed by now, and one probe with no controls shows that.
-		delay, err := c.probeService(m.life, path, bytes)
-		if err != nil || delay <= path.Tolerance() {
-			return
-		}
+	if !m.hasCaseToAnswer(c, bytes) {
+		return
 	}
 	for {
 		r, ok := m.nextRound(l, path)
@@ -103,6 +99,18 @@ func (m *Mesh) try(c *connection, bytes int) {
 	}
 }
 
+// hasCaseToAnswer spares most boxes a trial: their lateness has passed, and a probe with no controls shows that.
+func (m *Mesh) hasCaseToAnswer(c *connection, straggledBytes int) bool {
+	isLate := func(bytes int) bool {
+		probe, err := c.probeService(m.life, c.path(), bytes)
+		return err == nil && probe.Delay > c.path().Tolerance()
+	}
+	if straggledBytes == 0 {
+		return c.isOftenLate() || isLate(0)
+	}
+	return isLate(straggledBytes) || sleep.For(m.life, liveness.DiskGap) && isLate(0)
+}
+
 // weigh counts a round. It returns the time until the next, if there is to be one.
 func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more bool) {
 	m.mu.Lock()
@@ -114,7 +122,7 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 	if trial.Outlier() != was {
 		m.announceVerdictLocked(l)
 	}
-	gap = trial.Gap(r.bytes)
+	gap = trial.Gap(probe)
 	if trial.Outlier() && !r.path.Far {
 		l.probeBytes = mateProbeBytes
 		gap *= time.Duration(max(1, len(m.matesLocked())/usualMates))

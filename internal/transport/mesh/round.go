@@ -75,9 +75,8 @@ func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	for _, c := range r.controls {
 		go func() { delays <- r.probeControl(ctx, c) }()
 	}
-	delay, err := r.subject.probeService(ctx, r.path, r.bytes)
-	probe := liveness.Probe{Bytes: r.bytes, Delay: delay}
-	limit := r.path.ControlLimit(delay)
+	probe, err := r.subject.probeService(ctx, r.path, r.bytes)
+	limit := r.path.ControlLimit(probe.Delay)
 	if err != nil || limit <= 0 {
 		return probe, err
 	}
@@ -99,15 +98,15 @@ func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
 	if c.isFar() && !r.path.Far {
 		bytes = 0 // a site-mate's trial is not worth the uplink's time
 	}
-	delay, err := c.probeService(ctx, c.path(), bytes)
+	probe, err := c.probeService(ctx, c.path(), bytes)
 	if err != nil {
 		return probeTimeout
 	}
-	return delay
+	return probe.Delay
 }
 
 // probeService measures the other box's service time once, with a ping of so many bytes, and adds that to its record.
-func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes int) (time.Duration, error) {
+func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes int) (liveness.Probe, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	ping := peer.Message{Kind: peer.KindPing, Body: make([]byte, max(1, bytes))}
@@ -118,7 +117,7 @@ func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes
 	reply, err := c.Call(ctx, ping)
 	isOnlySlow := err == context.DeadlineExceeded && c.link.alive.Heard().After(began.Add(probeTimeout/2))
 	if err != nil && !isOnlySlow {
-		return 0, err
+		return liveness.Probe{}, err
 	}
 	trips := bits.Len(uint(bytes/firstWindowBytes + 1))
 	delay := max(0, time.Since(began)-time.Duration(trips)*path.RTT)
@@ -126,7 +125,7 @@ func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes
 	disk := time.Duration(min(micros, uint64(probeTimeout.Microseconds()))) * time.Microsecond
 	c.link.alive.Answered(delay)
 	c.link.alive.ReportedDisk(disk)
-	return delay + disk, nil
+	return liveness.Probe{Bytes: bytes, Delay: delay + disk, Disk: disk}, nil
 }
 
 // answerPing answers a ping that has a body with the delay at this box's disk, in microseconds.
