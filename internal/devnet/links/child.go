@@ -35,6 +35,7 @@ type order struct {
 	Register *registration `json:",omitempty"`
 	Cut      []bool        `json:",omitempty"` // which side each site is on
 	Capped   *bool         `json:",omitempty"`
+	Cable    *hostCable    `json:",omitempty"`
 	Tally    bool          `json:",omitempty"`
 }
 

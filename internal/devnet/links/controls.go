@@ -4,6 +4,7 @@ package links
 type Controls interface {
 	Cut(sites []string) error
 	Heal() error
+	SetCable(box string, cable Cable) error
 	SetCapped(capped bool) error
 	Counts() Counts
 	Lateness() Lateness

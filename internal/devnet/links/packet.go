@@ -10,6 +10,7 @@ type packet struct {
 	data   []byte
 	kind   packetKind
 	stage  packetStage
+	cabled bool // has had the delay of its cables
 }
 
 type packetKind uint8

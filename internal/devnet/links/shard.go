@@ -28,6 +28,7 @@ type shard struct {
 	book       map[string]destination
 	side       []bool // of the cut, by site
 	capped     bool
+	cables     map[int]Cable        // by host
 	stalled    map[*stream]struct{} // by the cut
 	runnable   []*stream            // have bytes to read, and may
 	eventQueue eventQueue
@@ -57,6 +58,7 @@ func newShard(p plan, memoryFD int) (*shard, error) {
 		book:    map[string]destination{},
 		side:    make([]bool, len(p.Sites)),
 		capped:  true,
+		cables:  map[int]Cable{},
 		stalled: map[*stream]struct{}{},
 		tally:   tally{In: make([]int64, len(p.Sites)), Out: make([]int64, len(p.Sites)), Dials: map[int]int64{}},
 	}
@@ -179,6 +181,8 @@ func (s *shard) obey(o order) reply {
 		s.book[o.Register.Name] = o.Register.To
 	case o.Capped != nil:
 		s.capped = *o.Capped
+	case o.Cable != nil:
+		s.cables[o.Cable.Host] = o.Cable.Cable
 	case o.Cut != nil:
 		s.side = o.Cut
 		for st := range s.stalled {

@@ -144,6 +144,7 @@ func (st *stream) move(p *packet, now instant) {
 	for !st.path.landed(p.flight) && p.head <= now+tick {
 		p.flight = st.path.cross(p.flight, len(p.data))
 	}
+	st.passCables(p)
 	if due := st.path.due(p.flight); due > now {
 		s.eventQueue.push(due, p)
 		return

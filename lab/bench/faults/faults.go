@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 	"sync"
 
+	"harborline.example/tidewater/internal/devnet/links"
 	"harborline.example/tidewater/lab/bench/audit"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/slowdown"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -46,7 +48,9 @@ type lane struct {
 	box    system.Box
 	random *rand.Rand
 	// last is closed when the latest fault has been applied.
-	last chan struct{}
+	last      chan struct{}
+	isPaused  bool
+	slowdowns map[workload.Op]slowdown.End
 }
 
 // New makes an Injector for the boxes that are audited: those on this machine.
@@ -55,7 +59,7 @@ func New(config Config) *Injector {
 	for _, box := range config.Auditor.Boxes {
 		hash := fnv.New64()
 		hash.Write([]byte(box.Name))
-		in.lanes[box.Name] = &lane{box: box, random: rand.New(rand.NewPCG(config.Seed, hash.Sum64()))}
+		in.lanes[box.Name] = &lane{box: box, random: rand.New(rand.NewPCG(config.Seed, hash.Sum64())), slowdowns: map[workload.Op]slowdown.End{}}
 	}
 	return in
 }
@@ -108,13 +112,20 @@ func (in *Injector) apply(l *lane, e workload.Event) error {
 		return in.System.Links().Heal()
 	case workload.Kill:
 		in.BeforeKill()
-		return in.System.Kill(box)
+		l.isPaused = false
+		return errors.Join(l.freeProcess(), in.System.Kill(box))
 	case workload.Start:
 		return in.System.Start(box)
 	case workload.Pause:
-		return in.System.Pause(box)
+		l.isPaused = len(in.System.PIDsOf(box)) > 0
+		return errors.Join(l.freeProcess(), in.System.Pause(box))
 	case workload.Resume:
+		l.isPaused = false
 		return in.System.Resume(box)
+	case workload.SlowLink, workload.SlowDisk, workload.SlowCPU:
+		return in.slow(l, e)
+	case workload.Recover:
+		return errors.Join(l.freeProcess(), in.System.Links().SetCable(box, links.Cable{}))
 	case workload.Corrupt:
 		return in.Auditor.Corrupt(box, e.Count(), l.random)
 	case workload.Wipe:

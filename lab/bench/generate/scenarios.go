@@ -9,7 +9,7 @@ import (
 
 func scenarios() map[string]func(*draft) {
 	return map[string]func(*draft){
-		"rush": rush, "match": match, "swing": swing, "ebb": ebb, "storm": storm, "target": target,
+		"rush": rush, "match": match, "swing": swing, "ebb": ebb, "storm": storm, "grey": grey, "target": target,
 	}
 }
 

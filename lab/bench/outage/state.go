@@ -12,16 +12,16 @@ import (
 type State struct {
 	workload *workload.Workload
 
-	mu             sync.RWMutex
-	killed, paused map[string]bool
-	cutOff         []string
+	mu                     sync.RWMutex
+	killed, paused, slowed map[string]bool
+	cutOff                 []string
 	// lead is how many more boxes the sites in cutOff have than all the others.
 	lead int
 }
 
 // NewState starts with every box running and nothing cut.
 func NewState(w *workload.Workload) *State {
-	s := &State{workload: w, killed: map[string]bool{}, paused: map[string]bool{}}
+	s := &State{workload: w, killed: map[string]bool{}, paused: map[string]bool{}, slowed: map[string]bool{}}
 	s.cut(nil)
 	return s
 }
@@ -39,6 +39,10 @@ func (s *State) Apply(e workload.Event) {
 		for _, box := range s.workload.Targets(e.Box) {
 			s.killed[box] = e.Op == workload.Kill
 			s.paused[box] = s.paused[box] && !s.killed[box]
+		}
+	case workload.SlowLink, workload.SlowDisk, workload.SlowCPU, workload.Recover:
+		for _, box := range s.workload.Targets(e.Box) {
+			s.slowed[box] = e.Op.Slows()
 		}
 	case workload.Pause, workload.Resume:
 		for _, box := range s.workload.Targets(e.Box) {
@@ -90,6 +94,9 @@ func (s *State) Remedies() []workload.Event {
 	}
 	for _, site := range s.workload.Sites {
 		for _, box := range site.BoxNames() {
+			if s.slowed[box] {
+				events = append(events, workload.Event{Op: workload.Recover, Box: box})
+			}
 			if s.killed[box] {
 				events = append(events, workload.Event{Op: workload.Start, Box: box})
 			} else if s.paused[box] {

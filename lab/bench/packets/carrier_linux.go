@@ -81,6 +81,9 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 	if c.routes[tap][to] == nil {
 		c.routes[tap][to] = c.route(from, to)
 	}
+	cable := c.cableBetween(from, to)
+	c.routes[tap][to].ExtraDelay = cable.Delay
+	c.routes[tap][to].ExtraLoss = cable.Loss
 	f.Address(mac(carrierEnd), mac(hostEnd))
 	switch {
 	case c.shaper.HeldBytes() > mostHeldBytes:

@@ -36,7 +36,8 @@ type network struct {
 	began      time.Time
 
 	capped, closed atomic.Bool
-	apart          atomic.Pointer[[]bool] // by site: its side of the cut
+	badCables      atomic.Pointer[map[int]links.Cable] // by host
+	apart          atomic.Pointer[[]bool]              // by site: its side of the cut
 
 	mu         sync.Mutex
 	stopRivals func() // nil unless they are running

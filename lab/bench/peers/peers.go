@@ -150,9 +150,16 @@ func (n *network) Resume(box string) error { return n.byName[box].resume() }
 func (n *network) PIDs() []int {
 	var pids []int
 	for _, b := range n.boxes {
-		for _, p := range b.running() {
-			pids = append(pids, p.PID())
-		}
+		pids = append(pids, b.pids()...)
+	}
+	return pids
+}
+
+func (n *network) PIDsOf(box string) []int { return n.byName[box].pids() }
+
+func (b *box) pids() (pids []int) {
+	for _, p := range b.running() {
+		pids = append(pids, p.PID())
 	}
 	return pids
 }

@@ -89,7 +89,7 @@ func (r *run) clockChart() chart.Chart {
 		c.Bands = append(c.Bands, chart.Band{From: cut.from.Seconds(), To: cut.to.Seconds(), Name: cut.name})
 	}
 	for _, f := range r.faults {
-		if at := f.Began.Seconds(); f.Op.OnBox() && f.Op != workload.Start && f.Op != workload.Resume && at <= end {
+		if at := f.Began.Seconds(); f.Op.OnBox() && f.Op != workload.Start && f.Op != workload.Resume && f.Op != workload.Recover && at <= end {
 			c.Marks = append(c.Marks, chart.Mark{At: at, Name: fmt.Sprintf("%s %s at %.1f s", f.Op, f.Box, at)})
 		}
 	}

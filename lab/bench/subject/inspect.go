@@ -62,3 +62,13 @@ func (n *network) call(ctx context.Context, method, url, token, body string) ([]
 	}
 	return text, err
 }
+
+// PIDsOf implements system.System.
+func (n *network) PIDsOf(box string) []int {
+	for pid, name := range n.BoxesByPID() {
+		if name == box {
+			return []int{pid}
+		}
+	}
+	return nil
+}

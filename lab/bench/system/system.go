@@ -84,6 +84,8 @@ type System interface {
 
 	// PIDs lists the system's running processes. The lab finds their descendants by itself.
 	PIDs() []int
+	// PIDsOf lists one box's.
+	PIDsOf(box string) []int
 	// Close stops every process, paused ones too, and the links.
 	Close() error
 }

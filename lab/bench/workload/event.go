@@ -26,6 +26,11 @@ const (
 	Corrupt Op = "corrupt"
 	Cut     Op = "cut"
 	Heal    Op = "heal"
+
+	SlowLink Op = "slow-link"
+	SlowDisk Op = "slow-disk"
+	SlowCPU  Op = "slow-cpu"
+	Recover  Op = "recover"
 )
 
 const (
@@ -44,7 +49,7 @@ func (op Op) Reads() bool { return op == Get || op == Call }
 // OnBox reports whether the op is a fault that acts on a box.
 func (op Op) OnBox() bool {
 	switch op {
-	case Kill, Start, Pause, Resume, Wipe, Backup, Restore, Corrupt:
+	case Kill, Start, Pause, Resume, Wipe, Backup, Restore, Corrupt, SlowLink, SlowDisk, SlowCPU, Recover:
 		return true
 	}
 	return false

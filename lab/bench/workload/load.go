@@ -230,7 +230,9 @@ func (l *loader) checkArg(e Event) (err error) {
 		for _, site := range e.Sites() {
 			err = cmp.Or(err, l.checkSite(site))
 		}
-	case Call, Kill, Start, Pause, Resume, Wipe, Backup, Restore, Heal:
+	case SlowLink, SlowDisk, SlowCPU:
+		_, err = e.Slowdown()
+	case Call, Kill, Start, Pause, Resume, Wipe, Backup, Restore, Heal, Recover:
 	default:
 		err = fmt.Errorf("unknown op %q", e.Op)
 	}

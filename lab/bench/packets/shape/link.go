@@ -77,6 +77,9 @@ const burstTime = 500 * time.Microsecond
 type Route struct {
 	// From and To are the caller's numbers for the hosts.
 	From, To int
+	// ExtraDelay and ExtraLoss are those of a fault, and may be changed between packets.
+	ExtraDelay time.Duration
+	ExtraLoss  float64
 
 	delay        time.Duration
 	links        []*Link

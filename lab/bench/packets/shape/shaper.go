@@ -46,8 +46,9 @@ func New(seed uint64) *Shaper { return &Shaper{random: rand.New(rand.NewPCG(seed
 func (s *Shaper) Send(r *Route, f frame.Frame, at time.Duration) {
 	first := 0
 	packets := f.Packets()
+	loss := r.loss + (1-r.loss)*r.ExtraLoss
 	for i := range packets {
-		if r.loss > 0 && s.random.Float64() < r.loss {
+		if loss > 0 && s.random.Float64() < loss {
 			s.start(r, r.links, f, first, i, at)
 			first = i + 1
 		} else if i+1-first == r.burstPackets || i+1 == packets {
@@ -82,7 +83,7 @@ func (s *Shaper) schedule(t *Transit) {
 		heap.Push(&s.queued, t)
 		return
 	}
-	t.Due = max(t.burst.last+t.Route.delay, t.Route.arrived)
+	t.Due = max(t.burst.last+t.Route.delay+t.Route.ExtraDelay, t.Route.arrived)
 	t.Route.arrived = t.Due
 	heap.Push(&s.flying, t)
 }
