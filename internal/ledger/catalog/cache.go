@@ -7,9 +7,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// The cache holds up to 16,384 records, about 7 MB: four times what a box has disk for at the target.
+// The cache holds up to 65,536 records, about 30 MB once so many names are read. A miss costs a few reads of the store.
 const (
-	cacheSets = 4096
+	cacheSets = 16384
 	cacheWays = 4
 )
 
