@@ -1,8 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
-	"context"
 	"crypto/sha256"
 	"slices"
 	"sync"
@@ -39,7 +37,7 @@ func TestSnapshots(t *testing.T) {
 				n.Resume(voter)
 			}
 			n.settle(5)
-			time.Sleep(4 * time.Minute) // for every box to free its pages
+			time.Sleep(4 * time.Minute) // for every box to forget who has failed it
 		}
 	})
 }
@@ -103,7 +101,7 @@ func (n *network) resumesAfterARestart(last object.Record) {
 	check("a restart", n.seen(5*time.Second, last, []roster.Box{box}))
 }
 
-// Two sources in turn are paused a third of the way through. They are trusted boxes, so each has a snapshot of its own.
+// Two sources in turn are paused a third of the way through.
 func (n *network) resumesFromAnotherSource(last object.Record) {
 	const aThird = 55 // of the pages
 	s := n.status()
@@ -143,42 +141,6 @@ func (n *network) waitsForNoPausedSource(last object.Record) {
 	check := n.meter()
 	box := n.loner(doomed[0], doomed[1], s.Leader)
 	check("sources paused before they gave anything", n.seen(5*time.Second, last, []roster.Box{box}))
-}
-
-// A box never asks others for the pages of a snapshot that it made itself.
-func TestALiarThatMisnamesASnapshotsMakerStopsNoCatchingUp(t *testing.T) {
-	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
-		const (
-			liar   = roster.Box("s3-0")
-			victim = roster.Box("s3-1")
-		)
-		n.kill(liar, victim)
-		n.fill([]roster.Box{"s0-0"}, 256, 700, catalogueBytes/700)
-		time.Sleep(3 * time.Minute) // for the logs to be trimmed
-		last := n.publish("s0-0", "maps/last")
-		stolen := n.Add(n.members[liar])
-		var lies atomic.Int64
-		for _, kind := range []peer.Kind{peer.KindLedgerPoll, peer.KindLedgerSnapshot} {
-			stolen.Handle(kind, func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
-				reply, err := stolen.Call(ctx, "s0-0", m)
-				if m.Kind == peer.KindLedgerPoll || err != nil {
-					return reply.Body, err
-				}
-				lies.Add(1)
-				return bytes.Replace(reply.Body, wire.Encode("s0-0"), wire.Encode(victim), 1), nil
-			})
-		}
-		for _, box := range without(n.all, liar, victim) {
-			n.CutOneWay(victim, box)
-		}
-		n.start(victim)
-		n.within(time.Minute, "the liar has been asked", func() bool { return lies.Load() > 0 })
-		time.Sleep(5 * time.Second)
-
-		n.Kill(liar)
-		n.Heal()
-		n.seen(time.Minute, last, []roster.Box{victim})
-	})
 }
 
 func TestALiarThatAsksForSnapshotsFromTheFutureStopsNoCatchingUp(t *testing.T) {
@@ -221,8 +183,6 @@ func (n *network) outlastsAThief(last object.Record) {
 	n.wipe(relay)
 	n.start(relay)
 	n.seen(10*time.Second, last, []roster.Box{relay})
-	time.Sleep(4 * time.Minute) // for it to free its pages
-	voters := n.status().Voters
 	thief := n.Add(n.members[stolen])
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -237,17 +197,16 @@ func (n *network) outlastsAThief(last object.Record) {
 		})
 	}
 	const (
-		page  = 1
-		maker = 2
-		after = 3
-		via   = 4
+		page    = 1
+		after   = 3
+		follows = 106
 	)
 	keepAsking(func() map[int]any { return map[int]any{after: last.Version << 8} })
 	keepAsking(func() map[int]any { return map[int]any{after: n.at(relay).Position() - 1} })
-	keepAsking(func() map[int]any { return map[int]any{via: voters} })
+	keepAsking(func() map[int]any { return map[int]any{follows: true} })
 	keepAsking(func() map[int]any {
 		id := catalog.NewRequestID()
-		return map[int]any{page: sha256.Sum256(id[:]), maker: voters[0]}
+		return map[int]any{page: sha256.Sum256(id[:])}
 	})
 	time.Sleep(time.Second)
 

@@ -10,7 +10,6 @@
 //	patches.go  the changes to Go's runtime and TLS with which the command builds itself again
 //	machine     a box's simulated CPU, what things cost on it, and its counters
 //	network     TCP between boxes: distance, link time, cuts and dead machines
-//	tables      the catalogue's storage, shared between boxes until they change it
 //	world       boxes, readers, publishers, faults, the promises and the report
 package main
 
