@@ -13,6 +13,8 @@ A loan is made only within one history, and used only while the box's own settin
 **Open.** So a name still waits for the catalogue, and is refused after 9 s, if its bucket's settings or rules have changed too, or any token has and the bucket is private, or there
 has been a recovery. Listings wait too, and so does every changed name once a box has [kept 32 MB of loans](loan-forgotten-in-a-cut.md): that can be moved, and not removed, since a disk is finite and a loan that is not kept lets the box go back.
 
+That wait is now only for [what has changed](../catalogue-store.md). With no loans at all the case passes at 20 Mbit/s, and at 5 Mbit/s the new version takes 51 s.
+
 A fix for the rest is possible, but none is small, and none has been tried.
 - To use a loan under the box's own settings would give wrong answers: a bucket's bytes after it has turned private, or to a revoked token, or a new page under old rules.
 - To lend the settings too, each request would need one view of them, from before its host name is looked up to its last header, and in services too. Host names and tokens are no one bucket's, and all of it must be kept on disk like any loan.

@@ -13,7 +13,8 @@ Two ledgers may give the same numbers to different versions, so cookies also nam
 A cookie used to name only its highest position's tenure, and a box that had not reached that could not tell. It now [names up to four](../bounded-cookie.md#two-ledgers), and a box that has reached none of four refuses.
 A box that catches up during a read, or is lent a record, looks again, and so does the box that runs a call.
 
-**Left.** A loan names only its own version's tenure. One of a version from before the two ledgers parted shows nothing, so the borrower serves it. It is a line in the reference.
+A loan at first named only its own version's tenure, so one of a version from before the two ledgers parted showed nothing, and the borrower served it. It now names every tenure that it spans:
+`TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans` in `internal/ledger`, and `TestABorrowerKnowsAnotherLedgersVersionByTheTenuresThatItsLoanSpans` in `internal/auth/session`.
 
 **Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, with `TestABoxThatHasNotReachedACookiesLatestTenuresGivesNoVersionOfAnotherLedger`.
 

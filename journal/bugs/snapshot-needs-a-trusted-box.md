@@ -7,10 +7,8 @@ site was cut off. Its ordinary mate had a version that it never got. Having fail
 
 **Cause.** The mate's log no longer reached back far enough, and only a trusted box can seal a snapshot. None that had got so far was in reach.
 
-**Open.** No fix was tried. An ordinary box's catalogue can't be believed without a seal, so every box would have to keep a sealed snapshot
-and the log since. A real box has to be some 16 MB of entries behind. Seed 2866 was the judge's fault: that box was alone, and a box that has failed
-to record entries [refuses until it has them](../../docs/design/custody.md). One of the judge's two rules allowed for that, and now both do.
+**Fix.** Every box now cuts [the same checkpoints](../catalogue-store.md), and keeps a trusted box's signature on its own, and the log since.
 
-**Test.** `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` in `internal/ledger` shows it, and is expected to fail.
+**Test.** `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` in `internal/ledger`.
 
-**Cost.** None.
+**Cost.** One small question for each checkpoint, from each box to its parent.

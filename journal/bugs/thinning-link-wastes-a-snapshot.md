@@ -8,12 +8,9 @@ where it carries 91. On a link that thin from the start they gained 55. It costs
 **Cause.** The window is wide when the link thins, so its 16 pages time out together. Each is at once asked for again from the next source, whatever the window
 is by then. A site-mate's questions time out too, and it then fetches for itself.
 
-**Open.** Closing the window to one page at each timeout was tried, and not kept. Real boxes gained 41 and 30 pages in two runs, and the simulated ones 32, as without it:
-the window holds back only pages that have not been asked for yet.
+**Fix.** No single question has a time limit any more. A source is left only when it has given no page for 15 s, so what a link has queued still arrives, and a mate waits
+while its site's fetch moves. One loop asks for every page, repeats included, under one window. Closing the window at each timeout had been tried, and gained nothing.
 
-With ten times as long allowed for an answer, the simulated link wastes nothing, but a stolen source could then hold each window up for that long. A mend has to put
-repeated questions under the window too, and keep a mate waiting on its site's fetch without letting a stolen mate stall it. That was not built.
+**Test.** `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` in `internal/ledger` needs three quarters of what the link carries. It got a third before.
 
-**Test.** `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` in `internal/ledger` skips while under three quarters of what the link carries is gained. It is now 22 to 32 pages of 92.
-
-**Cost.** None, since nothing was changed.
+**Cost.** A stolen source that spaces its pages can hold up one window for 15 s a page.
