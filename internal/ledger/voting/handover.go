@@ -1,8 +1,9 @@
 package voting
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // The lead is a role like any other: a box that is slow, or is stopping, gives it to one that is not. See journal/handing-over.md.
@@ -26,9 +28,31 @@ const (
 	heirSilence = 3 * replica.RenewEvery / 2
 )
 
-// judgeLeader has a follower's answer to a heartbeat say whether it finds the leader slow, in a field that Raft doesn't use there.
-func (n *node) judgeLeader(answer *raftpb.Message) {
+// A followerReport goes with each answer to a heartbeat, in two fields that Raft doesn't use there.
+type followerReport struct {
+	findsLeaderSlow bool
+	// remoteness is the sum of its round trips to the other voters.
+	remoteness time.Duration
+}
+
+func (n *node) addReport(answer *raftpb.Message) {
+	var remoteness time.Duration
+	for _, box := range n.voter.Replica.Catalog.Summary().VoterSet.Voters() {
+		member, _ := n.voter.Replica.Catalog.Roster().Lookup(box)
+		rtt, isMeasured := n.voter.Net.RTT(member.Site)
+		if !isMeasured && box != n.voter.Net.Self().Box {
+			rtt = peer.UnmeasuredRTT
+		}
+		remoteness += rtt
+	}
 	answer.Reject = n.voter.Net.Link(n.boxOf(answer.To)).Slow
+	answer.RejectHint = uint64(remoteness)
+}
+
+func (n *node) noteReport(m raftpb.Message) {
+	if m.Type == raftpb.MsgHeartbeatResp && n.leaderState != nil {
+		n.leaderState.reports[m.From] = followerReport{findsLeaderSlow: m.Reject, remoteness: time.Duration(m.RejectHint)}
+	}
 }
 
 // timeLeader keeps a follower's measure of its leader current.
@@ -36,13 +60,6 @@ func (n *node) timeLeader(leader uint64) {
 	if time.Since(n.leaderTimed) >= replica.RenewEvery {
 		n.leaderTimed = time.Now()
 		n.voter.Net.Probe(n.boxOf(leader))
-	}
-}
-
-// noteVerdict is judgeLeader's other end.
-func (n *node) noteVerdict(m raftpb.Message) {
-	if m.Type == raftpb.MsgHeartbeatResp && n.leaderState != nil {
-		n.leaderState.foundSlowBy[m.From] = m.Reject
 	}
 }
 
@@ -55,7 +72,7 @@ func (n *node) isUnfitToLead() bool {
 			continue
 		}
 		others++
-		if n.leaderState.foundSlowBy[seat.ID] {
+		if n.leaderState.reports[seat.ID].findsLeaderSlow {
 			complaints++
 		}
 	}
@@ -76,13 +93,17 @@ func (n *node) fitHeirs() []catalog.Seat {
 	return heirs
 }
 
-// handOver gives the lead to one of some voters. It picks any, since the first may have died a moment ago.
+// handOver gives the lead to the most central of some voters. If that fails it tries the next, since the first may have died a moment ago.
 func (n *node) handOver(heirs []catalog.Seat, why string) {
 	lead := n.leaderState
 	if lead == nil || len(heirs) == 0 || time.Since(lead.began) < leastInOffice || time.Since(lead.handedOver) < handoverEvery {
 		return
 	}
-	heir := heirs[rand.IntN(len(heirs))]
+	slices.SortStableFunc(heirs, func(a, b catalog.Seat) int {
+		return cmp.Compare(lead.reports[a.ID].remoteness, lead.reports[b.ID].remoteness)
+	})
+	heir := heirs[lead.handovers%len(heirs)]
+	lead.handovers++
 	n.voter.Log.Info("handing over the lead", "to", heir.Box, "because", why)
 	lead.handedOver = time.Now()
 	n.raft.TransferLeader(heir.ID)

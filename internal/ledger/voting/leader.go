@@ -33,9 +33,10 @@ type leaderState struct {
 	unplaced []*proposal    // appended, at indexes not yet known
 	accepted []*proposal    // in the log's order
 	dating   dating
-	// foundSlowBy has each seat's latest verdict on this one.
-	foundSlowBy map[uint64]bool
-	handedOver  time.Time // when it last tried to
+	reports  map[uint64]followerReport // each seat's latest
+	// handovers counts its attempts to hand over, the last of them at handedOver.
+	handovers  int
+	handedOver time.Time
 }
 
 // A probe asks a majority to confirm that this node still leads, which is where all freshness comes from.
@@ -153,7 +154,7 @@ func (n *node) trackLeadership() {
 		n.leadTerm.Store(0)
 	}
 	if leading && n.leaderState == nil {
-		n.leaderState = &leaderState{term: status.Term, began: time.Now(), foundSlowBy: map[uint64]bool{}}
+		n.leaderState = &leaderState{term: status.Term, began: time.Now(), reports: map[uint64]followerReport{}}
 		n.leadTerm.Store(status.Term)
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()

@@ -287,7 +287,7 @@ func (n *node) step(in inboundMessage) {
 		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
 	}
 	n.noteLateVote(in.message)
-	n.noteVerdict(in.message)
+	n.noteReport(in.message)
 	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
@@ -311,7 +311,7 @@ func (n *node) send(m raftpb.Message) {
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()
-		n.judgeLeader(&m)
+		n.addReport(&m)
 	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
 		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Body: body})
