@@ -90,6 +90,7 @@ func (b *box) wireFrontends() error {
 		Tally:     &b.tally,
 		Boxes:     b.directory,
 		Admission: b.delivery.Reader.Gate,
+		Ready:     web.NewReadyAnswers(b.ledger, b.delivery.Fetcher),
 	}))
 	if b.ports.redirect != nil {
 		b.serve("redirects to HTTPS", b.ports.redirect, web.ToHTTPS(b.ridersPort()))

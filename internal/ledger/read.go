@@ -87,6 +87,9 @@ func (l *Ledger) BucketAt(host string) (name string, ok bool) { return l.catalog
 // HostFreed is a position since which a host name that is no bucket's has been so, or zero if it never was one's.
 func (l *Ledger) HostFreed(host string) object.Version { return l.catalog.HostFreed(host) }
 
+// SettingsStamp is equal to an earlier one only if no bucket's settings, release or host names have changed since.
+func (l *Ledger) SettingsStamp() any { return l.catalog.SettingsStamp() }
+
 // Buckets returns the settings of every bucket that has any.
 func (l *Ledger) Buckets() map[string]object.Bucket { return l.catalog.Buckets() }
 

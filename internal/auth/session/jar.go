@@ -130,6 +130,17 @@ func (j *Jar) Confirmed(position object.Version) {
 	}
 }
 
+// IsWithin reports whether all that the client has seen is in this box's ledger, at or below a position. Nothing in its
+// cookies then stands in the way of a name's newest version.
+func (j *Jar) IsWithin(position object.Version) bool {
+	history := j.network.History
+	isHostLost := history != nil && history.GivenUp(j.Host())
+	return j.Seen.Highest() <= position && j.lost.isEmpty() && !isHostLost && !j.isAhead && !j.IsFull()
+}
+
+// Show adds to Shown what an earlier answer showed.
+func (j *Jar) Show(shown *Versions) { j.Shown.merge(*shown) }
+
 // Bound is Versions.Bound for all that the client has seen, and is being shown.
 func (j *Jar) Bound(q *api.Query) {
 	j.Shown.Bound(q)

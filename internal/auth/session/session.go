@@ -65,7 +65,20 @@ func (v *Versions) Position(name object.Name) object.Version {
 }
 
 // Highest is at or above every version that has been noted.
-func (v *Versions) Highest() object.Version { return slices.Max(append(v.positions(), 0)) }
+func (v *Versions) Highest() (highest object.Version) {
+	for _, cell := range v.cells {
+		highest = max(highest, cell)
+	}
+	for _, p := range v.pairs {
+		highest = max(highest, p.version)
+	}
+	return highest
+}
+
+// Unmarked is a copy of the positions alone, with memory of its own.
+func (v *Versions) Unmarked() Versions {
+	return Versions{pairs: slices.Clone(v.pairs), cells: slices.Clone(v.cells)}
+}
 
 // Note records that the client is about to see a version or a deletion.
 func (v *Versions) Note(name object.Name, version object.Version) { v.raise(keyOf(name), version) }

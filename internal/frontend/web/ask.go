@@ -39,7 +39,11 @@ type ask struct {
 	// presentMark stands for the host name's _headers, which hold under /-/signed/ too.
 	// headersMark stands for the answer's, which are others if it is of an earlier release.
 	presentMark, headersMark string
-	// The request's headers, empty when absent.
+	conditions
+}
+
+// conditions are the request's headers that make a read other than plain. Each is empty when absent.
+type conditions struct {
 	minVersion, seen, ifMatch, ifNoneMatch, ifRange, ranges, prefer, origin string
 }
 

@@ -40,6 +40,7 @@ type lookup struct {
 	settings object.Bucket
 	// corsRule is the one of those that lets the request's page read the answer, or nil.
 	corsRule *object.CORSRule
+	vacancy  vacancy
 }
 
 // read answers a GET or HEAD, or returns the refusal for its caller to send.
@@ -61,6 +62,12 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	l.jar = jars.Get().(*session.Jar)
 	defer jars.Put(l.jar)
 	l.jar.Refill(a.network, l.proof.Cookies)
+	if ready := fe.cfg.Ready.find(ctx, a, &l); ready != nil {
+		a.site.Bucket = ready.siteBucket
+		if fe.sendReady(w, add, l.jar, ready, began) {
+			return nil
+		}
+	}
 	err := fe.find(ctx, w, a, from, &l)
 	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
@@ -68,14 +75,29 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	}
 	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
 	err = fe.chooseHeaders(a, &l, err)
-	isRedirect := a.target.Kind == site.Redirect || a.target.Kind == site.Slash
-	if !a.head && l.query.Name != "" && (err != nil || !isRedirect) {
+	if !a.head && l.query.Name != "" && (err != nil || !a.isRedirect()) {
 		fe.cfg.Tally.Read(&l.answer, err, time.Since(began))
 	}
 	if err != nil {
 		return fe.sendMissing(ctx, w, add, a, &l, err)
 	}
 
+	draft := fe.cfg.Ready.draft(a, &l)
+	if draft == nil {
+		return fe.send(w, add, a, &l)
+	}
+	err = fe.send(w, func(name, value string) {
+		draft.note(name, value)
+		add(name, value)
+	}, a, &l)
+	if err == nil {
+		draft.finish(&l)
+	}
+	return err
+}
+
+// send answers a read that has found a version or a redirect.
+func (fe *Frontend) send(w http.ResponseWriter, add adder, a *ask, l *lookup) error {
 	addOwn := add // for the box's own headers, which the site's replace
 	if len(a.headers) > 0 {
 		addOwn = func(name, value string) {
@@ -85,12 +107,14 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 		}
 	}
 	l.corsRule = reply.CORS(addOwn, l.settings.CORS, a.origin, a.method())
-	if isRedirect {
-		fe.sendRedirect(w, add, a, &l)
+	if a.isRedirect() {
+		fe.sendRedirect(w, add, a, l)
 		return nil
 	}
-	return fe.sendFound(w, add, addOwn, a, &l)
+	return fe.sendFound(w, add, addOwn, a, l)
 }
+
+func (a *ask) isRedirect() bool { return a.target.Kind == site.Redirect || a.target.Kind == site.Slash }
 
 // checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
 func (fe *Frontend) checkHost(ctx context.Context, a *ask) error {

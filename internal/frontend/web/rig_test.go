@@ -23,7 +23,7 @@ const secret = "the trusted boxes' secret"
 func frontendOf(box *apitest.Box, changes ...func(*web.Config)) *web.Frontend {
 	cfg := web.Config{
 		Reader: box, Publisher: box, Catalog: box, Keyring: access.New(box, []byte(secret)),
-		Network: session.NetworkOf("test"), Tally: new(tally.Tally),
+		Network: session.NetworkOf("test"), Tally: new(tally.Tally), Ready: web.NewReadyAnswers(box, box),
 	}
 	for _, change := range changes {
 		change(&cfg)

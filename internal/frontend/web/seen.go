@@ -143,10 +143,13 @@ func (l *lookup) noteAnswer(answer *api.Answer) {
 
 // setCookies has the client remember what it has now seen, if that is anything new.
 func (l *lookup) setCookies(add adder) {
-	if l.settings.NoCookie {
-		return
+	if !l.settings.NoCookie {
+		addCookies(add, l.jar)
 	}
-	for _, cookie := range l.jar.SetCookies() {
+}
+
+func addCookies(add adder, jar *session.Jar) {
+	for _, cookie := range jar.SetCookies() {
 		add("Set-Cookie", cookie)
 	}
 }

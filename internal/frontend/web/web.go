@@ -52,6 +52,8 @@ type Config struct {
 	Uploads *intake.Door
 	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
 	Writes *writes.Queue
+	// Ready may be nil.
+	Ready *ReadyAnswers
 	// Tally counts the reads and writes.
 	Tally *tally.Tally
 }

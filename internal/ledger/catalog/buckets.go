@@ -13,10 +13,12 @@ type bucketIndex struct {
 	byName map[string]object.Bucket
 	byHost map[string]string
 	freed  freedHosts
+	// stamp tells one index from another, and keeps neither in memory.
+	stamp *byte
 }
 
 func indexBuckets(v *tables.View) *bucketIndex {
-	index := &bucketIndex{byName: map[string]object.Bucket{}, byHost: map[string]string{}, freed: readFreedHosts(v)}
+	index := &bucketIndex{byName: map[string]object.Bucket{}, byHost: map[string]string{}, freed: readFreedHosts(v), stamp: new(byte)}
 	v.Ascend(buckets, "", func(name string, value []byte) bool {
 		b := decode[object.Bucket](value)
 		index.byName[name] = b
@@ -41,6 +43,9 @@ func (c *Catalog) BucketAt(host string) (name string, ok bool) {
 	name, ok = c.buckets.Load().byHost[host]
 	return name, ok
 }
+
+// SettingsStamp is equal to an earlier one only if no bucket's settings, release or host names have changed since.
+func (c *Catalog) SettingsStamp() any { return c.buckets.Load().stamp }
 
 // Buckets returns the settings of every bucket that has any.
 func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.buckets.Load().byName) }

@@ -78,12 +78,8 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	first, end := span.Chunks()
 	if end == first+1 {
 		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
-		if data, ok := f.Cache.Chunk(rec, first, true); ok {
-			f.Placement.Read(rec, placement.Reading{Piece: rec.PieceOf(first), Start: object.Only(first), Short: true, ByClient: true})
-			if next := f.nextRange(rec, span); len(next) > 0 {
-				f.step(func(now time.Duration) { f.expectLocked(rec, next, now) })
-			}
-			return clip(data, first, span), api.FromBox, nil, nil
+		if data, ok := f.Hit(&rec, span); ok {
+			return data, api.FromBox, nil, nil
 		}
 	}
 	if err := f.Admission.Enter(ctx, span.Length); err != nil {
@@ -103,6 +99,20 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	}
 	s.patience = patience
 	return data, source, s, nil
+}
+
+// Hit is Read for a span that lies in one chunk, if the box has that.
+func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool) {
+	chunk, _ := span.Chunks()
+	data, ok := f.Cache.Chunk(*rec, chunk, true)
+	if !ok {
+		return data, false
+	}
+	f.Placement.Read(*rec, placement.Reading{Piece: rec.PieceOf(chunk), Start: object.Only(chunk), Short: true, ByClient: true})
+	if next := f.nextRange(*rec, span); len(next) > 0 {
+		f.step(func(now time.Duration) { f.expectLocked(*rec, next, now) })
+	}
+	return clip(data, chunk, span), true
 }
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
