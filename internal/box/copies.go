@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
 )
 
@@ -37,6 +38,7 @@ func (b *box) wireDelivery() (err error) {
 		Floor:     b.floor,
 		Kept:      b.shelf,
 		IdleAfter: b.cfg.IdleAfter,
+		Orders:    orders.New(b.mesh, b.ledger),
 	})
 	b.ledger.Watch(func(c ledger.Change) {
 		switch {
@@ -57,9 +59,9 @@ func (b *box) wireDelivery() (err error) {
 
 // wireCustody has the box take publishes, and keep its share of the floor.
 func (b *box) wireCustody() error {
-	publish.Receive(b.mesh, b.floor, b.ledger)
+	publish.Receive(b.mesh, b.floor, b.ledger).PassOnTo(b.delivery.Engine.Orders)
 	b.wireKeeper()
-	b.publisher = b.keeper.Publisher(publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger}))
+	b.publisher = b.keeper.Publisher(publish.New(publish.Config{Net: b.mesh, Ledger: b.ledger, Orders: b.delivery.Engine.Orders}))
 	b.census = census.New(census.Config{Net: b.mesh, Ledger: b.ledger, Floor: b.floor})
 	b.repairer = repair.New(repair.Config{
 		Census:       b.census,

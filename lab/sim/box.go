@@ -23,6 +23,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
@@ -165,7 +166,7 @@ func (s *sim) wire(r *run) error {
 	if r.Trusted {
 		shelf = keep.OpenShelf(disk, r.budget)
 	}
-	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, Kept: shelf, IdleAfter: idleAfter})
+	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, Kept: shelf, Orders: orders.New(net, r.ledger), IdleAfter: idleAfter})
 	r.ledger.Watch(func(c ledger.Change) {
 		if c.Reset {
 			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
@@ -180,13 +181,13 @@ func (s *sim) wire(r *run) error {
 			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(net, floor, r.ledger)
+	publish.Receive(net, floor, r.ledger).PassOnTo(r.delivery.Engine.Orders)
 	r.keeper = keep.New(keep.Config{
 		Net: net, Ledger: r.ledger, Floor: floor, Shelf: shelf, Pull: r.delivery.Pull, Log: log,
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
 	})
-	r.publisher = r.keeper.Publisher(publish.New(publish.Config{Net: net, Ledger: r.ledger}))
+	r.publisher = r.keeper.Publisher(publish.New(publish.Config{Net: net, Ledger: r.ledger, Orders: r.delivery.Engine.Orders}))
 	r.repairer = repair.New(repair.Config{
 		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.keeper.Pull, Keepers: r.keeper, DemandCopies: r.delivery, Log: log,
 		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {

@@ -26,10 +26,10 @@ func newBody(in io.Reader, declared int64) *body {
 	return &body{in: in, declared: declared, md5: md5.New()}
 }
 
-// head reads up to headChunks.
-func (b *body) head() ([][]byte, error) {
+// head reads up to so many chunks.
+func (b *body) head(most int) ([][]byte, error) {
 	var chunks [][]byte
-	for !b.ended && len(chunks) < headChunks {
+	for !b.ended && len(chunks) < most {
 		chunk, err := b.next()
 		if err != nil {
 			return nil, err

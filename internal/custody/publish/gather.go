@@ -52,7 +52,9 @@ func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, 
 			return nil, object.Refuse(object.NotNow, "the publish was given up before it was saved")
 		}
 		if changed {
-			for _, m := range u.recruits(have, waiting, bytes) {
+			recruits := u.recruits(have, waiting, bytes)
+			u.dispatch(recruits)
+			for _, m := range recruits {
 				waiting[m] = &attempt{began: time.Now()}
 				go func() { results <- result{m, step.run(asking, m)} }()
 			}

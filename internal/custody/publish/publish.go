@@ -33,6 +33,8 @@ type Ledger interface {
 type Config struct {
 	Net    peer.Network
 	Ledger Ledger
+	// Orders may be nil.
+	Orders Orders
 }
 
 // A Publisher implements api.Publisher. Its own box needs no room.

@@ -32,6 +32,7 @@ type receiver struct {
 	net     peer.Network
 	floor   *store.Floor
 	history History
+	orders  Orders // may be nil
 
 	mu       sync.Mutex
 	arrivals map[object.UploadID]*arrival
@@ -59,12 +60,13 @@ type History interface {
 }
 
 // Receive makes a box take its share of publishes. Call it on every box, before the network runs.
-func Receive(net peer.Network, floor *store.Floor, history History) {
+func Receive(net peer.Network, floor *store.Floor, history History) Receiver {
 	r := &receiver{net: net, floor: floor, history: history, arrivals: map[object.UploadID]*arrival{}}
 	net.Handle(peer.KindStage, fromTrusted(r.stage))
 	net.Handle(peer.KindUnstage, fromTrusted(r.unstage))
 	net.Handle(peer.KindReadBack, fromTrusted(r.readBack))
 	net.Handle(peer.KindRelay, r.relay)
+	return r
 }
 
 func fromTrusted[Request any](handle func(context.Context, roster.Box, Request) ([]byte, error)) peer.Handler {
@@ -84,6 +86,7 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	if p.Reserve < 0 || p.Reserve > object.MaxBytes {
 		return nil, errTooLarge()
 	}
+	r.passOn(p)
 	a, err := r.arrive(p.Upload, from)
 	if err != nil {
 		return nil, err

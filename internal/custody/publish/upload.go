@@ -44,6 +44,11 @@ type upload struct {
 	intent []byte // signed
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
+	// chunksHeld is how much of the body is read before any is sent.
+	chunksHeld int
+	// undispatched is a whole body, until its first holders are chosen. If it has been ordered, it then gets a label.
+	undispatched [][]byte
+	label        []byte
 
 	mu       sync.Mutex
 	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed
@@ -68,6 +73,7 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 	if in.IsEncoded {
 		u.draft.Upload = u.draft.Upload.AsEncoded()
 	}
+	u.chunksHeld = u.checkOrders()
 	return u
 }
 
@@ -79,7 +85,7 @@ func (u *upload) save(ctx context.Context) error {
 	defer u.saving.Delete(u.draft.Upload)
 	u.uploads.Add(1)
 	defer u.uploads.Add(-1)
-	head, err := u.body.head()
+	head, err := u.body.head(u.chunksHeld)
 	if err != nil {
 		return err
 	}
@@ -87,6 +93,7 @@ func (u *upload) save(ctx context.Context) error {
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
 		err = u.completeDraft()
+		u.undispatched = head
 	} else {
 		holders, err = u.stream(ctx, head)
 		source = u.readBackFrom(holders)
@@ -123,6 +130,9 @@ func (u *upload) sealPiece(lastBytes []byte) piece {
 
 // send delivers one piece.
 func (u *upload) send(ctx context.Context, to roster.Box, p piece) error {
+	if len(p.Bytes) > 0 {
+		p.Label = u.label
+	}
 	encoded, err := cbor.Marshal(p)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ type piece struct {
 	Seal *seal `cbor:"5,keyasint,omitempty"`
 	// Take stands in for Bytes.
 	Take *take `cbor:"6,keyasint,omitempty"`
+	// Label is set if Bytes have been ordered, and the holder is to pass them on in its site.
+	Label []byte `cbor:"98,keyasint,omitempty"`
 }
 
 // A take tells a holder to get a piece's bytes from another holder.

@@ -31,6 +31,7 @@ func (e *Engine) apply(c change) {
 			wanted = append(wanted, prefetch)
 		}
 	}
+	isOrdered := !c.released && e.Orders.Covers(&c.rec)
 	e.mu.Lock()
 	now := e.now()
 	inherited := false
@@ -49,7 +50,7 @@ func (e *Engine) apply(c change) {
 			consider(f.Piece)
 		}
 	}
-	if !c.released && !inherited && c.rec.Size > 0 && e.table.Reads() > 0 {
+	if !c.released && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 {
 		if f := e.facts(c.rec, 0); f.Lead {
 			e.table.Expect(f, placement.NewSibling, 0, now)
 			consider(f.Piece)

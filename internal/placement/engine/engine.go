@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/placement/handover"
+	"harborline.example/tidewater/internal/placement/orders"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/roster"
@@ -68,6 +69,8 @@ type Config struct {
 	Budget  *store.Budget
 	Scent   *scent.Scent
 	Locator Locator
+	// Orders may be nil.
+	Orders *orders.Orders
 	// Overloaded reports whether the box is short of CPU. Readers who are here come before those who may be.
 	Overloaded func() bool
 	Scales     placement.Scales
@@ -201,6 +204,9 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 
 // Read counts a read of a piece. It implements fetch.Placement.
 func (e *Engine) Read(rec object.Record, r placement.Reading) {
+	if r.ByClient {
+		e.Orders.Read(&rec)
+	}
 	now := e.now()
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -48,7 +48,7 @@ func (e *Engine) Pool(sum placement.Account) {
 
 // addCandidate makes an object's start a candidate for prefetching, if this box leads it.
 func (e *Engine) addCandidate(rec object.Record) {
-	if rec.Size == 0 || !e.Scent.IsLead(rec.Name, 0) {
+	if rec.Size == 0 || !e.Scent.IsLead(rec.Name, 0) || e.Orders.Covers(&rec) {
 		return
 	}
 	f := e.facts(rec, 0)

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/placement/engine"
+	"harborline.example/tidewater/internal/placement/orders"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/read"
@@ -46,6 +47,8 @@ type Config struct {
 	// Kept is nil on an ordinary box.
 	Kept      *keep.Shelf
 	IdleAfter time.Duration
+	// Orders, if set, are attached and run with the rest.
+	Orders *orders.Orders
 }
 
 // Delivery is one box's read path.
@@ -72,15 +75,20 @@ func Open(cfg Config) *Delivery {
 		Queued: func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
 	})
 	d.Engine = engine.New(engine.Config{
-		Net: cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
+		Orders: cfg.Orders,
+		Net:    cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
 		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
-		Clock: clock,
-		Kept:  cfg.Kept,
-		Net:   cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
+		Orders: cfg.Orders,
+		Clock:  clock,
+		Kept:   cfg.Kept,
+		Net:    cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
 	})
 	d.Reader = read.New(read.Config{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock})
+	if cfg.Orders != nil {
+		cfg.Orders.Attach(ordersHost{d})
+	}
 	return d
 }
 
@@ -94,6 +102,9 @@ func (d *Delivery) Run(ctx context.Context) error {
 	parts.Go(func() { d.Reader.Clock.Run(ctx, d.Reader.Gate.Adjust) })
 	parts.Go(func() { d.Fetcher.Cache.Run(ctx) })
 	parts.Go(func() { d.Fetcher.Run(ctx) })
+	if d.Engine.Orders != nil {
+		parts.Go(func() { d.Engine.Orders.Run(ctx) })
+	}
 	d.Engine.Run(ctx)
 	parts.Wait()
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/orders"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/fetch/machine"
@@ -80,6 +81,8 @@ type Config struct {
 	Admission Admission
 	// Kept is nil on an ordinary box.
 	Kept *keep.Shelf
+	// Orders may be nil.
+	Orders *orders.Orders
 }
 
 // A Fetcher moves chunks for one box.
@@ -132,6 +135,10 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	event(now)
 	effects := f.machine.Flush(now)
 	for _, ask := range effects.Asks {
+		if ask.To.Box == f.self.Box {
+			go f.askOrder(ask.Version, ask.Chunk)
+			continue
+		}
 		f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
 	}
 	f.requests.send(f.Net)
@@ -257,7 +264,7 @@ func (v view) Sources(rec object.Record, chunk int) []machine.Source {
 	if keeper, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
 		return v.describe(nil, []roster.Box{keeper}, machine.Holder)
 	}
-	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
+	sources := v.describe(v.orderSource(&rec), v.Locator.Holders(rec), machine.Holder)
 	for _, m := range v.Scent.Leads(rec.Name, rec.PieceOf(chunk).Index) {
 		sources = v.describe(sources, []roster.Box{m.Box}, machine.Lead)
 	}

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/orders"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
@@ -152,6 +153,7 @@ func (w *world) wireCopies(b *box, r *run) error {
 		Floor:     floor,
 		Kept:      shelf,
 		IdleAfter: placement.DefaultIdle,
+		Orders:    orders.New(r.mesh, r.ledger),
 	})
 	r.ledger.Watch(func(c ledger.Change) {
 		b.machine.Charge(machine.RecordCost)
@@ -165,7 +167,7 @@ func (w *world) wireCopies(b *box, r *run) error {
 			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(r.mesh, floor, r.ledger)
+	publish.Receive(r.mesh, floor, r.ledger).PassOnTo(r.delivery.Engine.Orders)
 	keeper := keep.New(keep.Config{
 		Net:         r.mesh,
 		Ledger:      r.ledger,
@@ -176,7 +178,7 @@ func (w *world) wireCopies(b *box, r *run) error {
 		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
 		Log:         w.logOf(b),
 	})
-	r.publisher = keeper.Publisher(publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger}))
+	r.publisher = keeper.Publisher(publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger, Orders: r.delivery.Engine.Orders}))
 	r.repairer = repair.New(repair.Config{
 		Net:     r.mesh,
 		Ledger:  r.ledger,

@@ -1,0 +1,69 @@
+package publish
+
+import (
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// What a floor copy of an ordered version costs. One at home crosses no uplink. One in a site that reads it crosses
+// the publisher's, and is that site's delivery too. One anywhere else is bytes that nobody reads.
+const (
+	homeCost   = 0
+	readerCost = 1
+	otherCost  = 3
+)
+
+// Orders is what publishing needs of *orders.Orders, which describes each method.
+type Orders interface {
+	Mark(draft object.Record) object.UploadID
+	Readers(draft object.Record) (_ []roster.Site, maxBytes int64)
+	Dispatch(draft object.Record, intent []byte, hashes object.ChunkHashes, chunks [][]byte, holders []roster.Member) (label []byte)
+	Held(upload object.UploadID, label []byte, index int, data []byte)
+}
+
+// checkOrders puts the draft in its series. If that is ordered, the floor goes where it will be read.
+// It returns how many chunks to read before any is sent, since only a body that is held whole can be dispatched.
+func (u *upload) checkOrders() (chunks int) {
+	if u.cfg.Orders == nil {
+		return headChunks
+	}
+	u.draft.Upload = u.cfg.Orders.Mark(u.draft)
+	readers, maxBytes := u.cfg.Orders.Readers(u.draft)
+	if len(readers) == 0 || u.body.declared > maxBytes {
+		return headChunks
+	}
+	u.cost = func(site roster.Site) int {
+		switch {
+		case site == u.cfg.Net.Self().Site:
+			return homeCost
+		case slices.Contains(readers, site):
+			return readerCost
+		}
+		return otherCost
+	}
+	return int(maxBytes / object.ChunkBytes)
+}
+
+// dispatch sends an ordered body on its way, when its first holders have been chosen and before they are sent anything.
+func (u *upload) dispatch(holders []roster.Member) {
+	if u.cost != nil && len(u.undispatched) > 0 && len(holders) > 0 {
+		u.label = u.cfg.Orders.Dispatch(u.draft, u.intent, u.body.hashes, u.undispatched, holders)
+	}
+	u.undispatched = nil
+}
+
+// A Receiver is a holder's end of publishing.
+type Receiver interface {
+	// PassOnTo has a holder pass on the chunks that others have ordered, as they come to be saved.
+	PassOnTo(Orders)
+}
+
+func (r *receiver) PassOnTo(orders Orders) { r.orders = orders }
+
+func (r *receiver) passOn(p piece) {
+	if r.orders != nil && len(p.Label) > 0 {
+		r.orders.Held(p.Upload, p.Label, int(p.Offset/object.ChunkBytes), p.Bytes)
+	}
+}

@@ -1,0 +1,224 @@
+package orders
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+func TestASegmentReachesEveryReaderAndCrossesEachUplinkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 12, 20)
+		root := w.boxes[0]
+		readers := w.boxes[:11*20]
+		root.stream(8, readers)
+		w.takeCounts()
+		mustHaveBeenSent(t, root.stream(1, readers), readers)
+		into, _ := w.takeCounts()
+		for site, bytes := range into {
+			if bytes > segmentBytes*102/100 || site == "s0" || site == "s11" {
+				t.Errorf("%d bytes went into %s", bytes, site)
+			}
+		}
+	})
+}
+
+func TestTheBusiestBoxsWorkDoesNotGrowWithTheSitesThatOrder(t *testing.T) {
+	busiest := map[int]int{}
+	for _, sites := range []int{60, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newTown(t, sites, 1)
+			mustHaveBeenSent(t, w.boxes[0].stream(20, w.boxes), w.boxes)
+			into, handled := w.takeCounts()
+			if most := slices.Max(slices.Collect(maps.Values(into))); most > 20*segmentBytes {
+				t.Errorf("among %d sites, one took in %d bytes", sites, most)
+			}
+			busiest[sites] = slices.Max(slices.Collect(maps.Values(handled)))
+			t.Logf("among %d sites the publisher handled %d messages, and the busiest box %d", sites, handled[w.boxes[0].name()], busiest[sites])
+		})
+	}
+	if busiest[500] > busiest[60]*3/2 {
+		t.Error("the busiest box's work grew by more than half")
+	}
+}
+
+func TestNothingIsDeliveredWithoutACommittedRecordOfTheSameRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 3, 1)
+		root := w.boxes[0]
+		last := root.stream(4, w.boxes)
+		u := root.sign()
+		root.orders.Dispatch(u.draft, u.intent, u.hashes, u.chunks, nil)
+		time.Sleep(time.Second)
+		u.draft.Root[0]++
+		other := w.commit(u.draft)
+		time.Sleep(time.Second)
+		for _, b := range w.boxes {
+			newest := locked(b, func() object.Version { return slices.Max(slices.Collect(maps.Keys(b.delivered))) })
+			if newest != last.Version || b.orders.IsComing(&other) {
+				t.Errorf("%s took the bytes for version %d's", b.name(), other.Version)
+			}
+		}
+	})
+}
+
+func TestAnUnreadOrderLapsesAndTheNewsGoesBackToBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 6, 2)
+		root := w.boxes[0]
+		root.stream(5, w.boxes)
+		for _, b := range w.boxes {
+			if locked(b, func() int { return b.eager }) != 1 {
+				t.Errorf("%s has an order, and gets its news in batches", b.name())
+			}
+		}
+		w.takeCounts()
+		root.stream(15, nil)
+		into, _ := w.takeCounts()
+		for _, b := range w.boxes {
+			eager := locked(b, func() int { return b.eager })
+			if wasted := into[b.net.Self().Site]; wasted > 4*segmentBytes || eager != 0 || b.orders.Stats().Standing != 0 {
+				t.Errorf("%s: its site took in %d unread bytes, it is eager %d times, and has %+v", b.name(), wasted, eager, b.orders.Stats())
+			}
+		}
+	})
+}
+
+// relays splits the boxes but the root into those that are another's parent, and the rest.
+func (w *town) relays(rec object.Record) (inner, leaves []*box) {
+	for _, b := range w.boxes[1:] {
+		if slices.ContainsFunc(w.boxes, func(child *box) bool { return child.parent(rec) == b.name() }) {
+			inner = append(inner, b)
+		} else {
+			leaves = append(leaves, b)
+		}
+	}
+	return inner, leaves
+}
+
+func TestATreeMendsWhenItsInnerBoxesFail(t *testing.T) {
+	for name, fail := range map[string]func(w *town, inner []*box) (stillReading []*box){
+		"they stop reading": func(*town, []*box) []*box { return nil },
+		"they are killed": func(w *town, inner []*box) []*box {
+			for _, b := range inner {
+				w.Kill(b.name())
+			}
+			return nil
+		},
+		"one takes orders and sends nothing": func(w *town, inner []*box) []*box {
+			w.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+				return from != inner[0].name() || m.Kind != peer.KindParcel
+			})
+			return inner
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newTown(t, 16, 2)
+				root := w.boxes[0]
+				inner, leaves := w.relays(root.stream(8, w.boxes))
+				readers := append(fail(w, inner), leaves...)
+				for range 10 {
+					rec := root.stream(1, readers)
+					for _, b := range leaves {
+						if !b.wasSent(rec) && !locked(b, func() bool { return slices.Contains(b.fetched, rec.Version) }) {
+							t.Fatalf("%s neither was sent version %d nor fetched it", b.name(), rec.Version)
+						}
+					}
+				}
+				mustHaveBeenSent(t, root.stream(1, readers), readers)
+			})
+		})
+	}
+}
+
+func TestOrdersReturnToARestartedPublisherAndFollowAnEncoderToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 8, 2)
+		root := w.boxes[0]
+		readers := w.boxes[2:]
+		root.stream(5, readers)
+		root.net = w.Add(root.net.Self())
+		root.start()
+		mustHaveBeenSent(t, root.stream(3, readers), readers)
+		w.Kill(root.name())
+		mustHaveBeenSent(t, w.boxes[1].stream(3, readers), readers)
+	})
+}
+
+func TestAWideLinkTakesTheTopOfTheTreeFromThinOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 10, 1)
+		root := w.boxes[0]
+		_, leaves := w.relays(root.stream(5, w.boxes))
+		hub := leaves[len(leaves)-1]
+		hub.change(func() { hub.speed = 20 * thinSpeed })
+		rec := root.stream(12, w.boxes)
+		mustHaveBeenSent(t, rec, w.boxes)
+		if hub.parent(rec) != root.name() {
+			t.Errorf("the widest site hangs from %s", hub.parent(rec))
+		}
+	})
+}
+
+func TestASiteWithAFloorCopyIsNotSentTheBytesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 6, 3)
+		root := w.boxes[0]
+		root.stream(5, w.boxes)
+		for _, holder := range w.boxes[3:] {
+			w.takeCounts()
+			mustHaveBeenSent(t, root.stream(1, w.boxes, holder), w.boxes)
+			if into, _ := w.takeCounts(); into[holder.net.Self().Site] > 1000 {
+				t.Fatalf("%d bytes of parcels went into the site of %s", into[holder.net.Self().Site], holder.name())
+			}
+		}
+	})
+}
+
+func TestAStolenBoxCanMakeNoOtherSiteKeepPassOnOrOrderAnything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 4, 2)
+		root := w.boxes[0]
+		thief := w.boxes[2]
+		mate := w.boxes[3]
+		stranger := w.boxes[7]
+		expired := root.sign()
+		time.Sleep(time.Minute)
+		rec := root.stream(5, w.boxes[3:6])
+		genuine := root.sign()
+		unsigned := root.sign()
+		root.change(func() { delete(root.signed, string(unsigned.intent)) })
+		tampered := root.sign()
+		tampered.chunks[0][0]++
+
+		for what, push := range map[string]struct {
+			upload
+			to *box
+		}{
+			"an old upload":           {upload: expired, to: mate},
+			"an unsigned upload":      {upload: unsigned, to: mate},
+			"other bytes":             {upload: tampered, to: mate},
+			"what it has not ordered": {upload: genuine, to: stranger},
+		} {
+			before := push.to.orders.Stats().ReceivedBytes
+			l := wire.Encode(label{Intent: push.intent, Hashes: push.hashes})
+			thief.orders.send(part{Upload: push.draft.Upload, Label: l, Data: push.chunks[0]}, push.to.name())
+			time.Sleep(100 * time.Millisecond)
+			if push.to.orders.Stats().ReceivedBytes != before {
+				t.Errorf("%s took %s", push.to.name(), what)
+			}
+		}
+		a, err := wire.Ask[answer](t.Context(), thief.net, stranger.name(), peer.KindOrder, peer.Urgent, request{Series: rec.Series(), Insists: true})
+		if err != nil || a.Path != nil || stranger.orders.Stats().Standing != 0 {
+			t.Errorf("a site that reads nothing answered an order with %+v, %v", a, err)
+		}
+	})
+}

@@ -1,0 +1,29 @@
+package delivery
+
+import (
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
+)
+
+// An ordersHost implements orders.Host.
+type ordersHost struct{ *Delivery }
+
+// Deliver keeps a chunk before it wakes its readers, so that nobody finds it neither here nor on its way.
+func (h ordersHost) Deliver(rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
+	h.Engine.KeepOrdered(rec, chunk, data, hashes)
+	h.Fetcher.Ordered(rec.Version, chunk, data)
+}
+
+func (h ordersHost) Fetch(v object.Version) {
+	if rec, ok := h.Fetcher.Catalog.Lookup(v); ok {
+		h.Engine.ExpectOrdered(rec)
+		h.Fetcher.FetchUnsent(rec)
+	}
+}
+
+func (h ordersHost) Speed() float64 {
+	speed, _ := h.Fetcher.Uplink()
+	return speed
+}
+
+func (h ordersHost) Note(d placement.Decision) { h.Engine.Note(d) }
