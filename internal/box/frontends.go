@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/observe/console"
 	"harborline.example/tidewater/internal/observe/metrics"
+	"harborline.example/tidewater/internal/read/hls"
 )
 
 // wireAccess makes what all the frontends share.
@@ -71,7 +72,7 @@ func (b *box) wireFrontends() error {
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	order := writes.New(b.ledger)
 	b.add("connections' fences", server.NewFences(b.ledger, b.ports.web, b.ports.s3).Run)
-	reader := b.gate.Guard(b.origins, b.services.IsModule)
+	reader := b.gate.Guard(hls.New(b.origins, b.ledger), b.services.IsModule)
 	publisher := b.origins.Conditions(b.compressor, b.ledger.CatchUp)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{
 		Reader:    reader,
