@@ -35,7 +35,12 @@ func (l *Ledger) Newest(name object.Name) (object.Record, bool) { return l.catal
 // Forgotten is the version to give with a 404 for a name that has no record. A retention rule may have dropped its deletion,
 // and this is at least as high, so a client that is told it can't be taken back to the name's bytes by a box that is behind.
 func (l *Ledger) Forgotten(name object.Name) object.Version {
-	return l.catalog.Forgotten(name.Bucket())
+	horizon := l.catalog.Forgotten(name.Bucket())
+	// The name may have been published since the caller found no record, and a sweep have followed. A 404 must not outrank that publish.
+	if newest, isKnown := l.catalog.Newest(name); isKnown {
+		return min(horizon, newest.Version-1)
+	}
+	return horizon
 }
 
 // Before returns a name's newest unreleased record strictly below a version.

@@ -25,7 +25,7 @@ func (s shelf) live(prefix string) (count int) {
 	return count
 }
 
-func TestTheTickThatExpiresANameIsItsDeletionAndThenTheBucketsHorizon(t *testing.T) {
+func TestTheTickThatExpiresANameIsItsDeletionAndLeavesNoRecord(t *testing.T) {
 	s := newShelf(t, Retention{})
 	s.expireAfter(time.Minute)
 	version := s.publish("b/a", 1)[0]
@@ -33,14 +33,25 @@ func TestTheTickThatExpiresANameIsItsDeletionAndThenTheBucketsHorizon(t *testing
 	s.keeps("b/a", version)
 
 	tick := s.tick(time.Millisecond)
-	deletion, _ := s.Newest("b/a")
-	if _, isKept := s.Lookup(version); isKept || !deletion.Deleted || deletion.Version != tick {
-		t.Errorf("after tick %d the name has %+v", tick, deletion)
-	}
-	s.tick(time.Minute + catalog.MaxStep)
 	s.remembers("b/a", false)
-	if s.Forgotten("b") != tick || s.NeedsSweep() {
+	if s.Summary().Records != 0 || s.Forgotten("b") != tick || s.NeedsSweep() {
 		t.Errorf("the horizon is %d, and the tick was %d", s.Forgotten("b"), tick)
+	}
+}
+
+func TestA404sVersionIsBelowAPublishThatCameJustAfterTheNameWasLookedUp(t *testing.T) {
+	s := newShelf(t, Retention{})
+	s.expireAfter(time.Minute)
+	expired := s.publish("b/next", 1)[0]
+	s.wait(2 * time.Minute)
+	s.publish("b/old", 1)
+	s.wait(time.Minute)
+	s.remembers("b/next", false)
+
+	next := s.publish("b/next", 1)[0]
+	s.wait(time.Minute)
+	if got := (&Ledger{catalog: s.Catalog}).Forgotten("b/next"); got <= expired || got >= next {
+		t.Errorf("the 404 has version %d, which is not between %d and %d", got, expired, next)
 	}
 }
 

@@ -328,7 +328,7 @@ func TestManyBucketsExpireAsSoonAsOne(t *testing.T) {
 
 		time.Sleep(expiry + late)
 		for i := range buckets {
-			if rec, _ := l.Newest(object.Name(fmt.Sprint("live-", i, "/a"))); !rec.Deleted {
+			if rec, isThere := l.Newest(object.Name(fmt.Sprint("live-", i, "/a"))); isThere {
 				n.Fatalf("%s is still there", rec.Name)
 			}
 		}
@@ -369,11 +369,11 @@ func TestANameExpiresThoughNoLeaderLastsATick(t *testing.T) {
 		var leaderless time.Duration
 		for {
 			leader := n.status().Leader
-			rec, _ := n.at(leader).Newest("live/a")
+			_, isThere := n.at(leader).Newest("live/a")
 			switch age := time.Since(published); {
-			case rec.Deleted && age < expiry:
+			case !isThere && age < expiry:
 				n.Fatalf("it expired after only %v", age)
-			case rec.Deleted:
+			case !isThere:
 				return
 			case age > expiry+late+leaderless:
 				n.Fatalf("it is still there after %v, of which %v had no leader", age, leaderless)

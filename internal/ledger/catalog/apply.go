@@ -14,13 +14,13 @@ const entriesPerEdit = 64
 // Apply carries out committed entries that continue the catalogue's history.
 // It tells changed of each change, in order, once the change is visible.
 func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
-	changes := make([]Change, 0, min(len(entries), entriesPerEdit)) // each is a kilobyte, so the slice serves for every part
 	for len(entries) > 0 {
-		commands := nextEdit(entries)
+		commands := nextEdit(c.commands[:0], entries)
+		c.commands = commands
 		part := entries[:len(commands)]
 		entries = entries[len(commands):]
 		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load(), members: c.members.Load()}
-		s.changes = changes[:0]
+		s.changes = c.changes[:0]
 		c.store.Update(func(edit *tables.Edit) {
 			s.Edit = edit
 			c.cutter.begin(edit)
@@ -43,17 +43,18 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			edit.Put(summary, "", encodeRow(after))
 			c.summary.Store(&after)
 		})
-		changes = s.changes
-		for _, change := range changes {
-			changed(change)
+		for i := range s.changes {
+			changed(s.changes[i])
+		}
+		if len(s.changes) <= sweepSteps {
+			c.changes = s.changes
 		}
 	}
 }
 
 // nextEdit reads as many entries as are applied at once. A release or a sweep ends them, since it may change many names.
-func nextEdit(entries []chain.Entry) []Command {
+func nextEdit(commands []Command, entries []chain.Entry) []Command {
 	entries = entries[:min(len(entries), entriesPerEdit)]
-	commands := make([]Command, 0, len(entries))
 	for _, e := range entries {
 		c := commandOf(e.Command)
 		commands = append(commands, c)
@@ -73,7 +74,9 @@ type step struct {
 	buckets  *bucketIndex
 	members  *membership // before the first of the entries
 	changes  []Change
-	enrolled []enrolment // those that have changed, in order
+	// lacksTags is set once the settings are known to have no version's tags.
+	lacksTags bool
+	enrolled  []enrolment // those that have changed, in order
 }
 
 // applyOnce carries out a request, unless it has expired or is a repeat. Refusals are remembered too: a repeat of
@@ -257,23 +260,21 @@ func (s *step) forget(which object.Record) object.Reason {
 	if hasOlder || !r.Deleted || r.Version != which.Version {
 		return object.NotFound
 	}
-	s.forgetName(r)
+	s.raiseHorizon(r.Name.Bucket(), r.Version)
+	s.newest.forget(r.Name)
+	s.remove(r)
 	return 0
 }
 
-// forgetName drops a deletion that is all that is left of its name. The bucket's horizon stands in for it from then on.
-func (s *step) forgetName(r object.Record) {
-	horizon, _ := get[object.Version](&s.View, horizons, r.Name.Bucket())
-	s.Put(horizons, r.Name.Bucket(), encodeRow(max(horizon, r.Version)))
-	s.newest.forget(r.Name)
-	s.remove(r)
+// raiseHorizon has a bucket's horizon stand in for a deletion that has no record.
+func (s *step) raiseHorizon(bucket string, deletion object.Version) {
+	horizon, _ := get[object.Version](&s.View, horizons, bucket)
+	s.Put(horizons, bucket, encodeRow(max(horizon, deletion)))
 }
 
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
-	if tags := r.TagsKey(); s.Get(settings, tags) != nil {
-		s.Delete(settings, tags)
-	}
+	s.dropTags(&r)
 	if isWithheld(&s.View, r) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}

@@ -120,6 +120,10 @@ type Catalog struct {
 	versions versionCache
 	// past mirrors the tenures that have ended, and is read again when it is first needed after another has.
 	past atomic.Pointer[pastTenures]
+
+	// Each command and change is a kilobyte, so Apply uses the same room again.
+	commands []Command
+	changes  []Change
 }
 
 // Open opens or creates the catalogue in a file.

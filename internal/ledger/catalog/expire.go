@@ -50,8 +50,13 @@ func (w *sweep) isCarried(newest *object.Record) bool {
 	return true
 }
 
-// end releases a name's last version. A deletion takes its place, whose version is the position of the entry at hand.
+// end releases a name's last version. The entry at hand is its deletion, and the bucket's horizon is all the record of that.
+// Only where a deleted name and an unknown one are answered differently, at an origin or in a release, does the deletion get a row.
 func (w *sweep) end(newest *object.Record) {
+	if !w.Policy.HasOrigin && newest.Stored == 0 {
+		w.forget(newest, w.Mark.Position)
+		return
+	}
 	deletion := object.Record{Name: newest.Name, Deleted: true, PublishedUnixMs: w.Time.UnixMs}
 	if newest.Origin != nil {
 		deletion.Origin = &object.Origin{} // so that the next read fetches it again

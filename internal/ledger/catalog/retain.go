@@ -130,6 +130,7 @@ func (s *step) reviewDeletion(name object.Name) {
 	if s.Format >= Format4 && newest.Deleted && w.hasPassed(newest.ElapsedMs, forgetAfterMs) {
 		w.Policy.HasOrigin = s.policyOf(w.bucket).HasOrigin
 		w.retireDeletion(&newest)
+		w.saveHorizon()
 	}
 }
 
@@ -158,7 +159,20 @@ func (w *sweep) forgetIfSpent(deletion *object.Record) {
 		isSpent = w.hasExpired(deletion.ElapsedMs) && !isWithheld(&w.View, *deletion)
 	}
 	if isSpent {
-		w.forgetName(*deletion)
-		w.stepsLeft--
+		w.forget(deletion, deletion.Version)
+	}
+}
+
+// forget drops a name's only record. The bucket's horizon stands in from then on, for a deletion at some position.
+func (w *sweep) forget(r *object.Record, deletedAt object.Version) {
+	w.forgotten = max(w.forgotten, deletedAt)
+	w.newest.forget(r.Name)
+	w.drop(r)
+}
+
+// saveHorizon ends a bucket's part of an entry.
+func (w *sweep) saveHorizon() {
+	if w.forgotten != 0 {
+		w.raiseHorizon(w.bucket, w.forgotten)
 	}
 }

@@ -81,6 +81,8 @@ type sweep struct {
 	stepsLeft int
 	// carriedMs is what dateRelease gave.
 	carriedMs int64
+	// forgotten is the latest deletion among the names that it has dropped.
+	forgotten object.Version
 	// hasEndedRelease is set once the bucket's present release has been looked through.
 	hasEndedRelease bool
 }
@@ -98,6 +100,7 @@ func (s *step) sweepSoon(bucket string) {
 
 // noteSetting follows any change of a setting.
 func (s *step) noteSetting(key string) {
+	s.lacksTags = false
 	if bucket, isRule := strings.CutPrefix(key, RetentionPrefix); isRule {
 		s.sweepSoon(bucket)
 	}
@@ -152,6 +155,7 @@ func (w *sweep) run() {
 	for i := range cursors {
 		nextMs = min(nextMs, w.advance(cursors[i], &w.From[i]))
 	}
+	w.saveHorizon()
 	if w.RestartMs != 0 {
 		nextMs = min(nextMs, w.RestartMs)
 	}
