@@ -13,8 +13,8 @@ const (
 	// cutEntries bounds what a start replays, to about two seconds, and cutEntryBytes the log that must be kept.
 	cutEntries    = 100_000
 	cutEntryBytes = 8 << 20
-	// cutBytes bounds the changes in memory.
-	cutBytes = 24 << 20
+	// cutBytes bounds the changes in memory. It has room for what 1,000 expiring publishes a second keep alive, and for deleting as much.
+	cutBytes = 40 << 20
 	// A quiet ledger is cut every two minutes if leastCutBytes or a tenth of it have changed, and hourly in any case.
 	cutTicks      = 12
 	leastCutBytes = 1 << 20

@@ -48,7 +48,7 @@ func TestPagesThatCameBeforeARestartAreNotFetchedAgain(t *testing.T) {
 	source := open(t)
 	numbered(0, 20_000, "a").saveIn(t, source)
 	s := open(t)
-	before := gather(t, s, source, 2<<20)
+	before := gather(t, s, source, 1<<20)
 	check(t, s.Close())
 	s = openAt(t, s.path)
 	defer s.Close()
@@ -61,7 +61,7 @@ func TestACheckpointThatLacksAPageIsNotAdopted(t *testing.T) {
 	source := open(t)
 	numbered(0, 20_000, "a").saveIn(t, source)
 	s := open(t)
-	gather(t, s, source, 2<<20)
+	gather(t, s, source, 1<<20)
 	if s.Adopt(source.Saved()[0], func(*View) {}) == nil || len(rowsOf(s)) > 0 {
 		t.Error("it was adopted")
 	}

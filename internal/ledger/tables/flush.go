@@ -13,6 +13,9 @@ import (
 // More would mean fewer segments to search, and more rewriting.
 const growth = 3
 
+// deletedRowBytes is about what a deletion frees, when it is merged with the row that it hides.
+const deletedRowBytes = 64
+
 // A Hash names a page.
 type Hash = packs.Hash
 
@@ -103,7 +106,7 @@ func (s *Store) merge(segments []*segment.Segment, changes *buffer) (kept []*seg
 	if changes.rewrite {
 		merged, err = s.disk.Rewrite(segments, changes.seek(""))
 	} else {
-		kept = slices.Clip(segments[:leftOut(segments, int64(changes.bytes))])
+		kept = slices.Clip(segments[:s.leftOut(segments, changes)])
 		merged, err = s.disk.Merge(kept, segments[len(kept):], changes.seek(""))
 	}
 	if err == nil && merged.Bytes() > 0 {
@@ -112,14 +115,19 @@ func (s *Store) merge(segments []*segment.Segment, changes *buffer) (kept []*seg
 	return kept, err
 }
 
-// leftOut counts the oldest segments, which are too large to be merged with so many bytes of changes.
-func leftOut(segments []*segment.Segment, bytes int64) int {
-	count := len(segments)
-	for count > 0 && segments[count-1].Bytes() <= growth*bytes {
-		count--
-		bytes += segments[count].Bytes()
+// leftOut counts the oldest segments, which are not worth merging with some changes. Even a large one is worth it if
+// deletions would free a good part of the pages that are rewritten. Until then, each search has to step over those rows.
+func (s *Store) leftOut(segments []*segment.Segment, changes *buffer) int {
+	bytes := int64(changes.bytes)
+	deletions := changes.deletions()
+	for i, older := range slices.Backward(segments) {
+		if older.Bytes() > growth*bytes && !s.disk.RewritesAtMost(growth*deletions*deletedRowBytes, segments[i:], changes.seek("")) {
+			return i + 1
+		}
+		bytes += older.Bytes()
+		deletions += older.Deletions()
 	}
-	return count
+	return 0
 }
 
 // freePages lets go of those that are neither in a saved checkpoint, nor expected.

@@ -28,7 +28,7 @@ func TestAFlushOntoAFullDiskLosesNothingAndGivesItsRoomBack(t *testing.T) {
 
 	var usual syscall.Rlimit
 	check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
-	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 500 << 10, Max: usual.Max}))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 250 << 10, Max: usual.Max}))
 	if s.Flush() == nil || len(filesOf(s.path)) > files {
 		t.Error("the flush passed, or left files behind")
 	}

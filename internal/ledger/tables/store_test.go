@@ -75,7 +75,7 @@ func rowsOf(s *Store) model {
 func numbered(from, to int, value string) model {
 	rows := model{}
 	for i := from; i < to; i++ {
-		rows[fmt.Sprintf("R%08d", i)] = fmt.Sprintf("%s %0200d", value, i)
+		rows[fmt.Sprintf("R%08d", i)] = fmt.Sprintf("%s %0100d", value, i)
 	}
 	return rows
 }
@@ -195,6 +195,19 @@ func TestRowsThatAreReplacedForEverTakeBoundedRoomAndFiles(t *testing.T) {
 		if files, _ := os.ReadDir(PacksOf(s.path)); s.DiskBytes() > 4*size || len(files) > 20 {
 			t.Fatalf("%d bytes of rows take %d, in %d files", size, s.DiskBytes(), len(files))
 		}
+	}
+}
+
+func TestARunOfDeletionsIsMergedAwayAtOnce(t *testing.T) {
+	s := open(t)
+	numbered(0, 50_000, "a").saveIn(t, s)
+	expired := model{}
+	for row := range numbered(0, 5000, "") {
+		expired[row] = ""
+	}
+	expired.saveIn(t, s)
+	if segments := len(s.Saved()[0].Segments); segments != 1 {
+		t.Errorf("there are %d segments", segments)
 	}
 }
 

@@ -115,6 +115,16 @@ func (e *Edit) Put(t Table, key string, value []byte) {
 	}
 }
 
+func (b *buffer) deletions() (count int64) {
+	b.rows.Scan(func(_ string, value []byte) bool {
+		if value == nil {
+			count++
+		}
+		return true
+	})
+	return count
+}
+
 func (b *buffer) set(row string, value []byte) {
 	old, had := b.rows.Set(row, value)
 	b.bytes += len(value) - len(old)

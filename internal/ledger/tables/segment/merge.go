@@ -35,6 +35,33 @@ func (d *Disk) Rewrite(segments []*Segment, newest Rows) (*Segment, error) {
 	return w.Finish()
 }
 
+// RewritesAtMost reports whether a Merge of some segments and rows would keep all but so many bytes of the oldest.
+func (d *Disk) RewritesAtMost(limit int64, segments []*Segment, newest Rows) bool {
+	pages := segments[0].pages
+	newer := d.stack(segments[1:], newest)
+	for top := newer.Top(); top != nil && len(pages) > 0 && limit >= 0; top = newer.Top() {
+		switch key := top.Key(); {
+		case bytes.Compare(key, pages[0].First) < 0:
+			advance(top, pages[0].First)
+		case bytes.Compare(key, pages[0].Last) <= 0:
+			limit -= int64(pages[0].size())
+			pages = pages[1:]
+		default:
+			pages = pages[1:]
+		}
+	}
+	return limit >= 0
+}
+
+// advance moves rows toward a key, by a whole page if that ends before it.
+func advance(rows Rows, toward []byte) {
+	if c, ok := rows.(*cursor); ok && bytes.Compare(c.pages[0].Last, toward) < 0 {
+		c.skipPage()
+	} else {
+		rows.Next()
+	}
+}
+
 func (d *Disk) stack(segments []*Segment, newest Rows) (layers Layers) {
 	for _, s := range segments {
 		layers = append(layers, d.Seek(s, nil))

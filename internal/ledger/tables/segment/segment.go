@@ -23,9 +23,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A Segment is some rows, in the order of their keys. It is never modified.
 type Segment struct {
 	// Lists name the segment.
-	Lists []packs.Hash
-	pages []*page
-	bytes int64
+	Lists            []packs.Hash
+	pages            []*page
+	bytes, deletions int64
 }
 
 // A page is what a list says of one.
@@ -34,7 +34,8 @@ type page struct {
 	Hash        packs.Hash
 	First, Last []byte
 	// Index is the page's last block. It has a row for each other one: its last key, and its extent.
-	Index extent
+	Index     extent
+	Deletions int64
 
 	index atomic.Pointer[block] // once it has been needed
 }
@@ -60,6 +61,9 @@ func decodeExtent(data []byte) extent {
 // Bytes is the size of the segment's pages.
 func (s *Segment) Bytes() int64 { return s.bytes }
 
+// Deletions counts the rows that hide one in an older segment.
+func (s *Segment) Deletions() int64 { return s.deletions }
+
 // AppendHashes appends those of the segment's lists and pages.
 func (s *Segment) AppendHashes(to []packs.Hash) []packs.Hash {
 	to = append(to, s.Lists...)
@@ -72,6 +76,7 @@ func (s *Segment) AppendHashes(to []packs.Hash) []packs.Hash {
 func (s *Segment) add(p *page) {
 	s.pages = append(s.pages, p)
 	s.bytes += int64(p.size())
+	s.deletions += p.Deletions
 }
 
 // A Disk is where segments are read and written.

@@ -31,6 +31,7 @@ type Writer struct {
 	block, index blockBuilder
 	// first is the first key of the page at hand, or nil if that has no rows. data has its finished blocks.
 	first, data []byte
+	deletions   int64
 	err         error
 }
 
@@ -44,6 +45,9 @@ func (w *Writer) Add(key, value []byte) {
 	}
 	if w.first == nil {
 		w.first = bytes.Clone(key)
+	}
+	if value == nil {
+		w.deletions++
 	}
 	w.block.add(key, value)
 	if w.block.bytes() >= blockBytes {
@@ -81,11 +85,12 @@ func (w *Writer) endPage() {
 		return
 	}
 	w.endBlock()
-	p := &page{First: w.first, Last: bytes.Clone(w.index.lastKey())}
+	p := &page{First: w.first, Last: bytes.Clone(w.index.lastKey()), Deletions: w.deletions}
 	p.Index = w.appendBlock(&w.index)
 	p.Hash = w.put(w.data)
 	w.segment.add(p)
 	w.first = nil
+	w.deletions = 0
 	w.data = w.data[:0]
 }
 
