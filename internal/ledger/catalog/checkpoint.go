@@ -10,11 +10,11 @@ import (
 // The entries alone decide where checkpoints are cut, so every box cuts the same ones, and has the same pages.
 // A row that comes and goes between two cuts is never written, so they are as rare as these bounds allow.
 const (
-	// cutEntries bounds what a start replays, to about two seconds, and cutEntryBytes the log that must be kept.
+	// cutEntries bounds what a start replays, and cutEntryBytes the log that must be kept.
 	cutEntries    = 100_000
-	cutEntryBytes = 8 << 20
+	cutEntryBytes = 10 << 20
 	// cutBytes bounds the changes in memory. It has room for what 1,000 expiring publishes a second keep alive, and for deleting as much.
-	cutBytes = 40 << 20
+	cutBytes = 32 << 20
 	// A quiet ledger is cut every two minutes if leastCutBytes or a tenth of it have changed, and hourly in any case.
 	cutTicks      = 12
 	leastCutBytes = 1 << 20

@@ -19,20 +19,34 @@ const (
 
 // keepFlushing saves the catalogue's checkpoints as they are cut.
 func (r *Replica) keepFlushing(ctx context.Context) {
-	for {
-		select {
-		case <-r.flushWanted:
-		case <-ctx.Done():
-			return
-		}
-		for delay := rand.N(flushDelay); r.Catalog.Store().Unsaved() > 0 && sleep.For(ctx, delay); delay = flushRetry {
-			err := r.flush()
-			if err == nil {
-				break
-			}
+	for r.awaitFlush(ctx) {
+		for err := r.flush(); err != nil; err = r.flush() {
 			r.slog.Error("could not flush the catalogue", "err", err)
+			if !sleep.For(ctx, flushRetry) {
+				return
+			}
 		}
 	}
+}
+
+// awaitFlush waits for a checkpoint and then, unless they are coming fast, for its turn. It reports false if ctx ended.
+func (r *Replica) awaitFlush(ctx context.Context) bool {
+	var turn <-chan time.Time
+	for began := time.Now(); ctx.Err() == nil; {
+		switch unsaved := r.Catalog.Store().Unsaved(); {
+		case unsaved > 1 || unsaved == 1 && time.Since(began) < flushDelay:
+			return true
+		case unsaved == 1 && turn == nil:
+			turn = time.After(rand.N(flushDelay))
+		}
+		select {
+		case <-r.flushWanted:
+		case <-turn:
+			return true
+		case <-ctx.Done():
+		}
+	}
+	return false
 }
 
 func (r *Replica) askForFlush() {

@@ -104,10 +104,10 @@ func (s *Store) saveNext() error {
 func (s *Store) merge(segments []*segment.Segment, changes *buffer) (kept []*segment.Segment, err error) {
 	var merged *segment.Segment
 	if changes.rewrite {
-		merged, err = s.disk.Rewrite(segments, changes.seek(""))
+		merged, err = s.disk.Rewrite(segments, changes.Seek(nil))
 	} else {
 		kept = slices.Clip(segments[:s.leftOut(segments, changes)])
-		merged, err = s.disk.Merge(kept, segments[len(kept):], changes.seek(""))
+		merged, err = s.disk.Merge(kept, segments[len(kept):], changes.Seek(nil))
 	}
 	if err == nil && merged.Bytes() > 0 {
 		kept = append(kept, merged)
@@ -118,10 +118,10 @@ func (s *Store) merge(segments []*segment.Segment, changes *buffer) (kept []*seg
 // leftOut counts the oldest segments, which are not worth merging with some changes. Even a large one is worth it if
 // deletions would free a good part of the pages that are rewritten. Until then, each search has to step over those rows.
 func (s *Store) leftOut(segments []*segment.Segment, changes *buffer) int {
-	bytes := int64(changes.bytes)
+	bytes := int64(changes.Bytes())
 	deletions := changes.deletions()
 	for i, older := range slices.Backward(segments) {
-		if older.Bytes() > growth*bytes && !s.disk.RewritesAtMost(growth*deletions*deletedRowBytes, segments[i:], changes.seek("")) {
+		if older.Bytes() > growth*bytes && !s.disk.RewritesAtMost(growth*deletions*deletedRowBytes, segments[i:], changes.Seek(nil)) {
 			return i + 1
 		}
 		bytes += older.Bytes()

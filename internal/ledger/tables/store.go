@@ -87,7 +87,7 @@ func (s *Store) Export(read func(*View) error) error {
 	defer s.diskMu.Unlock()
 	s.mu.Lock()
 	v := s.rows
-	v.fresh = &buffer{rows: *v.fresh.rows.Copy()}
+	v.fresh = &buffer{Table: v.fresh.Clone()}
 	s.mu.Unlock()
 	if s.closed {
 		return fmt.Errorf("export %s: %w", s.path, os.ErrClosed)

@@ -56,6 +56,8 @@ func (m model) apply(change model) {
 	maps.DeleteFunc(m, func(_, value string) bool { return value == "" })
 }
 
+func rowOf(t Table, key string) string { return string(t.row(key)) }
+
 const testTables = "Rn\xff"
 
 func rowsOf(s *Store) model {
@@ -63,7 +65,7 @@ func rowsOf(s *Store) model {
 	s.View(func(v *View) {
 		for _, table := range []Table(testTables) {
 			v.Ascend(table, "", func(key string, value []byte) bool {
-				found[table.row(key)] = string(value)
+				found[rowOf(table, key)] = string(value)
 				return true
 			})
 		}
@@ -95,9 +97,9 @@ func anyChange(random *rand.Rand) model {
 		from := random.IntN(3000)
 		valueBytes := random.IntN(2) << random.IntN(11)
 		for i := range 1 << random.IntN(12) {
-			change[table.row(anyKey((from+i)%3000))] = strings.Repeat(fmt.Sprint(random.IntN(10)), valueBytes)
+			change[rowOf(table, anyKey((from+i)%3000))] = strings.Repeat(fmt.Sprint(random.IntN(10)), valueBytes)
 		}
-		change[table.row(anyKey(random.IntN(3000)))] = strings.Repeat("x", 1<<random.IntN(19))
+		change[rowOf(table, anyKey(random.IntN(3000)))] = strings.Repeat("x", 1<<random.IntN(19))
 	}
 	return change
 }
@@ -128,14 +130,14 @@ func TestAStoreAgreesWithAMapThroughCutsFlushesAndRestarts(t *testing.T) {
 				key := anyKey(random.IntN(3100))
 				var next, wantNext string
 				v.Ascend(table, key, func(key string, _ []byte) bool {
-					next = table.row(key)
+					next = rowOf(table, key)
 					return false
 				})
-				if at, _ := slices.BinarySearch(rows, table.row(key)); at < len(rows) && Table(rows[at][0]) == table {
+				if at, _ := slices.BinarySearch(rows, rowOf(table, key)); at < len(rows) && Table(rows[at][0]) == table {
 					wantNext = rows[at]
 				}
-				if string(v.Get(table, key)) != want[table.row(key)] || next != wantNext {
-					t.Fatalf("with seed %d, a search for %q is wrong in round %d", seed, table.row(key), round)
+				if string(v.Get(table, key)) != want[rowOf(table, key)] || next != wantNext {
+					t.Fatalf("with seed %d, a search for %q is wrong in round %d", seed, rowOf(table, key), round)
 				}
 			}
 		})

@@ -4,18 +4,16 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"harborline.example/tidewater/internal/ledger/tables/memtable"
 	"harborline.example/tidewater/internal/ledger/tables/segment"
 )
 
 // rowOverheadBytes is roughly what a buffer spends on a row, beyond its key and value.
-const rowOverheadBytes = 64
+const rowOverheadBytes = 16
 
 // A buffer holds the changes between two cuts, by table and key. A nil value hides a row below.
 type buffer struct {
-	rows  btree.Map[string, []byte]
-	bytes int // of keys and values
+	memtable.Table
 	// These are given at the cut.
 	note    []byte
 	rewrite bool
@@ -30,25 +28,30 @@ type View struct {
 	fresh    *buffer
 }
 
+// usualKeyBytes is the room on the stack in which a key is put together.
+const usualKeyBytes = 128
+
 // row is a key as it is stored.
-func (t Table) row(key string) string { return string([]byte{byte(t)}) + key }
+func (t Table) row(key string) []byte {
+	return append(append(make([]byte, 0, usualKeyBytes), byte(t)), key...)
+}
 
 // Get returns a row's value, or nil.
 func (v *View) Get(t Table, key string) []byte {
 	row := t.row(key)
-	if value, ok := v.fresh.rows.Get(row); ok {
+	if value, ok := v.fresh.Get(row); ok {
 		return value
 	}
 	return v.atLastCut(row)
 }
 
-func (v *View) atLastCut(row string) []byte {
+func (v *View) atLastCut(row []byte) []byte {
 	for _, b := range slices.Backward(v.cut) {
-		if value, ok := b.rows.Get(row); ok {
+		if value, ok := b.Get(row); ok {
 			return value
 		}
 	}
-	return v.disk.Get(v.segments, []byte(row))
+	return v.disk.Get(v.segments, row)
 }
 
 // Ascend visits a table's rows in order, from a key onwards, until visit returns false. visit must not write.
@@ -58,16 +61,16 @@ func (v *View) Ascend(t Table, from string, visit func(key string, value []byte)
 
 // AscendPrefix is Ascend for the keys that begin with a prefix. It does not pass through the deleted rows beyond them, which may be many.
 func (v *View) AscendPrefix(t Table, prefix, from string, visit func(key string, value []byte) bool) {
-	from = t.row(max(from, prefix))
-	within := []byte(t.row(prefix))
+	first := t.row(max(from, prefix))
+	within := t.row(prefix)
 	layers := make(segment.Layers, 0, len(v.segments)+len(v.cut)+1)
 	for _, s := range v.segments {
-		layers = append(layers, v.disk.Seek(s, []byte(from)))
+		layers = append(layers, v.disk.Seek(s, first))
 	}
 	for _, b := range v.cut {
-		layers = append(layers, b.seek(from))
+		layers = append(layers, b.Seek(first))
 	}
-	layers = append(layers, v.fresh.seek(from))
+	layers = append(layers, v.fresh.Seek(first))
 	for top := layers.Top(); top != nil && bytes.HasPrefix(top.Key(), within); top = layers.Top() {
 		if value := top.Value(); value != nil && !visit(string(top.Key()[1:]), value) {
 			return
@@ -76,68 +79,33 @@ func (v *View) AscendPrefix(t Table, prefix, from string, visit func(key string,
 	}
 }
 
-// bufferRows are the segment.Rows of a buffer.
-type bufferRows struct {
-	iter btree.MapIter[string, []byte]
-	key  []byte
-}
-
-func (b *buffer) seek(from string) *bufferRows {
-	r := &bufferRows{iter: b.rows.Iter()}
-	r.arrive(r.iter.Seek(from))
-	return r
-}
-
-func (r *bufferRows) arrive(atRow bool) {
-	if atRow {
-		r.key = append(r.key[:0], r.iter.Key()...)
-	} else {
-		r.key = nil
-	}
-}
-
-func (r *bufferRows) Key() []byte   { return r.key }
-func (r *bufferRows) Value() []byte { return r.iter.Value() }
-func (r *bufferRows) Next()         { r.arrive(r.iter.Next()) }
-
 // An Edit is a View that can also write.
 type Edit struct{ View }
 
-// Put sets a row, or deletes it if value is empty. value belongs to the Store from now on.
+// Put sets a row, or deletes it if value is empty.
 func (e *Edit) Put(t Table, key string, value []byte) {
 	row := t.row(key)
-	if len(value) > 0 {
-		e.fresh.set(row, value)
-	} else if e.atLastCut(row) != nil {
-		e.fresh.set(row, nil)
-	} else if old, had := e.fresh.rows.Delete(row); had { // so a row that comes and goes between two cuts leaves nothing
-		e.fresh.bytes -= len(row) + len(old)
+	if len(value) > 0 || e.atLastCut(row) != nil {
+		e.fresh.Set(row, value)
+	} else { // so a row that comes and goes between two cuts leaves nothing
+		e.fresh.Remove(row)
 	}
 }
 
 func (b *buffer) deletions() (count int64) {
-	b.rows.Scan(func(_ string, value []byte) bool {
-		if value == nil {
+	for rows := b.Seek(nil); rows.Key() != nil; rows.Next() {
+		if rows.Value() == nil {
 			count++
 		}
-		return true
-	})
-	return count
-}
-
-func (b *buffer) set(row string, value []byte) {
-	old, had := b.rows.Set(row, value)
-	b.bytes += len(value) - len(old)
-	if !had {
-		b.bytes += len(row)
 	}
+	return count
 }
 
 // Delete removes a row.
 func (e *Edit) Delete(t Table, key string) { e.Put(t, key, nil) }
 
 // Uncut is about how much memory the changes since the last cut take.
-func (v *View) Uncut() int { return v.fresh.bytes + rowOverheadBytes*v.fresh.rows.Len() }
+func (v *View) Uncut() int { return v.fresh.Bytes() + rowOverheadBytes*v.fresh.Len() }
 
 // Cut makes the present rows a checkpoint, which the next Flush saves. Its Manifest will have the note.
 func (e *Edit) Cut(note []byte) {
