@@ -9,12 +9,14 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,6 +27,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/service/servicetest"
 	"harborline.example/tidewater/lab/faults/judge"
 	"harborline.example/tidewater/lab/harness"
@@ -45,6 +48,12 @@ const (
 // alone, after a change to the ports: journal/bugs/h2-unread-on-a-starved-box.md.
 var starved = flag.Bool("starved", false, "also attack a box that shares its cores with twice as many busy loops")
 
+// The script "attacks" runs lanes side by side, each on cores of its own.
+var (
+	lanes = flag.Int("lanes", 1, "divide the strangers' attacks into so many lanes")
+	lane  = flag.Int("lane", 0, "the lane of attacks to run, from 0")
+)
+
 // An attack is many connections that each send one text, and never read.
 type attack struct {
 	connections int
@@ -55,8 +64,8 @@ type attack struct {
 	protocol string
 	// busyLoops is how many other processes take all the CPU that they can meanwhile.
 	busyLoops int
-	// knownToSwell names an open bug by which the box may pass maxPeakMB. The riders must be served all the same.
-	knownToSwell string
+	// invited is sent once the box has widened the window of an HTTP/2 stream. Only that is read.
+	invited string
 }
 
 // Strangers have no token, and share their address with the riders.
@@ -75,7 +84,10 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 	}
 	waits := h2Streams(100, "GET", "/app/menu", 0, "tidewater-min-version", "99999999999", "prefer", "wait=60")
 	module := servicetest.Probe(t)
-	for name, a := range map[string]attack{
+	// A stranger brings a megabyte of bodies, within the windows that it is given: a stream that passed its own would be reset.
+	const window = exchange.UnaskedBytes
+	rest := h2Body(1, 1<<20-window)
+	attacks := map[string]attack{
 		"waiting reads":                  {connections: 12_200, text: same("GET /app/menu" + future + "\r\n")},
 		"waiting reads outside the lane": {connections: 12_200, text: same("GET /app/menu" + future + "Connection: close\r\n\r\n")},
 		"waiting calls":                  {connections: 12_200, text: same("GET /-/run/app/probe.wasm" + future + "Connection: close\r\n\r\n")},
@@ -85,7 +97,7 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"large posts that trickle":       {connections: 100, text: post("probe.wasm", 8<<20, 7<<20), trickle: true},
 		"long headers that never end":    {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
 		"long lines that never end":      {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + strings.Repeat("h: "+strings.Repeat("x", 120)+"\r\n", 250))},
-		"callers who do not read":        {connections: 60, text: same("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n"), knownToSwell: "unread-calls-pass-the-memory-bound"},
+		"callers who do not read":        {connections: 60, text: same("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n")},
 		"readers who do not read":        {connections: 8000, text: film},
 
 		"TLS reads that wait":            {protocol: "http/1.1", connections: 4000, text: same("GET /app/menu" + future + "\r\n")},
@@ -96,15 +108,18 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: same(h2Streams(100, "GET", "/app/film", 0))},
 		"HTTP2 short unread answers":     {protocol: "h2", connections: 200, text: same(h2Streams(100, "GET", "/app/menu", 0))},
 		"HTTP2 unread refusals":          {protocol: "h2", connections: 200, text: same(h2Streams(250, "GET", "/app/menu", 0, "te", "x"))},
-		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20))},
-		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
-		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1, "HEAD", "/app/menu", 1<<20, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
-	} {
+		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window)), invited: rest},
+		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window, "tidewater-min-version", "99999999999", "prefer", "wait=60")), invited: rest},
+		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1<<20/window, "HEAD", "/app/menu", window, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
+		"HTTP2 resets":                   {protocol: "h2", connections: 200, text: same(h2Resets(1000))},
+		"HTTP2 pings and settings":       {protocol: "h2", connections: 100, text: same(h2Preface() + strings.Repeat(h2Frame(h2Ping, 0, 0, make([]byte, 8))+h2Frame(h2Settings, 0, 0, nil), 50_000))},
+	}
+	for i, name := range slices.Sorted(maps.Keys(attacks)) {
+		if i%*lanes != *lane {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
-			served, small := withstand(t, a, module)
-			if served && !small && a.knownToSwell != "" {
-				t.Skipf("known bug: %s: the box took over %d MB", a.knownToSwell, maxPeakMB)
-			}
+			served, small := withstand(t, attacks[name], module)
 			if !served || !small {
 				t.Fail()
 			}
@@ -234,6 +249,9 @@ func (a attack) occupy(ctx context.Context, address string, i int) {
 			conn = tls.Client(tcp, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{a.protocol}})
 		}
 		_, err = io.WriteString(conn, a.text(i))
+	}
+	if err == nil && a.invited != "" {
+		err = h2SendWhenInvited(conn, a.invited)
 	}
 	for time.Sleep(strangerPause); err == nil && !hungUp(tcp.(syscall.Conn)); time.Sleep(strangerPause) {
 		if a.trickle {

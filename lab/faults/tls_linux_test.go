@@ -10,10 +10,13 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/pem"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/net/http2"
 
 	"harborline.example/tidewater/lab/harness"
 )
@@ -37,7 +40,9 @@ func useTLS(t *testing.T, box *harness.Box) {
 const (
 	h2Data       = 0
 	h2Headers    = 1
+	h2Reset      = 3
 	h2Settings   = 4
+	h2Ping       = 6
 	h2EndStream  = 1
 	h2EndHeaders = 4
 	h2FrameBytes = 16 << 10
@@ -71,9 +76,39 @@ func h2Streams(streams int, method, path string, bodyBytes int, header ...string
 	}
 	for stream := 1; stream < 2*streams; stream += 2 {
 		out += h2Frame(h2Headers, flags, stream, h2Block(method, path, header...))
-		out += strings.Repeat(h2Frame(h2Data, 0, stream, make([]byte, h2FrameBytes)), bodyBytes/h2FrameBytes)
+		out += h2Body(stream, bodyBytes)
 	}
 	return out
+}
+
+func h2Body(stream, bytes int) string {
+	return strings.Repeat(h2Frame(h2Data, 0, stream, make([]byte, h2FrameBytes)), bytes/h2FrameBytes)
+}
+
+// h2SendWhenInvited reads until the box widens a stream's window.
+func h2SendWhenInvited(conn io.ReadWriter, text string) error {
+	frames := http2.NewFramer(nil, conn)
+	for {
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			return err
+		}
+		if head := frame.Header(); head.Type == http2.FrameWindowUpdate && head.StreamID != 0 {
+			_, err = io.WriteString(conn, text)
+			return err
+		}
+	}
+}
+
+// h2Resets asks for a long answer so many times, and calls each off at once.
+func h2Resets(streams int) string {
+	var out strings.Builder
+	out.WriteString(h2Preface())
+	for stream := 1; stream < 2*streams; stream += 2 {
+		out.WriteString(h2Frame(h2Headers, h2EndHeaders|h2EndStream, stream, h2Block("GET", "/app/film")))
+		out.WriteString(h2Frame(h2Reset, 0, stream, binary.BigEndian.AppendUint32(nil, uint32(http2.ErrCodeCancel))))
+	}
+	return out.String()
 }
 
 // h2EndlessHeader has nearly as many fields as a box allows, in a byte each, and promises more.
