@@ -175,6 +175,9 @@ func (s *Slot) End() {
 	s.excusedUntil = 0
 }
 
+// Refused counts an answer that said "not now".
+func (s *Slot) Refused() { s.limiter.refusals.Add(1) }
+
 // AwaitClient says that something has begun to wait for the client to send or to take, and holds some bytes meanwhile.
 func (s *Slot) AwaitClient(bytes int) {
 	s.mu.Lock()

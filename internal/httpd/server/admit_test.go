@@ -80,7 +80,7 @@ func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut(t *testing.T) {
+func TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut(t *testing.T) {
 	const (
 		riders   = 800
 		requests = 100
@@ -110,10 +110,10 @@ func TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut(t *testing.T) {
 	select {
 	case answers := <-crowd.allHeard:
 		if answers > fairAnswers {
-			t.Skipf("known bug: crowd-shuts-newcomers-out: the last of %d riders was heard only after %d answers to the others", riders, answers)
+			t.Errorf("the last of %d riders was heard only after %d answers to the others", riders, answers)
 		}
 	case <-time.After(2 * headerTimeout):
-		t.Skip("known bug: crowd-shuts-newcomers-out: some riders were never heard")
+		t.Error("some riders were never heard")
 	}
 }
 
@@ -134,7 +134,8 @@ func TestBatchesOfHandshakesLeaveTheRidersTheirRoom(t *testing.T) {
 	}
 	connect(riders)
 	for range rounds {
-		connect(s.batchAfter(riders))
+		batch, _ := judge(round{repeats: riders, roomFor: int(s.limiter.FreeBytes()) / s.newcomerBytes()})
+		connect(batch)
 	}
 	if _, _, evicted := s.limiter.Stats(); evicted > 0 {
 		t.Errorf("%d connections were evicted for newcomers who could have waited", evicted)

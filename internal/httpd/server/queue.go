@@ -2,12 +2,19 @@ package server
 
 import (
 	"bytes"
+	"net"
+	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/sys/socket"
 )
 
-// peekBytes covers the header of nearly any request.
-const peekBytes = 2 << 10
+const (
+	// peekBytes covers the header of nearly any request.
+	peekBytes = 2 << 10
+	// A client that has waited for staleTime, and closed its end, has given up.
+	staleTime = time.Second
+)
 
 // A queue decides the order in which connections are begun. It belongs to one goroutine.
 //
@@ -63,11 +70,15 @@ func (q *queue) arrival() (n pendingConn, open bool) {
 	}
 }
 
-// setAside puts a connection in the lobby or in the patient line, if it belongs there.
+// setAside puts a connection in the lobby or in the patient line, if it belongs there. It closes one whose client has given up.
 func (q *queue) setAside(n pendingConn) bool {
 	first, isSilent := peek(n.tcp, q.peeked[:])
 	if isSilent {
 		return q.silent.keep(n)
+	}
+	if time.Since(n.accepted) > staleTime && needsItsClient(first) && hasHungUp(n.tcp) {
+		n.slot.Close()
+		return true
 	}
 	if !saysItCanWait(first) || len(q.patient) == cap(q.patient) {
 		return false
@@ -87,4 +98,15 @@ func (q *queue) close() {
 // saysItCanWait looks for the usual spellings, and parses nothing. A mistake changes only the order.
 func saysItCanWait(request []byte) bool {
 	return bytes.Contains(request, []byte("\nPrefer: wait=")) || bytes.Contains(request, []byte("\nprefer: wait="))
+}
+
+// needsItsClient reports whether a connection begins with a read or a TLS handshake. A write may outlive its client.
+func needsItsClient(first []byte) bool {
+	const handshakeRecord = "\x16\x03"
+	return bytes.HasPrefix(first, []byte("GET ")) || bytes.HasPrefix(first, []byte(handshakeRecord))
+}
+
+func hasHungUp(tcp *net.TCPConn) bool {
+	conn, err := socket.New(tcp)
+	return err != nil || conn.HungUp()
 }

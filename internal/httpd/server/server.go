@@ -44,6 +44,8 @@ type Server struct {
 	log      *slog.Logger
 	limiter  *connlimit.Limiter
 	timeouts exchange.Timeouts
+	// rounds is made by Serve.
+	rounds *rounds
 }
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
@@ -98,6 +100,11 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 		return err
 	}
 	defer silent.close()
+	s.rounds, err = newRounds(s.listener.TCPListener, s.limiter, s.newcomerBytes())
+	if err != nil {
+		return err
+	}
+	defer s.rounds.close()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	port := exchange.NewPort(serving, exchange.Config{Handler: h, Fences: s.fences, Record: s.Record, Timeouts: s.timeouts, Log: s.log})

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/exchange"
+)
+
+func TestOnlyARoundOfAnswersToOlderConnectionsFillsAPort(t *testing.T) {
+	for name, c := range map[string]struct {
+		round
+		batch  int
+		isFull bool
+	}{
+		"an idle port":                     {round: round{}, batch: leastBatch},
+		"a busy one that keeps up":         {round: round{repeats: 500}, batch: 500},
+		"one that does not":                {round: round{took: slowRound, repeats: 500}, batch: leastBatch, isFull: true},
+		"one that has only just caught up": {round: round{wasFull: true, repeats: 500}, batch: leastBatch, isFull: true},
+		"one that was paused":              {round: round{took: time.Minute, repeats: 20}, batch: leastBatch},
+		"one that is slowed by newcomers":  {round: round{took: slowRound, repeats: 500, newcomers: 500}, batch: leastBatch},
+		"one that mostly refuses":          {round: round{took: time.Second, repeats: 500, refusals: 300}, batch: 500},
+	} {
+		c.roomFor = 1 << 20
+		c.newcomers = max(c.newcomers, leastBatch)
+		if batch, isFull := judge(c.round); batch != c.batch || isFull != c.isFull {
+			t.Errorf("%s: a batch of %d, and is it full? %v", name, batch, isFull)
+		}
+	}
+}
+
+// A laborious frontend takes the CPU for a millisecond over each read.
+type laborious struct{ http.Handler }
+
+func (laborious) Takes(string) bool     { return true }
+func (laborious) TakeUp() time.Duration { return 0 }
+func (laborious) ServeRead(context.Context, *exchange.Response, *exchange.Request) {
+	for began := time.Now(); time.Since(began) < time.Millisecond; {
+	}
+}
+
+func TestAPortIsFullWhileItsRidersTakeAllItsTimeAndNoLonger(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 1000, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stopped := make(chan error)
+	go func() { stopped <- s.Serve(t.Context(), laborious{}) }()
+	t.Cleanup(func() { <-stopped })
+	r, err := newRounds(s.listener.TCPListener, s.limiter, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.close()
+	var riders []io.Writer
+	for range 100 {
+		rider := dial(t, s.Addr().String())
+		ask(rider, "")
+		riders = append(riders, rider)
+	}
+	for began := time.Now(); !r.isFull.Load(); r.await(leastBatch) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it was never full")
+		}
+		io.WriteString(io.MultiWriter(riders...), strings.Repeat(get("/"), 4))
+	}
+	for began := time.Now(); r.isFull.Load(); time.Sleep(fullPause) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it is still full")
+		}
+	}
+}
