@@ -111,7 +111,7 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window)), invited: rest},
 		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window, "tidewater-min-version", "99999999999", "prefer", "wait=60")), invited: rest},
 		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1<<20/window, "HEAD", "/app/menu", window, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
-		"HTTP2 resets":                   {protocol: "h2", connections: 200, text: same(h2Resets(1000))},
+		"HTTP2 resets":                   {protocol: "h2", connections: 200, text: same(h2Resets(2500))},
 		"HTTP2 pings and settings":       {protocol: "h2", connections: 100, text: same(h2Preface() + strings.Repeat(h2Frame(h2Ping, 0, 0, make([]byte, 8))+h2Frame(h2Settings, 0, 0, nil), 50_000))},
 	}
 	for i, name := range slices.Sorted(maps.Keys(attacks)) {

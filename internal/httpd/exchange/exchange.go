@@ -119,6 +119,8 @@ func (x *Exchange) Serve() (isWhole bool) {
 
 // Refuse answers a request that no frontend should see.
 func (x *Exchange) Refuse(status int) (isWhole bool) {
+	x.conn.Slot.Hold(handlerBytes)
+	defer x.conn.Slot.Hold(-handlerBytes)
 	w := &x.parts.response
 	http.Error(w, http.StatusText(status), status)
 	return w.finish()

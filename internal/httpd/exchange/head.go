@@ -22,11 +22,6 @@ type Head struct {
 	HasLength bool
 }
 
-// IsHopByHop reports whether a field is about an HTTP/1.1 connection.
-func (f *Field) IsHopByHop() bool {
-	return f.Is("Connection") || f.Is("Keep-Alive") || f.Is("Proxy-Connection") || f.Is("Transfer-Encoding") || f.Is("Upgrade")
-}
-
 func (h *Head) add(name, value string) {
 	if name == "Content-Length" {
 		length, err := strconv.ParseUint(value, 10, 63)
@@ -55,10 +50,10 @@ func (h *Head) allowsBody() bool {
 
 // oneLine makes spaces of control characters, so that a value can't start another header.
 func oneLine(value string) string {
-	if !httpguts.ValidHeaderFieldValue(value) {
+	if !IsValidValue(value) {
 		text := []byte(value)
 		for i := range text {
-			if !httpguts.ValidHeaderFieldValue(value[i : i+1]) {
+			if !IsValidValue(value[i : i+1]) {
 				text[i] = ' '
 			}
 		}

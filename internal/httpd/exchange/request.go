@@ -17,9 +17,6 @@ const (
 	mappedBytes = 96
 )
 
-// A Field is a line of a header.
-type Field struct{ Name, Value string }
-
 // A Request is what a client has asked. Its strings may be kept.
 type Request struct {
 	Method string
@@ -61,11 +58,6 @@ func (r *Request) SetLine(method, target string) bool {
 // IsRead reports whether the request is a GET or HEAD with no body.
 func (r *Request) IsRead() bool { return r.Body == nil && (r.Head || r.Method == http.MethodGet) }
 
-// Is reports whether the field has a name, in any case.
-func (f *Field) Is(name string) bool {
-	return len(f.Name) == len(name) && strings.EqualFold(f.Name, name)
-}
-
 // First is the first line of a header.
 func (r *Request) First(name string) string {
 	for i := range r.Fields {
@@ -78,10 +70,19 @@ func (r *Request) First(name string) string {
 
 // Joined is all the lines of a header, with a separator between them.
 func (r *Request) Joined(name, separator string) string {
-	values := make([]string, 0, 16) // on the stack
 	for i := range r.Fields {
 		if r.Fields[i].Is(name) {
-			values = append(values, r.Fields[i].Value)
+			return join(r.Fields[i:], name, separator)
+		}
+	}
+	return ""
+}
+
+func join(fields []Field, name, separator string) string {
+	values := make([]string, 0, 8) // on the stack
+	for i := range fields {
+		if fields[i].Is(name) {
+			values = append(values, fields[i].Value)
 		}
 	}
 	return strings.Join(values, separator)

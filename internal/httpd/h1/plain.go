@@ -37,7 +37,7 @@ func parsePlainFields(r *exchange.Request, lines string) bool {
 	hosts := 0
 	for line := range strings.Lines(lines) {
 		name, value, hasColon := strings.Cut(strings.TrimSuffix(line, "\r\n"), ":")
-		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !exchange.IsValidValue(value) {
 			return false
 		}
 		f := exchange.Field{Name: name, Value: textproto.TrimString(value)}

@@ -15,7 +15,7 @@ func (b *headerBlock) add(f hpack.HeaderField) {
 	b.listBytes += int(f.Size())
 	switch {
 	case b.listBytes > maxListBytes:
-	case !httpguts.ValidHeaderFieldValue(f.Value):
+	case !exchange.IsValidValue(f.Value):
 		b.isMalformed = true
 	case f.IsPseudo():
 		b.addPseudo(f)

@@ -139,7 +139,7 @@ func (c *conn) widenLocked(f *http2.WindowUpdateFrame) error {
 	s.enqueueLocked()
 	if wasShut && !s.isBegun && c.sendWindow > 0 && !c.isSending { // the client wants this one, though it leaves others stuck
 		s.beginLocked()
-		go s.run()
+		c.stacks.Go(s.run)
 	}
 	return nil
 }

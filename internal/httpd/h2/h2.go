@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/sys/stack"
 )
 
 const (
@@ -41,11 +42,12 @@ const (
 type Server struct {
 	port      *exchange.Port
 	slowTurns *sleep.Queue
+	stacks    *stack.Pool
 }
 
-// NewServer makes a Server.
-func NewServer(port *exchange.Port) *Server {
-	return &Server{port: port, slowTurns: sleep.NewQueue(maxTurn)}
+// NewServer makes a Server whose handlers run on a pool of goroutines.
+func NewServer(port *exchange.Port, stacks *stack.Pool) *Server {
+	return &Server{port: port, stacks: stacks, slowTurns: sleep.NewQueue(maxTurn)}
 }
 
 type conn struct {
@@ -58,6 +60,8 @@ type conn struct {
 	block   headerBlock
 	// isGreeted is set once the client's first settings have come.
 	isGreeted bool
+	// isRestDue is set if restTime has passed in the middle of a frame.
+	isRestDue bool
 	// largestFrame is the size of the framer's buffer, and splitBytes the most that the decoder's can be.
 	largestFrame, splitBytes int
 	// unreturnedBytes have been taken from the window that the client's streams share.
@@ -97,7 +101,7 @@ func (s *Server) Serve(w *wire.Conn, cipher uint16) {
 		return
 	}
 	w.Slot.OnStop(c.sendAway)
-	c.read(true)
+	c.read()
 }
 
 func (c *conn) greet(cipher uint16) error {

@@ -152,7 +152,7 @@ func (c *conn) openLocked(s *stream) error {
 		return nil
 	}
 	s.beginLocked()
-	go s.run()
+	c.stacks.Go(s.run)
 	if !c.paceLocked() {
 		return net.ErrClosed
 	}

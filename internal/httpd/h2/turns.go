@@ -36,24 +36,16 @@ type turns struct {
 }
 
 // read is the reading goroutine. It returns when the connection ends, or another has taken over.
-func (c *conn) read(isGrown bool) {
-	c.setRest(isGrown)
+func (c *conn) read() {
+	c.isRestDue = false
+	c.setRest(true)
 	for {
 		if !c.wire.HasBuffered() {
-			if !isGrown && c.hasReady() {
-				isGrown = true
-				c.setRest(true)
-			}
 			if !c.answerReady() {
 				return
 			}
-			err := c.wire.Await()
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				go c.read(false)
-				return
-			}
-			if err != nil {
-				c.fail(err)
+			if c.isRestDue || errors.Is(c.wire.Await(), os.ErrDeadlineExceeded) { // any other error will come again
+				go c.rest()
 				return
 			}
 		}
@@ -65,6 +57,19 @@ func (c *conn) read(isGrown bool) {
 	}
 }
 
+// rest waits for the client on the smallest of stacks.
+func (c *conn) rest() {
+	c.mu.Lock()
+	hasTurn := c.hasTurnLocked()
+	c.setRest(len(c.ready) > 0) // their turn will come in time
+	c.mu.Unlock()
+	if !hasTurn {
+		_ = c.wire.Await() // an error will come again
+	}
+	c.stacks.Go(c.read)
+}
+
+// setRest says whether a wait for the client ends after restTime.
 func (c *conn) setRest(isDue bool) {
 	var deadline time.Time
 	if isDue {
@@ -88,19 +93,16 @@ func (c *conn) Read(p []byte) (int, error) {
 			c.spawnReadyLocked(1)
 		}
 		c.flushLocked()
+		if c.isRestDue {
+			c.setRest(len(c.ready) > 0)
+		}
 		c.mu.Unlock()
 		n, err := c.wire.Read(p)
 		if !c.isGreeted || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
-		c.setRest(true)
+		c.isRestDue = true
 	}
-}
-
-func (c *conn) hasReady() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.ready) > 0
 }
 
 // answerReady runs the reads that are ready, and sends all that can be. It reports whether this is still the reading goroutine.
@@ -157,7 +159,7 @@ func (c *conn) paceLocked() bool {
 func (c *conn) spawnReadyLocked(most int) {
 	for range most {
 		if c.hasTurnLocked() {
-			go c.takeReadyLocked().run()
+			c.stacks.Go(c.takeReadyLocked().run)
 		}
 	}
 }
@@ -184,7 +186,7 @@ func (s *stream) stepAsideLocked() {
 	if c.inline == s {
 		c.inline = nil
 		c.stopTurnLocked()
-		go c.read(false)
+		c.stacks.Go(c.read)
 	}
 }
 

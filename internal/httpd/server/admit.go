@@ -65,7 +65,7 @@ func (s *Server) admit(waiting *queue, begin func(pendingConn)) {
 		}
 		n.slot.FirstBytesCame()
 		n.slot.Hold(s.newcomerBytes() - silentBytes)
-		go begin(n)
+		s.stacks.Go(func() { begin(n) })
 		if s.limiter.Churning() {
 			time.Sleep(floodPause)
 			continue

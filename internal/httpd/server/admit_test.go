@@ -70,6 +70,7 @@ func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
 	for i := range riders {
 		io.WriteString(dial(t, s.Addr().String()), strings.Repeat(get("/"+strconv.Itoa(i)), requests))
 	}
+	s.slowRound = time.Hour // the port is not full, however slow the machine
 	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()
@@ -102,6 +103,7 @@ func TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut(t *testing.T) {
 		conn := tls.Client(dial(t, s.Addr().String()), &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
 		go io.WriteString(conn, strings.Repeat(get("/"+strconv.Itoa(i)), requests))
 	}
+	s.slowRound = time.Hour // the port is not full, however slow the machine
 	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()

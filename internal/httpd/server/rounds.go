@@ -2,13 +2,10 @@ package server
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"harborline.example/tidewater/internal/httpd/connlimit"
 )
 
 const (
@@ -34,22 +31,19 @@ const (
 // A port that is full has no CPU to spare even for refusing: that costs as much as a small answer. So it goes on serving
 // the riders that it has, and leaves the kernel to drop the rest of a flood, which is free.
 type rounds struct {
-	listener *net.TCPListener
-	limiter  *connlimit.Limiter
-	// newcomerBytes is what each is charged.
-	newcomerBytes int
+	*Server
 	// A byte from pipeIn to pipeOut waits in the runtime's poller behind every socket that was ready before it.
 	pipeIn, pipeOut *os.File
 	isFull          atomic.Bool
 	relent          *time.Timer
 }
 
-func newRounds(listener *net.TCPListener, limiter *connlimit.Limiter, newcomerBytes int) (*rounds, error) {
+func newRounds(s *Server) (*rounds, error) {
 	out, in, err := os.Pipe()
 	if err != nil {
 		return nil, fmt.Errorf("make a pipe to time the port's rounds: %w", err)
 	}
-	r := &rounds{listener: listener, limiter: limiter, newcomerBytes: newcomerBytes, pipeIn: in, pipeOut: out}
+	r := &rounds{Server: s, pipeIn: in, pipeOut: out}
 	r.relent = time.AfterFunc(fullTime, func() { r.setFull(false) })
 	return r, nil
 }
@@ -69,10 +63,10 @@ func (r *rounds) await(newcomers int) (batch int) {
 	batch, isFull := judge(round{
 		newcomers: newcomers,
 		wasFull:   r.isFull.Load(),
-		took:      time.Since(began),
+		isSlow:    time.Since(began) >= r.slowRound,
 		repeats:   int(nowRepeats - repeats),
 		refusals:  int(nowRefusals - refusals),
-		roomFor:   int(r.limiter.FreeBytes()) / r.newcomerBytes,
+		roomFor:   int(r.limiter.FreeBytes()) / r.newcomerBytes(),
 	})
 	if isFull {
 		r.setFull(true)
@@ -114,7 +108,7 @@ func (r *rounds) setFull(isFull bool) {
 type round struct {
 	wasFull   bool
 	newcomers int
-	took      time.Duration
+	isSlow    bool
 	// repeats are the requests of connections that had already had an answer. refusals are the answers that said "not now".
 	repeats, refusals int
 	// roomFor is how many newcomers the port's free memory would hold.
@@ -125,12 +119,11 @@ type round struct {
 // shut the others out, who would give up and come again. Refusals don't make a port full: those who get them have no claim on it.
 func judge(r round) (batch int, isFull bool) {
 	served := r.repeats - r.refusals
-	isSlow := r.took >= slowRound
 	switch {
 	case served <= r.refusals:
-	case served >= crowding*r.newcomers && (isSlow || r.wasFull):
+	case served >= crowding*r.newcomers && (r.isSlow || r.wasFull):
 		return leastBatch, true
-	case isSlow:
+	case r.isSlow:
 		return leastBatch, false
 	}
 	return max(min(r.repeats, largestBatch, r.roomFor/roomParts), leastBatch), false

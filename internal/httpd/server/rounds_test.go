@@ -22,11 +22,11 @@ func TestOnlyARoundOfAnswersToOlderConnectionsFillsAPort(t *testing.T) {
 	}{
 		"an idle port":                     {round: round{}, batch: leastBatch},
 		"a busy one that keeps up":         {round: round{repeats: 500}, batch: 500},
-		"one that does not":                {round: round{took: slowRound, repeats: 500}, batch: leastBatch, isFull: true},
+		"one that does not":                {round: round{isSlow: true, repeats: 500}, batch: leastBatch, isFull: true},
 		"one that has only just caught up": {round: round{wasFull: true, repeats: 500}, batch: leastBatch, isFull: true},
-		"one that was paused":              {round: round{took: time.Minute, repeats: 20}, batch: leastBatch},
-		"one that is slowed by newcomers":  {round: round{took: slowRound, repeats: 500, newcomers: 500}, batch: leastBatch},
-		"one that mostly refuses":          {round: round{took: time.Second, repeats: 500, refusals: 300}, batch: 500},
+		"one that was paused":              {round: round{isSlow: true, repeats: 20}, batch: leastBatch},
+		"one that is slowed by newcomers":  {round: round{isSlow: true, repeats: 500, newcomers: 500}, batch: leastBatch},
+		"one that mostly refuses":          {round: round{isSlow: true, repeats: 500, refusals: 300}, batch: 500},
 	} {
 		c.roomFor = 1 << 20
 		c.newcomers = max(c.newcomers, leastBatch)
@@ -55,7 +55,7 @@ func TestAPortIsFullWhileItsRidersTakeAllItsTimeAndNoLonger(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), laborious{}) }()
 	t.Cleanup(func() { <-stopped })
-	r, err := newRounds(s.listener.TCPListener, s.limiter, 1)
+	r, err := newRounds(s)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/h2"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/httpd/wire"
+	"harborline.example/tidewater/internal/sys/stack"
 )
 
 const (
@@ -39,11 +40,13 @@ type Server struct {
 
 	listener *fencedListener
 	// fences is nil if the port takes no writes.
-	fences   *Fences
-	secure   *tls.Config
-	log      *slog.Logger
-	limiter  *connlimit.Limiter
-	timeouts exchange.Timeouts
+	fences    *Fences
+	secure    *tls.Config
+	log       *slog.Logger
+	limiter   *connlimit.Limiter
+	timeouts  exchange.Timeouts
+	slowRound time.Duration
+	stacks    stack.Pool
 	// rounds is made by Serve.
 	rounds *rounds
 }
@@ -62,11 +65,12 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		secure.GetConfigForClient = withoutLateTickets(secure)
 	}
 	return &Server{
-		listener: &fencedListener{TCPListener: listener.(*net.TCPListener)},
-		secure:   secure,
-		log:      log,
-		limiter:  connlimit.New(limits),
-		timeouts: exchange.Timeouts{Header: headerTimeout, Idle: idleTimeout, Stall: reply.StallTimeout},
+		listener:  &fencedListener{TCPListener: listener.(*net.TCPListener)},
+		secure:    secure,
+		log:       log,
+		limiter:   connlimit.New(limits),
+		slowRound: slowRound,
+		timeouts:  exchange.Timeouts{Header: headerTimeout, Idle: idleTimeout, Stall: reply.StallTimeout},
 	}, nil
 }
 
@@ -100,7 +104,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 		return err
 	}
 	defer silent.close()
-	s.rounds, err = newRounds(s.listener.TCPListener, s.limiter, s.newcomerBytes())
+	s.rounds, err = newRounds(s)
 	if err != nil {
 		return err
 	}
@@ -108,7 +112,8 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	port := exchange.NewPort(serving, exchange.Config{Handler: h, Fences: s.fences, Record: s.Record, Timeouts: s.timeouts, Log: s.log})
-	multiplexer := h2.NewServer(port)
+	defer s.stacks.Close()
+	multiplexer := h2.NewServer(port, &s.stacks)
 	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
 	var admitting sync.WaitGroup
 	admitting.Go(func() {

@@ -375,3 +375,14 @@ func TestTheLastOfResetStreamsThatOpenTogetherTakesEffect(t *testing.T) {
 		t.Errorf("the last was dropped: the name has had %v", got)
 	}
 }
+
+func TestAWriteWhoseClientHasEndedTLSButNotItsConnectionUndoesNoLaterOne(t *testing.T) {
+	b, _ := newOneNameInHTTP2(t)
+	conn := tls.Client(b.dial(), &tls.Config{InsecureSkipVerify: true})
+	io.WriteString(conn, putOf("1?slow"))
+	<-b.slowed
+	conn.CloseWrite()
+	b.commitElsewhere(2)
+	close(b.letGo)
+	b.expect(1, 2)
+}
