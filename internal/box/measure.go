@@ -71,6 +71,10 @@ func (b *box) measureCustody(p *metrics.Page) {
 }
 
 func (b *box) measureDelivery(p *metrics.Page) {
+	ordered := b.delivery.Engine.Orders.Stats()
+	p.Gauge("orders_standing", "Streams and feeds whose next versions this box takes or sends by standing order.", float64(ordered.Standing))
+	p.Counter("orders_received_bytes_total", "Bytes that standing orders have brought here.", uint64(ordered.ReceivedBytes))
+	p.Counter("orders_missed_total", "Ordered versions that were not sent in time, and were fetched.", uint64(ordered.Missed))
 	placed := b.delivery.Engine.Stats()
 	for rule, count := range map[string]int64{
 		"clone":    placed.Clones,

@@ -54,6 +54,14 @@ func (u *upload) dispatch(holders []roster.Member) {
 	u.undispatched = nil
 }
 
+// labelFor is a piece's Label. A holder at home gets none, since the publisher feeds its own site.
+func (u *upload) labelFor(holder roster.Box, p piece) []byte {
+	if m, _ := u.cfg.Ledger.Roster().Lookup(holder); len(p.Bytes) == 0 || m.Site == u.cfg.Net.Self().Site {
+		return nil
+	}
+	return u.label
+}
+
 // A Receiver is a holder's end of publishing.
 type Receiver interface {
 	// PassOnTo has a holder pass on the chunks that others have ordered, as they come to be saved.

@@ -130,9 +130,7 @@ func (u *upload) sealPiece(lastBytes []byte) piece {
 
 // send delivers one piece.
 func (u *upload) send(ctx context.Context, to roster.Box, p piece) error {
-	if len(p.Bytes) > 0 {
-		p.Label = u.label
-	}
+	p.Label = u.labelFor(to, p)
 	encoded, err := cbor.Marshal(p)
 	if err != nil {
 		return err

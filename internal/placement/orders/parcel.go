@@ -121,8 +121,7 @@ func (o *Orders) open(from roster.Member, p part) {
 	}
 	o.mu.Lock()
 	r := o.orders[draft.Series()]
-	maySend := from.Site == o.self.Site || r != nil && (from.Box == r.parent() || from.Box == r.asking)
-	if !maySend || o.parcelBytes+draft.Size > maxParcelBytes {
+	if !o.takesFromLocked(from, r, l) || o.parcelBytes+draft.Size > maxParcelBytes {
 		o.mu.Unlock()
 		return
 	}
@@ -144,6 +143,15 @@ func (o *Orders) open(from roster.Member, p part) {
 	if rec, _ := o.ledger.Newest(draft.Name); rec.Upload == draft.Upload {
 		o.IsComing(&rec)
 	}
+}
+
+// takesFromLocked reports whether a box may send this one a parcel. With no order, it is taken only as the site's one copy.
+func (o *Orders) takesFromLocked(from roster.Member, r *order, l *label) bool {
+	isMate := from.Site == o.self.Site
+	if r == nil {
+		return isMate && !slices.Contains(l.Saved, o.self.Site)
+	}
+	return isMate || from.Box == r.parent() || from.Box == r.asking
 }
 
 // routeLocked lists the boxes to which a parcel's chunks go from here, and the children that get them from a holder in their own site.

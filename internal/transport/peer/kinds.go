@@ -77,6 +77,14 @@ const (
 	KindUplinkQueue
 )
 
+// Standing orders.
+const (
+	KindOrder Kind = 181 + iota
+	KindOrderEnd
+	KindOrderRegister
+	KindParcel
+)
+
 // Services.
 const (
 	KindServiceCall Kind = 96 + iota
@@ -125,8 +133,10 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindParcel:
 		return "objects"
+	case k >= KindOrder && k < KindParcel:
+		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
 	case k == KindForward:

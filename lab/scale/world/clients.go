@@ -211,19 +211,26 @@ func (w *world) keepPublishing(random *rand.Rand) {
 	}
 }
 
-func (w *world) publish(through *box, o *named, c content, probed []*box) {
+// save publishes a version, and reports whether that was acknowledged.
+func (w *world) save(through *box, o *named, c content) bool {
 	r := through.run.Load()
 	if r == nil {
-		return
+		return false
 	}
 	leave := through.machine.Enter()
 	rec, err := r.publisher.Publish(r.ctx, api.Upload{Name: o.name, Size: c.size, ContentType: c.label(), Body: bytes.NewReader(w.pool.at(c))})
 	leave()
 	w.tally.published(err)
-	if err != nil {
+	if err == nil {
+		w.promises.acknowledged(o, rec)
+	}
+	return err == nil
+}
+
+func (w *world) publish(through *box, o *named, c content, probed []*box) {
+	if !w.save(through, o, c) {
 		return
 	}
-	w.promises.acknowledged(o, rec)
 	time.Sleep(visibleIn)
 	for _, b := range probed {
 		go w.probe(b, o)

@@ -21,6 +21,8 @@ type scenario struct {
 	cores, flood float64
 	// coldCaches leaves out the reads before the fault. The usual p99 is then the one at the end of the run.
 	coldCaches bool
+	// hasStream adds a live stream, which is watched wherever there are readers.
+	hasStream bool
 	// victims are the boxes that the fault strikes, if it doesn't strike all.
 	victims func(*world) []*box
 	begin   func(w *world, victims []*box)
@@ -52,6 +54,16 @@ func scenarios() map[string]scenario {
 			victims:  (*world).someBoxes,
 			begin:    (*world).cutPower,
 			end:      (*world).restart,
+		},
+		// The boxes that die include the stream's publisher.
+		"live": {
+			fault:     30 * time.Second,
+			after:     20 * time.Second,
+			recovery:  10 * time.Second,
+			hasStream: true,
+			victims:   (*world).someBoxes,
+			begin:     (*world).cutPower,
+			end:       (*world).restart,
 		},
 		"restart": {
 			fault:    5 * time.Second,

@@ -127,6 +127,9 @@ func (w *world) play() Figures {
 		}
 	}
 	go w.keepPublishing(w.random(5))
+	if w.scenario.hasStream {
+		go w.keepStreaming(w.random(8))
+	}
 	time.Sleep(warmup)
 
 	r := newRecorder(w, victims)
