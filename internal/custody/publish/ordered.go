@@ -1,24 +1,14 @@
 package publish
 
 import (
-	"slices"
-
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-)
-
-// What a floor copy of an ordered version costs. One at home crosses no uplink. One in a site that reads it crosses
-// the publisher's, and is that site's delivery too. One anywhere else is bytes that nobody reads.
-const (
-	homeCost   = 0
-	readerCost = 1
-	otherCost  = 3
 )
 
 // Orders is what publishing needs of *orders.Orders, which describes each method.
 type Orders interface {
 	Mark(draft object.Record) object.UploadID
-	Readers(draft object.Record) (_ []roster.Site, maxBytes int64)
+	FloorCost(draft object.Record) (_ func(roster.Site) int, maxBytes int64)
 	Dispatch(draft object.Record, intent []byte, hashes object.ChunkHashes, chunks [][]byte, holders []roster.Member) (label []byte)
 	Held(upload object.UploadID, label []byte, index int, data []byte)
 }
@@ -30,20 +20,12 @@ func (u *upload) checkOrders() (chunks int) {
 		return headChunks
 	}
 	u.draft.Upload = u.cfg.Orders.Mark(u.draft)
-	readers, maxBytes := u.cfg.Orders.Readers(u.draft)
-	if len(readers) == 0 || u.body.declared > maxBytes {
+	cost, maxBytes := u.cfg.Orders.FloorCost(u.draft)
+	if cost == nil || u.body.declared > maxBytes {
 		return headChunks
 	}
-	u.cost = func(site roster.Site) int {
-		switch {
-		case site == u.cfg.Net.Self().Site:
-			return homeCost
-		case slices.Contains(readers, site):
-			return readerCost
-		}
-		return otherCost
-	}
-	return int(maxBytes / object.ChunkBytes)
+	u.cost = cost
+	return int(maxBytes/object.ChunkBytes) + 1 // one more, to see the end
 }
 
 // dispatch sends an ordered body on its way, when its first holders have been chosen and before they are sent anything.

@@ -35,11 +35,10 @@ func (o *Orders) answerOrder(_ context.Context, from roster.Member, q request) (
 		renewed: o.now(),
 		below:   o.knownSites(q.Below),
 	}
-	if at := slices.IndexFunc(r.children, func(c child) bool { return c.Box == from.Box }); at >= 0 {
-		r.children[at] = c
-	} else if others, admitted := o.admitLocked(r, c.Branch, q.Insists); admitted {
-		r.children = append(r.children, c)
-	} else {
+	if from.Site == o.self.Site {
+		c.Speed = 0 // site-mates have one uplink
+	}
+	if others, admitted := o.admitLocked(r, c, q.Insists); !admitted {
 		return answer{Others: others}, nil
 	}
 	return answer{Path: append(slices.Clone(r.path), o.self.Box)}, nil
@@ -58,31 +57,48 @@ func (o *Orders) orderForLocked(from roster.Member, id object.Series) *order {
 	return nil
 }
 
-// admitLocked makes room for a newcomer, or lists the children to ask instead. Site-mates and other sites use different links, so they don't compete.
-func (o *Orders) admitLocked(r *order, newcomer placement.Branch, insists bool) (others []referral, admitted bool) {
+// admitLocked makes room for a child, or lists the others to ask instead. One that is sent on is still fed until it has another parent.
+func (o *Orders) admitLocked(r *order, c child, insists bool) (others []referral, admitted bool) {
 	r.children = slices.DeleteFunc(r.children, func(c child) bool { return o.net.Link(c.Box).Suspect })
-	isMate := newcomer.Site == o.self.Site
-	var rivals []placement.Branch
+	at := slices.IndexFunc(r.children, func(known child) bool { return known.Box == c.Box })
+	if at >= 0 {
+		r.children[at] = c
+	}
+	rivals, fanout := o.rivalsLocked(r, c.Site)
+	for _, rival := range rivals {
+		others = append(others, referral{Box: rival.Box, Speed: uint64(rival.Speed)})
+	}
+	if at >= 0 {
+		others = slices.DeleteFunc(others, func(other referral) bool { return !placement.IsWider(float64(other.Speed), c.Speed) })
+		return others, insists || len(others) == 0 || !placement.IsOverfull(len(rivals), fanout)
+	}
+	if c.Site != o.self.Site && placement.HasItsShare(rivals, c.Site) {
+		return others, false
+	}
+	admitted, displaced := placement.Admit(rivals, c.Branch, fanout, insists)
+	if admitted {
+		r.dropChild(displaced)
+		o.sendEnd(r.id, displaced)
+		r.children = append(r.children, c)
+	}
+	return others, admitted
+}
+
+// rivalsLocked lists the children that share a link with one in some site, and says how many that link should feed.
+func (o *Orders) rivalsLocked(r *order, site roster.Site) (rivals []placement.Branch, fanout int) {
+	isMate := site == o.self.Site
 	for _, c := range r.children {
 		if (c.Site == o.self.Site) == isMate {
 			rivals = append(rivals, c.Branch)
-			others = append(others, referral{Box: c.Box, Speed: uint64(c.Speed)})
 		}
 	}
-	fanout := placement.Fanout(o.speed, r.series.size)
 	switch {
 	case isMate:
-		fanout = placement.SiteFanout(r.series.size)
-		newcomer.Speed = 0 // they all have one uplink
-	case placement.HasItsShare(rivals, newcomer.Site):
-		return others, false
+		return rivals, placement.SiteFanout
 	case r.root.Box == o.self.Box:
-		fanout = placement.Fanout(o.speed/2, r.series.size) // the floor's copies take the other half
+		return rivals, placement.Fanout(o.speed/2, r.series.size, rivals) // the floor's copies take the other half
 	}
-	admitted, displaced := placement.Admit(rivals, newcomer, fanout, insists)
-	r.dropChild(displaced)
-	o.sendEnd(r.id, displaced)
-	return others, admitted
+	return rivals, placement.Fanout(o.speed, r.series.size, rivals)
 }
 
 func (r *order) dropChild(box roster.Box) {

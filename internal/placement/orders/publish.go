@@ -1,6 +1,8 @@
 package orders
 
 import (
+	"cmp"
+
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -8,6 +10,14 @@ import (
 )
 
 // This file is the publisher's and the holders' side. It implements publish.Orders.
+
+// What a floor copy of an ordered version costs.
+const (
+	homeCost   = 1 // it crosses no uplink
+	childCost  = 2 // it takes the place of a parcel that the publisher would have sent
+	readerCost = 3 // it takes the place of one that another site would have sent
+	otherCost  = 5 // nobody reads it
+)
 
 // Mark gives a draft's id its series. While some box may know nothing of orders, no version has one.
 func (o *Orders) Mark(draft object.Record) object.UploadID {
@@ -18,8 +28,8 @@ func (o *Orders) Mark(draft object.Record) object.UploadID {
 	return draft.Upload.InSeries(o.self.Box, exists && !newest.Deleted)
 }
 
-// Readers lists some of the sites that have ordered a draft, and gives the most that it may hold. There are none if nobody has.
-func (o *Orders) Readers(draft object.Record) (_ []roster.Site, maxBytes int64) {
+// FloorCost prices a floor copy of a draft in each site, and gives the most that can be dispatched. It is nil if nobody has ordered the draft.
+func (o *Orders) FloorCost(draft object.Record) (_ func(roster.Site) int, maxBytes int64) {
 	draft.Size = 1 // it isn't known yet
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -27,7 +37,15 @@ func (o *Orders) Readers(draft object.Record) (_ []roster.Site, maxBytes int64) 
 	if r == nil || !isOrderable(&draft) {
 		return nil, 0
 	}
-	return append(r.sitesBelow(), o.self.Site), MaxBytes
+	costs := map[roster.Site]int{}
+	for _, site := range r.sitesBelow() {
+		costs[site] = readerCost
+	}
+	for _, c := range r.children {
+		costs[c.Site] = childCost
+	}
+	costs[o.self.Site] = homeCost
+	return func(site roster.Site) int { return cmp.Or(costs[site], otherCost) }, MaxBytes
 }
 
 // Dispatch sends an upload down its tree. It returns the label with which the holders pass their chunks to Held.

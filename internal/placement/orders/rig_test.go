@@ -197,7 +197,7 @@ func (b *box) stream(segments int, readers []*box, holders ...*box) (rec object.
 	for range segments {
 		u := b.sign()
 		var label []byte
-		if sites, _ := b.orders.Readers(u.draft); len(sites) > 0 {
+		if cost, _ := b.orders.FloorCost(u.draft); cost != nil {
 			label = b.orders.Dispatch(u.draft, u.intent, u.hashes, u.chunks, floor)
 		}
 		for _, holder := range holders {

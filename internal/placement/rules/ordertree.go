@@ -12,11 +12,13 @@ import (
 // promptly, and refers the rest to them. A wide link takes the place of a narrow one, so the thin sites end as leaves.
 
 const (
-	// sendTime is how long a box may take to send one version to all of its children.
-	sendTime = 40 * time.Millisecond
+	// sendTime is about what a hop costs. A box feeds as many children as it can in that time, however wide they are.
+	sendTime = 10 * time.Millisecond
 	// leastFanout keeps a tree's depth logarithmic however thin the links, and MaxFanout bounds a box's work.
 	leastFanout = 2
 	MaxFanout   = 12
+	// SiteFanout is the fanout among site-mates, whose links are all alike. Three levels serve a stadium.
+	SiteFanout = 6
 	// MaxChildren is the bound on each side of the uplink, with those who insist.
 	MaxChildren = MaxFanout + spareChildren
 	// spareChildren are taken beyond the fanout, if all to whom they were referred have failed them.
@@ -39,13 +41,21 @@ type Branch struct {
 	RTT time.Duration
 }
 
-// Fanout is how many children a link can feed with versions of some size.
-func Fanout(speed float64, size int64) int {
-	return int(min(MaxFanout, max(leastFanout, speed*sendTime.Seconds()/float64(max(1, size)))))
+// Fanout is how many children a link should feed with versions of some size: as many as it feeds faster than the widest of them would.
+func Fanout(speed float64, size int64, children []Branch) int {
+	widest := 1.0
+	for _, c := range children {
+		widest = max(widest, c.Speed)
+	}
+	least := float64(leastFanout)
+	if IsWider(widest, leastFanout*speed) {
+		least = 1 // that one does the rest
+	}
+	return int(min(MaxFanout, max(least, leastFanout*speed/widest, speed*sendTime.Seconds()/float64(max(1, size)))))
 }
 
-// SiteFanout is Fanout among site-mates.
-func SiteFanout(size int64) int { return Fanout(siteBytesPerSecond, size) }
+// IsOverfull reports whether a box has so many more children than its fanout that they should look for other parents.
+func IsOverfull(children, fanout int) bool { return children > fanout+fanout/2 }
 
 // IsWider reports whether one link is clearly faster than another.
 func IsWider(speed, than float64) bool { return speed > widerBy*than }
