@@ -33,9 +33,9 @@ const (
 	longestSentence = 5 * time.Minute
 	recordLife      = 10 * time.Minute
 
-	// Probes are trialGap apart until there is a verdict. An outlier's are outlierGap apart, or what keeps them to
+	// Probes are TrialGap apart until there is a verdict. An outlier's are outlierGap apart, or what keeps them to
 	// probeBytesPerS. That doubles with each that is late, up to mostBackoff times.
-	trialGap       = 40 * time.Millisecond
+	TrialGap       = 40 * time.Millisecond
 	outlierGap     = 250 * time.Millisecond
 	probeBytesPerS = 64 << 10
 	mostBackoff    = 3
@@ -140,7 +140,7 @@ func (t *Trial) Gap(last Probe) time.Duration {
 	case !t.outlier && last.Disk > nearTolerance:
 		return DiskGap
 	case !t.outlier:
-		return trialGap
+		return TrialGap
 	}
 	gap := max(outlierGap, time.Duration(last.Bytes)*time.Second/probeBytesPerS)
 	if last.Bytes > largeProbeBytes {

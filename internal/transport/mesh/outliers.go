@@ -79,7 +79,7 @@ func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
 	path := c.path()
-	if !m.hasCaseToAnswer(c, bytes) {
+	if !m.waitAbout(liveness.TrialGap) || !m.hasCaseToAnswer(c, bytes) {
 		return
 	}
 	for {
@@ -92,12 +92,14 @@ func (m *Mesh) try(c *connection, bytes int) {
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		// At even gaps, the probes could keep step with a box that runs in snatches.
-		if !ok || !sleep.For(m.life, gap/2+rand.N(gap)) {
+		if !ok || !m.waitAbout(gap) {
 			return
 		}
 	}
 }
+
+// waitAbout keeps probes out of step with a box that runs in snatches: just after an answer, it is running.
+func (m *Mesh) waitAbout(gap time.Duration) bool { return sleep.For(m.life, gap/2+rand.N(gap)) }
 
 // hasCaseToAnswer spares most boxes a trial: their lateness has passed, and a probe with no controls shows that.
 func (m *Mesh) hasCaseToAnswer(c *connection, straggledBytes int) bool {
