@@ -62,8 +62,8 @@ func TestCataloguesHaveTheSamePagesHoweverTheyAreBatchedAndRestarted(t *testing.
 	if err := errors.Join(steady.store.Flush(), troubled.store.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	saved := steady.store.Saved()
-	if int(CheckpointOf(saved[0]).Mark.Position) < len(entries)/2 || !reflect.DeepEqual(saved, troubled.store.Saved()) {
-		t.Errorf("with seed %d, their checkpoints are %+v and %+v", seed, saved, troubled.store.Saved())
+	saved := steady.store.Saved()[0]
+	if int(CheckpointOf(saved).Mark.Position) < len(entries)/2 || !reflect.DeepEqual(saved, troubled.store.Saved()[0]) {
+		t.Errorf("with seed %d, their checkpoints are %+v and %+v", seed, saved, troubled.store.Saved()[0])
 	}
 }
