@@ -12,9 +12,8 @@ const (
 	stallTime = 400 * time.Millisecond
 	// joinGrace is how long after a parent took an order it isn't blamed for a version, which may have left before.
 	joinGrace = time.Second
-	// A missed version is forgiven after forgivenAfter have come. Until then a box waits joinGrace for each level above it, up to maxPatience.
+	// A missed version is forgiven after forgivenAfter have come. Until then a box waits joinGrace for each level above it.
 	forgivenAfter = 2
-	maxPatience   = 4
 )
 
 // committedLocked takes a record from the ledger. It is the only way by which a parcel's bytes come to be read.
@@ -119,10 +118,10 @@ func (o *Orders) blameParentLocked(r *order) {
 		r.firstMissed = now
 	}
 	r.owed = forgivenAfter
-	if now-r.firstMissed >= time.Duration(min(len(r.path), maxPatience))*joinGrace {
+	if now-r.firstMissed >= time.Duration(len(r.path))*joinGrace {
 		r.owed = 0
-		o.shunParentLocked(r)
-		return
+		r.shunned[r.parent()] = now
+		delete(r.shunned, r.root.Box) // there is no way round that
 	}
 	o.net.Probe(r.parent())
 	o.callSoonLocked(r)

@@ -201,6 +201,7 @@ func (s *search) settle(path []roster.Box) {
 	if r.parent() != former {
 		s.sendEnd(r.id, former)
 		r.joined = now
+		r.owed = 0
 	}
 	if mayClimbOn := s.isClimbing && r.parent() != former; r.parent() != s.parent && !mayClimbOn {
 		r.joinedSpeed = float64(s.request.Speed)
@@ -208,6 +209,8 @@ func (s *search) settle(path []roster.Box) {
 	if path != nil {
 		r.above = slices.Clone(path[max(0, len(path)-triedPerLevel):])
 		slices.Reverse(r.above)
+	} else {
+		clear(r.shunned) // any parent is better than none
 	}
 	if path == nil || s.net.Link(r.parent()).Unfit() {
 		r.callAt = now + min(renewEvery, reviewEvery<<r.failures)

@@ -129,19 +129,3 @@ func (o *Orders) sendEnd(id object.Series, to roster.Box) {
 		o.net.Send(to, peer.Message{Kind: peer.KindOrderEnd, Body: wire.Encode(end{Series: id})})
 	}
 }
-
-// loseParentLocked has an order look for another parent, beginning with the boxes that were above it.
-func (o *Orders) loseParentLocked(r *order) {
-	r.path = nil
-	o.callSoonLocked(r)
-}
-
-// shunParentLocked leaves a parent that has failed to send a version.
-func (o *Orders) shunParentLocked(r *order) {
-	if r.parent() != r.root.Box {
-		r.shunned[r.parent()] = o.now()
-		o.sendEnd(r.id, r.parent())
-	}
-	o.net.Probe(r.parent())
-	o.loseParentLocked(r)
-}

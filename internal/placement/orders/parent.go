@@ -133,7 +133,8 @@ func (o *Orders) hearEnd(_ context.Context, from roster.Member, e end) (struct{}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if r := o.orders[e.Series]; r != nil && r.parent() == from.Box {
-		o.loseParentLocked(r)
+		r.path = nil
+		o.callSoonLocked(r)
 	} else if r != nil {
 		r.dropChild(from.Box)
 	}
