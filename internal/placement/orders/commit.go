@@ -12,8 +12,9 @@ const (
 	stallTime = 400 * time.Millisecond
 	// joinGrace is how long after a parent took an order it isn't blamed for a version, which may have left before.
 	joinGrace = time.Second
-	// A missed version is forgiven after forgivenAfter have come. Until then a box waits joinGrace for each level above it.
-	forgivenAfter = 2
+	// A missed version is forgiven after forgivenAfter have come. Until then a box waits patiencePerRelay for each relay above it.
+	forgivenAfter    = 2
+	patiencePerRelay = 2 * time.Second
 )
 
 // committedLocked takes a record from the ledger. It is the only way by which a parcel's bytes come to be read.
@@ -118,9 +119,11 @@ func (o *Orders) blameParentLocked(r *order) {
 		r.firstMissed = now
 	}
 	r.owed = forgivenAfter
-	if now-r.firstMissed >= time.Duration(len(r.path))*joinGrace {
+	if now-r.firstMissed >= time.Duration(len(r.path)-1)*patiencePerRelay {
 		r.owed = 0
-		r.shunned[r.parent()] = now
+		for _, relay := range r.path { // it can't tell which is at fault
+			r.shunned[relay] = now
+		}
 		delete(r.shunned, r.root.Box) // there is no way round that
 	}
 	o.net.Probe(r.parent())

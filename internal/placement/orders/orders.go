@@ -75,7 +75,9 @@ type Orders struct {
 	ready       []*parcel
 	unsent      []object.Version
 	parcelBytes int64
-	speed       float64 // the Host's, at the last review
+	// speed is the uplink's, as width had it at the last review.
+	speed float64
+	width placement.Width
 	// publishers has the trusted boxes of roster.
 	roster     *roster.Roster
 	publishers map[object.PublisherTag]roster.Member
@@ -154,7 +156,7 @@ func (o *Orders) review() (isBusy bool) {
 	speed := o.host.Speed()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.speed = speed
+	o.speed = o.width.Note(speed)
 	for _, p := range o.parcels {
 		o.reviewParcelLocked(p)
 	}

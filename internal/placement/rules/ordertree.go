@@ -41,6 +41,19 @@ type Branch struct {
 	RTT time.Duration
 }
 
+// A Width judges an uplink's own speed from that of its transfers. A slow one may be the other end's doing, so it rises at once and falls slowly.
+type Width struct{ speed, latest float64 }
+
+// Note takes the speed of the latest transfers, and returns the uplink's.
+func (w *Width) Note(speed float64) float64 {
+	const fallWeight = 1.0 / 32
+	if speed != w.latest {
+		w.latest = speed
+		w.speed = max(speed, w.speed+(speed-w.speed)*fallWeight)
+	}
+	return w.speed
+}
+
 // Fanout is how many children a link should feed with versions of some size: as many as it feeds faster than the widest of them would.
 func Fanout(speed float64, size int64, children []Branch) int {
 	widest := 1.0
