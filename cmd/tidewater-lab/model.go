@@ -13,7 +13,7 @@ func newModelCommand() *cobra.Command {
 	var o model.Options
 	cmd := &cobra.Command{
 		Use:   "model WORKLOAD_DIR",
-		Short: "Rank placement rules on a workload in seconds, without processes or queues",
+		Short: "Rank placement rules on a workload in seconds, without processes",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := workload.Load(args[0])
@@ -31,7 +31,7 @@ func newModelCommand() *cobra.Command {
 	flags := cmd.Flags()
 	// Each of these takes one part of placement out of the model, and gains only the knowledge of what that part is worth. They are
 	// off since a box has every part. Turn one on before you change or remove its part. The figures are from journal/second-day.md,
-	// with the switch and without, but for the trains', which are from journal/trains-and-tiles.md.
+	// with the switch and without, but for the trains', which are from journal/trains-and-tiles.md, and the steps', from journal/steps.md.
 	//
 	// The worst site's p99 on a weekday was 20.2 ms, against 9.1.
 	flags.BoolVar(&o.NoNeighbours, "no-neighbours", false, "sites know nothing of each other's copies")
@@ -41,6 +41,8 @@ func newModelCommand() *cobra.Command {
 	flags.BoolVar(&o.NoNextRange, "no-next-range", false, "don't prefetch the start of the range after one that is read")
 	// A commute sent 0.78% of its reads out of their site, against 0.66%, for 8% fewer bytes.
 	flags.BoolVar(&o.NoTrains, "no-trains", false, "sites know nothing of the ranges that their neighbours read")
+	// A transit app sent 8.9% of its reads out of their site, against 5.7%.
+	flags.BoolVar(&o.NoSteps, "no-steps", false, "learn no steps between names")
 	// Patchwork's p99 was 7.0 ms, against 4.0.
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
 	// Patchwork's p99 was 8.0 ms, against 4.0.

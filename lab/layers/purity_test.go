@@ -27,6 +27,7 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 		"math/rand/v2": {"New", "NewPCG", "Rand"},
 		"time":         {"Time", "Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 		"harborline.example/tidewater/internal/sys/buffer": {"Ref"},
+		"github.com/hashicorp/golang-lru/v2/simplelru":     nil,
 	}
 	for _, name := range pure {
 		allowed["harborline.example/tidewater/internal/"+name] = nil

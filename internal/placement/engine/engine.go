@@ -88,8 +88,8 @@ type Engine struct {
 	changes  chan *change // by pointer, or the empty queue would be a megabyte for every collection to scan
 	claims   chan claim
 	moves    chan move
-	// firstRead signals a first read after a quiet spell, and finished that a prefetch has ended.
-	firstRead, finished chan struct{}
+	// firstRead signals a first read after a quiet spell, and mayFill that a prefetch has ended or a candidate has come.
+	firstRead, mayFill chan struct{}
 	// filling is the bytes of prefetches in no hurry that are under way.
 	filling   atomic.Int64
 	claimSets claimSets
@@ -101,6 +101,7 @@ type Engine struct {
 	quiet  bool
 	stats  Stats
 	latest latestReads
+	burst  burst
 }
 
 // Stats counts what an Engine has done since it started.
@@ -118,13 +119,14 @@ func New(cfg Config) *Engine {
 	e := &Engine{
 		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
 		changes: make(chan *change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
-		firstRead: make(chan struct{}, 1), finished: make(chan struct{}, 1), claimSets: newClaimSets(),
+		firstRead: make(chan struct{}, 1), mayFill: make(chan struct{}, 1), claimSets: newClaimSets(), burst: newBurst(),
 		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
 	e.handover = handover.New(handover.Config{Net: cfg.Net, Catalog: cfg.Catalog, Lead: e})
 	e.restore()
 	cfg.Budget.OnPressure(e.makeWay)
 	cfg.Scent.Listen(e)
+	cfg.Net.Handle(peer.KindGuesses, e.serveGuesses)
 	cfg.Net.Handle(peer.KindClaim, e.serveClaim)
 	wire.Handle(cfg.Net, peer.KindConfirmClaim, e.confirmClaim)
 	return e
@@ -153,7 +155,7 @@ func (e *Engine) Run(ctx context.Context) {
 	work.Go(func() { e.moveFloors(ctx) })
 	work.Go(func() { e.keepSaved(ctx) })
 	work.Go(func() { e.handover.Run(ctx) })
-	var listing listing
+	work.Go(func() { e.followNames(ctx) })
 	busy := min(busyTick, e.Scales.Review()/2)
 	quiet := e.Scales.Review() / 2
 	ticker := time.NewTicker(quiet)
@@ -166,12 +168,11 @@ func (e *Engine) Run(ctx context.Context) {
 			if e.review(int(reads)) {
 				ticker.Reset(quiet)
 			}
-			e.list(&listing, int(reads))
 		case <-e.firstRead:
 			ticker.Reset(busy)
 		case c := <-e.changes:
 			e.apply(*c)
-		case <-e.finished:
+		case <-e.mayFill:
 		case <-ctx.Done():
 			return
 		}
@@ -214,6 +215,7 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 	if e.table.Read(r, facts, now) {
 		e.Scent.Reads(rec)
 	}
+	e.burst.add(rec.Name, r)
 	if r.ByClient && r.Start != 0 {
 		e.latest.add(rec.Version, now)
 	}

@@ -1,22 +1,14 @@
 package engine
 
 import (
-	"cmp"
-	"math"
-
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
-const (
-	// maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
-	// for the uplink, so they take its idle time, and a read that comes finds little in its way.
-	maxFillingBytes = 2 * object.PieceBytes
-	// listedPerRead is how fast the catalogue is gone through for starts to prefetch. A box with no readers never looks.
-	listedPerRead = 64
-	maxListed     = 4096
-)
+// maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
+// for the uplink, so they take its idle time, and a read that comes finds little in its way.
+const maxFillingBytes = 2 * object.PieceBytes
 
 func (e *Engine) countLocked(bytes int64) {
 	e.stats.Prefetches++
@@ -59,34 +51,16 @@ func (e *Engine) addCandidate(rec object.Record) {
 	}
 }
 
-// A listing is how far a box has got through the catalogue. It goes through once, and again when its share of the site changes.
-type listing struct {
-	after object.Name
-	done  bool
-	mates int
-}
-
-func (e *Engine) list(l *listing, reads int) {
-	if mates := len(e.Catalog.Roster().In(e.self.Site)); mates != l.mates {
-		*l = listing{mates: mates}
-	}
-	if l.done || reads == 0 || e.Overloaded() {
-		return
-	}
-	limit := min(maxListed, listedPerRead*reads)
-	names := e.Catalog.Names(l.after, limit)
-	for _, name := range names {
-		l.after = name
-		if !e.Scent.IsLead(name, 0) { // most are site-mates', whose records need not be read
-			continue
+// guessed makes candidates of the pieces of a start that this box leads.
+func (e *Engine) guessed(rec object.Record, start object.Span, hint placement.Hint, strength float64) {
+	for piece, end := start.Pieces(); piece < end; piece++ {
+		if f := e.facts(rec, piece); f.Lead {
+			e.mu.Lock()
+			e.table.Guessed(f, hint, start.In(piece), strength, e.now())
+			e.mu.Unlock()
+			signal(e.mayFill)
 		}
-		rec, _ := e.Catalog.Before(name, math.MaxUint64) // not Newest, whose cache is for the names that are being read
-		if variant := cmp.Or(rec.Variant(object.Brotli), rec.Variant(object.Plain)); variant != rec.Version {
-			rec, _ = e.Catalog.Lookup(variant) // the bytes that most clients will ask for
-		}
-		e.addCandidate(rec)
 	}
-	l.done = len(names) < limit
 }
 
 // fill begins the best candidates that there is room for.
@@ -131,7 +105,7 @@ func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
 		}
 		// Waiting until half the room is free lets many small prefetches share one request.
 		if left := e.filling.Add(-bytes); left == 0 && bytes > 0 || left <= maxFillingBytes/2 && left+bytes > maxFillingBytes/2 {
-			signal(e.finished)
+			signal(e.mayFill)
 		}
 	})
 }

@@ -1,7 +1,7 @@
 // Package handover lets a rider's session follow its train, by telling the next station which ranges are being read here.
 //
 // A box tells its site's gateway of each range, and the gateway tells the gateways of the few sites that riders go to.
-// There the box that leads the next range learns that a copy is one stop away, and fetches it if its reader is likely to come.
+// There the box that leads the next range fetches it if its reader is likely to come.
 // The rules are placement.Trains. This is apart from scent, which tells many sites of everything, a second or two late: by then
 // the rider would have asked.
 //
@@ -39,7 +39,7 @@ type Catalog interface {
 // A Lead hears of the next ranges whose starts its box leads. It may look things up, but not wait.
 type Lead interface {
 	// Approaching says that a reader in another site will want a span next, and will want it here with some chance.
-	Approaching(rec object.Record, next object.Span, from roster.Site, chance float64)
+	Approaching(rec object.Record, next object.Span, chance float64)
 }
 
 // Config is a Handover's parts.
@@ -119,11 +119,12 @@ func (h *Handover) take(n note) {
 	now := time.Since(h.born)
 	switch {
 	case n.forLead:
-		if rec, next, ok := h.nextStart(n.Range); ok {
-			h.Lead.Approaching(rec, next, n.site, n.chance)
+		if rec, next, ok := h.nextStart(n.Range); ok && n.chance > 0 {
+			h.Lead.Approaching(rec, next, n.chance)
 		}
 	case n.site != h.self.Site:
-		if h.trains.Heard(n.site, n.Range, now) {
+		n.chance = h.trains.Heard(n.site, n.Range, now)
+		if n.chance > 0 {
 			h.tellLeads(n)
 		}
 	case n.forGateway || h.lead(h.self.Site, gatewayKey) == h.self.Box:
@@ -136,9 +137,9 @@ func (h *Handover) take(n note) {
 
 // readHere is what a gateway does with a range that was read in its own site.
 func (h *Handover) readHere(r placement.Range, now time.Duration) {
-	from, predictions := h.trains.Read(r, now)
+	r, predictions := h.trains.Read(r, now)
 	for _, prediction := range predictions {
-		h.tellLeads(note{Range: prediction.Range, site: from, chance: prediction.Chance})
+		h.tellLeads(note{Range: prediction.Range, chance: prediction.Chance})
 	}
 	for _, site := range h.trains.Audience(h.nearestSites) {
 		h.post(h.lead(site, gatewayKey), note{Range: r, site: h.self.Site})

@@ -27,7 +27,8 @@ const (
 	offsetAt     = 8
 	lengthAt     = 12
 	flagsAt      = 16
-	chanceAt     = 17
+	chanceAt     = 17 // for a lead
+	trailAt      = 17 // for a gateway
 	siteLengthAt = 18
 	headBytes    = 19
 )
@@ -52,6 +53,9 @@ func encode(notes []note) (out []byte) {
 			head[flagsAt] |= flagForLead
 		}
 		head[chanceAt] = byte(math.Round(n.chance * math.MaxUint8))
+		if !n.forLead {
+			head[trailAt] = byte(n.Trail)
+		}
 		head[siteLengthAt] = byte(len(n.site))
 		out = append(out, head[:]...)
 		out = append(out, n.site...)
@@ -72,13 +76,18 @@ func decode(in []byte) (notes []note, err error) {
 		if len(in) < end || span.Length == 0 {
 			return nil, errMalformed
 		}
-		notes = append(notes, note{
+		n := note{
 			Range:      placement.Range{Version: object.Version(binary.BigEndian.Uint64(in[versionAt:])), Span: span},
 			site:       roster.Site(in[headBytes:end]),
 			forGateway: in[flagsAt]&flagForGateway != 0,
 			forLead:    in[flagsAt]&flagForLead != 0,
-			chance:     float64(in[chanceAt]) / math.MaxUint8,
-		})
+		}
+		if n.forLead {
+			n.chance = float64(in[chanceAt]) / math.MaxUint8
+		} else {
+			n.Trail = placement.Trail(in[trailAt])
+		}
+		notes = append(notes, n)
 		in = in[end:]
 	}
 	return notes, nil

@@ -7,8 +7,8 @@ import (
 
 const (
 	// wasteShare is the budget: bytes that were prefetched and have not been read may be this share of those that reads
-	// needed. It binds while disks are filling for the first time. Once they are full, the rent binds well before it.
-	wasteShare = 0.25
+	// needed. A disk's first fill comes on top of it.
+	wasteShare = 0.15
 	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
 	leastPrice     = 0.01 / 1e6
 	priceSteepness = 5

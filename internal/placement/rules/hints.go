@@ -13,22 +13,16 @@ type Hint uint8
 const (
 	_          Hint = iota
 	NextRange       // a reader has taken the range before it
-	NextTile        // the same, but that was a short one, which says much less
+	LaterRange      // the same, and the one before that
+	NextTile        // a reader has taken a short range before it, which says much less
 	Arriving        // a reader in a neighbouring site has taken the range before it
 	NewSibling      // it has just been published in a folder, as live segments are
+	NextName        // a reader in this site has taken a name that is a usual step away
 	hintKinds
 )
 
-// HintAfter is the hint that a client's read of a span gives of the next.
-func HintAfter(span object.Span) Hint {
-	if span.IsShort() {
-		return NextTile
-	}
-	return NextRange
-}
-
 // sameReader reports whether the read is expected at this very box, which need not be the piece's lead.
-func (h Hint) sameReader() bool { return h == NextRange || h == NextTile }
+func (h Hint) sameReader() bool { return h == NextRange || h == LaterRange || h == NextTile }
 
 const (
 	// hintFolders is how many folders are told apart.
@@ -41,8 +35,6 @@ const (
 	// The tile after one is expected only where at least leastTileChance of readers go straight on. Where they roam,
 	// the hints that come true are of popular tiles, which were in the site anyway.
 	leastTileChance = 0.5
-	// leastPlayingChance of next ranges must be read for a box's clients to count as playing anything through.
-	leastPlayingChance = 0.1
 	// delayWeight averages the time from a hint to its read over the last few dozen.
 	delayWeight = 1.0 / 32
 	// A hint lapses after patienceDelays times that average, in reads. leastDelay is added, since it begins at zero.
@@ -65,6 +57,8 @@ func (r *record) give(keep float32) {
 type hints struct {
 	Kinds   [hintKinds]record
 	Folders [hintKinds][hintFolders]record
+	// Grades has what became of site-mates' guesses.
+	Grades [hintKinds][grades]record
 	// Delay is how many ticks a read usually comes after its hint.
 	Delay [hintKinds]float64
 }
@@ -73,6 +67,7 @@ type hints struct {
 func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Duration) {
 	e := t.enter(f, now)
 	e.hint = hint
+	e.isRest = false
 	e.hintedAt = t.clock
 	e.opening = e.opening | chunks
 	e.active = now
@@ -80,27 +75,13 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
 }
 
-// ExpectArrival takes a prediction that a rider from another site will begin a read with these chunks.
-func (t *Table) ExpectArrival(f Facts, chunks object.ChunkSet, chance float64, now time.Duration) {
-	e := t.enter(f, now)
-	if known, _ := t.hints.outlook(t, e); known < chance {
-		t.Expect(f, Arriving, chunks, now)
-		e.arrivalChance = uint8(chance * math.MaxUint8)
-	}
-}
-
-// HasPlayers reports whether this box's clients go on from one range to the next. If not, no other site need hear of their ranges.
-func (t *Table) HasPlayers() bool {
-	next := t.hints.Kinds[NextRange]
-	return next.Followed >= leastPlayingChance*next.Given
-}
-
 // began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.
 func (h *hints) began(t *Table, e *entry) (followed bool) {
 	waited := float64(t.clock - e.hintedAt)
-	followed = e.hint != 0 && waited <= h.patience(e.hint)
+	followed = e.hint != 0 && !e.isRest && waited <= h.patience(e.hint)
 	if followed {
 		h.Kinds[e.hint].Followed++
+		h.Grades[e.hint][e.grade].Followed++
 		h.Folders[e.hint][e.folder%hintFolders].Followed++
 		h.Delay[e.hint] += (waited - h.Delay[e.hint]) * delayWeight
 	}
@@ -133,8 +114,8 @@ func stillToCome(chance, delays float64) float64 {
 }
 
 func (h *hints) chance(e *entry) float64 {
-	if e.hint == Arriving {
-		return float64(e.arrivalChance) / math.MaxUint8
+	if e.hint.isGuess() {
+		return h.guessChance(e.hint, e.grade)
 	}
 	kind := h.Kinds[e.hint]
 	folder := h.Folders[e.hint][e.folder%hintFolders]

@@ -108,6 +108,7 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 		if e.slot == 0 {
 			// The poorest at any moment may be a dead segment, so the rent is the most that has lately been too little.
 			t.rent = max(min(e.worth, bid), t.rent*rentKeeps)
+			t.firstFill = 0
 			return e.piece(), e.worth < bid
 		}
 	}

@@ -11,7 +11,10 @@ import (
 const rentMargin = 4
 
 // maxCandidates bounds the pieces that wait to be prefetched. Review finds the others again.
-const maxCandidates = 1024
+const maxCandidates = 2048
+
+// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
+const firstFillShare = 0.25
 
 // A Prefetch is chunks to fetch before anyone has asked.
 type Prefetch struct {
@@ -51,9 +54,16 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	return worth, saved / (max(leastWasted, 1-a.chance) * float64(bytes+overheadBytes))
 }
 
-// consider puts an entry among the candidates if it might pay.
+// consider proposes an entry that is not a candidate yet. It leaves half the room for those that are hinted at, which can't wait for Review.
 func (t *Table) consider(e *entry) {
-	if e.queued || !e.lead || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
+	if !e.queued && len(t.candidates.list) < maxCandidates/2 {
+		t.propose(e)
+	}
+}
+
+// propose puts an entry among the candidates if it might pay.
+func (t *Table) propose(e *entry) {
+	if !e.lead || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
 		return
 	}
 	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
@@ -73,13 +83,26 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 	if gain < t.price || worth < rentMargin*t.rent {
 		return Prefetch{}, false
 	}
-	chunks := e.lacks()
+	return t.charge(e, e.lacks()), true
+}
+
+// charge notes that chunks are about to be prefetched.
+func (t *Table) charge(e *entry, chunks object.ChunkSet) Prefetch {
 	e.unread |= chunks
-	if e.lead {
-		t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
+	bytes := chunks.Bytes(int64(e.bytes))
+	if e.lead && t.firstFill > 0 {
+		t.firstFill -= bytes
+	} else if e.lead {
+		t.account.Wasted += float32(bytes)
 		t.settle()
 	}
-	return Prefetch{p, chunks}, true
+	return Prefetch{Piece: e.piece(), Chunks: chunks}
+}
+
+// BeginFirstFill tells a new table of its disk. Until that has first been full, a prefetch takes only idle room and idle link
+// time, and is not charged. That is bounded too, since a disk whose copies keep expiring may never be full.
+func (t *Table) BeginFirstFill(diskBytes int64) {
+	t.firstFill = int64(firstFillShare * float64(diskBytes))
 }
 
 // NextPrefetch is Prefetch for the best of the candidates that news and Review have found.

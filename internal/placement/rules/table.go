@@ -82,8 +82,8 @@ type entry struct {
 	floorMs   uint8
 	reporter  uint8 // the site that reported last
 	hint      Hint
-	// arrivalChance goes with the hint Arriving, in 255ths.
-	arrivalChance uint8
+	// grade is how strong the hint is, if it is a site-mate's guess.
+	grade uint8
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
 	held, opening, unread    object.ChunkSet
 	lead, superseded, queued bool
@@ -91,6 +91,8 @@ type entry struct {
 	awaited bool
 	// tiled is set if it is read in short ranges, so that a reader may begin anywhere in it.
 	tiled bool
+	// foreseen is set if a hint told of the last read that began with it. isRest is set if its hint is of a read that begins before it.
+	foreseen, isRest bool
 }
 
 func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, Index: int(e.index)} }
@@ -117,10 +119,12 @@ type Table struct {
 	reviewedAt time.Duration
 
 	// rent is about the worth of the copies that a full disk has lately turned out.
-	rent     Worth
-	forecast forecast
-	lessons  sampler
-	hints    hints
+	rent Worth
+	// firstFill is the bytes that may yet be prefetched free of charge.
+	firstFill int64
+	forecast  forecast
+	hints     hints
+	lessons   sampler
 	// account is this box's, and pooled its neighbourhood's. Together they give the price of a wasted byte, and the wait that is slow.
 	account, pooled Account
 	price           float64
@@ -227,9 +231,11 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 		e.opening = 0 // this read is better evidence than the usual estimate
 	}
 	t.age(e)
-	keptForThis := e.hint.sameReader() || e.hint == Arriving
+	keptForThis := e.hint.sameReader() || e.hint.isGuess()
 	if r.Start != 0 {
 		t.begin(e, r)
+	} else if e.isRest && r.ByClient {
+		e.hint = 0
 	}
 	if !r.ByNeighbour { // which would have fetched the bytes from somewhere anyway
 		t.redeem(e, r)
@@ -269,7 +275,8 @@ func (t *Table) begin(e *entry, r Reading) {
 	if r.ByClient {
 		t.account.Reads++
 	}
-	if expected := t.hints.began(t, e); !expected {
+	e.foreseen = t.hints.began(t, e)
+	if !e.foreseen {
 		e.starts++
 	}
 }

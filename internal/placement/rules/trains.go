@@ -14,7 +14,7 @@ import (
 // A rider who is playing a clip asks for its next range at the next station. Sites tell their neighbours which ranges
 // were just read, so a site can see that a range begins where a neighbour's ended: somebody has arrived. Riders come by the
 // trainload, so the neighbour's other unfinished ranges are then likely to go on here too. Nobody is identified, and a range
-// is forgotten in seconds. What lasts is a few counts for each neighbour.
+// is forgotten in minutes. What lasts is a few counts for each neighbour.
 
 const (
 	// maxSources bounds the sites that are listened to, and maxOpenRanges what is remembered of each.
@@ -42,14 +42,17 @@ const (
 	// Each record begins as if so many predictions had been made, at firstChance.
 	priorPredictions = 8
 	firstChance      = 0.2
-	// leastChance makes a prediction worth passing on. At that, each wait that is saved costs about 2 MB between sites.
-	leastChance = 1.0 / 8
 )
 
 // A Range is what a client has just read of a version.
 type Range struct {
 	Version object.Version
 	Span    object.Span
+	Trail   Trail
+}
+
+func (r *Range) precedes(next Range) bool {
+	return r.Version == next.Version && r.Span.End() == next.Span.Offset
 }
 
 // A Prediction is the chance that a range that was read in another site will go on in this one.
@@ -71,6 +74,9 @@ type openRange struct {
 type source struct {
 	site roster.Site
 	open []openRange // oldest first
+	// riding has those that are no longer open, and have not been seen to go on. trails has what became of its ranges.
+	riding []openRange
+	trails [256]record
 	// arrivals is how many of its ranges have lately gone on here.
 	arrivals float64
 	// Of the predictions at its ranges, expected should have come true if it were like any other site, and followed did.
@@ -88,7 +94,9 @@ type Trains struct {
 	// trial is the site that is being tried out, until trialLeft more ranges have been read here.
 	trial     roster.Site
 	trialLeft int
-	random    *rand.Rand
+	// read counts the ranges that were read here.
+	read   int
+	random *rand.Rand
 }
 
 // NewTrains makes a Trains that knows nothing.
@@ -101,42 +109,61 @@ func Travels(rec object.Record, span object.Span) bool {
 	return span.Length < rec.Size && !span.IsShort()
 }
 
-// Heard notes a range that was read in another site, and reports whether riders come from there.
-func (t *Trains) Heard(site roster.Site, r Range, now time.Duration) (neighbour bool) {
+// Heard notes a range that was read in another site. It gives the chance of its going on here, or zero if that is too little to pass on.
+func (t *Trains) Heard(site roster.Site, r Range, now time.Duration) (chance float64) {
 	s := t.source(site)
-	s.expire(now - openGaps*t.gap)
+	s.expire(now, t.gap)
 	s.close(r)
 	s.add(r, now)
-	return s.arrivals >= leastArrivals
+	chance = s.follow(r.Trail)
+	if chance < leastStrength {
+		return 0
+	}
+	return chance
 }
 
-// Read notes a range that was read in this site. If its reader has just arrived, it predicts the reads of those who came with it.
-func (t *Trains) Read(r Range, now time.Duration) (from roster.Site, predictions []Prediction) {
-	t.here.expire(now - openGaps*t.gap)
-	previous, stayed := t.here.close(r)
+// Read notes a range that was read in this site, and returns it with its Trail.
+// If its reader has just arrived, it predicts the reads of those who came with it.
+func (t *Trains) Read(r Range, now time.Duration) (_ Range, predictions []Prediction) {
+	r.Trail, predictions = t.trace(r, now)
 	t.here.add(r, now)
+	return r, predictions
+}
+
+// trace finds the range that one goes on from.
+func (t *Trains) trace(r Range, now time.Duration) (Trail, []Prediction) {
+	t.here.expire(now, t.gap)
+	previous, stayed := t.here.close(r)
+	t.read++
 	t.trialLeft--
 	for _, s := range t.sources {
 		s.arrivals *= 1 - 1.0/arrivalMemory
-		s.expire(now - openGaps*t.gap)
+		s.expire(now, t.gap)
 	}
 	if stayed {
 		t.gap += time.Duration(float64(now-previous.heard-t.gap) * gapWeight)
-		return "", nil
+		return previous.Trail.next(), nil
 	}
 	for _, s := range t.sources {
 		if previous, arrived := s.close(r); arrived {
 			t.credit(s, previous)
-			return s.site, t.predict(s, now)
+			return trailFrom(s.site), t.predict(s, now)
 		}
 	}
-	return "", nil
+	return t.endRide(r, now), nil
 }
 
 // Audience lists the sites to tell of the ranges that are read here. Trains run both ways, so those are the ones that
 // riders come from. One more is tried out, from among the nearest: if riders go there, it will begin to tell of its own.
 func (t *Trains) Audience(nearest func() []roster.Site) []roster.Site {
 	sites := t.neighbours()
+	if t.read < arrivalMemory { // a quiet site would take minutes over each trial, so it begins with the nearest
+		for _, near := range nearest() {
+			if len(sites) < maxNeighbours && !slices.Contains(sites, near) {
+				sites = append(sites, near)
+			}
+		}
+	}
 	if t.trialLeft <= 0 {
 		t.beginTrial(nearest())
 	}
@@ -184,6 +211,7 @@ func (t *Trains) source(site roster.Site) *source {
 // credit notes that a source's range has gone on here.
 func (t *Trains) credit(s *source, r openRange) {
 	s.arrivals++
+	s.trails[r.Trail].Followed++
 	s.followed += float64(r.predictions)
 	for n, age := range r.ages[:r.predictions] {
 		t.records[n][age].Followed++
@@ -208,7 +236,7 @@ func (t *Trains) predict(s *source, now time.Duration) (predictions []Prediction
 		s.followed *= predictionDecay
 		r.ages[r.predictions] = uint8(age)
 		r.predictions++
-		if chance := min(1, usual*likelier); chance >= leastChance {
+		if chance := min(1, usual*likelier); chance >= leastStrength {
 			predictions = append(predictions, Prediction{Range: r.Range, Chance: chance})
 		}
 	}
@@ -222,16 +250,21 @@ func (s *source) add(r Range, now time.Duration) {
 	s.open = append(s.open, openRange{Range: r, heard: now})
 }
 
-func (s *source) expire(before time.Duration) {
-	for len(s.open) > 0 && s.open[0].heard < before {
+// expire takes the ranges that are overdue, by the usual gap between two, to be riding, and forgets those whose ride is over.
+func (s *source) expire(now, gap time.Duration) {
+	for len(s.open) > 0 && now-s.open[0].heard > openGaps*gap {
+		s.riding = append(s.riding, s.open[0])
 		s.open = s.open[1:]
+	}
+	for len(s.riding) > maxOpenRanges || len(s.riding) > 0 && now-s.riding[0].heard > longestRide {
+		s.riding = s.riding[1:]
 	}
 }
 
 // close removes the latest open range that ends where next begins.
 func (s *source) close(next Range) (openRange, bool) {
 	for i, r := range slices.Backward(s.open) {
-		if r.Version == next.Version && r.Span.End() == next.Span.Offset {
+		if r.precedes(next) {
 			s.open = slices.Delete(s.open, i, i+1)
 			return r, true
 		}

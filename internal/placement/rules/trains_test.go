@@ -63,11 +63,32 @@ func TestARangeIsNoArrivalIfItFollowsOneThatWasReadHereOrLongAgo(t *testing.T) {
 	s.Heard("halt", segment(2, 0), 0)
 	s.Read(segment(1, 0), 0)
 
-	if from, _ := s.Read(segment(1, 1), time.Second); from != "" {
-		t.Errorf("a viewer who stayed here was taken to come from %s", from)
+	if r, _ := s.Read(segment(1, 1), time.Second); r.Trail >= trailSteps {
+		t.Errorf("a viewer who stayed here has the trail %d", r.Trail)
 	}
-	if from, _ := s.Read(segment(2, 1), time.Minute); from != "" {
-		t.Errorf("a seek a minute later was taken to come from %s", from)
+	if r, _ := s.Read(segment(2, 1), 2*longestRide); r.Trail != 0 {
+		t.Errorf("a seek long after any ride has the trail %d", r.Trail)
+	}
+}
+
+func TestAViewerIsExpectedAfterARideIfThoseWhoCameTheSameWayWentOnHere(t *testing.T) {
+	s := &station{Trains: NewTrains(1)}
+	var toward, away float64
+	for range 40 {
+		s.clips += 2
+		coming := segment(s.clips, 0)
+		coming.Trail = trailFrom("west")
+		leaving := segment(s.clips+1, 0)
+		leaving.Trail = trailFrom("here")
+		toward = s.Heard("halt", coming, s.now)
+		away = s.Heard("halt", leaving, s.now)
+		s.now += 2 * time.Minute
+		if r, _ := s.Read(segment(s.clips, 1), s.now); r.Trail != trailFrom("halt") {
+			t.Fatalf("a viewer from the halt has the trail %d", r.Trail)
+		}
+	}
+	if toward < 0.8 || away != 0 {
+		t.Errorf("a viewer who is coming has a chance of %.2f, and one who is going away %.2f", toward, away)
 	}
 }
 

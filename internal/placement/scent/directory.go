@@ -115,13 +115,6 @@ func (s *Scent) Nearest(p object.Piece) (time.Duration, bool) {
 	return 0, false
 }
 
-// Learn notes, ahead of that site's own news, that it has chunks of a piece.
-func (s *Scent) Learn(site roster.Site, p object.Piece, chunks object.ChunkSet) {
-	if rtt, ok := s.net.RTT(site); ok {
-		s.directory.note(site, rtt, []item{{piece: p, held: chunks, holds: true}})
-	}
-}
-
 // Forget notes that a box turned out not to have a piece.
 func (s *Scent) Forget(p object.Piece, box roster.Box) {
 	m, _ := s.roster().Lookup(box)

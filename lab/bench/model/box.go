@@ -19,20 +19,24 @@ type box struct {
 	copies                  map[object.Piece]copyOf
 	floorBytes, demandBytes int64
 	// awake is set by the first read. Until then the box has no reason to fetch anything.
-	awake bool
+	awake   bool
+	listing *placement.Listing
+	steps   *placement.Steps
+	// justRead has the names that steps has yet to see.
+	justRead []object.Name
 }
 
 type copyOf struct {
-	held    object.ChunkSet
-	bytes   int64
-	arrives time.Duration
-	told    bool
+	held           object.ChunkSet
+	bytes          int64
+	asked, arrives time.Duration
+	told           bool
 	// remote is whether its latest chunks came from another site.
 	remote bool
 }
 
 func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box {
-	b := &box{network: n, Member: m, site: s, copies: map[object.Piece]copyOf{}}
+	b := &box{network: n, Member: m, site: s, copies: map[object.Piece]copyOf{}, listing: placement.NewListing(n.namesAfter), steps: placement.NewSteps()}
 	b.table = placement.NewTable(scales, uint64(len(n.all)), func(p object.Piece) (rtt time.Duration, ok bool) {
 		for _, other := range s.nearby[p] {
 			if !ok || s.rtt[other.index] < rtt {
@@ -42,6 +46,7 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 		}
 		return rtt, ok
 	})
+	b.table.BeginFirstFill(m.DiskBytes)
 	b.table.Links = placement.Links{Site: s.rtt[s.index], UplinkBytesPerSecond: s.uplinkSpeed}
 	return b
 }
@@ -51,20 +56,9 @@ func (b *box) facts(rec object.Record, piece int) placement.Facts {
 	return placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor != b.site && b.lead(b.site, rec, piece) == b)
 }
 
-func (b *box) wake() {
-	b.awake = true
-	for _, rec := range b.records[1:] {
-		if f := b.facts(rec, 0); f.Lead && b.newest[rec.Name].Version == rec.Version {
-			b.table.List(f, b.now)
-		}
-	}
-}
-
 // read gets chunks for a client or a site-mate, who waits for waitBytes if the reading has a start.
 func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSet, waitBytes int64) (wait time.Duration, remote bool) {
-	if !b.awake {
-		b.wake()
-	}
+	b.awake = true
 	floor := b.floorFor(b.site, rec)
 	f := b.facts(rec, r.Piece.Index)
 	if floor == b {
@@ -77,23 +71,30 @@ func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSe
 	missing := chunks &^ c.held
 	wait = max(0, c.arrives-b.now)
 	remote = wait > 0 && c.remote
+	if r.Start != 0 && b.now < c.asked { // it was still held back, and now goes at once
+		wait = c.arrives - c.asked + b.site.inbound.hurry(c.bytes, b.now)
+		c.asked = b.now
+		c.arrives = b.now + wait
+		b.copies[f.Piece] = c
+	}
 	if missing == 0 {
 		return wait, remote
 	}
+	startIsHere := r.Start != 0 && r.Start&missing == 0
 	r.Start &= missing
 	r.ByClient = false
-	trip, left := b.fetch(rec, f, r, missing, waitBytes)
+	trip, left := b.fetch(rec, f, r, missing, waitBytes, rest)
 	if f.Lead || !b.NoSpares {
 		b.keep(f, missing, trip, left)
 	}
-	if r.Start == 0 {
+	if startIsHere {
 		return wait, remote
 	}
 	return trip, left
 }
 
 // fetch brings chunks that the box lacks: from a floor copy in its site, through its lead, or from another site.
-func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, chunks object.ChunkSet, waitBytes int64) (trip time.Duration, remote bool) {
+func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, chunks object.ChunkSet, waitBytes int64, u urgency) (trip time.Duration, remote bool) {
 	piece := f.Piece.Index
 	switch {
 	case b.floorFor(b.site, rec).site == b.site:
@@ -102,13 +103,18 @@ func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, c
 		trip, remote = b.lead(b.site, rec, piece).read(rec, r, chunks, waitBytes)
 		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], remote
 	}
-	b.tally.moved(chunks.Bytes(int64(f.Bytes)))
-	trip, neighbour := b.nearest(b.site, rec, piece, chunks, waitBytes)
-	if neighbour != nil && r.Start != 0 {
+	bytes := chunks.Bytes(int64(f.Bytes))
+	b.tally.moved(bytes)
+	from, lost := b.source(b.site, rec, piece, chunks, waitBytes)
+	if r.Start != 0 && !slices.Contains(b.floors[rec.Version], from) {
 		r.ByNeighbour = true
-		neighbour.table.Read(r, func() placement.Facts { return neighbour.facts(rec, piece) }, b.now)
+		from.table.Read(r, func() placement.Facts { return from.facts(rec, piece) }, b.now)
 	}
-	return trip, true
+	if r.Start != 0 {
+		u = start
+	}
+	queued := b.site.rtt[from.site.index] + b.site.inbound.cross(bytes, u, b.now)
+	return lost + max(queued, b.site.trip(from.site, waitBytes)), true
 }
 
 func blocks(bytes int64) int64 {
@@ -131,7 +137,7 @@ func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duratio
 	b.table.Hold(f.Piece, c.held)
 	if f.Lead && !c.told && !b.NoNeighbours {
 		c.told = true
-		b.gossip(func(to *site) { to.hearOfCopy(f.Piece, b.site) })
+		b.gossip(func(to *site) { to.nearby[f.Piece] = append(to.nearby[f.Piece], b.site) })
 	}
 	b.copies[f.Piece] = c
 }
@@ -199,36 +205,36 @@ func (b *box) published(rec, previous object.Record) {
 			f := b.facts(rec, piece)
 			b.table.Inherit(old, f, b.now)
 			inherited = inherited || piece == 0
-			b.prefetch(b.table.Prefetch(f.Piece))
+			b.prefetchSoon(f.Piece)
 		}
 	}
 	if f := b.facts(rec, 0); f.Lead && !inherited {
 		b.table.List(f, b.now)
 		if !b.NoSiblings {
-			b.expect(rec, 0, placement.NewSibling, 0)
+			b.table.Expect(f, placement.NewSibling, 0, b.now)
+			b.prefetchSoon(f.Piece)
 		}
 	}
 }
 
-func (b *box) expect(rec object.Record, piece int, hint placement.Hint, chunks object.ChunkSet) {
-	f := b.facts(rec, piece)
-	if b.floorFor(b.site, rec) != b {
-		b.table.Expect(f, hint, chunks, b.now)
-		b.prefetch(b.table.Prefetch(f.Piece))
+func (b *box) prefetchSoon(piece object.Piece) {
+	if p, ok := b.table.Prefetch(piece); ok {
+		b.prefetch(p, rest)
 	}
 }
 
-func (b *box) prefetch(p placement.Prefetch, ok bool) (bytes int64) {
-	if !ok {
-		return 0
-	}
+func (b *box) prefetch(p placement.Prefetch, u urgency) {
 	rec := b.records[p.Piece.Version]
 	f := b.facts(rec, p.Piece.Index)
-	bytes = p.Chunks.Bytes(int64(f.Bytes))
+	bytes := p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.prefetches++
-	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece}, p.Chunks, bytes)
+	asked := b.now + b.site.inbound.queue(u, b.now) - bulkInTheWay
+	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece}, p.Chunks, bytes, u)
 	b.keep(f, p.Chunks, trip, remote)
-	return bytes
+	if c, ok := b.copies[f.Piece]; ok && f.Lead {
+		c.asked = asked
+		b.copies[f.Piece] = c
+	}
 }
 
 func (b *box) tick() {
@@ -237,11 +243,16 @@ func (b *box) tick() {
 		b.drop(p)
 		b.table.Forget(p)
 	}
-	for room := int64(fillShare * b.site.uplinkSpeed * tick.Seconds() / float64(len(b.site.members))); room > 0 && !b.NoFill; {
-		bytes := b.prefetch(b.table.NextPrefetch())
-		room -= bytes
-		if bytes == 0 {
-			break
+	b.fill()
+}
+
+// fill prefetches the best candidates, while the uplink has idle time before the next tick.
+func (b *box) fill() {
+	for !b.NoFill && b.site.inbound.queue(idle, b.now) < tick/time.Duration(len(b.site.members)) {
+		p, ok := b.table.NextPrefetch()
+		if !ok {
+			return
 		}
+		b.prefetch(p, idle)
 	}
 }

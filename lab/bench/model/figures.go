@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -60,7 +61,9 @@ func (t *tally) classify(client int64, s *site, rec object.Record, span object.S
 
 // Waits are one system's figures after the warmup.
 type Waits struct {
-	Mean, P99, P995, WorstSiteP99 time.Duration
+	Mean, P99, P999, WorstSiteP99 time.Duration
+	// Finish50 and Finish99 are percentiles of the time to the last byte, of reads that are longer than a start.
+	Finish50, Finish99 time.Duration
 	// BoxHits is the share of reads that waited on no other box.
 	BoxHits float64
 	// Bytes crossed between sites after the warmup, and WarmupBytes in it.
@@ -72,7 +75,9 @@ type Waits struct {
 type Figures struct {
 	Rules, Cache Waits
 	// Shares of the reads, by cause.
-	Shares     [causes]float64
+	Shares [causes]float64
+	// Buckets has each bucket's per cent of the slowest hundredth of reads.
+	Buckets    map[string]float64
 	Prefetches int
 }
 
@@ -80,15 +85,21 @@ func (f Figures) String() string {
 	r := f.Rules
 	c := f.Cache
 	s := f.Shares
-	return fmt.Sprintf("box %.0f%% mean %.2f p99 %5.1f ms %.3f  p99.5 %5.1f  worst site %5.1f %.3f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d",
-		100*r.BoxHits, r.Mean.Seconds()*1e3, r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P995.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
+	buckets := ""
+	for _, bucket := range slices.Sorted(maps.Keys(f.Buckets)) {
+		buckets += fmt.Sprintf(" %s %.0f", bucket, f.Buckets[bucket])
+	}
+	return fmt.Sprintf("box %.0f%% mean %.2f p99 %5.1f ms %.3f  p99.9 %5.1f  worst site %5.1f %.3f  finish p50 %.1f of %.1f p99 %.0f of %.0f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d  slowest:%s",
+		100*r.BoxHits, r.Mean.Seconds()*1e3, r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P999.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
+		r.Finish50.Seconds()*1e3, c.Finish50.Seconds()*1e3, r.Finish99.Seconds()*1e3, c.Finish99.Seconds()*1e3,
 		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
-		100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile], f.Prefetches)
+		100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile], f.Prefetches, buckets)
 }
 
 // A ledger is one system's waits by site, and its bytes.
 type ledger struct {
-	waits [][]time.Duration
+	waits    [][]time.Duration
+	finishes []time.Duration
 	Waits
 }
 
@@ -119,7 +130,11 @@ func (l *ledger) summary() Waits {
 		l.Mean += wait
 	}
 	l.Mean /= time.Duration(len(all))
-	l.P995 = all[len(all)*995/1000]
+	l.P999 = all[len(all)*999/1000]
+	l.Finish99 = p99(l.finishes)
+	if len(l.finishes) > 0 {
+		l.Finish50 = l.finishes[len(l.finishes)/2]
+	}
 	return l.Waits
 }
 
@@ -128,6 +143,7 @@ type tally struct {
 	places       map[viewing]place
 	rules, cache ledger
 	counts       [causes]int
+	missed       map[string][]time.Duration // the waits of the reads that left their site, by bucket
 	prefetches   int
 
 	origin *site
@@ -135,11 +151,13 @@ type tally struct {
 }
 
 type siteCache struct {
-	pieces *simplelru.LRU[object.Piece, int64]
-	free   int64
+	pieces  *simplelru.LRU[object.Piece, int64]
+	free    int64
+	inbound inbound
 }
 
 func (t *tally) open(w *workload.Workload, n *network) {
+	t.missed = map[string][]time.Duration{}
 	t.places = map[viewing]place{}
 	t.rules.waits = make([][]time.Duration, len(n.sites))
 	t.cache.waits = make([][]time.Duration, len(n.sites))
@@ -148,7 +166,7 @@ func (t *tally) open(w *workload.Workload, n *network) {
 			t.origin = n.sites[i]
 		}
 		pieces, _ := simplelru.NewLRU[object.Piece, int64](math.MaxInt, nil) // the size is positive
-		t.caches = append(t.caches, siteCache{pieces, int64(s.Boxes) * s.DiskBytes()})
+		t.caches = append(t.caches, siteCache{pieces: pieces, free: int64(s.Boxes) * s.DiskBytes(), inbound: n.sites[i].inbound})
 	}
 }
 
@@ -160,17 +178,31 @@ func (t *tally) published(home *site, bytes int64) {
 	}
 }
 
-func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Duration, cause Cause) {
+// An outcome is how one read went.
+type outcome struct {
+	wait, finish time.Duration
+	cause        Cause
+}
+
+func (l *ledger) add(s *site, span object.Span, o outcome) {
+	l.waits[s.index] = append(l.waits[s.index], o.wait)
+	if span.Length > object.StartBytes {
+		l.finishes = append(l.finishes, o.finish)
+	}
+}
+
+func (t *tally) read(s *site, rec object.Record, span object.Span, o outcome, now time.Duration) {
 	cache := &t.caches[s.index]
-	from := s
+	cached := outcome{wait: s.trip(s, span.Start().Length), finish: s.trip(s, span.Length)}
 	for piece, end := span.Pieces(); piece < end; piece++ {
 		p := object.Piece{Version: rec.Version, Index: piece}
 		bytes := rec.PieceSpan(piece).Length
 		if _, hit := cache.pieces.Get(p); hit || s == t.origin {
 			continue
 		}
+		cached.finish = s.rtt[s.index] + s.rtt[t.origin.index] + cache.inbound.cross(bytes, idle, now)
 		if span.Start().In(piece) != 0 {
-			from = t.origin
+			cached.wait = cached.finish
 		}
 		t.cache.move(bytes, t.scored)
 		cache.pieces.Add(p, bytes)
@@ -180,9 +212,12 @@ func (t *tally) read(s *site, rec object.Record, span object.Span, wait time.Dur
 		}
 	}
 	if t.scored {
-		t.counts[cause]++
-		t.rules.waits[s.index] = append(t.rules.waits[s.index], wait)
-		t.cache.waits[s.index] = append(t.cache.waits[s.index], s.trip(from, span.Start().Length)+s.rtt[s.index])
+		t.counts[o.cause]++
+		if o.cause != Hit {
+			t.missed[rec.Name.Bucket()] = append(t.missed[rec.Name.Bucket()], o.wait)
+		}
+		t.rules.add(s, span, o)
+		t.cache.add(s, span, cached)
 	}
 }
 
@@ -194,6 +229,11 @@ func (t *tally) figures() Figures {
 	}
 	for cause, n := range t.counts {
 		f.Shares[cause] = float64(n) / float64(reads)
+	}
+	f.Buckets = map[string]float64{}
+	for bucket, waits := range t.missed {
+		slow := slices.DeleteFunc(waits, func(wait time.Duration) bool { return wait <= f.Rules.P99 })
+		f.Buckets[bucket] = 100 * 100 * float64(len(slow)) / float64(reads)
 	}
 	return f
 }

@@ -1,6 +1,6 @@
 // Package model plays a workload against the production placement rules in seconds, with no processes. It models round
-// trips, time on the wire, disks and the lateness of gossip. It has no queues, faults or control traffic, so it ranks
-// rules and predicts no real figure.
+// trips, each uplink's inbound queue, disks and the lateness of gossip. It has no TCP, faults or control traffic, so it
+// ranks rules and predicts no real figure.
 package model
 
 import (
@@ -21,6 +21,7 @@ type Options struct {
 	NoNews       bool // nor of each other's reads
 	NoNextRange  bool
 	NoTrains     bool // a site knows nothing of the ranges that its neighbours read
+	NoSteps      bool // a name says nothing of those with nearby numbers
 	NoSuccession bool
 	NoSiblings   bool // a new name is no hint
 	NoFill       bool // nothing is prefetched but on a hint or a new version
@@ -36,8 +37,6 @@ const (
 	gossipSites = 24
 	// ledgerDelay is how long a box takes to hear of a publish.
 	ledgerDelay = 50 * time.Millisecond
-	// fillShare of an uplink is left for prefetches that are in no hurry.
-	fillShare = 0.5
 )
 
 type network struct {
@@ -47,6 +46,7 @@ type network struct {
 	boxes   map[string]*box
 	all     []*box
 	newest  map[object.Name]object.Record
+	names   []object.Name   // in order
 	records []object.Record // by version
 	floors  [][]*box        // by version
 	family  *custody.Family
@@ -59,6 +59,7 @@ type site struct {
 	members                  []roster.Member
 	uplinkSpeed, insideSpeed float64         // bytes a second
 	rtt                      []time.Duration // by index
+	inbound                  inbound
 	hearers                  []*site
 	// nearest has the other sites, in order.
 	nearest []roster.Site
@@ -120,6 +121,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		here := &site{
 			index:       i,
 			uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8,
+			inbound:     inbound{speed: s.UplinkMbit * 1e6 / 8},
 			insideSpeed: s.BoxMbit * 1e6 / 8,
 			nearby:      map[object.Piece][]*site{},
 			trains:      placement.NewTrains(uint64(i)),
@@ -133,7 +135,7 @@ func newNetwork(w *workload.Workload, o Options) *network {
 			here.members = append(here.members, m)
 			n.boxes[name] = b
 			n.all = append(n.all, b)
-			n.after(tick*time.Duration(len(n.all))/64, b.tick)
+			n.after(tick*time.Duration(len(here.members))/time.Duration(s.Boxes), b.tick)
 		}
 		n.sites = append(n.sites, here)
 	}
@@ -188,6 +190,9 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 		floor = append(floor, b)
 		b.makeWay()
 	}
+	if at, known := slices.BinarySearch(n.names, name); !known {
+		n.names = slices.Insert(n.names, at, name)
+	}
 	n.newest[name] = rec
 	n.records = append(n.records, rec)
 	n.floors = append(n.floors, floor)
@@ -220,31 +225,33 @@ func (n *network) floorFor(s *site, rec object.Record) *box {
 	return slices.MinFunc(n.floors[rec.Version], func(a, b *box) int { return int(s.rtt[a.site.index] - s.rtt[b.site.index]) })
 }
 
-// nearest is how long a site takes to bring in bytes of a piece, and whose demand copy they come from, if any.
-func (n *network) nearest(s *site, rec object.Record, piece int, chunks object.ChunkSet, bytes int64) (best time.Duration, neighbour *box) {
+// source is the box that a site would ask for chunks of a piece: one with a floor copy, or a neighbour's lead.
+// lost is the round trips to neighbours that it would ask first, and that turn out to lack them.
+func (n *network) source(s *site, rec object.Record, piece int, chunks object.ChunkSet, bytes int64) (from *box, lost time.Duration) {
 	p := object.Piece{Version: rec.Version, Index: piece}
-	best = time.Hour
-	for _, b := range n.floors[rec.Version] {
-		best = min(best, s.trip(b.site, bytes))
-	}
+	boxes := slices.Clone(n.floors[rec.Version])
 	for _, other := range s.nearby[p] {
-		if trip := s.trip(other, bytes); trip < best && chunks&^n.lead(other, rec, piece).copies[p].held == 0 {
-			best = trip
-			neighbour = n.lead(other, rec, piece)
-		}
+		boxes = append(boxes, n.lead(other, rec, piece))
 	}
-	return best, neighbour
+	slices.SortStableFunc(boxes, func(a, b *box) int { return int(s.trip(a.site, bytes) - s.trip(b.site, bytes)) })
+	for _, from = range boxes {
+		if slices.Contains(n.floors[rec.Version], from) || chunks&^from.copies[p].held == 0 {
+			break
+		}
+		lost += s.rtt[from.site.index]
+	}
+	return from, lost
 }
 
 func (n *network) read(client int64, at *box, rec object.Record, span object.Span) {
-	var wait time.Duration
+	var wait, finish time.Duration
 	left := false
 	first, end := span.Pieces()
 	for piece := first; piece < end; piece++ {
-		start := span.Start().In(piece)
-		reading := placement.Reading{Piece: object.Piece{Version: rec.Version, Index: piece}, Start: start, Short: span.IsShort(), ByClient: true}
+		reading := placement.Reading{Piece: object.Piece{Version: rec.Version, Index: piece}, Start: span.Start().In(piece), Short: span.IsShort(), ByClient: true}
 		delay, remote := at.read(rec, reading, span.In(piece), span.Start().Length)
-		if start != 0 {
+		finish = max(finish, delay)
+		if reading.Start != 0 {
 			wait = max(wait, delay)
 			left = left || remote
 		}
@@ -253,12 +260,17 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 	if !left {
 		cause = Hit
 	}
-	n.tally.read(at.site, rec, span, wait, cause)
-	next := rec.NextStart(span)
-	for piece, end := next.Pieces(); piece < end && next.Length > 0 && !n.NoNextRange; piece++ {
-		at.expect(rec, piece, placement.HintAfter(span), next.In(piece))
+	n.tally.read(at.site, rec, span, outcome{wait: wait, finish: finish, cause: cause}, n.now)
+	if span.Offset == 0 {
+		at.readName(rec.Name)
 	}
-	if !n.NoTrains && placement.Travels(rec, span) && at.table.HasPlayers() {
+	if !n.NoNextRange && n.floorFor(at.site, rec) != at {
+		facts := func(piece int) placement.Facts { return at.facts(rec, piece) }
+		for _, p := range at.table.ExpectAfter(rec, span, facts, n.now) {
+			at.prefetch(p, rest)
+		}
+	}
+	if !n.NoTrains && placement.Travels(rec, span) {
 		n.handOver(at.site, placement.Range{Version: rec.Version, Span: span})
 	}
 }

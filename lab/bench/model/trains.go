@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -14,16 +13,10 @@ const handoverDelay = 30 * time.Millisecond
 
 func (s *site) name() roster.Site { return s.members[0].Site }
 
-func (s *site) hearOfCopy(p object.Piece, holder *site) {
-	if !slices.Contains(s.nearby[p], holder) {
-		s.nearby[p] = append(s.nearby[p], holder)
-	}
-}
-
 // handOver does what package handover does with a range that a client has read.
 func (n *network) handOver(at *site, r placement.Range) {
 	n.after(handoverDelay, func() {
-		_, predictions := at.trains.Read(r, n.now)
+		r, predictions := at.trains.Read(r, n.now)
 		for _, prediction := range predictions {
 			n.after(handoverDelay, func() { n.expectArrival(at, prediction) })
 		}
@@ -37,12 +30,8 @@ func (n *network) handOver(at *site, r placement.Range) {
 }
 
 func (n *network) hearRange(at, from *site, r placement.Range) {
-	if !at.trains.Heard(from.name(), r, n.now) {
-		return
-	}
-	next := n.records[r.Version].NextStart(r.Span)
-	for piece, end := next.Pieces(); piece < end && next.Length > 0; piece++ {
-		at.hearOfCopy(object.Piece{Version: r.Version, Index: piece}, from)
+	if chance := at.trains.Heard(from.name(), r, n.now); chance > 0 {
+		n.after(handoverDelay, func() { n.expectArrival(at, placement.Prediction{Range: r, Chance: chance}) })
 	}
 }
 
@@ -52,8 +41,8 @@ func (n *network) expectArrival(at *site, prediction placement.Prediction) {
 	for piece, end := next.Pieces(); piece < end && next.Length > 0; piece++ {
 		lead := n.lead(at, rec, piece)
 		if f := lead.facts(rec, piece); f.Lead {
-			lead.table.ExpectArrival(f, next.In(piece), prediction.Chance, n.now)
-			lead.prefetch(lead.table.Prefetch(f.Piece))
+			lead.table.Guessed(f, placement.Arriving, next.In(piece), prediction.Chance, n.now)
+			lead.fill()
 		}
 	}
 }

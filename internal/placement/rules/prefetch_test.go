@@ -1,0 +1,57 @@
+package rules
+
+import (
+	"math"
+	"testing"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// guess reports whether a guess at a new piece has it prefetched.
+func (l *lead) guess(p object.Piece, strength float64) bool {
+	l.Guessed(factsOf(p), NextName, whole, strength, l.now)
+	_, ok := l.NextPrefetch()
+	if ok {
+		l.offer(p)
+	}
+	return ok
+}
+
+func TestPrefetchesAreFreeUntilTheDiskIsFirstFullOrHasHadItsShare(t *testing.T) {
+	const diskPieces = 40
+	for name, test := range map[string]struct{ room, free int }{
+		"a disk that fills":       {room: 3, free: 4},
+		"a disk that never fills": {room: math.MaxInt, free: firstFillShare * diskPieces},
+	} {
+		l := newLead(test.room)
+		l.BeginFirstFill(diskPieces * object.PieceBytes)
+		free := 0
+		for l.guess(piece(free+1, 0), 4) && l.Account().Wasted == 0 {
+			free++
+		}
+		if free != test.free {
+			t.Errorf("on %s, %d prefetches were free, and %d should have been", name, free, test.free)
+		}
+		restarted := newLead(test.room)
+		restarted.BeginFirstFill(diskPieces * object.PieceBytes)
+		if !restarted.Restore(l.Save(l.now).Encode(), 0) || restarted.firstFill > 0 {
+			t.Errorf("on %s, a restart made %d bytes free again", name, restarted.firstFill)
+		}
+	}
+}
+
+func TestALeadLearnsWhichStrengthOfGuessComesTrue(t *testing.T) {
+	const honest, boastful = 0.3, 2.0
+	l := newLead(math.MaxInt)
+	for v := 1; v < 1000; v += 2 {
+		l.guess(piece(v, 0), honest)
+		l.guess(piece(v+1, 0), boastful)
+		l.read(piece(v, 0), true)
+	}
+	l.Guessed(factsOf(piece(2000, 0)), NextName, whole, honest, l.now)
+	l.Guessed(factsOf(piece(2001, 0)), NextName, whole, boastful, l.now)
+	l.Guessed(factsOf(piece(2002, 0)), NextName, whole, math.NaN(), l.now)
+	if best, _ := l.NextPrefetch(); best.Piece != piece(2000, 0) {
+		t.Errorf("it prefetched %v first", best)
+	}
+}
