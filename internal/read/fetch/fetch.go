@@ -115,6 +115,7 @@ func New(cfg Config) *Fetcher {
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
 	cfg.Net.HandleInline(peer.KindUplinkQueue, f.reported)
+	cfg.Net.HandleInline(peer.KindBooking, f.booked)
 	return f
 }
 
@@ -161,7 +162,10 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 		f.Net.Probe(box)
 	}
 	if effects.Report != nil {
-		f.report(effects.Report)
+		f.tellMates(peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Tag: reportTag(effects.Report)})
+	}
+	for _, b := range effects.Bookings {
+		f.book(b)
 	}
 	for _, s := range effects.Searches {
 		go f.search(s)
@@ -226,16 +230,6 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
 		}
 	})
-}
-
-// report tells the site-mates of a queue on the uplink. It dials none.
-func (f *Fetcher) report(r *machine.Report) {
-	notice := peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Tag: reportTag(r)}
-	for _, mate := range f.Catalog.Roster().In(f.self.Site) {
-		if mate.Box != f.self.Box && f.Net.Link(mate.Box).Warm {
-			f.Net.Send(mate.Box, notice)
-		}
-	}
 }
 
 func (f *Fetcher) reported(from roster.Member, m peer.Message) {

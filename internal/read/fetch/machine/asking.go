@@ -113,21 +113,7 @@ func (m *Machine) launch(now time.Duration) {
 			c.proceed(j, from, ok)
 		}
 	}
-	// Asking waits for half the queue to clear and then fills it, so that requests are few.
-	for queue := ownQueue / 2; len(m.held) > 0; queue = ownQueue {
-		j := m.held[0]
-		m.dropLostRelays(j, now)
-		from, ok := c.choose(j)
-		ok = ok && len(j.waiters) > 0
-		if wait, room := m.uplink.room(from, j.priority, queue, now); ok && !from.Mate && (!room || wait > 0) {
-			if room {
-				m.wakeAt(now + wait + queue - ownQueue/2)
-			}
-			break
-		}
-		m.held = m.held[1:]
-		c.proceed(j, from, ok)
-	}
+	c.release()
 }
 
 // dropLostRelays ends the waits of boxes that have given this one up by now. They can't call a request off, so
@@ -245,6 +231,7 @@ func (c *chooser) ask(j *job, from Source) {
 	} else if !from.Mate {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
+		c.book(j, from)
 		c.hedges = max(0, c.hedges-hedgeShare)
 		c.wakeAt(c.now + reportGap)
 	}

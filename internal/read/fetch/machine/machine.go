@@ -141,8 +141,9 @@ type Effects struct {
 	Searches []Search
 	// Probes are boxes that are late, and should be probed.
 	Probes []roster.Box
-	// Report, if set, is for the site-mates.
-	Report *Report
+	// Report, if set, and Bookings are for the site-mates.
+	Report   *Report
+	Bookings []Booking
 	// Wake is when Tick is next due, or zero.
 	Wake time.Duration
 }
@@ -164,6 +165,7 @@ type Machine struct {
 	// ready has the jobs that need a source, and held those that wait for room on the uplink, in order.
 	ready, held []*job
 	uplink      uplink
+	site        siteBudget
 	flow        flow
 	// senders has when each box last sent bytes that it was asked for. A site-mate's count only if they are right.
 	senders map[roster.Box]time.Duration
@@ -321,6 +323,7 @@ func (m *Machine) Flush(now time.Duration) Effects {
 		Arrivals: out.Arrivals[:0],
 		Searches: out.Searches[:0],
 		Probes:   out.Probes[:0],
+		Bookings: out.Bookings[:0],
 		Wake:     out.Wake,
 	}
 	if len(m.versions) == 0 {

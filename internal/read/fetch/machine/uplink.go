@@ -94,8 +94,8 @@ type uplink struct {
 	// load is the share of the window that is in use, and flights the requests that use it.
 	load    float64
 	flights int
-	// free is when all that has been asked for should have crossed the link.
-	free time.Duration
+	// booked has this box's own requests.
+	booked timetable
 	// lastAnswered is the latest that any answer was due on an idle link.
 	lastAnswered time.Duration
 	paths        map[roster.Site]*path
@@ -177,7 +177,7 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 	if p == Background && u.flights > 0 && u.wire(u.owed) >= queue {
 		return 0, false
 	}
-	wait = u.free - queue - s.RTT - now
+	wait = u.booked.queue(now+s.RTT, 0) - queue
 	u.round.full = u.round.full || u.load >= 1 && wait <= 0
 	return wait, u.load < 1
 }
@@ -199,7 +199,7 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 	}
 	u.load += f.share
 	u.flights++
-	u.free = max(u.free, now+s.RTT) + u.wire(bytes)
+	u.booked.book(now+s.RTT, u.wire(bytes), now)
 	return f
 }
 
@@ -210,7 +210,7 @@ func (u *uplink) ended(f flight) {
 	u.flights--
 	if u.flights == 0 {
 		u.load = 0
-		u.free = 0
+		u.booked = u.booked[:0]
 		u.widened = 0
 	}
 }

@@ -1,0 +1,48 @@
+package fetch
+
+import (
+	"encoding/binary"
+	"time"
+
+	"harborline.example/tidewater/internal/read/fetch/machine"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// wirePerNotice is the least of the uplink's time that is worth telling one site-mate of.
+// So a site of any size sends at most about 2,000 such notices a second, when its uplink is full.
+const wirePerNotice = 500 * time.Microsecond
+
+// tellMates sends a notice to the site's other boxes. It dials none.
+func (f *Fetcher) tellMates(notice peer.Message) {
+	for _, mate := range f.Catalog.Roster().In(f.self.Site) {
+		if mate.Box != f.self.Box && f.Net.Link(mate.Box).Warm {
+			f.Net.Send(mate.Box, notice)
+		}
+	}
+}
+
+// book tells the site-mates of a Booking. It is all in the tag: two times of four bytes, in microseconds, and a flag.
+func (f *Fetcher) book(b machine.Booking) {
+	if b.Wire < wirePerNotice*time.Duration(len(f.Catalog.Roster().In(f.self.Site))) {
+		return
+	}
+	notice := peer.Message{Kind: peer.KindBooking, Class: peer.Urgent}
+	binary.BigEndian.PutUint32(notice.Tag[:], uint32(b.RTT.Microseconds()))
+	binary.BigEndian.PutUint32(notice.Tag[4:], uint32(b.Wire.Microseconds()))
+	if b.HasStart {
+		notice.Tag[8] = 1
+	}
+	f.tellMates(notice)
+}
+
+func (f *Fetcher) booked(from roster.Member, m peer.Message) {
+	b := machine.Booking{
+		RTT:      time.Duration(binary.BigEndian.Uint32(m.Tag[:])) * time.Microsecond,
+		Wire:     time.Duration(binary.BigEndian.Uint32(m.Tag[4:])) * time.Microsecond,
+		HasStart: m.Tag[8] != 0,
+	}
+	if from.Site == f.self.Site {
+		f.step(func(now time.Duration) { f.machine.Booked(b, now) })
+	}
+}

@@ -1,0 +1,90 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestATimetablePutsOffWhatABookingRunsInto(t *testing.T) {
+	var link timetable
+	link.book(50*ms, 10*ms, 0)
+	link.book(10*ms, 5*ms, 0)
+	link.book(45*ms, 10*ms, 0)
+	if want := (timetable{{from: 10 * ms, to: 15 * ms}, {from: 45 * ms, to: 65 * ms}}); !slices.Equal(link, want) {
+		t.Errorf("got %v, want %v", link, want)
+	}
+	if fits, overlaps := link.queue(20*ms, 10*ms), link.queue(40*ms, 10*ms); fits != 0 || overlaps != 25*ms {
+		t.Errorf("bytes that fit in the gap would wait %v, and those that don't %v", fits, overlaps)
+	}
+}
+
+// sharePipe has several boxes fetch at once through one link, and tell each other of their bookings.
+// It returns the share of the link that they used, and the median queue.
+func sharePipe(t *testing.T, boxes int, priority Priority, afterStarts time.Duration) (used float64, queue time.Duration) {
+	const speed, chunks, step = 80 * mbit, 30, ms / 2
+	var site []*pipe
+	for range boxes {
+		p := newPipe(t, speed, none, far)
+		for range 30 {
+			p.fetch(Start, object.PieceChunks)
+		}
+		p.now += afterStarts
+		site = append(site, p)
+	}
+	began := site[0].now
+	var free time.Duration
+	var queues []time.Duration
+	for now := began; len(queues) < boxes*chunks; now += step {
+		for _, p := range site {
+			p.now = now
+			for chunk := 0; chunk < chunks && now == began; chunk++ {
+				p.want("ann", priority, chunk)
+			}
+			for ; len(p.coming) > 0 && p.coming[0].at <= now; p.coming = p.coming[1:] {
+				p.send(far.Box, p.coming[0].Chunk, bytesOf(p.coming[0].Chunk))
+			}
+			e := p.Flush(now)
+			for _, a := range e.Asks {
+				queues = append(queues, max(0, free-now-far.RTT))
+				free = max(free, now+far.RTT) + seconds(object.ChunkBytes/speed)
+				p.coming = append(p.coming, answer{Ask: a, at: free})
+			}
+			for _, b := range e.Bookings {
+				for _, mate := range site {
+					if mate != p {
+						mate.Booked(b, now)
+					}
+				}
+			}
+		}
+	}
+	slices.Sort(queues)
+	return float64(boxes*chunks) * object.ChunkBytes / speed / (free - began - far.RTT).Seconds(), queues[len(queues)/2]
+}
+
+func TestSiteMatesDownloadsTogetherFillTheLinkAndNotItsQueue(t *testing.T) {
+	if used, queue := sharePipe(t, 4, Deep, 0); used < 0.9 || queue > 2*ownQueue {
+		t.Errorf("they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
+	}
+}
+
+func TestPrefetchesLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
+	if used, queue := sharePipe(t, 4, Background, 0); used > 0.55 || queue > 0 {
+		t.Errorf("just after starts they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
+	}
+	if used, _ := sharePipe(t, 12, Background, time.Minute/2); used < 0.75 {
+		t.Errorf("long after any start they used %.0f%% of the link", 100*used)
+	}
+}
+
+func TestASiteMateThatBooksTheWholeLinkDelaysNoStartAndBulkOnlyUntilItsTurn(t *testing.T) {
+	s := play(t, near)
+	s.Booked(Booking{Wire: time.Hour}, s.now)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want("ann", Rest, 1).then()
+	s.after(Rest.patience()).then("ask near for 1")
+}
