@@ -94,7 +94,8 @@ func (c contest) warnings() (warnings []string) {
 
 func (c contest) everyRun() table {
 	t := table{Title: "Every run", Header: []string{"run"},
-		Note: "Waits are of live reads after the warmup. ∞ fell on a failed read. Stale leaves out cuts; bytes between sites include the warmup."}
+		Note: "Riders use " + ridersOf(slices.Concat(c.entries...)) + ". Waits are of live reads after the warmup." +
+			" ∞ fell on a failed read. Stale leaves out cuts; bytes between sites include the warmup."}
 	for _, m := range runMeasures() {
 		t.Header = append(t.Header, m.name)
 	}

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+
+	"harborline.example/tidewater/lab/bench/history"
 )
 
 // The project's targets against the peers.
@@ -38,7 +41,7 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 	t = table{
 		Title:  label,
 		Note:   "Medians of the runs that count, and their ratio to the rival's. There is no ratio while any rival has no such run.",
-		Header: []string{"workload", "rival", "p99 ms", "finish p99 ms", "worst site p99 ms", "failed %", "stale %", "between sites MB"},
+		Header: []string{"workload", "riders", "rival", "p99 ms", "finish p99 ms", "worst site p99 ms", "failed %", "stale %", "between sites MB"},
 	}
 	var p99s, finishes, worsts, bytes []float64
 	targets := false
@@ -64,7 +67,7 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 		}
 		stale := e.median(stalePercent)
 		t.Rows = append(t.Rows, []cell{
-			{Text: c.workload}, {Text: fastest.label()},
+			{Text: c.workload}, {Text: ridersOf(slices.Concat(e, fastest))}, {Text: fastest.label()},
 			against(fastest, liveP99, eachP99Ratio, negligibleP99Ms, &p99s),
 			against(best(rivals, finishP99), finishP99, guardRatio, 0, &finishes),
 			against(best(rivals, worstSiteP99), worstSiteP99, guardRatio, 0, &worsts),
@@ -84,9 +87,24 @@ func (r *Report) verdict(label string) (t table, ok bool) {
 	if len(t.Rows) > 1 {
 		p99 := mean(p99s)
 		p99.Miss = targets && !allNegligible && geometricMean(p99s) > meanP99Ratio
-		t.Rows = append(t.Rows, []cell{{Text: "geometric mean"}, {}, p99, mean(finishes), mean(worsts), {}, {}, mean(bytes)})
+		t.Rows = append(t.Rows, []cell{{Text: "geometric mean"}, {}, {}, p99, mean(finishes), mean(worsts), {}, {}, mean(bytes)})
 	}
 	return t, len(t.Rows) > 0
+}
+
+// ridersOf names the protocols that some runs' clients spoke. A fair comparison has one.
+func ridersOf(runs []*run) string {
+	var names []string
+	for _, r := range runs {
+		name := "HTTP/1.1"
+		if r.Riders == history.H2 {
+			name = "HTTP/2 over TLS"
+		}
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " against ")
 }
 
 func times(ratio float64) string {
