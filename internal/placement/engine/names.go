@@ -110,7 +110,7 @@ func (e *Engine) guess(steps *placement.Steps, reads []nameRead) {
 	}
 	byLead := map[roster.Box][]guess{}
 	for _, g := range steps.Read(names, e.now()) {
-		if rec := e.likeliest(g.Name); rec.Size > 0 && !e.Cache.Has(rec, 0) {
+		if rec := e.likeliest(g.Name); rec.Size > 0 && !e.Cache.Has(rec, 0) && !e.Orders.Covers(&rec) {
 			lead := e.Scent.Leads(rec.Name, 0)[0].Box
 			byLead[lead] = append(byLead[lead], guess{Version: rec.Version, Strength: g.Strength})
 		}

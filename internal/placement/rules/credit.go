@@ -63,7 +63,7 @@ func (c *Credit) Stands(now time.Duration) (stands bool, reason string) {
 func (t *Table) Ordered(f Facts, now time.Duration) Worth {
 	e := t.enter(f, now)
 	if e.held == 0 {
-		t.ExpectArrival(f, 0, orderedChance, now)
+		t.Expect(f, OnOrder, 0, now)
 	}
 	worth, _ := t.appraise(e)
 	return worth

@@ -15,7 +15,7 @@ const (
 	leastStrength     = 1.0 / 8
 	grades            = 10
 	gradesPerDoubling = 2
-	// A grade's record begins as if priorGuesses had come true about half as often as their strength says.
+	// A grade's record begins as if priorGuesses had come true as often as their strength says.
 	priorGuesses = 8
 )
 
@@ -34,7 +34,9 @@ func (t *Table) Guessed(f Facts, hint Hint, chunks object.ChunkSet, strength flo
 		grade++
 	}
 	isHereAnyway := chunks&^e.held == 0 && e.unread == 0
-	if known, _ := t.hints.outlook(t, e); isHereAnyway || known >= t.hints.guessChance(hint, grade) {
+	known, _ := t.hints.outlook(t, e)
+	// A hint that has had the piece fetched keeps the credit for it.
+	if isHereAnyway || known > 0 && e.unread != 0 || known >= t.hints.guessChance(hint, grade) {
 		return
 	}
 	t.Expect(f, hint, chunks, now)
@@ -45,6 +47,6 @@ func (t *Table) Guessed(f Facts, hint Hint, chunks object.ChunkSet, strength flo
 
 func (h *hints) guessChance(hint Hint, grade uint8) float64 {
 	past := h.Grades[hint][grade]
-	prior := 1 - math.Exp(-strengthOf(grade)/2)
+	prior := min(1, strengthOf(grade+1))
 	return min(1, (float64(past.Followed)+priorGuesses*prior)/(float64(past.Given)+priorGuesses))
 }

@@ -18,6 +18,7 @@ const (
 	Arriving        // a reader in a neighbouring site has taken the range before it
 	NewSibling      // it has just been published in a folder, as live segments are
 	NextName        // a reader in this site has taken a name that is a usual step away
+	OnOrder         // a standing order has brought it
 	hintKinds
 )
 
@@ -114,6 +115,9 @@ func stillToCome(chance, delays float64) float64 {
 }
 
 func (h *hints) chance(e *entry) float64 {
+	if e.hint == OnOrder {
+		return orderedChance
+	}
 	if e.hint.isGuess() {
 		return h.guessChance(e.hint, e.grade)
 	}

@@ -41,7 +41,10 @@ func TestPrefetchesAreFreeUntilTheDiskIsFirstFullOrHasHadItsShare(t *testing.T) 
 }
 
 func TestALeadLearnsWhichStrengthOfGuessComesTrue(t *testing.T) {
-	const honest, boastful = 0.3, 2.0
+	const (
+		honest   = 0.3
+		boastful = 2.0
+	)
 	l := newLead(math.MaxInt)
 	for v := 1; v < 1000; v += 2 {
 		l.guess(piece(v, 0), honest)

@@ -9,8 +9,8 @@ import (
 const (
 	// maxRangeAhead is the longest range that is fetched whole before it is asked for. Longer ones are downloads, which fill the link anyway.
 	maxRangeAhead = 2 << 20
-	// finishShare is what a late finish costs, beside a late start: the reader has something to get on with.
-	finishShare = 0.25
+	// lateFinishCost is far less than a slow start's: the reader has something to get on with.
+	lateFinishCost = 1.0 / 16
 	// Below leastRestChance the rest of a range wastes about as much as it brings, and takes the room of several starts.
 	leastRestChance = 0.6
 )
@@ -19,7 +19,8 @@ const (
 func (t *Table) ExpectAfter(rec object.Record, span object.Span, facts func(piece int) Facts, now time.Duration) (wanted []Prefetch) {
 	hint := NextRange
 	first, _ := span.Pieces()
-	if e := t.find(object.Piece{Version: rec.Version, Index: first}); span.IsShort() {
+	e := t.find(object.Piece{Version: rec.Version, Index: first})
+	if span.IsShort() {
 		hint = NextTile
 	} else if e != nil && e.foreseen {
 		hint = LaterRange
@@ -55,6 +56,5 @@ func (t *Table) ExpectAfter(rec object.Record, span object.Span, facts func(piec
 // restPays is the prefetch rule for the rest of a range whose start is expected. It saves a late finish only if all of it is fetched.
 func (t *Table) restPays(start *entry, bytes int64) bool {
 	chance, _ := t.hints.outlook(t, start)
-	saved := chance * finishShare * float64(waitCost(t.tripOut(start).Delay, t.slow))
-	return chance >= leastRestChance && saved >= t.price*(1-chance)*float64(bytes)
+	return chance >= leastRestChance && chance*lateFinishCost >= t.price*(1-chance)*float64(bytes)
 }

@@ -231,7 +231,7 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 		e.opening = 0 // this read is better evidence than the usual estimate
 	}
 	t.age(e)
-	keptForThis := e.hint.sameReader() || e.hint.isGuess()
+	keptForThis := e.hint != 0 && e.hint != NewSibling
 	if r.Start != 0 {
 		t.begin(e, r)
 	} else if e.isRest && r.ByClient {

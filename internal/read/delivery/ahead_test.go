@@ -11,7 +11,10 @@ import (
 
 func TestTheNextTileAcrossIsInTheSiteBeforeItIsRead(t *testing.T) {
 	scenario(t, line(2, 3), func(r *rig) {
-		const rows, columns = 8, 12
+		const (
+			rows    = 8
+			columns = 12
+		)
 		tile := func(row, column int) object.Name {
 			return object.Name(fmt.Sprintf("m/x%d/y%d.png", 300+20*row+column, 500+7*row*row))
 		}
@@ -35,7 +38,10 @@ func TestTheNextTileAcrossIsInTheSiteBeforeItIsRead(t *testing.T) {
 
 func TestASteadyViewersNextRangeIsWholeOnItsBoxBeforeItIsRead(t *testing.T) {
 	scenario(t, line(2, 2), func(r *rig) {
-		const rangeBytes, ranges = 700_000, 16
+		const (
+			rangeBytes = 700_000
+			ranges     = 16
+		)
 		clip := r.publish("c/film", ranges*rangeBytes, "a0")
 		for n := range int64(ranges) {
 			span := object.Span{Offset: n * rangeBytes, Length: rangeBytes}

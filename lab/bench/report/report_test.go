@@ -60,7 +60,7 @@ func TestARunThatTheLabSpoiledCountsForNobody(t *testing.T) {
 	}
 	text := strings.Join(strings.Fields(r.Markdown()), " ")
 	for _, want := range []string{
-		"| match | nginx | 10.0 / 20.0 = 0.50× |", "| rush | nginx | 10.0 / – = – |", "| geometric mean | | – |",
+		"| match | HTTP/1.1 | nginx | 10.0 / 20.0 = 0.50× |", "| rush | HTTP/1.1 | nginx | 10.0 / – = – |", "| geometric mean | | | – |",
 		"left out: 1 of 2 of tidewater, 1 of 2 of nginx", "| nginx 1 (spoiled) |",
 	} {
 		if !strings.Contains(text, want) {
@@ -88,9 +88,9 @@ func TestTidewaterIsHeldAgainstTheBetterPeer(t *testing.T) {
 	}
 	text := strings.Join(strings.Fields(r.Markdown()), " ")
 	for _, want := range []string{
-		"| match | nginx | 10.0 / 80.0 = 0.12× |", "| 120 / 100 = 1.20× ✗ |",
-		"| rush | varnish | 40.0 / 20.0 = 2.00× ✗ |",
-		"| geometric mean | | 0.50× ✗ |",
+		"| match | HTTP/1.1 | nginx | 10.0 / 80.0 = 0.12× |", "| 120 / 100 = 1.20× ✗ |",
+		"| rush | HTTP/1.1 | varnish | 40.0 / 20.0 = 2.00× ✗ |",
+		"| geometric mean | | | 0.50× ✗ |",
 		"| tidewater 3 |", "varnish 1 broke a promise",
 	} {
 		if !strings.Contains(text, want) {

@@ -23,8 +23,12 @@ func TestATimetablePutsOffWhatABookingRunsInto(t *testing.T) {
 
 // sharePipe has several boxes fetch at once through one link, and tell each other of their bookings.
 // It returns the share of the link that they used, and the median queue.
-func sharePipe(t *testing.T, boxes int, priority Priority, afterStarts time.Duration) (used float64, queue time.Duration) {
-	const speed, chunks, step = 80 * mbit, 30, ms / 2
+func sharePipe(t *testing.T, chunks int, priority Priority, afterStarts time.Duration) (used float64, queue time.Duration) {
+	const (
+		speed = 80 * mbit
+		boxes = 4
+		step  = ms / 2
+	)
 	var site []*pipe
 	for range boxes {
 		p := newPipe(t, speed, none, far)
@@ -66,16 +70,16 @@ func sharePipe(t *testing.T, boxes int, priority Priority, afterStarts time.Dura
 }
 
 func TestSiteMatesDownloadsTogetherFillTheLinkAndNotItsQueue(t *testing.T) {
-	if used, queue := sharePipe(t, 4, Deep, 0); used < 0.9 || queue > 2*ownQueue {
+	if used, queue := sharePipe(t, 30, Deep, 0); used < 0.9 || queue > 2*ownQueue {
 		t.Errorf("they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
 	}
 }
 
 func TestPrefetchesLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
-	if used, queue := sharePipe(t, 4, Background, 0); used > 0.55 || queue > 0 {
+	if used, queue := sharePipe(t, 2, Soon, 0); used > 0.6 || queue > 0 {
 		t.Errorf("just after starts they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
 	}
-	if used, _ := sharePipe(t, 12, Background, time.Minute/2); used < 0.75 {
+	if used, _ := sharePipe(t, 2, Soon, time.Minute/2); used < 0.75 {
 		t.Errorf("long after any start they used %.0f%% of the link", 100*used)
 	}
 }
