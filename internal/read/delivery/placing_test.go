@@ -293,7 +293,12 @@ func TestAFullDiskKeepsWhatIsReadAgainAndMakesWayForTheFloor(t *testing.T) {
 }
 
 func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
-	scenario(t, line(7, 1), func(r *rig) {
+	l := line(7, 1)
+	l.diskBytes = 32 * mb
+	scenario(t, l, func(r *rig) {
+		// Waste is free until a disk has first been full.
+		r.get("f0", r.publish("old/1", 17*mb, "b0").Name)
+		r.get("f0", r.publish("old/2", 17*mb, "c0").Name)
 		// Riders from e arrive at f five seconds later and read the same things. Those from g never do.
 		var ahead, wasted int
 		var riding []object.Record
