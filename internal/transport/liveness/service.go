@@ -61,10 +61,21 @@ func (g *DiskGauge) Delay() time.Duration {
 		g.began = now
 		go g.run()
 	}
+	return g.delayLocked()
+}
+
+// Ailing reports whether the disk was far too slow when it was last asked about. It starts no test.
+func (g *DiskGauge) Ailing() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.delayLocked() > longDelay
+}
+
+func (g *DiskGauge) delayLocked() time.Duration {
 	if g.began.IsZero() {
 		return g.delay
 	}
-	return max(g.delay, now.Sub(g.began)-UsualSync)
+	return max(g.delay, time.Since(g.began)-UsualSync)
 }
 
 func (g *DiskGauge) run() {

@@ -81,7 +81,9 @@ type connection struct {
 	watch watch       // guarded by Mesh.mu
 	told  *tripReport // the last that a site-mate was sent on it; guarded by Mesh.mu
 
-	ours, theirs standing // guarded by Mesh.mu
+	// These are guarded by Mesh.mu. ailingAt is when theirs last came to say that.
+	ours, theirs standing
+	ailingAt     time.Time
 }
 
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {

@@ -62,7 +62,7 @@ func (m *Mesh) maintain(now time.Time) {
 	defer m.mu.Unlock()
 	m.replanLocked(members, now)
 	m.watchSitesLocked(now)
-	m.countAccusersLocked()
+	m.reviewStandingsLocked()
 	var quietMates, due []*link
 	for _, l := range m.links {
 		m.maintainLinkLocked(l, now)

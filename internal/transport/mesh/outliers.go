@@ -82,17 +82,20 @@ func (m *Mesh) try(c *connection, bytes int) {
 	if !m.waitAbout(liveness.TrialGap) || !m.hasCaseToAnswer(c, bytes) {
 		return
 	}
+	var worst time.Duration
 	for {
+		worst = max(worst, l.alive.Service())
 		r, ok := m.nextRound(l, path)
 		if !ok {
 			return
 		}
 		probe, err := r.run(m.life)
-		gap := tick // silence is no evidence here: it makes the box a suspect
+		gap := tick // for another connection to take this one's place
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		if !ok || !m.waitAbout(gap) {
+		// A box that stalls for seconds, and runs briefly, must not be cleared within one run.
+		if !ok || !m.waitAbout(max(gap, min(worst/2, tick))) {
 			return
 		}
 	}
@@ -129,7 +132,8 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 		l.probeBytes = mateProbeBytes
 		gap *= time.Duration(max(1, len(m.matesLocked())/usualMates))
 	}
-	return gap, !trial.Over()
+	isUneven := probe.Delay <= r.path.Tolerance() && r.subject.isOftenLate()
+	return gap, !trial.Over() || isUneven
 }
 
 // maySpareMateLocked reports whether half of the site would still have their roles without this site-mate.

@@ -243,3 +243,30 @@ func TestRelayedMessagesGoRoundGatewaysThatStandAside(t *testing.T) {
 		})
 	}
 }
+
+func TestABoxThatStallsForSecondsAndRunsBrieflyIsPassedOver(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		v := newVenue(w, 4)
+		for range 10 {
+			v.setCable(v.mates[0], time.Second)
+			v.work(2 * time.Second)
+			v.setCable(v.mates[0], 0)
+			v.work(300 * time.Millisecond)
+		}
+		v.expectSlow("after ten stalls", v.mates[0])
+	})
+}
+
+func TestABoxWhoseDiskHangsIsTriedBySiteMatesThatAskItNothing(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		v := newVenue(w, 4)
+		disk := &v.mates[0].cfg.Liveness.Disk
+		disk.Test = func() time.Duration {
+			<-t.Context().Done()
+			return 0
+		}
+		disk.Delay()
+		time.Sleep(3 * time.Second)
+		v.expectSlow("with the disk hanging", v.mates[0])
+	})
+}

@@ -16,8 +16,10 @@ import (
 const (
 	// controlsPerRound has one to spare, so that two slow boxes don't excuse each other.
 	controlsPerRound = liveness.Witnesses + 1
-	// probeTimeout is the longest that a probe is waited for.
-	probeTimeout = 2 * time.Second
+	// probeTimeout is the longest that a probe is waited for. A connection that is silent is closed sooner.
+	probeTimeout = (deadTicks + 4) * tick
+	// controlsWait is how long the controls have, once the subject has answered. They may be farther away.
+	controlsWait = time.Second
 	// firstWindowBytes is what TCP sends in its first round trip after a pause. It then doubles that in each.
 	firstWindowBytes = 14_000
 )
@@ -67,7 +69,7 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	return controls[:min(len(controls), controlsPerRound)]
 }
 
-// run finds whether the subject is late where enough controls are not. It fails if the subject is silent.
+// run finds whether the subject is late where enough controls are not. It fails if the subject's connection does.
 func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -80,6 +82,7 @@ func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	if err != nil || limit <= 0 {
 		return probe, err
 	}
+	defer time.AfterFunc(controlsWait, cancel).Stop()
 	witnesses := 0
 	for range r.controls {
 		if <-delays <= limit {
@@ -115,8 +118,7 @@ func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes
 	}
 	began := time.Now()
 	reply, err := c.Call(ctx, ping)
-	isOnlySlow := err == context.DeadlineExceeded && c.link.alive.Heard().After(began.Add(probeTimeout/2))
-	if err != nil && !isOnlySlow {
+	if err != nil && err != context.DeadlineExceeded {
 		return liveness.Probe{}, err
 	}
 	trips := bits.Len(uint(bytes/firstWindowBytes + 1))

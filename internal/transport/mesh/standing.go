@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/binary"
+	"time"
 
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -11,11 +12,16 @@ import (
 // and one that most of its site-mates find slow stands aside: it asks all of its peers to pass it over, and passes itself over too.
 // A box can say that only of itself, so the word of a stolen one costs no other its roles.
 
+// invitationLife ends the trials of a box whose disk is slow, but no slower than the others'.
+const invitationLife = 10 * time.Second
+
 // A standing is what a box has said on one connection, and ends with that connection.
 type standing struct {
 	serial uint64 // notices can overtake each other
 	// aside is whether the sender stands aside, and accuses whether it finds the receiver slow.
 	aside, accuses bool
+	// ailing invites a site-mate to try the sender, whose disk is slow. One that has stopped asking it for chunks would not find out.
+	ailing bool
 }
 
 func (s standing) tag() (tag [16]byte) {
@@ -26,11 +32,14 @@ func (s standing) tag() (tag [16]byte) {
 	if s.accuses {
 		tag[9] = 1
 	}
+	if s.ailing {
+		tag[10] = 1
+	}
 	return tag
 }
 
 func parseStanding(tag [16]byte) standing {
-	return standing{serial: binary.BigEndian.Uint64(tag[:]), aside: tag[8] != 0, accuses: tag[9] != 0}
+	return standing{serial: binary.BigEndian.Uint64(tag[:]), aside: tag[8] != 0, accuses: tag[9] != 0, ailing: tag[10] != 0}
 }
 
 // StandAside has every peer pass this box over for every role, or with false, no longer. It goes on answering
@@ -43,11 +52,15 @@ func (m *Mesh) StandAside(aside bool) {
 
 func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted }
 
-// countAccusersLocked has this box stand aside while most of its site-mates find it slow.
-func (m *Mesh) countAccusersLocked() {
+// reviewStandingsLocked is a tick's work. It has this box stand aside while most of its site-mates find it slow.
+func (m *Mesh) reviewStandingsLocked() {
 	mates := m.matesLocked()
 	accusers := 0
 	for _, c := range mates {
+		m.tellStandingLocked(c)
+		if c.theirs.ailing && time.Since(c.ailingAt) < invitationLife {
+			m.doubtLocked(c.link)
+		}
 		if c.theirs.accuses {
 			accusers++
 		}
@@ -77,7 +90,11 @@ func (m *Mesh) setStandingLocked(withdrawn, outvoted bool) {
 
 // tellStandingLocked brings the other end of a connection up to date.
 func (m *Mesh) tellStandingLocked(c *connection) {
-	now := standing{serial: c.ours.serial, aside: m.isAsideLocked(), accuses: !c.isFar() && c.link.alive.Trial.Outlier()}
+	now := standing{serial: c.ours.serial, aside: m.isAsideLocked()}
+	if !c.isFar() {
+		now.accuses = c.link.alive.Trial.Outlier()
+		now.ailing = m.cfg.Liveness.Disk.Ailing()
+	}
 	if now != c.ours {
 		now.serial++
 		c.ours = now
@@ -89,7 +106,11 @@ func (m *Mesh) tellStandingLocked(c *connection) {
 func (c *connection) takeStanding(said standing) {
 	c.mesh.mu.Lock()
 	defer c.mesh.mu.Unlock()
-	if said.serial > c.theirs.serial {
-		c.theirs = said
+	if said.serial <= c.theirs.serial {
+		return
 	}
+	if said.ailing && !c.theirs.ailing {
+		c.ailingAt = time.Now()
+	}
+	c.theirs = said
 }

@@ -1,0 +1,42 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// withContacts is a script's view, with more to say of some boxes.
+type withContacts struct {
+	*script
+	contacts map[roster.Box]Contact
+}
+
+func (v withContacts) Contact(box roster.Box) Contact { return v.contacts[box] }
+
+func TestASlowSourceIsAskedLast(t *testing.T) {
+	holder := Source{Box: "holder", Site: "here", Mate: true, RTT: 2 * ms}
+	s := play(t, holder, near, far)
+	s.view = withContacts{script: s, contacts: map[roster.Box]Contact{"holder": {Slow: true, Service: 300 * ms}, "near": {Slow: true, Service: 100 * ms}}}
+	s.want("a", Start, 0).then("ask far for 0")
+	s.refuse("far", 0, Absent).then("ask near for 0")
+	s.refuse("near", 0, Absent).then("ask holder for 0")
+}
+
+func TestALateLeadIsHedgedWithinTheBudgetOnlyIfTheDelayIsItsOwn(t *testing.T) {
+	second := Source{Box: "second", Site: "here", Role: Lead, Mate: true, RTT: 2 * ms}
+	s := play(t, lead, second)
+	contacts := map[roster.Box]Contact{}
+	s.view = withContacts{script: s, contacts: contacts}
+	for chunk := range 2 * hedgeBurst {
+		s.want("a", Start, chunk)
+	}
+	s.effects()
+	s.after(40 * ms).then("doubt lead")
+	contacts["lead"] = Contact{Service: 100 * ms}
+	effects := s.after(40 * ms).effects()
+	if !slices.Contains(effects, "ask second for 0") || s.Stats.Hedges != hedgeBurst {
+		t.Errorf("it made %d hedges: %v", s.Stats.Hedges, effects)
+	}
+}
