@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	var heap tune.Heap
 	if cfg.PaceCollector {
-		heap = tune.ReserveHeap(hugeHeapBytes)
+		heap = reserveHeap()
 	}
 	for {
 		err := runOnDisk(ctx, cfg, &heap)

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// hugeHeapBytes of the heap get huge pages, which is all of it unless the box is crowded.
+	// hugeHeapBytes of the heap get huge pages, which is all of it unless the box is crowded. So does room for the cache to double.
 	hugeHeapBytes = 72 << 20
+	mostHugeBytes = 1 << 30
 	// Chunks that are read often may take one part in cacheShare of the memory that is left after ownBytes.
 	cacheShare = 4
 	ownBytes   = 256 << 20
@@ -27,6 +28,9 @@ const (
 	// trimWorthBytes of garbage are worth a collection.
 	trimWorthBytes = 4 << 20
 )
+
+// reserveHeap covers the cache and the rest of the heap, on a box of the usual size.
+func reserveHeap() tune.Heap { return tune.ReserveHeap(int(min(mostHugeBytes, memory.Limit()/2))) }
 
 // wireMemory sizes the cache, and has the heap kept small.
 func (b *box) wireMemory() error {
@@ -49,16 +53,16 @@ func (b *box) trimMemory(ctx context.Context) error {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
 		busy := allocated-atLastCheck >= quietBytes
+		cached := b.delivery.Fetcher.Cache.MemoryBytes()
+		mostCached = max(mostCached, cached)
 		if busy {
-			b.heap.UseHugePages(true)
+			b.heap.UseHugePages(hugeHeapBytes + 2*cached)
 		}
 		if sample%samplesPerTrim != 0 {
 			continue
 		}
-		cached := b.delivery.Fetcher.Cache.MemoryBytes()
-		mostCached = max(mostCached, cached)
 		if !busy && allocated-atLastTrim+uint64(mostCached-cached) > trimWorthBytes {
-			b.heap.UseHugePages(false)
+			b.heap.UseHugePages(0)
 			runtime.GC() // a pool's buffers outlast one collection
 			debug.FreeOSMemory()
 			atLastTrim = allocated

@@ -3,28 +3,42 @@
 package tune
 
 import (
+	"math"
+	"runtime"
 	"runtime/debug"
 	"unsafe"
 )
 
+// stepBytes is a few huge pages.
+const stepBytes = 8 << 20
+
 // A Heap is the addresses into which Go's heap will grow. The zero Heap has none.
 type Heap struct {
 	from, bytes uintptr
-	huge        bool
+	// hugeBytes of them, from the start, are to be on huge pages.
+	hugeBytes uintptr
 }
 
-// ReserveHeap has the runtime map the heap's next bytes now, which takes no memory. Advice about them would be
-// lost if it did so later. Call it before anything large has been freed, or the runtime will touch them all to clear them.
+// ReserveHeap has the runtime map the heap's next bytes now, which takes no memory. Advice about them would be lost if it did so later.
+// It asks for a step at a time: the runtime clears, and so touches, all of an allocation that overlaps anything it has used before.
 func ReserveHeap(bytes int) Heap {
-	from := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, bytes))))
+	steps := make([]*[stepBytes]byte, max(bytes/stepBytes, 1))
+	h := Heap{from: math.MaxUint, bytes: uintptr(len(steps) * stepBytes)}
+	for i := range steps {
+		steps[i] = new([stepBytes]byte)
+		h.from = min(h.from, uintptr(unsafe.Pointer(steps[i])))
+	}
+	runtime.KeepAlive(steps)
 	debug.FreeOSMemory()
-	return Heap{from: from, bytes: uintptr(bytes)}
+	return h
 }
 
-// UseHugePages says how the heap is to grow from now on. Turn it off before giving memory back, or the kernel will fill the holes again.
-func (h *Heap) UseHugePages(huge bool) {
-	if huge != h.huge {
-		adviseHuge(h.from, h.bytes, huge)
+// UseHugePages says how much of the heap is to grow on those from now on. Give it zero before giving memory back, or the kernel will fill the holes again.
+func (h *Heap) UseHugePages(bytes int64) {
+	huge := min(uintptr(bytes)/stepBytes*stepBytes, h.bytes)
+	if huge != h.hugeBytes {
+		adviseHuge(h.from, huge, true)
+		adviseHuge(h.from+huge, h.bytes-huge, false)
 	}
-	h.huge = huge
+	h.hugeBytes = huge
 }

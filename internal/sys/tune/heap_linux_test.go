@@ -31,7 +31,7 @@ func TestAdviceOutlastsTheHeapsGrowthAndCanBeTakenBack(t *testing.T) {
 		t.Skip(err)
 	}
 	heap := ReserveHeap(64 << 20)
-	heap.UseHugePages(true)
+	heap.UseHugePages(48 << 20)
 	var kept [][]byte
 	for range 48 {
 		kept = append(kept, make([]byte, 1<<20))
@@ -39,8 +39,11 @@ func TestAdviceOutlastsTheHeapsGrowthAndCanBeTakenBack(t *testing.T) {
 	if flags := flagsAt(t, heap.from+32<<20); !strings.Contains(flags, " hg") {
 		t.Errorf("the heap grew into a mapping with %s", flags)
 	}
+	if flags := flagsAt(t, heap.from+56<<20); strings.Contains(flags, " hg") {
+		t.Errorf("more than was asked for has %s", flags)
+	}
 	runtime.KeepAlive(kept)
-	heap.UseHugePages(false)
+	heap.UseHugePages(0)
 	if !strings.Contains(flagsAt(t, heap.from), " nh") {
 		t.Error("the kernel may still fill the heap's holes")
 	}
