@@ -4,12 +4,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/internal/sys/pagecache"
 )
 
 const resolveCached = 0x20 // RESOLVE_CACHED, from Linux 5.12
 
-// readCached fills p if the kernel can do so from memory, and otherwise gives up at once. Calls that can't block need not be
-// announced to the scheduler, which would wake its monitor thread: in a quiet box that costs more than reading a chunk.
+// readCached fills p if the kernel can open and read the file from memory, and otherwise gives up at once.
 func (d *Dir) readCached(name string, p []byte, offset int64) (whole bool) {
 	_ = d.anywhere("read", name, func(dir int) error {
 		whole = readCachedAt(dir, name, p, offset)
@@ -28,15 +29,9 @@ func readCachedAt(dir int, name string, p []byte, offset int64) bool {
 	if errno != 0 {
 		return false
 	}
-	into := unix.Iovec{Base: unsafe.SliceData(p)}
-	into.SetLen(len(p))
-	// The offset's high half is for 32-bit machines, and no object is long enough to need it.
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-	if errno == unix.EOPNOTSUPP && inMemory(fd) {
-		n, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, 0)
-	}
+	isWhole := pagecache.ReadDescriptor(fd, p, offset)
 	unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
-	return errno == 0 && int(n) == len(p)
+	return isWhole
 }
 
 // isLocal reports whether the kernel opens the folder's files by itself. Any other file system asks a server even for
@@ -53,13 +48,6 @@ func isLocalKind(magic uint32) bool {
 		return false
 	}
 	return true
-}
-
-// inMemory reports whether a file is on tmpfs, which refuses RWF_NOWAIT, but waits only for swap, as any memory may.
-// Only such file systems have seals. Asking for those can't block, as statfs could.
-func inMemory(fd uintptr) bool {
-	_, _, errno := unix.RawSyscall(unix.SYS_FCNTL, fd, unix.F_GET_SEALS, 0)
-	return errno == 0
 }
 
 // uncache asks the kernel to forget a file's pages, so that the next read is of the medium, and brings them back.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/pagecache"
 )
 
 const (
@@ -133,7 +134,7 @@ func (f *Folder) ReadAt(page Hash, part []byte, offset uint32) error {
 		if at.pack == nil {
 			return ErrAbsent
 		}
-		_, err := at.pack.file.ReadAt(part, int64(at.offset)+int64(offset))
+		err := pagecache.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))
 		switch {
 		case err == nil:
 			return nil
