@@ -1,9 +1,15 @@
 package publish
 
 import (
+	"context"
+	"slices"
+
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
+
+// onePieceBytes leaves room in a message for the seal and the label.
+const onePieceBytes = 12 * object.ChunkBytes
 
 // Orders is what publishing needs of *orders.Orders, which describes each method.
 type Orders interface {
@@ -33,7 +39,19 @@ func (u *upload) dispatch(holders []roster.Member) {
 	if u.cost != nil && len(u.undispatched) > 0 && len(holders) > 0 {
 		u.label = u.cfg.Orders.Dispatch(u.draft, u.intent, u.body.hashes, u.undispatched, holders)
 	}
+	if u.label != nil && u.draft.Size <= onePieceBytes {
+		u.onePiece = slices.Concat(u.undispatched...)
+	}
 	u.undispatched = nil
+}
+
+// fill gets a whole body to one box, and has it sealed. Readers are about to ask for an ordered one, so its seal goes with its bytes,
+// and not a round trip after them.
+func (u *upload) fill(ctx context.Context, to roster.Member, from source) error {
+	if u.onePiece != nil {
+		return u.send(ctx, to.Box, u.sealPiece(u.onePiece))
+	}
+	return u.copyTo(ctx, to, from)
 }
 
 // labelFor is a piece's Label. A holder at home gets none, since the publisher feeds its own site.
@@ -53,7 +71,12 @@ type Receiver interface {
 func (r *receiver) PassOnTo(orders Orders) { r.orders = orders }
 
 func (r *receiver) passOn(p piece) {
-	if r.orders != nil && len(p.Label) > 0 {
-		r.orders.Held(p.Upload, p.Label, int(p.Offset/object.ChunkBytes), p.Bytes)
+	if r.orders == nil || len(p.Label) == 0 {
+		return
+	}
+	index := int(p.Offset / object.ChunkBytes)
+	for chunk := range slices.Chunk(p.Bytes, object.ChunkBytes) {
+		r.orders.Held(p.Upload, p.Label, index, chunk)
+		index++
 	}
 }

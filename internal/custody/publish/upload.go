@@ -49,6 +49,8 @@ type upload struct {
 	// undispatched is a whole body, until its first holders are chosen. If it has been ordered, it then gets a label.
 	undispatched [][]byte
 	label        []byte
+	// onePiece is all of an ordered body, if one message can carry it.
+	onePiece []byte
 
 	mu       sync.Mutex
 	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed
@@ -101,7 +103,7 @@ func (u *upload) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fill := func(ctx context.Context, to roster.Member) error { return u.copyTo(ctx, to, source) }
+	fill := func(ctx context.Context, to roster.Member) error { return u.fill(ctx, to, source) }
 	holders, err = u.gather(ctx, holders, u.draft.Size, step{run: fill, bytes: u.draft.Size, grace: syncGrace})
 	u.draft.Holders = custody.Boxes(holders)
 	return err
