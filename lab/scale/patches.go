@@ -93,7 +93,7 @@ func sharedStorage() []overlay.Patch {
 		{File: "$INTERNAL/ledger/tables/segment/segment.go", Old: "cachedBlocks = 1024", New: "cachedBlocks = 64"},
 		{File: "$INTERNAL/ledger/catalog/cache.go", Old: "cacheSets = 16384", New: "cacheSets = 4096"},
 		{File: "$INTERNAL/ledger/tables/root.go", Old: "checkedAtStartBytes = 64 << 20", New: "checkedAtStartBytes = 0"},
-		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "cutBytes = 32 << 20", New: "cutBytes = 1 << 20"},
+		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "cutBytes = 40 << 20", New: "cutBytes = 1 << 20"},
 		{File: "$INTERNAL/roster/simulated.go", New: rosterSource},
 		{File: "$INTERNAL/roster/roster.go", Old: "func fromSorted(", New: "func simFromSorted("},
 		{File: "$GOROOT/src/os/file_posix.go", Old: "if e := f.pfd.Fsync(); e != nil {", New: "if e := error(nil); e != nil {"},

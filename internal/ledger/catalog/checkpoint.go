@@ -14,7 +14,7 @@ const (
 	cutEntries    = 100_000
 	cutEntryBytes = 10 << 20
 	// cutBytes bounds the changes in memory. It has room for what 1,000 expiring publishes a second keep alive, and for deleting as much.
-	cutBytes = 32 << 20
+	cutBytes = 40 << 20
 	// A quiet ledger is cut every two minutes if leastCutBytes or a tenth of it have changed, and hourly in any case.
 	cutTicks      = 12
 	leastCutBytes = 1 << 20
