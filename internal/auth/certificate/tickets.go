@@ -12,7 +12,7 @@ import (
 )
 
 // A rider's TLS 1.3 ticket resumes at every box that serves its host name with the same certificate, since the ticket's key
-// is derived from that certificate's. A stolen box gains nothing: the key lets it pose as a name that it could sign for
+// is derived from that certificate's. The key lets a stolen box pose only as a name that it could sign for
 // anyway, and opens no recorded traffic, because each resumption has a key exchange of its own.
 //
 // A TLS 1.2 ticket holds the secret of its session's traffic. So its key is random, and never leaves the process.
