@@ -19,3 +19,5 @@ descriptors, was opened unchecked.
 
 **Attack.** An independent check ran the case again (every copy was kept), saw both tests fail with the fix taken out, and gave the
 unchecked file a test of its own, `TestAFileThatCannotBeCheckedPassesForNeitherSoundNorDamaged`.
+
+The catalogue is [no longer mapped](../catalogue-store.md), and those tests went with bbolt. `TestAClosedStoreExportsAndSavesNothing` and `TestAStoreThatIsInUseIsNeitherOpenedNorSetAside` keep the rest.

@@ -9,7 +9,7 @@
 **Fix.** Beyond 16,384 pages their hashes go into lists, which are pages themselves, and the signed manifest names the
 lists. A box fetches them before it offers the manifest to others. The next wall is at 15 TB.
 
-**Test.** `TestASnapshotOfAnyNumberOfPagesIsPassedOn` in `internal/ledger/snapshot`, which fails without the fix. The case prints that the wiped box has had 17,846 of 34,113 pages, as its control does.
+**Test.** Since [the store became its own snapshot](../catalogue-store.md) every manifest names lists, so every test of snapshots goes through them. The case prints that the wiped box has had 17,846 of 34,113 pages, as its control does.
 
 **Cost.** One more field in the manifest. A box of an earlier build can't take or pass on a snapshot of over 2 GB from
 an upgraded one: it finds the signature wrong.

@@ -96,7 +96,8 @@ func (p *pace) judge(a arrival, bytesPerS float64, now time.Time) {
 		return
 	}
 	p.usualRate = max(bytesPerS, rateMemory*p.usualRate)
-	stillWidening := p.window > p.windowThen
+	// A far link is slow until the window has opened, but no round trip takes seconds.
+	stillWidening := p.window > p.windowThen && p.quickest < maxQueueing
 	if bytesPerS >= slowBytesPerS || stillWidening {
 		return
 	}
