@@ -81,7 +81,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 		err = in.Permit()
 	}
 	if err != nil {
-		u.withdraw(ctx)
+		u.refuse(ctx, err)
 		return object.Record{}, err
 	}
 	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until the ticket ends.
@@ -89,7 +89,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	defer cancel()
 	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)
 	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
-		u.withdraw(ctx)
+		u.refuse(ctx, err)
 	} else if err != nil {
 		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 		err = &api.Unanswered{Err: err, Settle: u.settler()}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/api"
@@ -199,21 +200,25 @@ func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
 	return window.(*semaphore.Weighted)
 }
 
-// withdraw frees the bytes of an upload that is certain never to commit.
-// A box that misses the message finds out from the ledger, when the ticket ends.
-func (u *upload) withdraw(ctx context.Context) {
+// withdraw tells the boxes that were asked to free the bytes, and reports whether all that may have any have answered.
+func (u *upload) withdraw(ctx context.Context) (allHeard bool) {
 	order := unstage{Never: true}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
+	allHeard = true
+	var calls errgroup.Group
 	for m, failure := range u.outcomes {
 		if failure == nil {
-			calls.Go(func() { _, _ = u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(order)) })
+			calls.Go(func() error {
+				_, err := u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(order))
+				return err
+			})
 		} else if failure != errFull {
 			u.cfg.Net.Send(m.Box, u.unstageMessage(order))
+			allHeard = false
 		}
 	}
-	calls.Wait()
+	return calls.Wait() == nil && allHeard
 }
 
 func (u *upload) unstageMessage(order unstage) peer.Message {

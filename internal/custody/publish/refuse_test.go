@@ -1,0 +1,31 @@
+package publish_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+func TestARefusalIsPutToTheLedgerOnlyIfAHolderMissedIt(t *testing.T) {
+	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		entries := make(chan struct{}, 100)
+		n.Log.Refuse(func() (bool, error) {
+			entries <- struct{}{}
+			return false, object.Refuse(object.ConditionFailed, "it was called off")
+		})
+		for want, deaf := range []roster.Box{"", "s1-0"} {
+			n.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != deaf || m.Kind != peer.KindUnstage })
+			upload := n.Upload(1000)
+			upload.Permit = func() error { return object.Refuse(object.Forbidden, "the token was revoked") }
+			expectRefusal(t, n, upload, object.Forbidden)
+			time.Sleep(5 * time.Second)
+			if len(entries) != want {
+				t.Errorf("with %q deaf, the ledger was given %d entries", deaf, len(entries))
+			}
+		}
+	})
+}
