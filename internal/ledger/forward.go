@@ -97,7 +97,7 @@ func check(c catalog.Command, from roster.Member) error {
 	if c.Op == catalog.OpDeploy {
 		limit = maxDeployBytes
 	}
-	if len(wire.Encode(c)) > limit {
+	if len(c.Entry(catalog.NewestFormat)) > limit {
 		return object.Refuse(object.TooLarge, "a ledger entry may have at most %d bytes", limit)
 	}
 	return c.Check(from)

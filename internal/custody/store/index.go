@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// indexShards leaves about 250 entries in each at a million copies, so that an insertion moves 8 KB.
-const indexShards = 4096
+// indexShards leaves about 30 entries in each at a million copies, so that a search misses the cache only a few times.
+const indexShards = 1 << 15
 
 // An index has an entry for each upload that has a file or a sidecar. It is a set of short sorted lists, since a map
 // would take up to twice the room.
