@@ -6,10 +6,9 @@
 
 **Cause.** A deletion is a record that no quota counts, and only a retention rule or an expiry drops it.
 
-**Open.** No fix was built. The contract gives each `DELETE` a 204, and the name a 404 with that deletion's version, so it can be neither refused nor
-left unrecorded. What is left is to drop such deletions early, as a rule does after a day. That needs a count of them for each bucket, and
-it would let an origin's object come back that a publisher had deleted.
+**Fix.** In every bucket, [the sweep](../expiry-by-tick.md) drops a deletion that hides no version once it is a day old. Of a run of deletions that hides one, it keeps three.
 
-**Test.** `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` in `internal/ledger`, which is expected to fail.
+**Test.** `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` in `internal/ledger`.
 
-**Cost.** None.
+**Cost.** After that day, a box that is cut off answers 503 for the name, and not 404. A day's deletions are still outside the quota. In a bucket with an origin, a
+publisher's deletion stays, one for each name, since it withholds the origin's object.
