@@ -67,7 +67,7 @@ type arrival struct {
 
 // note takes each arrival as the page is used.
 func (p *pace) note(a arrival, now time.Time) {
-	if a.asked.Before(p.changed) {
+	if !a.asked.After(p.changed) {
 		p.began = now // the wait for it says nothing of the present source
 		return
 	}

@@ -29,7 +29,8 @@ func (s *Service) fetchPages(ctx context.Context, box roster.Box, o offer, pages
 		for ; len(pages) > 0 && underWay < s.pace.window && s.pace.prefer == preferred; underWay++ {
 			page := pages[0]
 			pages = pages[1:]
-			asking.Go(func() { results <- s.fetchPage(ctx, box, o, page) })
+			asked := time.Now()
+			asking.Go(func() { results <- s.fetchPage(ctx, box, o, page, asked) })
 		}
 		if underWay == 0 {
 			return errSwitching
@@ -48,8 +49,7 @@ func (s *Service) fetchPages(ctx context.Context, box roster.Box, o offer, pages
 	return nil
 }
 
-func (s *Service) fetchPage(ctx context.Context, box roster.Box, o offer, page tables.Hash) fetched {
-	asked := time.Now()
+func (s *Service) fetchPage(ctx context.Context, box roster.Box, o offer, page tables.Hash, asked time.Time) fetched {
 	a, err := s.ask(ctx, box, question{Page: page})
 	if err != nil {
 		return fetched{err: err}
