@@ -40,13 +40,13 @@ type Limits struct {
 
 // A Limiter is one port's connections.
 type Limiter struct {
-	limits            Limits
-	began             time.Time
-	held              atomic.Int64
-	bySize            [sizeClasses]atomic.Int64 // held, by sizeOf each connection
-	open              atomic.Int64              // len(slots), for those who can't wait for the lock
-	evicted           atomic.Uint64
-	repeats, refusals atomic.Uint64
+	limits          Limits
+	began           time.Time
+	held            atomic.Int64
+	bySize          [sizeClasses]atomic.Int64 // held, by sizeOf each connection
+	open            atomic.Int64              // len(slots), for those who can't wait for the lock
+	evicted         atomic.Uint64
+	served, refused atomic.Uint64
 
 	mu    sync.Mutex
 	slots map[*Slot]struct{}
@@ -82,8 +82,8 @@ func (c *Limiter) Stats() (connections int, bytes int64, evicted uint64) {
 	return len(c.slots), c.held.Load(), c.evicted.Load()
 }
 
-// Counts gives the requests that were begun on connections which had already had an answer, and the answers that were refusals.
-func (c *Limiter) Counts() (repeats, refusals uint64) { return c.repeats.Load(), c.refusals.Load() }
+// Answers counts those that said "not now", and the rest.
+func (c *Limiter) Answers() (served, refused uint64) { return c.served.Load(), c.refused.Load() }
 
 // Churning reports whether connections are being evicted before they have had a fair chance.
 func (c *Limiter) Churning() bool {

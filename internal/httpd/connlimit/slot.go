@@ -156,9 +156,6 @@ func (s *Slot) Begin(isWhole bool) {
 	if isWhole {
 		s.excusedUntil = s.activeAt + grace
 	}
-	if s.served {
-		s.limiter.repeats.Add(1)
-	}
 }
 
 // End marks the end of a request. That is progress, unless something else on the connection is still open.
@@ -175,8 +172,14 @@ func (s *Slot) End() {
 	s.excusedUntil = 0
 }
 
-// Refused counts an answer that said "not now".
-func (s *Slot) Refused() { s.limiter.refusals.Add(1) }
+// Answered counts an answer, which may have said "not now".
+func (s *Slot) Answered(isRefusal bool) {
+	if isRefusal {
+		s.limiter.refused.Add(1)
+	} else {
+		s.limiter.served.Add(1)
+	}
+}
 
 // AwaitClient says that something has begun to wait for the client to send or to take, and holds some bytes meanwhile.
 func (s *Slot) AwaitClient(bytes int) {

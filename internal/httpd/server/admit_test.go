@@ -136,7 +136,7 @@ func TestBatchesOfHandshakesLeaveTheRidersTheirRoom(t *testing.T) {
 	}
 	connect(riders)
 	for range rounds {
-		batch, _ := judge(round{repeats: riders, roomFor: int(s.limiter.FreeBytes()) / s.newcomerBytes()})
+		batch, _ := judge(round{answers: riders, roomFor: int(s.limiter.FreeBytes()) / s.newcomerBytes()})
 		connect(batch)
 	}
 	if _, _, evicted := s.limiter.Stats(); evicted > 0 {

@@ -16,11 +16,13 @@ const (
 	// A batch may take one part in roomParts of the port's free memory. A handshake holds its memory for several rounds.
 	roomParts = 16
 
-	// A port is full if a round takes slowRound, and is crowded: its older connections had crowding answers for each newcomer.
+	// A port is full if a round takes slowRound, and is crowded: it had crowding answers for each newcomer.
 	slowRound = 50 * time.Millisecond
 	crowding  = 8
 	// It stays full until fullTime passes without a crowded round, however quick: all who were dropped are about to try again.
 	fullTime = time.Second
+	// refusingTime spans the gaps between a box's gusts of refusals.
+	refusingTime = 5 * time.Second
 	// The kernel's queue for a full port has fullBacklog places. Otherwise it has as many as the system allows.
 	fullBacklog  = 4 * leastBatch
 	usualBacklog = 1<<16 - 1
@@ -36,6 +38,8 @@ type rounds struct {
 	pipeIn, pipeOut *os.File
 	isFull          atomic.Bool
 	relent          *time.Timer
+	// refusedAt is the end of the last round in which most answers were refusals.
+	refusedAt time.Time
 }
 
 func newRounds(s *Server) (*rounds, error) {
@@ -57,16 +61,21 @@ func (r *rounds) close() {
 // await lets one round go by after some newcomers, and says how many may be begun next.
 func (r *rounds) await(newcomers int) (batch int) {
 	began := time.Now()
-	repeats, refusals := r.limiter.Counts()
+	servedBefore, refusedBefore := r.limiter.Answers()
 	r.passByte()
-	nowRepeats, nowRefusals := r.limiter.Counts()
+	served, refused := r.limiter.Answers()
+	served -= servedBefore
+	refused -= refusedBefore
+	if refused > served {
+		r.refusedAt = time.Now()
+	}
 	batch, isFull := judge(round{
-		newcomers: newcomers,
-		wasFull:   r.isFull.Load(),
-		isSlow:    time.Since(began) >= r.slowRound,
-		repeats:   int(nowRepeats - repeats),
-		refusals:  int(nowRefusals - refusals),
-		roomFor:   int(r.limiter.FreeBytes()) / r.newcomerBytes(),
+		isSlow:     time.Since(began) >= r.slowRound,
+		wasFull:    r.isFull.Load(),
+		isRefusing: began.Sub(r.refusedAt) < refusingTime,
+		newcomers:  newcomers,
+		answers:    int(served + refused),
+		roomFor:    int(r.limiter.FreeBytes()) / r.newcomerBytes(),
 	})
 	if isFull {
 		r.setFull(true)
@@ -106,25 +115,21 @@ func (r *rounds) setFull(isFull bool) {
 
 // A round is what happened in one.
 type round struct {
-	wasFull   bool
-	newcomers int
-	isSlow    bool
-	// repeats are the requests of connections that had already had an answer. refusals are the answers that said "not now".
-	repeats, refusals int
+	isSlow, wasFull, isRefusing bool
+	newcomers, answers          int
 	// roomFor is how many newcomers the port's free memory would hold.
 	roomFor int
 }
 
-// judge lets in one newcomer for each request of the older connections. With a fixed number, a crowd that keeps asking would
-// shut the others out, who would give up and come again. Refusals don't make a port full: those who get them have no claim on it.
+// judge lets in one newcomer for each answer to an older connection. With a fixed number, a crowd that keeps asking would
+// shut the others out, who would give up and come again.
 func judge(r round) (batch int, isFull bool) {
-	served := r.repeats - r.refusals
 	switch {
-	case served <= r.refusals:
-	case served >= crowding*r.newcomers && (r.isSlow || r.wasFull):
+	case r.isRefusing: // so its reads are costly, and the gate for those is seeing to the flood. A newcomer may have a cheap one
+	case r.answers >= crowding*r.newcomers && (r.isSlow || r.wasFull):
 		return leastBatch, true
 	case r.isSlow:
 		return leastBatch, false
 	}
-	return max(min(r.repeats, largestBatch, r.roomFor/roomParts), leastBatch), false
+	return max(min(r.answers-r.newcomers, largestBatch, r.roomFor/roomParts), leastBatch), false
 }

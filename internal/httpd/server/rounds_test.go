@@ -21,12 +21,12 @@ func TestOnlyARoundOfAnswersToOlderConnectionsFillsAPort(t *testing.T) {
 		isFull bool
 	}{
 		"an idle port":                     {round: round{}, batch: leastBatch},
-		"a busy one that keeps up":         {round: round{repeats: 500}, batch: 500},
-		"one that does not":                {round: round{isSlow: true, repeats: 500}, batch: leastBatch, isFull: true},
-		"one that has only just caught up": {round: round{wasFull: true, repeats: 500}, batch: leastBatch, isFull: true},
-		"one that was paused":              {round: round{isSlow: true, repeats: 20}, batch: leastBatch},
-		"one that is slowed by newcomers":  {round: round{isSlow: true, repeats: 500, newcomers: 500}, batch: leastBatch},
-		"one that mostly refuses":          {round: round{isSlow: true, repeats: 500, refusals: 300}, batch: 500},
+		"a busy one that keeps up":         {round: round{answers: 500}, batch: 500 - leastBatch},
+		"one that does not":                {round: round{isSlow: true, answers: 500}, batch: leastBatch, isFull: true},
+		"one that has only just caught up": {round: round{wasFull: true, answers: 500}, batch: leastBatch, isFull: true},
+		"one that was paused":              {round: round{isSlow: true, answers: 20}, batch: leastBatch},
+		"one that is slowed by newcomers":  {round: round{isSlow: true, answers: 500, newcomers: 500}, batch: leastBatch},
+		"one that mostly refuses":          {round: round{isSlow: true, answers: 500, isRefusing: true}, batch: 500 - leastBatch},
 	} {
 		c.roomFor = 1 << 20
 		c.newcomers = max(c.newcomers, leastBatch)
