@@ -46,6 +46,8 @@ type Exchange struct {
 	parts  *parts
 	// readable is the soonest that the request could have been read, and opened is when it was.
 	readable, opened time.Time
+	// rationed is how long it then waited to be taken up, which is as if it had lain unread.
+	rationed time.Duration
 	// fence is what the connection's was at the opening.
 	fence                 object.Version
 	isMultiplexed, isRead bool
@@ -100,7 +102,10 @@ func (x *Exchange) Serve() (isWhole bool) {
 	x.isRead = r.IsRead()
 	reader := x.port.reader
 	x.isDirect = x.isRead && reader != nil && len(r.Path) > 0 && r.Path[0] == '/' && reader.Takes(r.Path)
-	if x.isDirect && reader.TakeUp() > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
+	if x.isDirect {
+		x.rationed = reader.TakeUp()
+	}
+	if x.rationed > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
 		return false
 	}
 	bytes := handlerBytes + r.HeaderBytes()

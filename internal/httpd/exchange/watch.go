@@ -66,7 +66,7 @@ func (x *Exchange) Err() error {
 func (x *Exchange) Value(key any) any {
 	if key == (admission.Unread{}) && x.isRead && !x.isAged.Swap(true) {
 		sinceReadable := min(x.conn.Socket.SinceData(), time.Since(x.readable), time.Since(x.port.opened))
-		return max(0, sinceReadable-time.Since(x.opened))
+		return max(0, sinceReadable-time.Since(x.opened)) + x.rationed
 	}
 	if !x.isWatched.Load() {
 		return nil

@@ -151,3 +151,19 @@ func TestAWaitForTheBoxToStartIsNotTakenForOverload(t *testing.T) {
 		t.Errorf("the gate was told of %v in the socket, at a box that had served for %v", unread, serving)
 	}
 }
+
+// A rationing handler says that each read waited a second to be taken up.
+type rationing struct{ handler }
+
+func (rationing) TakeUp() time.Duration { return time.Second }
+
+func TestTheWaitToBeTakenUpCountsAsTimeInTheSocket(t *testing.T) {
+	told := make(chan time.Duration, 1)
+	client, _ := serve(t, exchange.Config{Timeouts: exchange.Timeouts{Header: never, Idle: never}, Handler: rationing{func(ctx context.Context, _ *exchange.Response) {
+		told <- ctx.Value(admission.Unread{}).(time.Duration)
+	}}})
+	io.WriteString(client, plain+"\r\n")
+	if unread := <-told; unread < time.Second {
+		t.Errorf("the gate was told of %v", unread)
+	}
+}

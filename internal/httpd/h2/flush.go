@@ -1,6 +1,10 @@
 package h2
 
-import "harborline.example/tidewater/internal/httpd/wire"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/wire"
+)
 
 // flushLocked has all that is ready sent, and never waits for the client. It may let go of the lock meanwhile.
 func (c *conn) flushLocked() {
@@ -86,6 +90,7 @@ func (c *conn) awaitRoomLocked() {
 		c.flushLocked()
 		if len(c.out) > maxUnsentBytes && !c.isClosed {
 			c.sent.Wait()
+			c.readable = time.Now()
 		}
 	}
 }

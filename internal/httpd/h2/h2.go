@@ -66,8 +66,8 @@ type conn struct {
 	largestFrame, splitBytes int
 	// unreturnedBytes have been taken from the window that the client's streams share.
 	unreturnedBytes int
-	// lastOpened is when the last stream opened, and drained is what that was when the reading last caught up.
-	drained, lastOpened time.Time
+	// lastOpened is when the last stream opened. If the next lies in the socket before readable, that is no sign of overload.
+	lastOpened, readable time.Time
 
 	// mu guards the rest, and the connection's streams. It is never held during a wait for the client.
 	mu      sync.Mutex

@@ -55,7 +55,7 @@ func (c *conn) newStream(id uint32) *stream {
 	}
 	c.lastOpened = now
 	s := &stream{conn: c, id: id}
-	s.Open(c.port, c.wire, s, c.drained, now)
+	s.Open(c.port, c.wire, s, c.readable, now)
 	s.Request.Major = 2
 	return s
 }

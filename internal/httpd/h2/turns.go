@@ -127,7 +127,9 @@ func (c *conn) answerReady() bool {
 	}
 	c.stopTurnLocked()
 	c.flushLocked()
-	c.drained = c.lastOpened
+	if c.lastOpened.After(c.readable) {
+		c.readable = c.lastOpened
+	}
 	return true
 }
 
@@ -153,6 +155,7 @@ func (c *conn) paceLocked() bool {
 	c.flushLocked()
 	c.mu.Unlock()
 	defer c.mu.Lock()
+	c.readable = time.Now().Add(wait)
 	return sleep.For(c.wire.Slot.Kept, wait)
 }
 
