@@ -29,6 +29,9 @@ func (b *box) drain(ctx context.Context) error {
 	if b.ledger.IsNeededToVote(b.self.Box) {
 		return object.Refuse(object.ConditionFailed, "without %s the network would not have three trusted boxes in two sites; first join another, with `tidewater invite --trusted`", b.self.Box)
 	}
+	if err := b.repairer.CheckDrain(); err != nil {
+		return err
+	}
 	if err := b.ledger.SetDraining(ctx, b.self.Box, true); err != nil {
 		return err
 	}
@@ -52,7 +55,7 @@ func (b *box) awaitRepairOfLacking(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		lacking := len(found.BelowFloor) + found.OwnLost
+		lacking := len(found.BelowFloor) + found.Lost
 		if lacking == 0 {
 			return nil
 		}

@@ -77,7 +77,11 @@ func TestNewHoldersAndOtherSettingsAreNoChangeToAName(t *testing.T) {
 		n.stickPulls(late, true)
 		time.Sleep(2 * time.Second) // for the poll that is being held
 
-		leader.Sponsor(moved.Version, recruit, n.at(recruit).Consent(moved.Version, n.status().Leader))
+		set, _ := leader.Copyset(moved.Copyset)
+		err = leader.ChangeCustody(n.Context(), object.CustodyChange{Assignments: []object.Assignment{set.TakeOver(moved.Version, recruit, nil)}})
+		if err != nil {
+			n.Fatal(err)
+		}
 		n.within(5*time.Second, "the holder is named", func() bool { return len(leader.FloorHolders(moved)) > 0 })
 		err = leader.Set(n.Context(), moved.TagsKey(), []byte("colour=blue"))
 		if err != nil {

@@ -98,7 +98,6 @@ type Ledger struct {
 	voter    *voting.Voter
 	follower *follow.Follower
 	court    *witness.Court
-	courier  *naming.Courier
 	board    *naming.Board
 	opinions *consult.Service
 	loans    *borrowed.Store
@@ -182,7 +181,6 @@ func Open(c Config) (*Ledger, error) {
 		OnParting:  l.court.Summon,
 		Log:        c.Log,
 	})
-	l.courier = l.newCourier()
 	l.opinions = l.newOpinions()
 	wire.Handle(c.Net, peer.KindLedgerFormat, answerFormat)
 	wire.Handle(c.Net, peer.KindLedgerAdopt, l.answerAdopt)
@@ -197,7 +195,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	defer wg.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.courier.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.reportRoom, l.retain, l.commitCallOffs} {
+	for _, part := range []func(context.Context){l.replica.Run, l.voter.Run, l.follower.Run, l.court.Run, l.board.Run, l.opinions.Run, l.dropLoans, l.stayAnnounced, l.reportRoom, l.retain, l.commitCallOffs} {
 		wg.Go(func() { part(ctx) })
 	}
 	wg.Go(func() { l.watchUpgrade(ctx) })

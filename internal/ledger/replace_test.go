@@ -12,7 +12,7 @@ import (
 )
 
 func TestOnlyATrustedBoxMayReplaceHolders(t *testing.T) {
-	c := catalog.Command{Op: catalog.OpReplaceHolders}
+	c := catalog.Command{Op: catalog.OpChangeCustody}
 	if c.Check(roster.Member{Box: "thief"}) == nil || c.Check(roster.Member{Box: "keeper", Trusted: true}) != nil {
 		t.Error("the check doesn't go by the asker's role")
 	}

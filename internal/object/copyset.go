@@ -74,6 +74,13 @@ func (c Copyset) After(a Assignment, at Version) Copyset {
 	return c
 }
 
+// TakeOver gives the assignment by which a box becomes the first holder of one version, and some others lose their names.
+func (c Copyset) TakeOver(v Version, box roster.Box, off []roster.Box) Assignment {
+	others := slices.DeleteFunc(slices.Clone(c.Holders), func(other roster.Box) bool { return other == box || slices.Contains(off, other) })
+	holders := append([]roster.Box{box}, others[:min(len(others), roverPlace)]...)
+	return Assignment{Copyset: c.ID, Seen: c.ChangedAt, Home: holders, Holders: holders, Vacated: off, Only: v}
+}
+
 // A CustodyChange is one entry's changes to who holds what. Only a trusted box may ask for it.
 type CustodyChange struct {
 	// Silent are boxes that have failed its probes for a whole grace, and Returned have answered again.
@@ -89,4 +96,12 @@ type FloorFile struct {
 	Version Version
 	Upload  UploadID
 	Size    int64
+}
+
+// Rover picks, from a copyset's holders or its names, the one whose copy may follow an ordinary box's demand.
+func Rover(holders []roster.Box) roster.Box {
+	if len(holders) <= roverPlace {
+		return ""
+	}
+	return holders[roverPlace]
 }

@@ -24,8 +24,8 @@ type Record struct {
 	// Root is the Root of the version's ChunkHashes.
 	Root   Hash     `cbor:"5,keyasint,omitzero"`
 	Upload UploadID `cbor:"6,keyasint,omitzero"`
-	// Holders are the boxes that the ledger names for the floor copies, longest named first. A move's destination is
-	// named before it has its copy, and a box that has died stays named. In a Record that was kept, they may be out of date.
+	// Holders are the boxes that the ledger names for the floor copies: three that should have one, and then any that may still.
+	// In a Record that was kept, they may be out of date.
 	Holders []roster.Box `cbor:"7,keyasint,omitempty"`
 	// Copyset is the one that the version is in. Holders are then its Names, which the catalogue fills in as the record is read.
 	Copyset CopysetID `cbor:"112,keyasint,omitempty"`
@@ -64,12 +64,8 @@ type Record struct {
 	IdleMs int64 `cbor:"24,keyasint,omitempty"`
 	// Writer is that of the Fence with which the record was published.
 	Writer uint32 `cbor:"85,keyasint,omitempty"`
-	// NamedAt is the position at which a holder was last added, or zero if none has been since the publish.
+	// NamedAt is the position at which a holder was last added, before format 4. Keys 31 and 32 were in use then too.
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
-	// Lineages has those of the Holders that were named on the word of one ordinary box.
-	Lineages Lineages `cbor:"31,keyasint,omitempty"`
-	// Drawn has those of the Holders that may have come by an ordinary box's claim of demand, or may follow one. See MayBeDrawn.
-	Drawn []roster.Box `cbor:"32,keyasint,omitempty"`
 }
 
 // TagsPrefix begins every TagsKey.

@@ -114,27 +114,29 @@ func (l *liar) answerFalsely() {
 		l.adopted.Store(asked[1], true)
 		return fields{}, nil
 	})
-	wire.Handle(l, peer.KindCompare, func(context.Context, roster.Member, uint64) (bool, error) { return true, nil })
-	for _, kind := range []peer.Kind{peer.KindSharedList, peer.KindInventory} {
-		wire.Handle(l, kind, func(context.Context, roster.Member, []uint64) (fields, error) { return fields{}, nil })
-	}
+	wire.Handle(l, peer.KindCustodyProbe, l.answerProbe)
+	wire.Handle(l, peer.KindInventory, func(context.Context, roster.Member, []uint64) (fields, error) { return fields{}, nil })
+}
+
+// answerProbe tells ordinary boxes that all is well. The leader would give the liar copysets, of which it has no ledger to learn.
+func (l *liar) answerProbe(_ context.Context, from roster.Member, asked fields) (fields, error) {
+	return fields{1: asked[1], 2: from.Trusted}, nil
 }
 
 func (l *liar) send(to roster.Box, kind peer.Kind, body any) {
 	l.Send(to, peer.Message{Kind: kind, Body: wire.Encode(body)})
 }
 
-// claim says that the liar holds every version, and that the box's own name is not needed.
+// claim says that the liar holds every version.
 func (l *liar) claim(ctx context.Context, to roster.Box, objects []saved) {
 	var versions []uint64
 	for _, w := range objects {
 		versions = append(versions, w.Version)
-		l.send(to, peer.KindAsk, fields{1: w.Version, 2: holds, 3: []string{l.box.Name}, 5: true})
+		l.send(to, peer.KindAsk, fields{1: w.Version, 2: holds})
 	}
-	l.send(to, peer.KindSponsor, versions[l.understood.Load()%int64(len(versions))])
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := wire.Ask[fields](ctx, l, to, peer.KindSharedList, peer.Urgent, versions)
+	_, err := wire.Ask[fields](ctx, l, to, peer.KindInventory, peer.Urgent, versions)
 	if err == nil {
 		l.understood.Add(1)
 	}
@@ -144,10 +146,10 @@ func (l *liar) claim(ctx context.Context, to roster.Box, objects []saved) {
 func (l *liar) poseAsTheDead(to *harness.Box, objects []saved) {
 	for _, dead := range without(l.tr.Boxes, l.tr.running()...) {
 		for kind, body := range map[peer.Kind]any{
-			peer.KindPing:      nil,
-			peer.KindCompare:   0,
-			peer.KindInventory: []uint64{objects[0].Version},
-			peer.KindAsk:       fields{1: objects[0].Version, 2: holds},
+			peer.KindPing:         nil,
+			peer.KindCustodyProbe: fields{},
+			peer.KindInventory:    []uint64{objects[0].Version},
+			peer.KindAsk:          fields{1: objects[0].Version, 2: holds},
 		} {
 			envelope := fmt.Appendf([]byte{byte(kind), byte(len(dead.Name)), byte(len(to.Name))}, "%s%s%s", dead.Name, to.Name, wire.Encode(body))
 			l.Send(roster.Box(to.Name), peer.Message{Kind: peer.KindForward, Body: envelope})
@@ -155,17 +157,11 @@ func (l *liar) poseAsTheDead(to *harness.Box, objects []saved) {
 	}
 }
 
-// forgeNames asks, in a box's name, that it resign and that the liar be named.
-func (l *liar) forgeNames(victim roster.Box, objects []saved) {
-	const farOff = 1 << 40
-	var requests []fields
+// forgeNames asks a box, in case it leads, to have every version moved to the liar.
+func (l *liar) forgeNames(to roster.Box, objects []saved) {
 	for _, w := range objects {
-		for _, naming := range [][]any{{w.Version, victim, "", farOff}, {w.Version, l.box.Name, victim, 0}, {w.Version, l.box.Name, l.box.Name, 0}} {
-			signature := l.credentials.SignAsBox(wire.Encode([]any{"naming", naming, farOff}))
-			requests = append(requests, fields{1: naming, 2: fields{1: farOff, 2: signature}, 3: signature})
-		}
+		l.send(to, peer.KindMove, fields{1: w.Version, 2: l.box.Name})
 	}
-	l.send(victim, peer.KindNamings, requests)
 }
 
 // A stolen box costs a version at most the one copy that it was given. Every other version gets its whole floor back.

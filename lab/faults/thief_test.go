@@ -187,7 +187,7 @@ func (tr *trial) stockUnread(folder string, count int) []saved {
 	return objects
 }
 
-var usualLies = []thief.Lie{"list", "vouching", "sponsorship", "needless copy", "dead box's envelope", "forged announcement", "chunk", "address"}
+var usualLies = []thief.Lie{"report", "health", "inventory", "needless copy", "dead box's envelope", "forged announcement", "chunk", "address"}
 
 // Nothing else happens, so that a copy which moves, or a name which changes, is the thief's doing.
 func TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder(t *testing.T) {
@@ -201,7 +201,7 @@ func TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder(t *testing
 		th.expectUndisturbed(unread, first)
 	}
 	th.expectNothingHidden(unread)
-	th.expectTested("holder's record", "forged announcement", "report", "sponsorship", "needless copy")
+	th.expectTested("holder's record", "forged announcement", "report", "needless copy")
 }
 
 // awaitNoSpares returns the holders of each write once it has just its floor. A slow publish leaves a spare copy, which has no name and soon goes.
@@ -304,7 +304,7 @@ func TestALongTheft(t *testing.T) {
 		th.expectNothingHidden(unread[round])
 	}
 	th.expectNoRiderMisled()
-	th.expectTested(append(usualLies, "adoption", "consent", "confirmed claim", "relayed notice", "no news", "advert", "need of a snapshot")...)
+	th.expectTested(append(usualLies, "confirmed claim", "relayed notice", "no news", "advert", "need of a snapshot")...)
 
 	th.catch()
 	tr.finish()

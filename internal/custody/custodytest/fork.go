@@ -2,6 +2,7 @@ package custodytest
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,10 +17,12 @@ func (n *Network) Fork() *Log {
 	l.mu.Lock()
 	l.changes = append(l.changes, ledger.Change{Roster: true})
 	fork := &Log{
-		changes:   slices.Clone(l.changes),
-		forked:    object.Version(len(l.changes)),
-		members:   l.members,
-		announced: map[roster.Box][]object.Version{},
+		changes:      slices.Clone(l.changes),
+		forked:       object.Version(len(l.changes)),
+		members:      l.members,
+		announced:    map[roster.Box][]object.CopysetID{},
+		custody:      maps.Clone(l.custody),
+		smallestDisk: l.smallestDisk,
 	}
 	l.mu.Unlock()
 	time.Sleep(2 * followInterval)

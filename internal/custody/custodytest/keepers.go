@@ -3,7 +3,6 @@ package custodytest
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -66,17 +65,8 @@ func (v keepersView) Age(rec object.Record) time.Duration {
 func (l *Log) Skip(d time.Duration) { l.skipped.Add(int64(d)) }
 
 func (v keepersView) ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error {
-	if !v.HasLeader() {
-		return errors.New("there is no leader")
-	}
-	for _, box := range off {
-		v.log.rename(catalog.Naming{Version: rec.Version, Box: box, Seen: max(rec.Version, rec.NamedAt)})
-	}
-	self := v.net.Self().Box
-	if !slices.Contains(rec.Holders, self) {
-		v.log.rename(catalog.Naming{Version: rec.Version, Box: self, Sponsor: self})
-	}
-	return v.CatchUp(ctx)
+	set, _ := v.Copyset(rec.Copyset)
+	return v.ChangeCustody(ctx, object.CustodyChange{Assignments: []object.Assignment{set.TakeOver(rec.Version, v.net.Self().Box, off)}})
 }
 
 // Release releases a version, by a publisher's hand or by a rule.

@@ -30,9 +30,12 @@ type Log struct {
 	refuse  func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
-	announced  map[roster.Box][]object.Version
-	// upgraded has the position up to which a box applied names without their lineages.
-	upgraded map[roster.Box]object.Version
+	announced  map[roster.Box][]object.CopysetID
+	// custody has the entries that change who holds what, by position.
+	custody map[object.Version]object.CustodyChange
+	tables  *tables
+	// smallestDisk sizes every copyset. It never changes.
+	smallestDisk int64
 }
 
 // Refuse has hook decide the fate of each Commit: whether it happens, and what the publisher is told. nil ends that.
@@ -69,13 +72,13 @@ func (l *Log) Records() []object.Record {
 type view struct {
 	net      *peertest.Box
 	log      *Log
+	network  *Network
 	watchers []func(ledger.Change)
 	applying sync.Mutex
 
-	mu       sync.Mutex
-	position object.Version
-	records  map[object.Version]object.Record
-	heardAt  uint64 // the ledger's time when it last caught up
+	mu sync.Mutex
+	*tables
+	heardAt uint64 // the ledger's time when it last caught up
 }
 
 func ledgerTime() uint64 { return uint64(time.Now().Unix()) }
@@ -86,25 +89,18 @@ func (v *view) advance(to object.Version) {
 	defer v.applying.Unlock()
 	v.log.mu.Lock()
 	changes := v.log.changes
-	upgraded := v.log.upgraded[v.net.Self().Box]
 	now := ledgerTime()
 	v.log.mu.Unlock()
-	for _, c := range changes[v.Position():max(v.Position(), min(to, object.Version(len(changes))))] {
+	for v.Position() < min(to, object.Version(len(changes))) {
+		v.log.mu.Lock()
 		v.mu.Lock()
-		v.position++
-		if v.position <= upgraded {
-			c.Renamed.Lineages = nil
-		}
-		if c.Released {
-			delete(v.records, c.Record.Version)
-		} else if c.Renamed.Version != 0 {
-			v.records[c.Renamed.Version] = c.Renamed
-		} else if !c.Roster {
-			v.records[v.position] = c.Record
-		}
+		applied := v.applyNextLocked(v.log)
 		v.mu.Unlock()
-		for _, watch := range v.watchers {
-			watch(c)
+		v.log.mu.Unlock()
+		for _, c := range applied {
+			for _, watch := range v.watchers {
+				watch(c)
+			}
 		}
 	}
 	v.mu.Lock()
@@ -131,15 +127,14 @@ func (v *view) Position() object.Version {
 func (v *view) Lookup(version object.Version) (object.Record, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	rec, ok := v.records[version]
-	return rec, ok
+	return v.lookup(version)
 }
 
 func (v *view) Scan(after object.Version, limit int) (records []object.Record) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for at := after + 1; at <= v.position && len(records) < limit; at++ {
-		if rec, ok := v.records[at]; ok {
+		if rec, ok := v.lookup(at); ok {
 			records = append(records, rec)
 		}
 	}
@@ -197,6 +192,7 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 	case commit:
 		draft.Version = object.Version(len(v.log.changes) + 1)
 		v.log.changes = append(v.log.changes, ledger.Change{Record: draft})
+		draft, _ = v.log.presentLocked(draft.Version)
 	}
 	return draft, err
 }

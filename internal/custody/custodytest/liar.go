@@ -2,11 +2,11 @@ package custodytest
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -20,34 +20,33 @@ const lieInterval = 3 * time.Second
 // fields is a message, by the repairer's own field numbers.
 type fields = map[int]any
 
-// Lie starts a stolen box in place of one that has crashed, until ctx ends. It has no copies and takes none. It tells
-// every box that it holds all the records, vouches for any, tells their holders to resign, and asks to be named.
+// Lie starts a stolen box in place of one that has crashed, until ctx ends. It has no copies and takes none. It announces and vouches for all
+// the records, calls their holders silent, resigns and moves what is not its own, and asks every box to stand in and to copy.
 func (n *Network) Lie(ctx context.Context, name roster.Box, records []object.Record) {
-	net := n.Add(n.Box(name).Net.Self())
-	wire.Handle(net, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
-		return fields{1: asked[1], 2: custody.Holds, 3: n.Names(), 4: true}, nil
-	})
-	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
-	wire.Handle(net, peer.KindSharedList, func(context.Context, roster.Member, []object.Version) (fields, error) { return fields{}, nil })
-
-	var versions []object.Version
-	for _, rec := range records {
-		versions = append(versions, rec.Version)
-	}
+	n.Vouch(name)
+	net := n.Box(name).Net
+	var copysets []object.CopysetID
+	silent := map[roster.Box]object.CopysetID{}
+	resigned := map[object.CopysetID]object.Version{}
 	n.Log.mu.Lock()
-	n.Log.announced[name] = versions
+	for _, rec := range records {
+		copysets = append(copysets, rec.Copyset)
+		resigned[rec.Copyset] = n.Log.catalogLocked().copysets[rec.Copyset].ChangedAt
+		for _, box := range rec.Holders {
+			silent[box] = rec.Copyset
+		}
+	}
+	n.Log.announced[name] = copysets
 	n.Log.mu.Unlock()
-
 	n.running.Go(func() {
 		for round := 0; sleep.For(ctx, lieInterval); round++ {
+			rec := records[round%len(records)]
 			for _, to := range n.Names(name) {
 				send := func(kind peer.Kind, body any) { net.Send(to, peer.Message{Kind: kind, Body: wire.Encode(body)}) }
-				send(peer.KindSharedList, versions)
-				for _, v := range versions {
-					send(peer.KindAsk, fields{1: v, 2: custody.Holds, 3: []roster.Box{name}, 5: true})
-				}
-				send(peer.KindSponsor, versions[round%len(versions)])
-				send(peer.KindAdopt, fields{1: versions[round%len(versions)], 2: []roster.Box{name, records[round%len(records)].Holders[0]}, 3: 100})
+				send(peer.KindCustodyReport, fields{1: silent, 3: resigned})
+				send(peer.KindStandIn, fields{2: copysets})
+				send(peer.KindMove, fields{1: rec.Version, 2: name})
+				n.Order(name, to, rec)
 			}
 		}
 	})
@@ -61,23 +60,12 @@ func (n *Network) Waver(name roster.Box) { n.Pretend(name, custody.Rotten) }
 
 // Pretend is Vouch for a box that says the same of every copy.
 func (n *Network) Pretend(name roster.Box, state custody.CopyState) {
-	net := n.Add(n.Box(name).Net.Self())
-	n.Box(name).Net = net
-	wire.Handle(net, peer.KindAdopt, func(context.Context, roster.Member, fields) (fields, error) { return fields{}, nil })
-	wire.Handle(net, peer.KindAsk, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
-		return fields{1: asked[1], 2: state, 4: true}, nil
-	})
-	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
-}
-
-// Tell sends one report about a version from a box, by the repairer's own field numbers.
-func (n *Network) Tell(from, to roster.Box, report map[int]any) {
-	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAsk, Body: wire.Encode(report)})
+	n.Steal(name, Thief{Says: state, Verifies: true})
 }
 
 // Order sends a request for a floor copy that is needed for certain, and doesn't wait for the answer.
 func (n *Network) Order(from, to roster.Box, rec object.Record) {
-	request := fields{1: rec.Version, 2: rec.Holders, 3: custody.WholeDiskPercent}
+	request := fields{1: rec.Version, 2: rec.Holders}
 	n.Box(from).Net.Send(to, peer.Message{Kind: peer.KindAdopt, Body: wire.Encode(request)})
 }
 
@@ -86,8 +74,6 @@ type Thief struct {
 	// Says is its state for every copy, and Verifies whether it claims to have re-read them.
 	Says     custody.CopyState
 	Verifies bool
-	// Consent is the signature that it gives when it is asked to be named.
-	Consent string
 	// It takes so long over each question, and over each copy that it says that it has made.
 	Question, Copy time.Duration
 }
@@ -105,20 +91,32 @@ func (n *Network) Steal(name roster.Box, thief Thief) {
 		sleep.For(ctx, thief.Question)
 		return fields{1: asked[1], 2: thief.Says, 4: thief.Verifies}, nil
 	})
-	wire.Handle(net, peer.KindConsent, func(ctx context.Context, _ roster.Member, _ fields) (ledger.Consent, error) {
+	wire.Handle(net, peer.KindVouch, func(ctx context.Context, _ roster.Member, asked vouchRequest) ([]object.Version, error) {
 		sleep.For(ctx, thief.Question)
-		return ledger.Consent{Signature: []byte(thief.Consent)}, nil
+		if !thief.Says.Vouches() || !thief.Verifies {
+			return nil, nil
+		}
+		return slices.Collect(maps.Keys(asked.Uploads)), nil
 	})
-	wire.Handle(net, peer.KindInventory, func(_ context.Context, _ roster.Member, versions []object.Version) (fields, error) {
+	wire.Handle(net, peer.KindInventory, func(ctx context.Context, _ roster.Member, versions []object.Version) (fields, error) {
+		sleep.For(ctx, thief.Question)
 		if thief.Says.Has() {
 			return fields{}, nil
 		}
 		return fields{1: versions}, nil
 	})
-	wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, custody.Digest) (bool, error) { return true, nil })
+	wire.Handle(net, peer.KindCustodyProbe, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		return fields{1: asked[1], 4: net.Self().DiskBytes}, nil
+	})
 }
 
-// Sponsor has the ledger name a box as a holder, on the word of one that is named.
-func (n *Network) Sponsor(rec object.Record, sponsor, box roster.Box) {
-	n.Log.rename(catalog.Naming{Version: rec.Version, Box: box, Sponsor: sponsor})
+type vouchRequest struct {
+	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
+}
+
+// AskToMove has a box, which may be stolen, ask the leader to name another in its place.
+func (n *Network) AskToMove(rec object.Record, from, to roster.Box) error {
+	net := n.Box(from).Net
+	_, err := net.Call(net.Context(), n.leaderOf(n.Log), peer.Message{Kind: peer.KindMove, Body: wire.Encode(fields{1: rec.Version, 2: to})})
+	return err
 }

@@ -49,6 +49,8 @@ type Network struct {
 	random    *rand.ChaCha8
 	step      func(box roster.Box, op, path string)
 	blind     []roster.Box
+	isolated  []roster.Box
+	paused    map[roster.Box]bool
 	downlinks map[roster.Box]*Link
 	uplinks   map[roster.Box]*Link
 }
@@ -86,8 +88,14 @@ func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Networ
 
 // StartMembers is Start for boxes that are not all alike.
 func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
+	log := &Log{
+		members:      roster.New(members),
+		announced:    map[roster.Box][]object.CopysetID{},
+		custody:      map[object.Version]object.CustodyChange{},
+		smallestDisk: slices.MinFunc(members, func(a, b roster.Member) int { return cmp.Compare(a.DiskBytes, b.DiskBytes) }).DiskBytes,
+	}
 	n := &Network{
-		World: peertest.New(seed), Log: &Log{members: roster.New(members), announced: map[roster.Box][]object.Version{}}, t: t,
+		World: peertest.New(seed), Log: log, t: t, paused: map[roster.Box]bool{},
 		downlinks: map[roster.Box]*Link{}, uplinks: map[roster.Box]*Link{},
 		boxes: map[roster.Box]*Box{}, contents: map[object.Name][]byte{}, random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
 	}
@@ -105,7 +113,7 @@ func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 }
 
 func (n *Network) start(m roster.Member, from Backup) {
-	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: cmp.Or(from.log, n.Log), records: map[object.Version]object.Record{}}}
+	b := &Box{Net: n.Add(m), Disk: from.disk, view: &view{log: cmp.Or(from.log, n.Log), network: n, tables: newTables()}}
 	b.view.net = b.Net
 	b.view.advance(from.position)
 	b.Disk.Before(nil)
@@ -219,12 +227,15 @@ func (n *Network) Crash(name roster.Box) {
 // Restart starts a box again on the disk that it has. If it is running, its process is killed first.
 func (n *Network) Restart(name roster.Box) { n.Resize(name, n.Box(name).Net.Self().DiskBytes) }
 
-// Resize is Restart with another budget. The ledger is not told.
+// Resize is Restart with another budget.
 func (n *Network) Resize(name roster.Box, diskBytes int64) {
 	n.Box(name).Disk.Unmount()
 	n.Kill(name)
 	b := n.Box(name)
 	self := b.Net.Self()
+	if self.DiskBytes != diskBytes {
+		n.editMember(name, func(m *roster.Member) { m.DiskBytes = diskBytes })
+	}
 	self.DiskBytes = diskBytes
 	n.start(self, Backup{disk: b.Disk, position: b.view.Position(), log: b.view.log})
 }
@@ -316,4 +327,17 @@ func (n *Network) Publish(count, size int) []object.Record {
 	}
 	time.Sleep(2 * followInterval)
 	return records
+}
+
+// Drain marks a box as leaving, and waits until it is empty.
+func (n *Network) Drain(ctx context.Context, name roster.Box) error {
+	n.editMember(name, func(m *roster.Member) { m.Draining = true })
+	return n.Box(name).Repairer.Drain(ctx)
+}
+
+func (n *Network) editMember(name roster.Box, edit func(*roster.Member)) {
+	n.Log.Edit(func(members []roster.Member) []roster.Member {
+		edit(&members[slices.IndexFunc(members, func(m roster.Member) bool { return m.Box == name })])
+		return members
+	})
 }

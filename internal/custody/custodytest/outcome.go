@@ -42,7 +42,7 @@ func (v *view) Outcomes(uploads []ledger.Provenance) []ledger.Fate {
 	fates := make([]ledger.Fate, len(uploads))
 	for i, p := range uploads {
 		version, wasCommitted := versions[p.Upload]
-		rec, isLive := v.records[version]
+		rec, isLive := v.lookup(version)
 		given := ledger.Place{Position: max(p.Version, p.Ticket.Since), Tenure: p.Ticket.Tenure}
 		switch {
 		case isLive:

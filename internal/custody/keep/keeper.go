@@ -182,6 +182,8 @@ func (k *Keeper) observe(c ledger.Change) {
 		k.catalogues.Add(1)
 		k.needsSweep.Store(true)
 	case c.Roster: // membership notices if it concerns a keeper
+	case c.Reassigned != 0:
+		k.needsSweep.Store(true)
 	case c.Released:
 		k.work.forget(c.Record.Version)
 		k.noteRelease(c)

@@ -28,7 +28,7 @@ func without(boxes []roster.Box, those ...roster.Box) []roster.Box {
 // steal has boxes throw their copies away, take any that they are offered, and say that they have them all.
 func steal(n *custodytest.Network, boxes ...roster.Box) {
 	for _, box := range boxes {
-		n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true, Consent: string(box)})
+		n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true})
 	}
 }
 
@@ -93,7 +93,7 @@ func TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutKeepers(t *testing.T) {
 		stolen := []roster.Box{thief, others[order[0]], others[order[1]]}
 		steal(n, stolen...)
 		for _, box := range stolen[1:] {
-			n.Sponsor(rec, thief, box)
+			_ = n.AskToMove(rec, thief, box) // only the rover's copy may go
 		}
 		for _, honest := range rec.Holders[1:] {
 			n.Crash(honest)
@@ -109,11 +109,11 @@ func TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutKeepers(t *
 		others := ordinary(n, rec.Holders...)
 		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		stolen := others[:4]
-		if err := n.Box(rec.Rover()).Repairer.HandOn(t.Context(), rec, stolen[0]); err != nil {
+		if err := n.Box(object.Rover(rec.Holders)).Repairer.HandOn(t.Context(), rec, stolen[0]); err != nil {
 			t.Fatal(err)
 		}
 		steal(n, stolen...)
-		dead := without(rec.Holders, rec.Rover())
+		dead := without(rec.Holders, object.Rover(rec.Holders))
 		for _, honest := range dead {
 			n.Crash(honest)
 			time.Sleep(repairTime)

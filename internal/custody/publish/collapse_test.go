@@ -165,3 +165,7 @@ func TestAPublisherAmongFourThousandBoxesRecoversFromAStall(t *testing.T) {
 		}
 	})
 }
+
+func (willingLedger) Copysets() []object.Copyset { return nil }
+
+func (willingLedger) CopysetOn([]roster.Box) object.CopysetID { return 0 }

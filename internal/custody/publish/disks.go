@@ -4,31 +4,82 @@ import (
 	"sync"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
 // faultyFor is how long a failing disk is asked last. It takes nothing, so it would otherwise be preferred as the emptiest.
 const faultyFor = 10 * time.Minute
 
+// The catalogue is read again after longestRefresh, or after shortestRefresh if copysets have moved.
+const (
+	shortestRefresh = time.Second
+	longestRefresh  = 10 * time.Second
+)
+
 // disks is a publisher's estimate of every box's floor, and it costs no message.
-// Each record names its first holders, and each receipt corrects what moves and restarts have hidden.
+// It starts from the catalogue's copysets, follows each record, and is corrected by each receipt.
 type disks struct {
 	mu     sync.Mutex
 	floors map[roster.Box]int64
-	faults map[roster.Box]time.Time // of those whose last receipt told of one
+	// total is the room that all floor copies take, by the catalogue alone. isStale is set when copysets have changed since it was read.
+	total   int64
+	isStale bool
+	read    time.Time
+	faults  map[roster.Box]time.Time // of those whose last receipt told of one
 }
 
 func (d *disks) observe(c ledger.Change) {
-	sign := int64(1)
+	bytes := c.Record.Size
 	if c.Released {
-		sign = -1
+		bytes = -bytes
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.isStale = d.isStale || c.Reset || c.Reassigned != 0
+	d.total += custody.FloorBoxes * bytes
 	for _, box := range c.Record.Holders {
-		d.floors[box] = max(0, d.floors[box]+sign*c.Record.Size)
+		d.floors[box] = max(0, d.floors[box]+bytes)
 	}
+}
+
+// refresh reads every disk's fill from the catalogue, if that is due. Other publishes don't wait for it.
+func (d *disks) refresh(l Ledger) {
+	d.mu.Lock()
+	age := time.Since(d.read)
+	isDue := age > longestRefresh || d.isStale && age > shortestRefresh
+	if isDue {
+		d.read = time.Now()
+		d.isStale = false
+	}
+	d.mu.Unlock()
+	if !isDue {
+		return
+	}
+	floors := custody.FillOf(l.Copysets())
+	var total int64
+	for _, bytes := range floors {
+		total += bytes
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.floors = floors
+	d.total = total
+}
+
+// checkRoom refuses a version that would take the room which a repair may need.
+func (p *Publisher) checkRoom(bytes int64) error {
+	p.disks.refresh(p.cfg.Ledger)
+	room := p.families.of(p.cfg.Ledger.Roster()).RoomForPublishes()
+	p.disks.mu.Lock()
+	defer p.disks.mu.Unlock()
+	if p.disks.total+custody.FloorBoxes*bytes <= room {
+		return nil
+	}
+	p.disks.isStale = true // releases have been counted in bytes, and free whole blocks
+	return object.Refuse(object.NoRoom, "the disks have no room for %d bytes, besides what it would take to replace a box: release old versions, or add disks", bytes)
 }
 
 func (d *disks) correct(box roster.Box, r receipt) {

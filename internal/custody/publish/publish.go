@@ -20,6 +20,8 @@ import (
 type Ledger interface {
 	Roster() *roster.Roster
 	AwaitFresh(context.Context) bool
+	Copysets() []object.Copyset
+	CopysetOn([]roster.Box) object.CopysetID
 	Watch(func(ledger.Change))
 	Ticket(lifetime time.Duration) ledger.Ticket
 	SignIntent(object.Record, ledger.Ticket) ([]byte, error)
@@ -74,9 +76,15 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	if err := p.awaitLeader(ctx); err != nil {
 		return object.Record{}, err
 	}
+	if err := p.checkRoom(max(in.Size, 0)); err != nil {
+		return object.Record{}, err
+	}
 	u := p.newUpload(in)
 	err := u.save(ctx)
 	p.families.notePublish(u.draft.Size)
+	if err == nil && in.Size < 0 {
+		err = p.checkRoom(u.draft.Size)
+	}
 	if err == nil && in.Permit != nil {
 		err = in.Permit()
 	}
@@ -84,6 +92,7 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 		u.refuse(ctx, err)
 		return object.Record{}, err
 	}
+	u.draft.Copyset = p.cfg.Ledger.CopysetOn(u.draft.Holders) // so that the entry need not name them
 	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until the ticket ends.
 	commit, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()

@@ -11,17 +11,38 @@ import (
 const (
 	// announceTick is how often the announcement is brought up to date, while any copy here is unnamed.
 	announceTick = time.Second
-	// recordingTime is how long a new copy has to be named in the usual way, before readers are told of it in another.
+	// recordingTime is how long an unnamed copy has to be named or let go, before readers are told of it.
 	recordingTime = 2 * time.Second
 )
 
-// announceUnnamed tells readers of the copies here that the ledger doesn't name. While there are none it sleeps.
+// noteStrayLocked notes whether a copyset that doesn't name this box has files here.
+func (rp *Repairer) noteStrayLocked(h *holding, hasFiles bool) {
+	if !hasFiles || rp.isNamedIn(h.set) {
+		h.strayedSince = time.Time{}
+	} else if h.strayedSince.IsZero() {
+		h.strayedSince = time.Now()
+		wake(rp.announceWake)
+	}
+}
+
+// forgetStray has a holding reviewed whose unnamed copies have all gone.
+func (rp *Repairer) forgetStray(h *holding) {
+	rp.mu.Lock()
+	id := h.set.ID
+	hadFiles := !h.strayedSince.IsZero()
+	rp.mu.Unlock()
+	if hadFiles {
+		rp.reviewSoon(id)
+	}
+}
+
+// announceUnnamed tells readers and holders of the copies here that the ledger doesn't name. While there are none it sleeps.
 //
-// It does so however well the named holders seem, since they can all be lost in a moment, and a copy in reach must then be found at once.
+// It does so however well the holders seem, since they can all be lost in a moment, and a copy in reach must then be found at once.
 func (rp *Repairer) announceUnnamed(ctx context.Context) {
 	for ctx.Err() == nil {
-		versions, anyUnnamed := rp.toAnnounce()
-		rp.cfg.Ledger.AnnounceCopies(versions)
+		copysets, anyUnnamed := rp.toAnnounce()
+		rp.cfg.Ledger.AnnounceCopies(copysets)
 		if anyUnnamed {
 			sleep.For(ctx, announceTick)
 		} else {
@@ -30,16 +51,19 @@ func (rp *Repairer) announceUnnamed(ctx context.Context) {
 	}
 }
 
-// toAnnounce lists the unnamed copies that have had their time to be named. With no leader there is nothing to wait for.
-func (rp *Repairer) toAnnounce() (versions []object.Version, anyUnnamed bool) {
+// toAnnounce lists the copysets whose unnamed copies have had their time. With no leader there is nothing to wait for.
+func (rp *Repairer) toAnnounce() (copysets []object.CopysetID, anyUnnamed bool) {
 	hasLeader := rp.cfg.Ledger.HasLeader()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	for v, since := range rp.unnamed {
-		mayYetBeNamed := hasLeader && time.Since(since) < recordingTime
-		if !mayYetBeNamed && rp.copyStateLocked(rp.copies[v]).Has() {
-			versions = append(versions, v)
+	for id, h := range rp.holdings {
+		if h.strayedSince.IsZero() {
+			continue
+		}
+		anyUnnamed = true
+		if !hasLeader || time.Since(h.strayedSince) >= recordingTime {
+			copysets = append(copysets, id)
 		}
 	}
-	return versions, len(rp.unnamed) > 0
+	return copysets, anyUnnamed
 }

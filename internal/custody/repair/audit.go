@@ -200,10 +200,8 @@ func (rp *Repairer) askInventory(ctx context.Context, audited map[object.Version
 // answerInventory names those of the versions of which this box has no good floor copy. Unlike a list of shared versions, it says nothing of the sender.
 func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []object.Version) (reply inventoryReply, _ error) {
 	for _, v := range versions[:min(len(versions), maxListed)] {
-		rp.mu.Lock()
-		state := rp.copyStateLocked(rp.copies[v])
-		rp.mu.Unlock()
-		if state.Has() {
+		rec, found, _ := rp.lookup(v)
+		if found && rp.copyState(rec).Has() {
 			continue
 		}
 		reply.Lacks = append(reply.Lacks, v)

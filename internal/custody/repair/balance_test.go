@@ -71,13 +71,15 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 	})
 }
 
-func TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndNoMore(t *testing.T) {
-	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+func TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndKeepsItsShare(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 3, 2, 80_000)
 		n.Publish(100, 1000)
 		limit := n.Box("s1-0").Disk.Used() / 2
 		n.Resize("s1-0", limit)
 		time.Sleep(2 * deadline)
-		if used := n.Box("s1-0").Disk.Used(); used > limit || used < limit/2 {
+		if used := n.Box("s1-0").Disk.Used(); used > limit || used < limit/4 {
 			t.Errorf("it has %d bytes, and is allowed %d", used, limit)
 		}
 		n.ExpectSettled()

@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,57 +13,21 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// collectInterval is how often a box looks for files that it no longer needs. A release has it look at once.
+// collectInterval is how often a box looks into the files that have no record, and tries again to remove those that were released.
 const collectInterval = 5 * time.Second
 
-// observe follows the ledger. It must not block.
-func (rp *Repairer) observe(c ledger.Change) {
-	if c.Roster || c.Reset {
-		wake(rp.drainWake)
-	}
-	switch {
-	case c.Reset:
-		rp.recheck.Store(true)
+func (rp *Repairer) observeRelease(rec object.Record) {
+	rp.losses.forget(rec.Version)
+	if rp.hasFile(rec.Upload) {
+		rp.mu.Lock()
+		defer rp.mu.Unlock()
+		rp.released = append(rp.released, rec)
 		wake(rp.collectWake)
-	case c.Renamed.Version != 0:
-		rp.observeRenaming(c.Renamed, c.Added)
-	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep
-	case c.Released:
-		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
-			rp.mu.Lock()
-			defer rp.mu.Unlock()
-			rp.released = append(rp.released, c.Record)
-			wake(rp.collectWake)
-		}
-	default:
-		if _, ok := rp.cfg.Floor.Label(c.Record.Upload); ok {
-			rp.mu.Lock()
-			defer rp.mu.Unlock()
-			rp.bindLocked(c.Record)
-		}
 	}
 }
 
-func (rp *Repairer) observeRenaming(rec object.Record, added bool) {
-	var copied int64
-	if added {
-		copied = rec.Size
-	}
-	rp.mu.Lock()
-	rp.share.See(copied)
-	h := rp.copies[rec.Version]
-	if h != nil && added { // the catalogue may be further on, and not show that this name went and came back
-		h.noteNewNames(rec.Holders[len(rec.Holders)-1:])
-	}
-	rp.mu.Unlock()
-	if h != nil {
-		rp.refreshNames(h)
-	}
-}
-
-// collectGarbage deletes the files that were released, and looks into those that have no record.
-func (rp *Repairer) collectGarbage(ctx context.Context) {
-	var looked time.Time
+// collectReleased deletes the files that were released.
+func (rp *Repairer) collectReleased(ctx context.Context) {
 	for sleep.OrWake(ctx, collectInterval, rp.collectWake) {
 		rp.mu.Lock()
 		released := rp.released
@@ -70,39 +35,35 @@ func (rp *Repairer) collectGarbage(ctx context.Context) {
 		rp.mu.Unlock()
 		for _, rec := range released {
 			rp.cfg.Keepers.Releasing(rec)
-			if rp.remove(rec) != nil {
+			if rp.remove(rec.Upload) != nil {
 				rp.mu.Lock()
 				rp.released = append(rp.released, rec) // the proof may not be found again
 				rp.mu.Unlock()
 			}
 		}
-		if rp.recheck.Swap(false) {
-			rp.reviewHoldings()
-		}
-		if time.Since(looked) >= collectInterval/2 {
-			looked = time.Now()
-			rp.resolve(rp.unboundFiles())
-			rp.cfg.Floor.Tidy()
-		}
 	}
 }
 
-// reviewHoldings brings the holdings into step with a catalogue that has jumped. A file that has lost its record is left unbound.
-func (rp *Repairer) reviewHoldings() {
-	for _, h := range rp.holdings() {
-		if rec, found := rp.refreshNames(h); !found || rec.Upload != h.upload {
-			rp.unbind(h.record(), h.name)
-		}
+func (rp *Repairer) resolveUnbound(ctx context.Context) {
+	for sleep.OrWake(ctx, collectInterval, rp.resolveWake) {
+		rp.resolve(rp.unboundFiles())
+		rp.cfg.Floor.Tidy()
 	}
 }
 
-func (rp *Repairer) unbind(rec object.Record, name object.Name) {
-	rp.cfg.Floor.NoteName(rec.Upload, name)
-	rp.forget(rec)
-	label, hasFile := rp.cfg.Floor.Label(rec.Upload)
-	if hasFile {
-		rp.noteUnbound(label)
+func (rp *Repairer) remove(upload object.UploadID) error {
+	err := rp.cfg.Floor.Remove(upload)
+	if err != nil {
+		return fmt.Errorf("upload %x: %w: %w", upload, errStuck, err) // the store reports it, as it does every fault of the disk
 	}
+	rp.forgetOrphan(upload)
+	return nil
+}
+
+func (rp *Repairer) forgetOrphan(upload object.UploadID) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	delete(rp.orphans, upload)
 }
 
 func (rp *Repairer) noteUnbound(label store.Label) {
@@ -125,15 +86,14 @@ func (rp *Repairer) resolve(labels []store.Label) {
 	}
 }
 
-// dispose does with a file that has no holding whatever its fate calls for. If that fails, the next pass finds it again.
+// dispose does with an unbound file whatever its fate calls for. If that fails, the next pass finds it again.
 func (rp *Repairer) dispose(label store.Label, fate ledger.Fate) {
 	switch fate.Outcome {
 	case ledger.Committed:
-		rp.mu.Lock()
-		defer rp.mu.Unlock()
-		rp.bindLocked(fate.Record)
+		rp.forgetOrphan(label.Upload)
+		rp.observeRecord(fate.Record, false)
 	case ledger.Never:
-		_ = rp.remove(object.Record{Upload: label.Upload, Version: label.Version})
+		_ = rp.remove(label.Upload)
 	case ledger.Orphaned:
 		rp.noteOrphan(label)
 	}
@@ -153,7 +113,7 @@ func (rp *Repairer) lookup(v object.Version) (rec object.Record, found, passed b
 	return rec, found && !rec.Deleted, !found && v <= min(position, rp.cfg.Ledger.Position())
 }
 
-// unboundFiles lists the files that are neither holdings nor orphans, such as those whose publish has yet to be resolved.
+// unboundFiles lists the files that are not known to have a record, nor to be orphans, such as those whose publish has yet to be resolved.
 func (rp *Repairer) unboundFiles() (labels []store.Label) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()

@@ -2,212 +2,178 @@ package repair
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A holding is one floor copy whose record is known. Repairer.mu guards the fields that change.
+// A holding is this box's part in one copyset. Nothing is kept for each version: the catalogue lists those, and the floor has the files.
+// Repairer.mu guards it.
 type holding struct {
-	version object.Version
-	size    int64
-	root    object.Hash
-	upload  object.UploadID
-	name    object.Name // for lost+found, should the record be given up and the file have no intent
+	set object.Copyset
+	// changed is when this box learnt of the copyset's present holders.
+	changed time.Time
+	// lacks is how many versions a holder has yet to fetch.
+	lacks int
+	// strayedSince is when copies were found here though the copyset doesn't name this box, or zero.
+	strayedSince time.Time
+	// standingIn is set while this box has been asked to stand in, with no leader to record that.
+	standingIn *standIn
+	// hasGivenUp and hasVacated are for the leader to hear: a holder can't store its copies, or a former holder has none left.
+	hasGivenUp, hasVacated bool
 
-	// intent is Holds, Leaving or SteppedBack. Only the holder of the version's claim changes it.
-	// It needn't survive a restart: that also ends the asking that might have led to a delete.
-	intent custody.CopyState
-	// others are believed to hold it too. Change them only by link and unlink, which keep the digests.
-	others []roster.Box
-	// names and namedAt are the record's. spreading has the names that were lately added, and when every box will have heard of each.
-	names     []roster.Box
-	namedAt   object.Version
-	spreading map[roster.Box]time.Time
-	// balked are the holders that the last move counted on, and that did not vouch in the end.
-	balked []roster.Box
-	// renamed, if anyone is waiting, is closed when the names change.
-	renamed chan struct{}
-	// sponsored are unnamed boxes that a named holder has had make a copy. This one may be among them.
-	sponsored []roster.Box
-	// lineages are the record's. seconded are other holders' juniors that this box has chosen too, until the ledger records that.
-	lineages object.Lineages
-	seconded []roster.Box
-	// recruiter is the box that had this one make its copy, if that was since the start. Until it has a name, it counts as that one does.
-	recruiter roster.Box
-	// adopted is when it came, if that was by a repair or a move since the start. chosenAmong is how
-	// many boxes there were when this one first knew of the copy.
-	adopted     time.Time
-	chosenAmong int
+	// complaint is for the leader too, and progress is as of when the holding last got anywhere.
+	complaint complaint
+	progress  progress
+
+	// due is when the next pass should begin, or zero if the holding is at rest.
+	due    time.Time
+	isBusy bool
+	// failures counts the passes in a row that left something undone, and diskFailures those in which that was this box's disk's fault.
+	failures, diskFailures int
 }
 
-// record has the fields that the store needs.
-func (h *holding) record() object.Record {
-	return object.Record{Version: h.version, Size: h.size, Root: h.root, Upload: h.upload}
+func (rp *Repairer) isHolderOf(set object.Copyset) bool {
+	return slices.Contains(set.Holders, rp.self.Box)
 }
 
-func (h *holding) isSharedWith(box roster.Box) bool { return slices.Contains(h.others, box) }
+func (rp *Repairer) isNamedIn(set object.Copyset) bool {
+	return rp.isHolderOf(set) || slices.Contains(set.Former, rp.self.Box)
+}
 
-// bindLocked returns the holding for a record, making it if the box has the file. Otherwise it returns nil.
-// A new holding takes every named box to have a copy, until it hears otherwise.
-func (rp *Repairer) bindLocked(rec object.Record) *holding {
-	h := rp.copies[rec.Version]
-	if h != nil && h.upload == rec.Upload {
-		delete(rp.unbound, rec.Upload)
-		return h
-	} else if h != nil {
-		return nil // it is of the history that this box has just left, and is about to be reviewed
+func (rp *Repairer) hasCopysets() bool { return rp.cfg.Ledger.Format() >= catalog.Format4 }
+
+// copyset reads one from the catalogue. Until an upgrade has finished there are none, and number zero stands for all that names this box.
+// So the box mends and scrubs its own copies meanwhile, but nothing moves.
+func (rp *Repairer) copyset(id object.CopysetID) object.Copyset {
+	if id == 0 && !rp.hasCopysets() {
+		return object.Copyset{Holders: []roster.Box{rp.self.Box}, Versions: 1}
 	}
-	_, hasFile := rp.cfg.Floor.Label(rec.Upload)
-	if !hasFile || rec.Deleted {
-		return nil
+	set, _ := rp.cfg.Ledger.Copyset(id)
+	set.ID = id
+	return set
+}
+
+// contents lists a copyset's versions.
+func (rp *Repairer) contents(id object.CopysetID) (files []object.FloorFile) {
+	if id != 0 || rp.hasCopysets() {
+		return rp.cfg.Ledger.Contents(id)
 	}
-	h = &holding{
-		version:     rec.Version,
-		size:        rec.Size,
-		root:        rec.Root,
-		upload:      rec.Upload,
-		name:        rec.Name,
-		intent:      custody.Holds,
-		chosenAmong: len(rp.cfg.Ledger.Roster().Members()),
+	_ = rp.eachRecord(rp.life, func(rec object.Record) { // it fails only when the box stops
+		if rec.HasFile() && slices.Contains(rec.Holders, rp.self.Box) {
+			files = append(files, object.FloorFile{Version: rec.Version, Upload: rec.Upload, Size: rec.Size})
+		}
+	})
+	return files
+}
+
+// shouldHold reports whether this box is one of a version's holders, and not a former one.
+func (rp *Repairer) shouldHold(rec object.Record) bool {
+	return slices.Contains(rec.Holders, rp.self.Box) && rp.isHolderOf(rp.copyset(rec.Copyset))
+}
+
+// brief has the fields by which the store finds a file.
+func brief(f object.FloorFile) object.Record {
+	return object.Record{Version: f.Version, Upload: f.Upload, Size: f.Size}
+}
+
+// recordsOf leaves out any that has been released.
+func (rp *Repairer) recordsOf(files []object.FloorFile) (records []object.Record) {
+	for _, f := range files {
+		rec, found, _ := rp.lookup(f.Version)
+		if found && rec.Upload == f.Upload {
+			records = append(records, rec)
+		}
 	}
-	rp.copies[rec.Version] = h
-	delete(rp.unbound, rec.Upload)
-	delete(rp.orphans, rec.Upload)
-	rp.cfg.Floor.Weigh(rec)
-	rp.setNamesLocked(h, rec)
-	for _, box := range rec.Holders {
-		rp.linkLocked(h, box)
+	return records
+}
+
+func (rp *Repairer) hasFile(upload object.UploadID) bool {
+	_, found := rp.cfg.Floor.Label(upload)
+	return found
+}
+
+// holdLocked brings a copyset's holding up to date, and makes it if there is none.
+func (rp *Repairer) holdLocked(set object.Copyset) *holding {
+	h := rp.holdings[set.ID]
+	if h == nil {
+		h = &holding{changed: time.Now()}
+		rp.holdings[set.ID] = h
 	}
-	atFloor := len(h.others) == custody.FloorBoxes-1 && h.standing(rp.self.Box) == custody.Named
-	if !atFloor || !rp.namesMakeFloor(rec) || !rp.cfg.Floor.Has(rec) {
-		rp.enqueueLocked(h, settleDelay)
+	rp.shareLocked(set, +1)
+	rp.shareLocked(h.set, -1)
+	if h.set.ChangedAt != set.ChangedAt {
+		h.changed = time.Now()
+		h.hasGivenUp = false
+		h.hasVacated = false
+		h.failures = 0
+		h.diskFailures = 0
+		if len(set.Former) > 0 {
+			rp.probeSoonLocked(set.Holders)
+		}
 	}
+	h.set = set
 	return h
 }
 
-// namesMakeFloor reports whether every holder would count a record's names as a floor. Three may be in one site, or share a lineage.
-func (rp *Repairer) namesMakeFloor(rec object.Record) bool {
-	var holders []roster.Member
-	for _, box := range rec.Holders {
-		if member, enrolled := rp.cfg.Ledger.Roster().Lookup(box); enrolled && !rec.Lineages.IsJunior(box) {
-			holders = append(holders, member)
-		}
+func (rp *Repairer) dropLocked(id object.CopysetID) {
+	h := rp.holdings[id]
+	if h != nil {
+		rp.shareLocked(h.set, -1)
+		delete(rp.holdings, id)
+		delete(rp.unsettled, id)
 	}
-	return custody.Whole(holders)
 }
 
-var errStuck = errors.New("the floor copy can't be removed")
-
-// remove deletes a version's file, and then forgets it. In that order, nothing can bind it again.
-func (rp *Repairer) remove(rec object.Record) error {
-	if err := rp.cfg.Floor.Remove(rec.Upload); err != nil {
-		return fmt.Errorf("version %d: %w: %w", rec.Version, errStuck, err) // the store reports it, as it does every fault of the disk
-	}
-	rp.forget(rec)
-	return nil
-}
-
-// forget drops the holding of a file that has left the floor, or has lost its record.
-func (rp *Repairer) forget(rec object.Record) {
+// heldCopysets lists the copysets in which this box has a part, in order.
+func (rp *Repairer) heldCopysets() []object.CopysetID {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	delete(rp.orphans, rec.Upload)
-	h := rp.copies[rec.Version]
-	if h == nil || h.upload != rec.Upload { // another history's file may have the same number
-		return
-	}
-	for len(h.others) > 0 {
-		rp.unlinkLocked(h, h.others[0])
-	}
-	delete(rp.copies, rec.Version)
-	delete(rp.work, rec.Version)
-	delete(rp.unnamed, rec.Version)
+	return slices.Sorted(maps.Keys(rp.holdings))
 }
 
-// linkLocked believes that box holds the version, and reports whether that is news.
-func (rp *Repairer) linkLocked(h *holding, box roster.Box) bool {
-	if box == rp.self.Box || len(h.others) >= maxHolders || slices.Contains(h.others, box) {
-		return false
-	}
-	co := rp.coHolderLocked(box)
-	co.digest.Toggle(h.version)
-	co.shared++
-	h.others = append(h.others, co.box) // one string for each co-holder, not for each copy
-	if co.flagged {
-		rp.enqueueLocked(h, settleDelay)
-	}
-	return true
-}
-
-// unlinkLocked stops believing it, and reports whether that is news.
-func (rp *Repairer) unlinkLocked(h *holding, box roster.Box) bool {
-	h.sponsored = slices.DeleteFunc(h.sponsored, func(other roster.Box) bool { return other == box })
-	h.seconded = slices.DeleteFunc(h.seconded, func(other roster.Box) bool { return other == box })
-	at := slices.Index(h.others, box)
-	if at < 0 {
-		return false
-	}
-	h.others = slices.Delete(h.others, at, at+1)
-	co := rp.coHolders[box]
-	co.digest.Toggle(h.version)
-	delete(co.unsure, h.version)
-	co.shared--
-	if co.shared == 0 {
-		co.answered = false
-	}
-	return true
-}
-
-// copyStateLocked is what this box says about its copy. h may be nil.
-func (rp *Repairer) copyStateLocked(h *holding) custody.CopyState {
+// copyState is what this box says about its copy.
+func (rp *Repairer) copyState(rec object.Record) custody.CopyState {
 	switch {
-	case h == nil:
+	case rp.IsLettingGo(rec.Version): // first, since a copy steps forward only after it has been deleted
+		return custody.SteppedBack
+	case !rp.hasFile(rec.Upload):
 		return custody.Lacks
-	case h.intent == custody.SteppedBack:
-		return h.intent
 	case rp.cfg.Floor.Stalled():
 		return custody.Unsure
-	case !rp.cfg.Floor.Has(h.record()):
+	case !rp.cfg.Floor.Has(rec):
 		return custody.Rotten
-	case rp.draining.Load() > 0:
-		return custody.Leaving
 	}
-	return h.intent
+	return custody.Holds
 }
 
-func (rp *Repairer) setIntent(v object.Version, intent custody.CopyState) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	if h := rp.copies[v]; h != nil {
-		h.intent = intent
-	}
-}
-
-// claim waits until nothing else on this box is making, moving or letting go of the version.
+// claim waits until nothing else on this box is making or letting go of a version's copy.
 func (rp *Repairer) claim(ctx context.Context, v object.Version) (release func(), err error) {
 	for {
-		rp.mu.Lock()
-		held := rp.claims[v]
-		if held == nil {
-			defer rp.mu.Unlock()
-			return rp.claimLocked(v), nil
+		release, taken := rp.tryClaim(v)
+		if release != nil {
+			return release, nil
 		}
-		rp.mu.Unlock()
 		select {
-		case <-held:
+		case <-taken:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
-func (rp *Repairer) claimLocked(v object.Version) (release func()) {
+// tryClaim gives either the claim, or a channel that is closed when the present one ends.
+func (rp *Repairer) tryClaim(v object.Version) (release func(), taken <-chan struct{}) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.claims[v] != nil {
+		return nil, rp.claims[v]
+	}
 	held := make(chan struct{})
 	rp.claims[v] = held
 	return func() {
@@ -215,16 +181,5 @@ func (rp *Repairer) claimLocked(v object.Version) (release func()) {
 		defer rp.mu.Unlock()
 		delete(rp.claims, v)
 		close(held)
-	}
-}
-
-// holdings lists the copies now, in no order. Their records may be read without the lock.
-func (rp *Repairer) holdings() []*holding {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	all := make([]*holding, 0, len(rp.copies))
-	for _, h := range rp.copies {
-		all = append(all, h)
-	}
-	return all
+	}, nil
 }

@@ -1,75 +1,222 @@
 package repair
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// letGo steps back, counts, and then deletes this box's own copy. It is the only path
-// by which an intact copy of a live version leaves the disk. The caller has the claim.
-func (rp *Repairer) letGo(ctx context.Context, rec object.Record, h *holding, witnesses []roster.Member) error {
-	// Any wait for a suspect comes first. Inside the count it would age the other witnesses' answers, and a disk may be lost meanwhile.
-	inReach := slices.DeleteFunc(custody.Boxes(witnesses), func(box roster.Box) bool { return rp.awaitReach(ctx, box) != nil })
+const (
+	// vouchedBytes is about how much the witnesses are asked to read for one count.
+	vouchedBytes = 16 << 20
+	// maxVerifying bounds the hashing that other boxes can ask for at once, and maxCounting the counts that this one has under way.
+	maxVerifying = 4
+	maxCounting  = 4
+)
 
+var (
+	errStuck      = errors.New("the floor copy can't be removed")
+	errNotVouched = object.Refuse(object.NotNow, "three other boxes in two sites did not vouch for every version")
+)
+
+// vacate lets go of this box's copies in a copyset of which it is no holder. It keeps its name until the holders have every version,
+// even one that it can't find here, since its disk may only be out of sight.
+func (rp *Repairer) vacate(ctx context.Context, h *holding, set object.Copyset) (failure error) {
 	rp.mu.Lock()
-	intent := h.intent
-	h.intent = custody.SteppedBack
+	isNews := h.set.ChangedAt != set.ChangedAt || time.Since(h.changed) < custody.SpreadTime
 	rp.mu.Unlock()
-	defer rp.setIntent(h.version, intent) // by then the copy is gone, or the answers are
+	files := rp.contents(set.ID)
+	isHere := func(f object.FloorFile) bool { return rp.hasFile(f.Upload) }
+	switch {
+	case isNews && len(set.Former) > 0 && slices.ContainsFunc(files, isHere): // a reader that has yet to hear of it would ask this box, and not its successor
+		return errTooSoon
+	case slices.Contains(set.Home, rp.self.Box): // the leader has yet to find that it is back
+		return errNotVouched
+	case slices.ContainsFunc(set.Holders, rp.isOutOfReach):
+		return errNotVouched
+	}
+	if !rp.isNamedIn(set) {
+		files = slices.DeleteFunc(files, func(f object.FloorFile) bool { return !isHere(f) })
+	}
+	for len(files) > 0 && !errors.Is(failure, errStuck) {
+		err := rp.checkUnchanged(ctx, set)
+		if err != nil {
+			return err
+		}
+		count := 0
+		for bytes := int64(0); count < min(len(files), batchVersions) && bytes < vouchedBytes; count++ {
+			bytes += files[count].Size
+		}
+		failure = cmp.Or(rp.letGoIfHeld(ctx, set, rp.recordsOf(files[:count])), failure)
+		files = files[count:]
+	}
+	rp.mu.Lock()
+	h.hasVacated = failure == nil && h.set.ChangedAt == set.ChangedAt
+	rp.mu.Unlock()
+	if failure == nil && !rp.isNamedIn(set) {
+		rp.forgetStray(h)
+	}
+	return failure
+}
 
-	began := time.Now()
-	answers := map[roster.Box]custody.Report{}
-	rp.askAll(ctx, h, inReach, true, answers)
-	rp.refreshNames(h)
-	s := rp.situation(h, nil)
-	maps.DeleteFunc(answers, func(_ roster.Box, witness custody.Report) bool { return !s.MayGiveWayTo(witness) })
-	counted := func() bool {
-		return custody.MayLetGo(rp.self.Box, slices.Collect(maps.Values(answers)), time.Since(began))
+// letGoIfHeld first asks the holders what they have, which costs them no reading.
+func (rp *Repairer) letGoIfHeld(ctx context.Context, set object.Copyset, records []object.Record) error {
+	if len(records) == 0 {
+		return nil
 	}
-	if counted() && rp.cfg.Demote != nil && rp.cfg.Floor.Has(rec) {
-		rp.cfg.Demote(rec, func(index int) ([]byte, error) { return rp.cfg.Floor.Chunk(rec, index) })
+	found := rp.survey(ctx, records, func(object.Record) []roster.Box { return set.Holders }, askTimeout)
+	var failure error
+	var held []object.Record
+	for _, rec := range records {
+		if len(found[rec.Version].have) < custody.FloorBoxes {
+			rp.doubt(rec, found[rec.Version].have)
+			failure = errNotVouched
+		} else if rp.hasFile(rec.Upload) {
+			held = append(held, rec)
+		}
 	}
-	if !counted() || ctx.Err() != nil {
-		rp.noteBalked(h, witnesses, func(box roster.Box) bool { return answers[box].IsWitness() })
-		return object.Refuse(object.NotNow, "three other boxes in two sites did not vouch for version %d", rec.Version)
-	}
-	others := rp.others(h)
-	farewell := copyReport{Version: rec.Version, CopyState: custody.Lacks, Others: rp.copyReport(h).Others}
-	err := rp.remove(rec)
+	return cmp.Or(rp.letGo(ctx, set, held), failure)
+}
+
+// letGo steps back, counts, and then deletes this box's own copies. It is the only path by which an intact copy of a live version leaves the disk.
+func (rp *Repairer) letGo(ctx context.Context, set object.Copyset, records []object.Record) (failure error) {
+	leave, err := acquireSlot(ctx, rp.counting)
 	if err != nil {
 		return err
 	}
-	rp.counts.letGo.Add(1)
-	rp.cfg.Log.Debug("let a floor copy go", "name", rec.Name, "version", rec.Version)
-	rp.tell(others, farewell)
-	if slices.Contains(s.Names, rp.self.Box) && rp.cfg.Ledger.HasLeader() {
-		rp.cfg.Ledger.Resign(rec.Version) // only now, so that there is never a copy that readers can't find
+	defer leave()
+	var steppedBack []object.Record
+	for _, rec := range records {
+		stepForward := rp.stepBack(rec.Version)
+		if stepForward == nil {
+			failure = errNotVouched
+			continue
+		}
+		defer stepForward() // by then the copy is gone, or the answers are
+		steppedBack = append(steppedBack, rec)
 	}
-	return nil
-}
-
-// noteBalked remembers which of the holders that this box counted on did not vouch.
-func (rp *Repairer) noteBalked(h *holding, countedOn []roster.Member, vouched func(roster.Box) bool) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	for _, box := range slices.DeleteFunc(custody.Boxes(countedOn), vouched) {
-		if !slices.Contains(h.balked, box) && len(h.balked) < maxHolders {
-			h.balked = append(h.balked, box)
+	began := time.Now()
+	answers := rp.count(ctx, set, steppedBack)
+	for _, rec := range steppedBack {
+		counted := func() bool { return custody.MayLetGo(rp.self.Box, answers[rec.Version], time.Since(began)) }
+		if counted() && rp.cfg.Demote != nil && rp.cfg.Floor.Has(rec) {
+			rp.cfg.Demote(rec, func(index int) ([]byte, error) { return rp.cfg.Floor.Chunk(rec, index) })
+		}
+		if !counted() || ctx.Err() != nil {
+			rp.doubt(rec, witnessesOf(answers[rec.Version]))
+			failure = errNotVouched
+			continue
+		}
+		err := rp.remove(rec.Upload)
+		if err != nil {
+			return err
+		}
+		rp.counts.letGo.Add(1)
+		present, _, _ := rp.lookup(rec.Version)
+		if rp.shouldHold(present) { // it has been made a holder meanwhile
+			rp.searchSoon(present.Copyset)
 		}
 	}
+	return failure
 }
 
-// takeBalked returns those for the next move to do without, and forgives them, so that the one after may try them again.
-func (rp *Repairer) takeBalked(h *holding) []roster.Box {
+// stepBack stops a copy from counting, until the function that it gives is called. It gives nil if other work has the version.
+// That needn't survive a restart, which also ends the asking that might have led to a delete.
+func (rp *Repairer) stepBack(v object.Version) (stepForward func()) {
+	release, _ := rp.tryClaim(v)
+	if release == nil {
+		return nil
+	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	balked := h.balked
-	h.balked = nil
-	return balked
+	rp.steppedBack[v] = true
+	return func() {
+		rp.mu.Lock()
+		delete(rp.steppedBack, v)
+		rp.mu.Unlock()
+		release()
+	}
+}
+
+// IsLettingGo reports whether this box's copy of a version has stepped back.
+func (rp *Repairer) IsLettingGo(v object.Version) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return rp.steppedBack[v]
+}
+
+// A vouchRequest is a KindVouch request: read these copies again. The reply lists the versions for which the box vouches.
+type vouchRequest struct {
+	Place   ledger.Place                       `cbor:"1,keyasint,omitzero"`
+	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
+}
+
+// count asks a copyset's holders, and no other box, to vouch for some versions.
+func (rp *Repairer) count(ctx context.Context, set object.Copyset, records []object.Record) map[object.Version][]custody.Report {
+	if len(records) == 0 {
+		return nil
+	}
+	request := vouchRequest{Place: rp.cfg.Ledger.Here(), Uploads: map[object.Version]object.UploadID{}}
+	for _, rec := range records {
+		request.Uploads[rec.Version] = rec.Upload
+	}
+	witnesses := custody.Members(set.Holders, rp.cfg.Ledger.Roster())
+	vouched := make([][]object.Version, len(witnesses))
+	var asks sync.WaitGroup
+	for i, m := range witnesses {
+		asks.Go(func() {
+			reply, err := call[[]object.Version](ctx, rp, m.Box, peer.KindVouch, request, askTimeout)
+			if err == nil && len(reply) <= len(records) {
+				vouched[i] = reply
+			}
+		})
+	}
+	asks.Wait()
+	answers := map[object.Version][]custody.Report{}
+	for i, m := range witnesses {
+		for _, v := range vouched[i] {
+			answers[v] = append(answers[v], custody.Report{Member: m, CopyState: custody.Holds, Verified: true})
+		}
+	}
+	return answers
+}
+
+// vouch lists the copies that this box has just re-read, has not stepped back from, and is a holder of by its own catalogue.
+// On a slow disk it leaves out those that there is no time for.
+func (rp *Repairer) vouch(ctx context.Context, _ roster.Box, request vouchRequest) (vouched []object.Version, _ error) {
+	began := time.Now()
+	if len(request.Uploads) > batchVersions || !rp.cfg.Ledger.Shares(ctx, request.Place) {
+		return nil, errRival()
+	}
+	leave, err := acquireSlot(ctx, rp.verifying)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	for v, upload := range request.Uploads {
+		if time.Since(began) > askTimeout/3 {
+			break
+		}
+		rec, found, _ := rp.lookup(v)
+		if found && rec.Upload == upload && rp.shouldHold(rec) && rp.cfg.Floor.Verify(rec) == nil && rp.copyState(rec).Vouches() {
+			vouched = append(vouched, v)
+		}
+	}
+	return vouched, nil
+}
+
+func witnessesOf(answers []custody.Report) (boxes []roster.Box) {
+	for _, a := range answers {
+		boxes = append(boxes, a.Box)
+	}
+	return boxes
 }

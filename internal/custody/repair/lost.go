@@ -6,21 +6,15 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
-	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A holder shows that its version is short, but only once it has noticed, and there may be no holder left. So the ledger's
-// names say who else must show that: each named box that has no sound file, or the trusted boxes if every name has left the roster or is silent.
+// A holder that lacks a version, and can't find it, shows it as lost. If all of its holders are silent, their stand-ins do.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -47,39 +41,16 @@ type absence struct {
 	plight plight
 }
 
-// losses are the versions that this box answers for without having them.
+// losses are the versions that this box should hold, and has no sound copy of.
 type losses struct {
-	looking  chan struct{} // one slot, for asking other boxes
-	scanning chan struct{} // one slot, which guards members
-	replaced chan struct{} // wakes the scan
-	// members is the roster as it was when the box last looked.
-	members *roster.Roster
-
-	// catalogues counts the one that the box started with, and each snapshot since. scanned is that count as of
-	// the last whole reading. While they are equal, missing has all that the catalogue shows: each change keeps it so.
-	catalogues, scanned atomic.Int64
+	looking chan struct{} // one slot, for asking other boxes
 
 	mu      sync.Mutex
 	missing map[object.Version]absence
-	// absentees are the names of the records for which a roll call found none that answers.
-	absentees map[roster.Box]bool
 }
 
 func newLosses() *losses {
-	l := &losses{
-		looking:   make(chan struct{}, 1),
-		scanning:  make(chan struct{}, 1),
-		replaced:  make(chan struct{}, 1),
-		missing:   map[object.Version]absence{},
-		absentees: map[roster.Box]bool{},
-	}
-	l.noteNewCatalogue()
-	return l
-}
-
-func (l *losses) noteNewCatalogue() {
-	l.catalogues.Add(1)
-	wake(l.replaced)
+	return &losses{looking: make(chan struct{}, 1), missing: map[object.Version]absence{}}
 }
 
 func (l *losses) note(rec object.Record) {
@@ -132,52 +103,12 @@ func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
 	return versions
 }
 
-// HasTakenStock reports whether the box knows which of its copies it lacks. Until then its Status may be too good.
-func (rp *Repairer) HasTakenStock() bool {
-	return rp.losses.scanned.Load() == rp.losses.catalogues.Load()
-}
-
 // needsCopies is false of a deletion, of a release's link to another version's bytes, and of what has no bytes.
 func needsCopies(rec object.Record) bool { return !rec.Deleted && rec.Stored == 0 && rec.Size > 0 }
 
 // isMissing reports whether it falls to this box to show that a version is lost, if it is.
 func (rp *Repairer) isMissing(rec object.Record) bool {
-	if !needsCopies(rec) {
-		return false
-	}
-	mayAnswer := func(box roster.Box) bool { return !rp.isGone(box) && !rp.losses.isAbsentee(box) }
-	if !slices.Contains(rec.Holders, rp.self.Box) && (!rp.self.Trusted || slices.ContainsFunc(rec.Holders, mayAnswer)) {
-		return false
-	}
-	return !rp.cfg.Floor.Has(rec)
-}
-
-// observeMissing follows the ledger. It must not block.
-func (rp *Repairer) observeMissing(c ledger.Change) {
-	switch {
-	case c.Reset:
-		rp.losses.noteNewCatalogue()
-	case rp.isMissing(c.Renamed):
-		rp.losses.note(c.Renamed)
-	case c.Renamed.Version != 0:
-		rp.losses.forget(c.Renamed.Version)
-	case c.Released:
-		rp.losses.forget(c.Record.Version)
-	case rp.isMissing(c.Record):
-		rp.losses.note(c.Record)
-	}
-}
-
-// takeStock reads each new catalogue at once. That asks no other box, so no silent one holds it up.
-func (rp *Repairer) takeStock(ctx context.Context) {
-	for {
-		select {
-		case <-rp.losses.replaced:
-			_ = rp.scanForMissing(ctx) // it fails only when ctx ends
-		case <-ctx.Done():
-			return
-		}
-	}
+	return needsCopies(rec) && rp.shouldHold(rec) && !rp.cfg.Floor.Has(rec)
 }
 
 func (rp *Repairer) watchForLosses(ctx context.Context) {
@@ -193,10 +124,6 @@ func (rp *Repairer) findLost(ctx context.Context) error {
 		return err
 	}
 	defer leave()
-	err = rp.scanForMissing(ctx)
-	if err != nil {
-		return err
-	}
 	logged := 0
 	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
 		missing := rp.stillMissing(page)
@@ -234,32 +161,6 @@ func (rp *Repairer) plightOf(where whereabouts) plight {
 	return plightShort
 }
 
-// scanForMissing reads the whole catalogue after a start or a snapshot, and on a trusted box, after a box has left.
-func (rp *Repairer) scanForMissing(ctx context.Context) error {
-	leave, err := acquireSlot(ctx, rp.losses.scanning)
-	if err != nil {
-		return err
-	}
-	defer leave()
-	catalogue := rp.losses.catalogues.Load()
-	before := rp.losses.members
-	now := rp.cfg.Ledger.Roster()
-	hasLeft := func(m roster.Member) bool { return rp.isGone(m.Box) }
-	namesWereLost := rp.self.Trusted && before != nil && before != now && slices.ContainsFunc(before.Members(), hasLeft)
-	if namesWereLost || rp.losses.scanned.Load() != catalogue {
-		err = rp.eachRecord(ctx, func(rec object.Record) {
-			if rp.isMissing(rec) {
-				rp.losses.note(rec)
-			}
-		})
-	}
-	if err == nil {
-		rp.losses.members = now
-		rp.losses.scanned.Store(catalogue)
-	}
-	return err
-}
-
 func (rp *Repairer) stillMissing(versions []object.Version) (missing []object.Record) {
 	for _, v := range versions {
 		rec, found, _ := rp.lookup(v)
@@ -289,9 +190,6 @@ func (rp *Repairer) eachRecord(ctx context.Context, visit func(object.Record)) e
 	}
 }
 
-// whereabouts are what the boxes that are listed for a version said of it. Those that are sure that they lack it are left out.
-type whereabouts struct{ have, unsure, silent []roster.Box }
-
 // endWith reports whether a version might be lost with a box, and how many other copies would be left if it may have one.
 // A box that is silent or unsure may have the last copy, and is no reason to do without any other.
 func (w whereabouts) endWith(box roster.Box) (lost bool, left int) {
@@ -302,48 +200,6 @@ func (w whereabouts) endWith(box roster.Box) (lost bool, left int) {
 	isBox := func(b roster.Box) bool { return b == box }
 	others := slices.DeleteFunc(slices.Clone(w.have), isBox)
 	return len(others) == 0, len(others)
-}
-
-// findCopies asks each box that is listed for any of up to maxListed versions one question, except perhaps one.
-func (rp *Repairer) findCopies(ctx context.Context, records []object.Record, except roster.Box) map[object.Version]whereabouts {
-	lists := map[roster.Box][]object.Version{}
-	for _, rec := range records {
-		for _, box := range rp.cfg.Ledger.FloorHolders(rec) {
-			if box != except && !rp.isGone(box) {
-				lists[box] = append(lists[box], rec.Version)
-			}
-		}
-	}
-	found := map[object.Version]whereabouts{}
-	var mu sync.Mutex
-	var asks errgroup.Group
-	asks.SetLimit(maxChecking)
-	for box, versions := range lists {
-		asks.Go(func() error {
-			reply, err := call[inventoryReply](ctx, rp, box, peer.KindInventory, versions, askTimeout)
-			slices.Sort(reply.Lacks)
-			slices.Sort(reply.Unsure)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, v := range versions {
-				where := found[v]
-				_, lacks := slices.BinarySearch(reply.Lacks, v)
-				_, unsure := slices.BinarySearch(reply.Unsure, v)
-				switch {
-				case err != nil:
-					where.silent = append(where.silent, box)
-				case unsure:
-					where.unsure = append(where.unsure, box)
-				case !lacks:
-					where.have = append(where.have, box)
-				}
-				found[v] = where
-			}
-			return nil
-		})
-	}
-	_ = asks.Wait() // none fails
-	return found
 }
 
 // A Census has holders read their copies again.
@@ -431,4 +287,10 @@ func (rp *Repairer) atStakeWith(ctx context.Context, box roster.Box) (held []obj
 		}
 	}
 	return held, err
+}
+
+func (l *losses) isLost(v object.Version) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.missing[v].plight == plightLost
 }

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 func revoke(n *custodytest.Network, boxes ...roster.Box) {
@@ -63,7 +64,7 @@ func TestAVersionWhoseHoldersAreAllRevokedIsShown(t *testing.T) {
 		}
 		revoke(n, rec.Holders...)
 		time.Sleep(deadline)
-		expectLost(t, n, n.Names(rec.Holders...)[0], rec)
+		expectLost(t, n, n.Log.Copyset(rec).Holders[0], rec)
 	})
 }
 
@@ -87,6 +88,7 @@ func TestAVersionWhoseHoldersAreAllSilentIsShownUntilTheyReturn(t *testing.T) {
 				time.Sleep(custody.ShortestGrace)
 				expectLost(t, n, onlooker)
 				time.Sleep(4 * deadline)
+				onlooker = without(n.Log.Copyset(rec).Holders, rec.Holders...)[0]
 				expectLost(t, n, onlooker, rec)
 
 				n.Heal()
@@ -186,6 +188,9 @@ func TestOnlyTheLastOfAVersionsHoldersHasALastCopy(t *testing.T) {
 func TestACopyIsALastOneIfTheOnlyOtherHasRottedUnseen(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			return m.Kind != peer.KindBundle && m.Kind != peer.KindAskChunks
+		}) // or it is mended first
 		n.Crash(rec.Holders[1])
 		n.Box(rec.Holders[2]).Disk.Rot("floor/", 5)
 		last, err := n.Box(n.Names(rec.Holders...)[0]).Repairer.LastCopies(t.Context(), rec.Holders[0])
@@ -352,27 +357,6 @@ func TestACheckDoesNotFindAVersionLostThatOnlyItsBoxHasYetToRelease(t *testing.T
 		found, err := n.Box(behind).Repairer.Check(t.Context())
 		if err != nil || found.Lost != 0 || len(found.FirstLost) != 0 {
 			t.Errorf("it found %+v, %v", found, err)
-		}
-	})
-}
-
-func TestABoxsOwnLossIsCountedBehindMoreOfOthersThanACheckLists(t *testing.T) {
-	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-		revoked := []roster.Box{"s1-1", "s2-1", "s3-1"}
-		others := publishOn(t, n, 101, 100, revoked...)
-		own := publishOn(t, n, 1, 100, "s0-0", "s2-1", "s3-1")[0]
-		time.Sleep(deadline)
-		for _, box := range revoked {
-			n.Crash(box)
-		}
-		n.Wipe("s0-0")
-		revoke(n, revoked...)
-		time.Sleep(deadline)
-
-		found, err := n.Box("s0-0").Repairer.Check(t.Context())
-		isListed := slices.ContainsFunc(found.FirstLost, func(rec object.Record) bool { return rec.Version == own.Version })
-		if err != nil || found.Lost != len(others)+1 || found.OwnLost != 1 || isListed {
-			t.Errorf("it found %d lost, %d of them its own (listed: %t), and %v", found.Lost, found.OwnLost, isListed, err)
 		}
 	})
 }

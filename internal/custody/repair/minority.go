@@ -38,7 +38,7 @@ func (rp *Repairer) coHolderSitesLocked(members *roster.Roster) map[roster.Site]
 	answers := map[roster.Site]bool{}
 	for box, co := range rp.coHolders {
 		m, enrolled := members.Lookup(box)
-		isEvidence := co.shared > 0 && (co.answered || co.silent())
+		isEvidence := co.shared > 0 && (time.Since(co.heard) < 2*probeInterval || co.silent())
 		if enrolled && isEvidence && m.Site != rp.self.Site {
 			answers[m.Site] = answers[m.Site] || !co.silent()
 		}

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,25 +36,18 @@ func TestFormerCoHoldersDoNotHideACutFromItsSmallSide(t *testing.T) {
 }
 
 // Every copy that the small side makes is surplus at the heal, and is announced to the whole network until it has gone.
-func TestTheSmallSideOfACutReplacesEvenLastCopiesAtItsShareOfTheNetworksRate(t *testing.T) {
+func TestTheSmallSideOfACutReplacesEvenLastCopiesSlowly(t *testing.T) {
 	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
-		n.Publish(400, 100)
+		const bytes = 1_000_000
+		n.Publish(120, bytes)
 		small := slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
 		n.Log.SetLeader(false)
 		n.IsolateSites("s0", "s1")
-		const boxes = 1000
-		n.Log.Edit(func(members []roster.Member) []roster.Member { // the rest of a large network, all beyond the cut
-			for i := len(members); i < boxes; i++ {
-				members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("far-", i)), Site: "far"})
-			}
-			return members
-		})
-		const seconds = 120
+		const seconds = 15
 		time.Sleep(custody.Grace(1, 0, true) + seconds*time.Second)
 
-		// A box may have saved up five seconds, and pays for its last copy afterwards.
-		const networkCopiesPerS = 50
-		share := (seconds+5)*networkCopiesPerS*len(small)/boxes + len(small)
+		// A box fetches 50 KB a second, and pays for its last copy afterwards.
+		share := ((seconds+1)*50_000/bytes + 1) * len(small)
 		made := int(adopted(n, small...))
 		if made == 0 || made > share {
 			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)

@@ -176,7 +176,7 @@ func TestFiftyHoldersLetGoAtOnceThroughPausesAndCuts(t *testing.T) {
 				})
 				var messages atomic.Int64
 				n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-					if m.Kind == peer.KindAsk && messages.Add(1)%50 == 0 {
+					if m.Kind == peer.KindVouch && messages.Add(1)%50 == 0 {
 						time.Sleep(2 * time.Minute)
 					}
 					return true
@@ -224,7 +224,7 @@ func eachStep(t *testing.T, prepare func(n *custodytest.Network) (act func())) {
 			}
 			n.BeforeStep(func(box roster.Box, _, _ string) { step(box) })
 			n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
-				if m.Kind != peer.KindCompare {
+				if m.Kind != peer.KindCustodyProbe {
 					step(from)
 					step(to)
 				}
@@ -299,14 +299,13 @@ func TestADrainWithNowhereToGoKeepsItsCopies(t *testing.T) {
 		n.Publish(3, 2000)
 		ctx, cancel := context.WithTimeout(t.Context(), deadline)
 		defer cancel()
-		if err := n.Box("s1-0").Repairer.Drain(ctx); err == nil {
+		if err := n.Drain(ctx, "s1-0"); err == nil {
 			t.Error("the drain claims to have finished")
 		}
 		n.ExpectSettled()
 	})
 }
 
-// This is expected to fail: see journal/bugs/drain-fills-its-last-recipients.md.
 func TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem(t *testing.T) {
 	t.Parallel()
 	left := 0
@@ -315,13 +314,13 @@ func TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem(t *testing.T) {
 		records := n.Publish(130, 1000) // 78% of five disks, and 98% of four
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		_ = n.Box("s0-0").Repairer.Drain(ctx) // what is left says how it went
+		_ = n.Drain(ctx, "s0-0") // what is left says how it went
 		left = n.Box("s0-0").Floor.Count()
 		for _, rec := range records {
 			n.ExpectFloor(rec)
 		}
 	})
 	if left > 0 {
-		t.Skipf("known bug: drain-fills-its-last-recipients: %d copies are left", left)
+		t.Errorf("%d copies are left", left)
 	}
 }

@@ -87,7 +87,7 @@ func TestAnUnnamedCopyCanBeFoundEvenWhileTheNamedHoldersAreWell(t *testing.T) {
 
 		// There is a leader again, but the stand-in's name is slow to be recorded.
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-			return m.Kind != peer.KindConsent && m.Kind != peer.KindSponsor
+			return m.Kind != peer.KindCustodyReport
 		})
 		n.Log.SetLeader(true)
 		time.Sleep(deadline)

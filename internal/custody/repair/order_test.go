@@ -162,7 +162,7 @@ func TestADrainOfMoreThanItsCreditFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := custodytest.Start(t, 1, 4, 1, 40_000)
 		n.Publish(36, 1000)
-		err := n.Box("s1-0").Repairer.Drain(t.Context())
+		err := n.Drain(t.Context(), "s1-0")
 		if err != nil {
 			t.Fatal(err)
 		}

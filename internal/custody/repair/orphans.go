@@ -149,6 +149,6 @@ func (rp *Repairer) becomeCopy(upload object.UploadID, rec object.Record) bool {
 	if err != nil || rp.cfg.Floor.Relabel(upload, label, rec) != nil {
 		return false
 	}
-	rp.forget(object.Record{Upload: upload})
+	rp.forgetOrphan(upload)
 	return true
 }

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -18,25 +17,9 @@ type Keepers interface {
 	Distrusts(roster.Box) bool
 }
 
-// Rebuild makes a floor copy here, from whatever Pull finds. The box then repairs the floor like any last holder.
+// Rebuild makes a floor copy here, from whatever Pull finds. The other holders then fetch theirs from it.
 func (rp *Repairer) Rebuild(ctx context.Context, rec object.Record) error {
-	release, err := rp.claim(ctx, rec.Version)
-	if err != nil {
-		return err
-	}
-	defer release()
-	if rp.copyState(rec).Vouches() {
-		return nil
-	}
-	return rp.fetchCopy(ctx, rec, nil, custody.WholeDiskPercent)
-}
-
-// IsLettingGo reports whether this box's copy of a version has stepped back.
-func (rp *Repairer) IsLettingGo(v object.Version) bool {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	h := rp.copies[v]
-	return h != nil && h.intent == custody.SteppedBack
+	return rp.makeCopy(ctx, rec, source{pull: rp.cfg.Pull}, atOnce)
 }
 
 // noKeepers stands in where Config has none.

@@ -297,7 +297,6 @@ func TestADeadHolderIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/dead-holder-never-replaced-above-90-percent.md.
 func TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
 	t.Parallel()
 	var made int64
@@ -310,7 +309,7 @@ func TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull(t *testing.T) {
 		made = adopted(n, "s3-0")
 	})
 	if made < 4 {
-		t.Skipf("known bug: dead-holder-never-replaced-above-90-percent: %d of 4 copies were made, and all would fit", made)
+		t.Errorf("%d of 4 copies were made, and all would fit", made)
 	}
 }
 
@@ -362,24 +361,6 @@ func TestThirdCopiesLeaveRoomForLastOnes(t *testing.T) {
 		if holders := without(n.Holding(rec), "s3-0", "s4-0"); len(holders) < 2 {
 			t.Errorf("version %d is only on %v", rec.Version, holders)
 		}
-	})
-}
-
-func TestHoldersWithLargeDisksLeaveSmallOnesRoomForLastCopies(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const smallDisk = 100_000
-		large := []roster.Box{"s0-0", "s1-0", "s2-0"}
-		members := []roster.Member{{Box: "s3-0", Site: "s3", Trusted: true, DiskBytes: smallDisk}}
-		for _, box := range large {
-			members = append(members, roster.Member{Box: box, Site: roster.Site(box[:2]), Trusted: true, DiskBytes: 1000 * smallDisk})
-		}
-		n := custodytest.StartMembers(t, 1, members)
-		publishOn(t, n, 95, 1000, large...)
-		occupy(t, n, "s3-0", smallDisk/100*85)
-		n.Crash("s0-0")
-		time.Sleep(3 * deadline)
-		expectFills(t, n, []roster.Box{"s3-0"}, 89, 90)
 	})
 }
 
@@ -458,10 +439,7 @@ func TestThreeCopiesInOneSiteAreStillShortAfterARestart(t *testing.T) {
 			n.Crash(box)
 		}
 		time.Sleep(deadline)
-		for _, box := range without(home, n.Holding(rec)...) { // as one is while a site-mate is away
-			n.Sponsor(rec, without(rec.Holders, n.Names(home...)...)[0], box)
-			n.Order(without(rec.Holders, n.Names(home...)...)[0], box, rec)
-		}
+		n.Log.ChangeCustody(object.CustodyChange{Assignments: []object.Assignment{{Copyset: rec.Copyset, Seen: n.Log.Copyset(rec).ChangedAt, Home: home, Holders: home}}})
 		time.Sleep(deadline)
 		expectCopies(t, n, rec, len(home), n.Names(home...)...)
 		for _, box := range home {

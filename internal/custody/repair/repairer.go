@@ -1,22 +1,20 @@
-// Package repair carries out custody on one box: it watches the boxes with which it shares
-// versions, scrubs its own copies, has lost ones made again, and lets surplus ones go.
+// Package repair carries out custody on one box. The catalogue says which copysets the box holds: it fetches what it lacks
+// of those, scrubs what it has, and lets go of any other copy once the holders vouch for theirs.
 //
-// All that it knows, but for the files themselves, is in memory and may be wrong. It starts
-// from the ledger's names, is corrected by comparing digests, and asks afresh before it acts.
+// It also watches its co-holders, and tells the leader of any that falls silent. On the leader, it gives copysets their holders.
 package repair
 
 import (
 	"context"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -25,7 +23,7 @@ import (
 // idleWait is how long a loop with nothing to do sleeps. Any long time would do, since whatever brings it work wakes it.
 const idleWait = time.Hour
 
-// Ledger is what a Repairer needs of *ledger.Ledger. Only Sponsor, Resign and Adopt need a leader.
+// Ledger is what a Repairer needs of *ledger.Ledger. Only ChangeCustody and Adopt need a leader.
 type Ledger interface {
 	Roster() *roster.Roster
 	Position() object.Version
@@ -44,11 +42,14 @@ type Ledger interface {
 
 	FloorHolders(object.Record) []roster.Box
 	HasLeader() bool
-	Consent(v object.Version, sponsor roster.Box) ledger.Consent
-	Sponsor(object.Version, roster.Box, ledger.Consent)
-	Resign(object.Version)
-	Resigning(object.Version) bool
-	AnnounceCopies([]object.Version)
+	Leader() roster.Box
+	Format() catalog.Format
+	Copyset(object.CopysetID) (object.Copyset, bool)
+	Copysets() []object.Copyset
+	Contents(object.CopysetID) []object.FloorFile
+	SilentBoxes() []roster.Box
+	ChangeCustody(context.Context, object.CustodyChange) error
+	AnnounceCopies([]object.CopysetID)
 }
 
 // Config is what a Repairer is made of.
@@ -72,58 +73,49 @@ type Config struct {
 
 // A Repairer answers for one box's floor copies.
 type Repairer struct {
-	cfg     Config
-	self    roster.Member
-	started time.Time
+	cfg  Config
+	self roster.Member
 	// life ends with Run.
 	life context.Context
 	stop context.CancelFunc
 
-	reconcileWake, collectWake, drainWake, announceWake chan struct{}
-	orphanWake, turnEnded                               chan struct{}
-	verifying                                           chan struct{} // slots for work that other boxes ask of this one
-	drainPass                                           chan struct{} // one slot
-	fetching                                            *copySlots
-	detours                                             detours
-	// bound is set once the files found at the start have been matched with their records.
-	bound    atomic.Bool
-	recheck  atomic.Bool  // the ledger jumped, so any copy may have been released or renamed
-	draining atomic.Int32 // calls of Drain
-	rotFound atomic.Bool  // rot was found, and it seldom comes alone
-	// leavingBytes is the size of the copies that have been handed on, and wait for their successors' names to spread.
-	leavingBytes atomic.Int64
-	counts       struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
+	stockWake, passWake, planWake, collectWake, resolveWake, announceWake, orphanWake chan struct{}
+	// These have a token for each piece of such work that is under way.
+	verifying, counting, bundlesIn, bundlesOut chan struct{}
+	fetching                                   *copySlots
+	rotten                                     chan object.Record
 
-	losses *losses
+	// catalogues counts the one that the box started with, and each snapshot since. stockTaken is that count as of the last whole reading.
+	catalogues, stockTaken atomic.Int64
+	isReviewing            atomic.Bool
+	rotFound               atomic.Bool // rot was found, and it seldom comes alone
+	counts                 struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
+	losses                 *losses
 	// arrived is when any transfer last brought bytes.
 	arrived arrival
 
-	// disputed has the copies that are to be handed on by lot.
-	disputed chan *holding
-
-	renaming sync.Mutex // taken before mu, by refreshNames
-
-	mu        sync.Mutex // never held across I/O, or a call to the ledger other than Roster
-	copies    map[object.Version]*holding
+	mu sync.Mutex // never held across I/O, work for each version, or a call to the ledger other than Roster
+	// unsettled are the holdings that are not at rest.
+	holdings, unsettled map[object.CopysetID]*holding
+	// toReview has the copysets that may have changed, and whether any file of each may be here.
+	toReview  map[object.CopysetID]bool
 	coHolders map[roster.Box]*coHolder
-	work      map[object.Version]*workItem
-	// unnamed has the copies here that the ledger doesn't name, and since when.
-	unnamed map[object.Version]time.Time
-	// sponsoring has the orphans that this trusted box is looking into.
-	sponsoring map[roster.Box]bool
-	claims     map[object.Version]chan struct{}
-	debts      map[object.Version]debt
-	unbound    map[object.UploadID]bool
-	orphans    map[object.UploadID]*orphan
-	released   []object.Record // whose files are still to be removed
-	turns      int             // under way
-	shares     shares
-	pace       custody.Pace
-	share      custody.Share
-	// tidyFrom is when surplus copies may next be looked into. They come last after a heal.
-	tidyFrom time.Time
-	// backlog is a Situation's, as of when the work was last ranked.
-	backlog custody.Backlog
+	passes    int // under way
+	// wasInMinority is when the box last seemed to be on the small side of a cut.
+	wasInMinority time.Time
+	// pacedUntil is when the copies that have begun at each rate will have been paid for.
+	pacedUntil  map[int64]time.Time
+	claims      map[object.Version]chan struct{}
+	steppedBack map[object.Version]bool
+	// unbound are the files that are not known to have a record, and orphans those that are known to have none.
+	unbound  map[object.UploadID]bool
+	orphans  map[object.UploadID]*orphan
+	released []object.Record // whose files are still to be removed
+
+	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
+	resignations   map[part]object.Version
+	recordedSilent map[roster.Box]bool
+	requestsPaidAt map[roster.Box]time.Time
 }
 
 // New makes a Repairer. Call it before the network and the ledger run.
@@ -135,44 +127,50 @@ func New(cfg Config) *Repairer {
 		cfg.Keepers = noKeepers{}
 	}
 	rp := &Repairer{
-		cfg:           cfg,
-		self:          cfg.Net.Self(),
-		started:       time.Now(),
-		share:         custody.Share{Phase: rand.Float64()},
-		reconcileWake: make(chan struct{}, 1),
-		collectWake:   make(chan struct{}, 1),
-		drainWake:     make(chan struct{}, 1),
-		announceWake:  make(chan struct{}, 1),
-		turnEnded:     make(chan struct{}, 1),
-		shares:        shares{of: map[roster.Box]int{}},
-		fetching:      newCopySlots(),
-		detours:       newDetours(),
-		verifying:     make(chan struct{}, maxVerifying),
-		disputed:      make(chan *holding, maxDisputes),
-		drainPass:     make(chan struct{}, 1),
-		copies:        map[object.Version]*holding{},
-		coHolders:     map[roster.Box]*coHolder{},
-		work:          map[object.Version]*workItem{},
-		unnamed:       map[object.Version]time.Time{},
-		sponsoring:    map[roster.Box]bool{},
-		losses:        newLosses(),
-		orphans:       map[object.UploadID]*orphan{},
-		unbound:       map[object.UploadID]bool{},
-		orphanWake:    make(chan struct{}, 1),
-		debts:         map[object.Version]debt{},
-		claims:        map[object.Version]chan struct{}{},
+		cfg:            cfg,
+		self:           cfg.Net.Self(),
+		stockWake:      make(chan struct{}, 1),
+		passWake:       make(chan struct{}, 1),
+		planWake:       make(chan struct{}, 1),
+		collectWake:    make(chan struct{}, 1),
+		resolveWake:    make(chan struct{}, 1),
+		announceWake:   make(chan struct{}, 1),
+		orphanWake:     make(chan struct{}, 1),
+		verifying:      make(chan struct{}, maxVerifying),
+		counting:       make(chan struct{}, maxCounting),
+		bundlesIn:      make(chan struct{}, maxBundles),
+		bundlesOut:     make(chan struct{}, maxBundles),
+		fetching:       newCopySlots(),
+		rotten:         make(chan object.Record, maxMending),
+		losses:         newLosses(),
+		holdings:       map[object.CopysetID]*holding{},
+		unsettled:      map[object.CopysetID]*holding{},
+		toReview:       map[object.CopysetID]bool{},
+		coHolders:      map[roster.Box]*coHolder{},
+		pacedUntil:     map[int64]time.Time{},
+		claims:         map[object.Version]chan struct{}{},
+		steppedBack:    map[object.Version]bool{},
+		unbound:        map[object.UploadID]bool{},
+		orphans:        map[object.UploadID]*orphan{},
+		resignations:   map[part]object.Version{},
+		recordedSilent: map[roster.Box]bool{},
+		requestsPaidAt: map[roster.Box]time.Time{},
 	}
+	rp.catalogues.Store(1)
 	rp.life, rp.stop = context.WithCancel(context.Background())
 	handle(rp, peer.KindAsk, rp.answer)
 	handle(rp, peer.KindAdopt, rp.adopt)
-	handle(rp, peer.KindCompare, rp.compare)
-	handle(rp, peer.KindSharedList, rp.answerSharedList)
-	handle(rp, peer.KindConsent, rp.consent)
-	handle(rp, peer.KindSponsor, rp.sponsorOrphan)
+	handle(rp, peer.KindCompare, agree)
 	handle(rp, peer.KindInventory, rp.answerInventory)
 	handle(rp, peer.KindSalvage, rp.answerSalvage)
+	handle(rp, peer.KindBundle, rp.answerBundle)
+	handle(rp, peer.KindVouch, rp.vouch)
+	handle(rp, peer.KindCustodyProbe, rp.answerProbe)
+	handle(rp, peer.KindSecondProbe, rp.giveSecondOpinion)
+	handle(rp, peer.KindCustodyReport, rp.takeReport)
+	handle(rp, peer.KindMove, rp.recordMove)
+	handle(rp, peer.KindStandIn, rp.standIn)
 	cfg.Ledger.Watch(rp.observe)
-	cfg.Ledger.Watch(rp.observeMissing)
 	cfg.Floor.OnRot(rp.noteRot)
 	cfg.Floor.OnSeal(rp.noteUnbound)
 	return rp
@@ -181,26 +179,21 @@ func New(cfg Config) *Repairer {
 // Run keeps the floor until ctx ends.
 func (rp *Repairer) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, rp.stop)
-	for _, label := range rp.cfg.Floor.Labels() {
-		rp.noteUnbound(label)
-	}
-	rp.resolve(rp.unboundFiles())
-	rp.bound.Store(true)
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
-		rp.collectGarbage,
+		rp.keepStock,
+		rp.makePasses,
+		rp.mendRot,
+		rp.collectReleased,
+		rp.resolveUnbound,
 		rp.offerOrphans,
 		rp.watch,
-		rp.reconcileAll,
+		rp.reportToLeader,
+		rp.planWhileLeading,
 		rp.scrub,
 		rp.announceUnnamed,
 		rp.auditFloors,
-		rp.takeStock,
 		rp.watchForLosses,
-		rp.callRolls,
-		rp.drainWhenTold,
-		rp.balance,
-		rp.settleDisputes,
 	} {
 		parts.Go(func() { part(ctx) })
 	}

@@ -15,8 +15,6 @@ import (
 const (
 	// maxSeeking is how many missing floors are looked into in one tick of the audit.
 	maxSeeking = 4
-	// maxStandIns is how many boxes are offered a lost floor, the same by every box, if none that is named answers.
-	maxStandIns = 3
 	// minSeekInterval is the least time between two searches for one floor. As a silence lasts, the time
 	// becomes the silence divided by seeksPerSilence, up to maxBackoff.
 	minSeekInterval = 5 * time.Second
@@ -75,10 +73,6 @@ func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) bool {
 	}
 	listed := rp.cfg.Ledger.FloorHolders(rec)
 	reports := rp.inquire(ctx, rec, listed[:min(len(listed), maxHolders)])
-	if !slices.ContainsFunc(reports, func(r custody.Report) bool { return r.CopyState != custody.Silent }) {
-		standIns := custody.Sample(rp.cfg.Ledger.Roster(), uint64(rec.Version), maxStandIns)
-		reports = append(reports, rp.inquire(ctx, rec, custody.Boxes(standIns))...)
-	}
 	var holders []roster.Box
 	for i, r := range reports {
 		if r.CopyState.Has() && !slices.Contains(holders, r.Box) {
@@ -93,15 +87,12 @@ func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) bool {
 	if len(holders) > 0 {
 		unseen = time.Since(demand.unconfirmed)
 	}
-	orphaned, fillPercent := custody.Orphaned(reports, unseen, rp.inMinority())
+	orphaned := custody.Orphaned(reports, unseen, rp.inMinority())
 	if orphaned && rp.cutOff(ctx, reports) {
 		orphaned = false
 		demand.restartGrace()
 	}
-	rp.mu.Lock()
-	orphaned = orphaned && rp.pace.Allow(time.Since(rp.started), demand.rec.Size, 0)
-	rp.mu.Unlock()
-	return orphaned && rp.rescue(ctx, demand, reports, fillPercent)
+	return orphaned && rp.rescue(ctx, demand, reports)
 }
 
 // inquire asks those of some boxes that are enrolled about their copies of a version. The reports are in the same order.
@@ -127,12 +118,12 @@ func (rp *Repairer) inquire(ctx context.Context, rec object.Record, boxes []rost
 	return reports
 }
 
-// rescue has one box make a floor copy from this box's demand copy. That one then repairs the floor like any last holder.
+// rescue has one box make a floor copy from this box's demand copy. The other holders then fetch theirs from it.
 // Every box with a demand copy may do this at once: they ask in the same order, and so get the same copy.
 // One that has said yes before is not asked again, or it could take every rescue and keep none.
-func (rp *Repairer) rescue(ctx context.Context, demand *auditedCopy, reports []custody.Report, fillPercent int) bool {
+func (rp *Repairer) rescue(ctx context.Context, demand *auditedCopy, reports []custody.Report) bool {
 	rec := demand.rec
-	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: fillPercent}
+	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: wholeDiskPercent}
 	var recipients []roster.Box
 	for _, r := range reports {
 		if r.CopyState != custody.Silent && !slices.Contains(demand.recipients, r.Box) {
@@ -143,9 +134,6 @@ func (rp *Repairer) rescue(ctx context.Context, demand *auditedCopy, reports []c
 		if _, err := call[nothing](ctx, rp, recipient, peer.KindAdopt, request, adoptionTime(rec.Size)); err == nil {
 			rp.cfg.Log.Warn("no floor copy could be found, so one was made from a demand copy", "name", rec.Name, "version", rec.Version, "on", recipient)
 			rp.counts.rescued.Add(1)
-			if recipient != rp.self.Box {
-				rp.tell([]roster.Box{recipient}, copyReport{Version: rec.Version, CopyState: rp.copyState(rec)}) // it need not count on this box
-			}
 			demand.holders = []roster.Box{recipient}
 			demand.unconfirmed = time.Now()
 			if !slices.Contains(demand.recipients, recipient) {

@@ -2,24 +2,26 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"io"
-	"slices"
-	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A restore gives a trusted box a version's bytes. That makes a floor copy, has the holders take theirs from it, and lets its own go
-// like any surplus. Repair would do as much with that one copy, but at the pace of a box that can't be sure that the others are gone.
+// like any surplus. Repair would do as much with that one copy, but this says when it is done.
 
 const (
 	// shortPage is how many records Short looks at in one call.
 	shortPage = 4096
-	// maxRestoreRounds is how often holders that fail are replaced, for one version.
-	maxRestoreRounds = 8
+	// restoreWait leaves time for silent holders to be replaced.
+	restoreWait = 2 * time.Minute
 )
 
 // Short asks the holders about the next records after a version, and lists those whose floors are not whole.
@@ -43,103 +45,48 @@ func (rp *Repairer) Short(ctx context.Context, after object.Version) (short []ob
 
 // Restore makes a version's floor whole, from its bytes. They are checked against its record.
 func (rp *Repairer) Restore(ctx context.Context, rec object.Record, bytes io.Reader) error {
-	release, err := rp.claim(ctx, rec.Version)
+	err := rp.makeCopy(ctx, rec, source{pull: pullFrom(bytes)}, atOnce)
+	if err == nil {
+		_, err = io.Copy(io.Discard, bytes) // they are all left, if the box had its copy
+	}
 	if err != nil {
 		return err
 	}
-	defer release()
-	if rp.copyState(rec).Vouches() {
-		_, err = io.Copy(io.Discard, bytes)
-	} else {
-		err = rp.makeCopy(ctx, rec, nil, custody.WholeDiskPercent, func(_ context.Context, _ object.Record, _ []roster.Box, _ bool, w io.Writer) error {
-			_, err := io.Copy(w, bytes)
+	ctx, cancel := context.WithTimeout(ctx, restoreWait+adoptionTime(rec.Size))
+	defer cancel()
+	for {
+		present, found, _ := rp.lookup(rec.Version)
+		if !found {
+			return errReleased
+		}
+		set := rp.copyset(present.Copyset)
+		err = rp.offerToHolders(ctx, present, set)
+		if err == nil && !rp.isNamedIn(set) {
+			_ = rp.letGo(ctx, set, []object.Record{present}) // the floor is whole, so a surplus can wait for its turn
+		}
+		if err == nil || !sleep.For(ctx, watchTick) {
 			return err
+		}
+	}
+}
+
+// offerToHolders returns nil once three holders in two sites have this box's copy.
+func (rp *Repairer) offerToHolders(ctx context.Context, rec object.Record, set object.Copyset) error {
+	holders := custody.Members(set.Holders, rp.cfg.Ledger.Roster())
+	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: wholeDiskPercent, Intent: rp.intentOf(rec)}
+	var offers errgroup.Group
+	for _, m := range holders {
+		offers.Go(func() error {
+			_, err := call[nothing](ctx, rp, m.Box, peer.KindAdopt, request, adoptionTime(rec.Size))
+			if err != nil {
+				return object.Refuse(object.AsRefusal(err).Reason, "no floor could be made for version %d; %s: %v", rec.Version, m.Box, err)
+			}
+			return nil
 		})
 	}
-	if err != nil {
-		return err
-	}
-	h := rp.bindAdopted(rec, nil)
-	if h == nil {
-		return object.Refuse(object.NotFound, "version %d has been released", rec.Version)
-	}
-	defer rp.reconsider(h)
-	holders, err := rp.spread(ctx, rec, h)
-	if err == nil && !slices.Contains(custody.Boxes(holders), rp.self.Box) {
-		_ = rp.letGo(ctx, rec, h, holders) // the floor is whole, so a surplus can wait for its turn
+	err := offers.Wait()
+	if err == nil && !custody.Whole(holders) {
+		return object.Refuse(object.NotNow, "no three boxes in two sites could be found to hold version %d", rec.Version)
 	}
 	return err
-}
-
-// spread returns once three named boxes in two sites have this box's copy. The caller has the claim.
-func (rp *Repairer) spread(ctx context.Context, rec object.Record, h *holding) (holders []roster.Member, _ error) {
-	tried := map[roster.Box]bool{}
-	failure := errNoRecruit(h)
-	for range maxRestoreRounds {
-		chosen := rp.completeFloor(rec, holders, tried)
-		if len(chosen) == 0 {
-			break
-		}
-		errs := make([]error, len(chosen))
-		var placing sync.WaitGroup
-		for i, m := range chosen {
-			tried[m.Box] = true
-			placing.Go(func() { errs[i] = rp.place(ctx, rec, h, m.Box) })
-		}
-		placing.Wait()
-		for i, m := range chosen {
-			if errs[i] == nil {
-				holders = append(holders, m)
-			} else {
-				failure = object.Refuse(object.AsRefusal(errs[i]).Reason, "no floor could be made for version %d; %s: %v", rec.Version, m.Box, errs[i])
-			}
-		}
-		if custody.Whole(holders) {
-			return holders, nil
-		}
-	}
-	return nil, errors.Join(failure, ctx.Err())
-}
-
-// completeFloor picks boxes that make a floor with some holders, or none if it can't. Those that the record names come first,
-// so a network that has kept its boxes gets back the placement that it had. The rest differ by version, which shares them out.
-func (rp *Repairer) completeFloor(rec object.Record, holders []roster.Member, tried map[roster.Box]bool) []roster.Member {
-	s := custody.Situation{Self: rp.self.Box, Version: rec.Version, Names: rec.Holders}
-	floor := slices.Clone(holders)
-	usable := func(m roster.Member) bool {
-		return !tried[m.Box] && !slices.Contains(floor, m) && !rp.cfg.Net.Link(m.Box).Suspect
-	}
-	isUnnamed := func(m roster.Member) bool { return !slices.Contains(rec.Holders, m.Box) }
-	sharesSite := func(m roster.Member) bool {
-		return slices.ContainsFunc(floor, func(holder roster.Member) bool { return holder.Site == m.Site })
-	}
-	for !custody.Whole(floor) {
-		options := s.Recruits(floor, s.Candidates(rp.cfg.Ledger.Roster(), floor, int(rec.Version)), usable)
-		if len(options) == 0 {
-			return nil
-		}
-		for _, isWorse := range []func(roster.Member) bool{isUnnamed, sharesSite} {
-			if better := slices.DeleteFunc(slices.Clone(options), isWorse); len(better) > 0 {
-				options = better
-			}
-		}
-		floor = append(floor, roster.Pick(options, uint64(rec.Version), 1)...)
-	}
-	return floor[len(holders):]
-}
-
-// place has a box named, unless it is, and then has it take a copy from this one.
-func (rp *Repairer) place(ctx context.Context, rec object.Record, h *holding, box roster.Box) error {
-	if !slices.Contains(rec.Holders, box) {
-		if err := rp.sponsor(ctx, rec.Version, box, custody.WholeDiskPercent); err != nil {
-			return err
-		}
-		if err := rp.awaitName(ctx, h, box); err != nil {
-			return err
-		}
-	}
-	if box == rp.self.Box {
-		return nil
-	}
-	return rp.askToAdopt(ctx, h, box, []roster.Member{rp.self}, custody.WholeDiskPercent, adoptionTime(rec.Size))
 }

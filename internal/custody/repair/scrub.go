@@ -2,8 +2,11 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -22,43 +25,59 @@ const (
 	statsPerTick = 400
 )
 
-// A scrubCursor goes over the copies again and again. Those that come meanwhile wait for the next pass.
+// A scrubCursor goes over the copies again and again, one copyset at a time. Those that come meanwhile may wait for the next pass.
 type scrubCursor struct {
-	left  []*holding
-	began time.Time
+	copysets []object.CopysetID
+	files    []object.FloorFile
+	began    time.Time
 }
 
-// next returns nil when a pass has ended, and it is too soon for another.
-func (r *scrubCursor) next(rp *Repairer, shortest time.Duration) *holding {
-	if len(r.left) == 0 && time.Since(r.began) >= shortest {
-		r.left = rp.holdings()
+func (r *scrubCursor) isAtEnd() bool { return len(r.files)+len(r.copysets) == 0 }
+
+// next finds none when a pass has ended, and it is too soon for another.
+func (r *scrubCursor) next(rp *Repairer, shortest time.Duration) (f object.FloorFile, found bool) {
+	if r.isAtEnd() && time.Since(r.began) >= shortest {
+		r.copysets = rp.heldCopysets()
 		r.began = time.Now()
 	}
-	if len(r.left) == 0 {
-		return nil
+	for len(r.files) == 0 && len(r.copysets) > 0 {
+		r.files = rp.contents(r.copysets[0])
+		r.copysets = r.copysets[1:]
 	}
-	h := r.left[0]
-	r.left = r.left[1:]
-	return h
+	if len(r.files) == 0 {
+		return f, false
+	}
+	f = r.files[0]
+	r.files = r.files[1:]
+	return f, true
+}
+
+// verify hashes a copy. It also notices one that has left the floor unseen.
+func (rp *Repairer) verify(f object.FloorFile) {
+	for _, rec := range rp.recordsOf([]object.FloorFile{f}) {
+		if errors.Is(rp.cfg.Floor.Verify(rec), store.ErrAbsent) && rp.shouldHold(rec) {
+			rp.reviewSoon(rec.Copyset)
+		}
+	}
 }
 
 // scrub finds rot in copies that nobody reads. The store reports what Verify finds, through noteRot.
 func (rp *Repairer) scrub(ctx context.Context) {
 	stats := scrubCursor{}
-	hashes := scrubCursor{left: rp.holdings(), began: time.Now()}
+	hashes := scrubCursor{}
 	fast := true
 	credit := int64(0)
 	for sleep.For(ctx, scrubTick) {
 		for range statsPerTick {
-			h := stats.next(rp, scrubTick)
-			if h == nil {
+			f, found := stats.next(rp, scrubTick)
+			if !found {
 				break
 			}
-			if rp.cfg.Floor.Touched(h.record()) {
-				_ = rp.cfg.Floor.Verify(h.record())
+			if rp.cfg.Floor.Touched(brief(f)) {
+				rp.verify(f)
 			}
 		}
-		fast = fast && len(hashes.left) > 0
+		fast = fast && (!hashes.isAtEnd() || hashes.began.IsZero())
 		if !fast && rp.rotFound.Swap(false) {
 			fast = true
 			hashes = scrubCursor{}
@@ -68,13 +87,13 @@ func (rp *Repairer) scrub(ctx context.Context) {
 			credit = fastBytesPerTick
 		}
 		for credit > 0 && ctx.Err() == nil {
-			h := hashes.next(rp, shortestPass)
-			if h == nil {
+			f, found := hashes.next(rp, shortestPass)
+			if !found {
 				break
 			}
-			_ = rp.cfg.Floor.Verify(h.record())
-			credit -= max(h.size, leastScrubBytes)
-			if len(hashes.left) == 0 {
+			rp.verify(f)
+			credit -= max(f.Size, leastScrubBytes)
+			if hashes.isAtEnd() {
 				break
 			}
 		}

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"harborline.example/tidewater/internal/roster"
 )
 
 const longCopyBytes = 2_000_000
@@ -45,23 +43,4 @@ func TestARefillLeavesSlotsForEveryOtherKindOfCopy(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestASmallOrLastCopyIsAskedForThoughItsRecipientHasItsShare(t *testing.T) {
-	for name, c := range map[string]struct {
-		bytes  int64
-		copies int
-		starts bool
-	}{
-		"one more of the refill": {bytes: longCopyBytes, copies: 1, starts: false},
-		"small":                  {bytes: 3000, copies: 1, starts: true},
-		"last":                   {bytes: longCopyBytes, copies: 0, starts: true},
-	} {
-		busy := shares{of: map[roster.Box]int{}}
-		busy.add("thin", maxReconciling/2)
-		due := agenda{"thin": {{h: &holding{size: c.bytes}, copies: c.copies}}}
-		if v, _ := due.next(&busy); (v != nil) != c.starts {
-			t.Errorf("%s: started is %t", name, v != nil)
-		}
-	}
 }

@@ -3,7 +3,6 @@ package repair_test
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -11,14 +10,13 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 func expectDrained(t *testing.T, n *custodytest.Network, box roster.Box, within time.Duration) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
-	err := n.Box(box).Repairer.Drain(ctx)
+	err := n.Drain(ctx, box)
 	if err != nil {
 		t.Error(err)
 	}
@@ -42,7 +40,7 @@ func TestAStandInThatStaysJustInsideItsTimeHoldsARepairUpOnlyOnce(t *testing.T) 
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(1200, 100)
 		// s1-1 is the first choice to stand in for its site-mate.
-		n.Steal("s1-1", custodytest.Thief{Says: custody.Holds, Consent: "s1-1", Copy: 55 * time.Second})
+		n.Steal("s1-1", custodytest.Thief{Says: custody.Holds, Copy: 55 * time.Second})
 		n.Crash("s1-0")
 		time.Sleep(2*deadline + 15*time.Second)
 		expectReplaced(t, n, records, "s1-0", "s1-1")
@@ -69,34 +67,11 @@ func TestAStandInThatStaysJustInsideItsTimeHoldsNoRepairUp(t *testing.T) {
 func TestAHolderThatIsSlowOverEveryQuestionHoldsARepairUpOnlyOnce(t *testing.T) {
 	scenario(t, 5, 1, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(900, 100)
-		n.Steal("s1-0", custodytest.Thief{Says: custody.Holds, Consent: "s1-0", Question: 14 * time.Second})
+		n.Steal("s1-0", custodytest.Thief{Says: custody.Holds, Question: 14 * time.Second})
 		n.Crash("s2-0")
 		time.Sleep(2 * deadline)
 		expectReplaced(t, n, records, "s2-0", "s1-0")
 	})
-}
-
-func TestAThiefThatKeepsAddingNamesStallsNoDrain(t *testing.T) {
-	for name, between := range map[string]time.Duration{"one at a time": 8 * time.Second, "all that fit": 100 * time.Millisecond} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, 4, 12, func(t *testing.T, n *custodytest.Network) {
-				rec := n.Publish(1, 2000)[0]
-				mates := custody.Boxes(n.Roster().In(n.Box(rec.Holders[0]).Net.Self().Site)) // the last choice for a copy
-				ctx, stop := context.WithCancel(t.Context())
-				var thief sync.WaitGroup
-				defer thief.Wait()
-				defer stop()
-				thief.Go(func() {
-					for sleep.For(ctx, between) {
-						n.Log.Sponsor(rec, without(mates, n.Log.Names(rec)...)[0], rec.Holders[0])
-					}
-				})
-				time.Sleep(2 * time.Second)
-				expectDrained(t, n, rec.Holders[1], deadline)
-				n.ExpectFloor(rec)
-			})
-		})
-	}
 }
 
 func TestAHolderThatNeverReReadsItsCopyStallsNoDrain(t *testing.T) {
@@ -109,15 +84,13 @@ func TestAHolderThatNeverReReadsItsCopyStallsNoDrain(t *testing.T) {
 }
 
 func TestAFalseSuccessorStallsNoDrain(t *testing.T) {
-	for name, consent := range map[string]string{"its consent is false": "", "it keeps no copy": "s1-1"} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-				n.Publish(20, 2000)
-				n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Consent: consent}) // the first choice for its site-mate's copies
-				expectDrained(t, n, "s1-0", 2*deadline)
-			})
-		})
-	}
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		publishOn(t, n, 20, 2000, "s0-0", "s1-0", "s2-0")
+		n.Crash("s3-0")
+		n.Crash("s3-1")
+		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks}) // the only box in a third site
+		expectDrained(t, n, "s1-0", 2*deadline)
+	})
 }
 
 func TestAThiefAmongTheHoldersBlocksNoRescue(t *testing.T) {

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -33,63 +35,82 @@ type Status struct {
 	Adopted, LetGo, Rotted int64
 	// Rescued counts the versions whose floors this box has had made again from its demand copies.
 	Rescued int64
-	// Balanced counts the copies that it has handed to emptier boxes.
+	// Balanced counts the copies that it has had moved to emptier boxes, as the leader.
 	Balanced int64
 }
 
 // Rotted is that one count of the Status, which takes no lock.
 func (rp *Repairer) Rotted() int64 { return rp.counts.rotted.Load() }
 
-// Status sends nothing. It looks at every copy only while some co-holder is silent.
+// Status sends nothing.
 func (rp *Repairer) Status() Status {
-	members := rp.cfg.Ledger.Roster()
-	lost := len(rp.missingIn(plightLost))
-	missing := len(rp.missingIn(plightShort))
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
 	s := Status{
-		Copies:   len(rp.copies),
-		Lost:     lost,
-		Missing:  missing,
-		Orphans:  len(rp.orphans),
+		Lost:     len(rp.missingIn(plightLost)),
+		Missing:  len(rp.missingIn(plightShort)),
+		Rotten:   rp.countRotten(),
 		Adopted:  rp.counts.adopted.Load(),
 		LetGo:    rp.counts.letGo.Load(),
 		Rotted:   rp.counts.rotted.Load(),
 		Rescued:  rp.counts.rescued.Load(),
 		Balanced: rp.counts.balanced.Load(),
 	}
-	for _, co := range rp.coHolders {
-		if co.shared > 0 && co.silent() {
+	short := map[object.CopysetID]int{}
+	lacks := map[object.CopysetID]int{}
+	rp.mu.Lock()
+	s.Orphans = len(rp.orphans)
+	s.Copies = max(0, rp.cfg.Floor.Count()-len(rp.orphans)-len(rp.unbound))
+	for box, co := range rp.coHolders {
+		if co.shared > 0 && co.silent() && !rp.isGone(box) {
 			s.SilentCoHolders++
 		}
 	}
-	var holders []roster.Member
-	count := func(h *holding) {
-		holders = holders[:0]
-		if state := rp.copyStateLocked(h); state.Has() {
-			holders = append(holders, rp.self)
-		} else if state == custody.Rotten {
-			s.Rotten++
-		}
-		for _, box := range rp.countedLocked(h) {
-			if m, enrolled := members.Lookup(box); enrolled && rp.coHolders[box].accountsFor(h.version) {
-				holders = append(holders, m)
-			}
-		}
-		if !custody.Whole(holders) {
-			s.BelowFloor++
+	for id, h := range rp.holdings {
+		count := rp.shortElsewhereLocked(h)
+		if count > 0 && id != 0 {
+			short[id] = count
+			lacks[id] = h.lacks
 		}
 	}
-	if s.SilentCoHolders > 0 {
-		for _, h := range rp.copies {
-			count(h)
-		}
-		return s
-	}
-	for v := range rp.work {
-		count(rp.copies[v])
+	rp.mu.Unlock()
+	for id, count := range short {
+		s.BelowFloor += max(0, min(count, int(rp.copyset(id).Versions)-lacks[id]))
 	}
 	return s
+}
+
+// shortElsewhereLocked is how many of a holder's versions the others lack, or may. A former holder that answers makes up for one of them.
+func (rp *Repairer) shortElsewhereLocked(h *holding) int {
+	if !rp.isHolderOf(h.set) {
+		return 0
+	}
+	answering := rp.answeringLocked(h.set.Names())
+	if !custody.Whole(answering) {
+		return math.MaxInt
+	}
+	lacks := make([]int, len(answering))
+	for i, m := range answering {
+		co := rp.coHolders[m.Box]
+		switch {
+		case m.Box == rp.self.Box || slices.Contains(h.set.Former, m.Box):
+		case len(h.set.Former) > 0 && co.heard.Before(h.changed):
+			lacks[i] = math.MaxInt
+		default:
+			lacks[i] = co.said.Lacks[h.set.ID]
+		}
+	}
+	slices.Sort(lacks)
+	return lacks[custody.FloorBoxes-1]
+}
+
+func (rp *Repairer) countRotten() (count int) {
+	rp.losses.mu.Lock()
+	defer rp.losses.mu.Unlock()
+	for _, a := range rp.losses.missing {
+		if rp.hasFile(a.upload) && !rp.cfg.Floor.Has(object.Record{Upload: a.upload}) {
+			count++
+		}
+	}
+	return count
 }
 
 // Findings are what Check found. Repair of all but the lost has begun.
@@ -98,14 +119,11 @@ type Findings struct {
 	Bytes  int64
 	// Rotten are this box's corrupt copies, and BelowFloor the versions for which three boxes in two sites did not answer.
 	Rotten, BelowFloor []object.Version
-	// Unconfirmed are those for which three did, but only with a box that this one doesn't count yet. That is so for a while after
-	// another ordinary holder has made a repair, and it is also what a thief and its accomplice would show.
+	// Unconfirmed are those for which three did, but only with a box that the ledger doesn't name, such as a stand-in behind a cut.
 	Unconfirmed []object.Version
 	// Lost is as in Status, and FirstLost has the oldest of those versions.
 	Lost      int
 	FirstLost []object.Record
-	// OwnLost is how many of them the ledger names this box for. A trusted box also answers for others.
-	OwnLost int
 }
 
 // Check re-reads every floor copy now, and asks its other holders for theirs. It also looks for those that the box should have, and has not.
@@ -114,42 +132,16 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	if err != nil {
 		return Findings{}, err
 	}
-	found := Findings{BelowFloor: rp.missingIn(plightShort)}
+	found := Findings{}
 	lost := rp.missingIn(plightLost)
-	var mu sync.Mutex
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(maxChecking)
-	for _, h := range rp.holdings() {
-		checks.Go(func() error {
-			if err := checking.Err(); err != nil {
-				return err
-			}
-			err := rp.cfg.Floor.Verify(h.record())
-			if errors.Is(err, store.ErrAbsent) {
-				return nil // it has been let go since the list was made
-			} else if err != nil && !errors.Is(err, store.ErrRotten) {
-				return err
-			}
-			counted := custody.Decide(rp.pollHolders(checking, h)).Vouching
-			whole := custody.Whole(counted)
-			unconfirmed := !whole && custody.Whole(slices.Concat(counted, rp.claimants(checking, h, counted)))
-			rp.reconsider(h)
-			mu.Lock()
-			defer mu.Unlock()
-			found.Copies++
-			found.Bytes += h.size
-			if err != nil {
-				found.Rotten = append(found.Rotten, h.version)
-			}
-			if unconfirmed {
-				found.Unconfirmed = append(found.Unconfirmed, h.version)
-			} else if !whole {
-				found.BelowFloor = append(found.BelowFloor, h.version)
-			}
-			return nil
-		})
+	for _, id := range rp.heldCopysets() {
+		err = cmp.Or(err, rp.rereadCopyset(ctx, id, &found))
 	}
-	err = checks.Wait()
+	rp.probeAll(ctx)
+	for _, id := range rp.heldCopysets() {
+		rp.countCopyset(ctx, id, &found)
+	}
+	found.BelowFloor = slices.DeleteFunc(found.BelowFloor, rp.losses.isLost)
 	if len(found.BelowFloor)+len(found.Unconfirmed)+len(lost) > 0 {
 		// Other holders may have heard of a release first. With no leader in reach, the findings stand.
 		_ = rp.cfg.Ledger.CatchUp(ctx)
@@ -161,7 +153,7 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	slices.Sort(found.Rotten)
 	slices.Sort(found.BelowFloor)
 	slices.Sort(found.Unconfirmed)
-	return found, err
+	return found, cmp.Or(err, ctx.Err())
 }
 
 func (rp *Repairer) describeLost(found *Findings, lost []object.Version) {
@@ -172,25 +164,54 @@ func (rp *Repairer) describeLost(found *Findings, lost []object.Version) {
 		if listed && len(found.FirstLost) < maxLossesNamed {
 			found.FirstLost = append(found.FirstLost, rec)
 		}
-		if slices.Contains(rec.Holders, rp.self.Box) {
-			found.OwnLost++
-		}
+
 	}
 }
 
-// claimants lists the boxes, besides those that are counted, that say now that they have a copy.
-func (rp *Repairer) claimants(ctx context.Context, h *holding, counted []roster.Member) (claiming []roster.Member) {
-	rp.mu.Lock()
-	uncounted := slices.DeleteFunc(slices.Clone(h.others), func(box roster.Box) bool {
-		return slices.Contains(custody.Boxes(counted), box) || rp.coHolderLocked(box).silent()
-	})
-	rp.mu.Unlock()
-	answers := map[roster.Box]custody.Report{}
-	rp.askAll(ctx, h, uncounted, false, answers)
-	for _, report := range answers {
-		if report.CopyState.Vouches() {
-			claiming = append(claiming, report.Member)
+// rereadCopyset hashes this box's copies in one copyset.
+func (rp *Repairer) rereadCopyset(ctx context.Context, id object.CopysetID, found *Findings) error {
+	var mu sync.Mutex
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxChecking)
+	for _, rec := range rp.recordsOf(rp.contents(id)) {
+		checks.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			err := rp.cfg.Floor.Verify(rec)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case errors.Is(err, store.ErrAbsent):
+				return nil
+			case errors.Is(err, store.ErrRotten):
+				found.Rotten = append(found.Rotten, rec.Version)
+			case err != nil:
+				return err
+			}
+			found.Copies++
+			found.Bytes += rec.Size
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// countCopyset asks who has each version of a copyset that this box has, or is named for.
+func (rp *Repairer) countCopyset(ctx context.Context, id object.CopysetID, found *Findings) {
+	isOthers := func(rec object.Record) bool {
+		return !rp.hasFile(rec.Upload) && !slices.Contains(rec.Holders, rp.self.Box)
+	}
+	for records := range slices.Chunk(slices.DeleteFunc(rp.recordsOf(rp.contents(id)), isOthers), maxListed) {
+		where := rp.survey(ctx, records, rp.listedBut(rp.isOutOfReach), askTimeout)
+		for _, rec := range records {
+			all := custody.Members(where[rec.Version].have, rp.cfg.Ledger.Roster())
+			named := slices.DeleteFunc(slices.Clone(all), func(m roster.Member) bool { return !slices.Contains(rec.Holders, m.Box) })
+			if !custody.Whole(all) {
+				found.BelowFloor = append(found.BelowFloor, rec.Version)
+			} else if !custody.Whole(named) {
+				found.Unconfirmed = append(found.Unconfirmed, rec.Version)
+			}
 		}
 	}
-	return claiming
 }

@@ -23,7 +23,7 @@ func check(t *testing.T, n *custodytest.Network, boxes ...roster.Box) (belowFloo
 	return belowFloor, unconfirmed
 }
 
-func TestACheckTellsARepairThatIsYetToBeSecondedFromAShortFloor(t *testing.T) {
+func TestACheckTellsARepairThatIsYetToBeRecordedFromAShortFloor(t *testing.T) {
 	amongOrdinary(t, 4, 2, func(t *testing.T, n *custodytest.Network, rec object.Record) {
 		gone := rec.Holders[0]
 		left := rec.Holders[1:]
@@ -32,14 +32,15 @@ func TestACheckTellsARepairThatIsYetToBeSecondedFromAShortFloor(t *testing.T) {
 		if belowFloor, unconfirmed := check(t, n, left...); belowFloor != 2 || unconfirmed != 0 {
 			t.Fatalf("with two copies, %d holders find the floor short, and %d unconfirmed", belowFloor, unconfirmed)
 		}
-		revoke(n, gone)
+		n.Log.SetLeader(false)
 		for end := time.Now().Add(deadline); len(n.Holding(rec)) < 3 && time.Now().Before(end); {
 			time.Sleep(100 * time.Millisecond)
 		}
 		time.Sleep(time.Second)
-		if belowFloor, unconfirmed := check(t, n, left...); belowFloor != 0 || unconfirmed != 1 {
+		if belowFloor, unconfirmed := check(t, n, left...); belowFloor != 0 || unconfirmed != 2 {
 			t.Errorf("with three copies, %d holders find the floor short, and %d unconfirmed", belowFloor, unconfirmed)
 		}
+		n.Log.SetLeader(true)
 		time.Sleep(deadline)
 		if belowFloor, unconfirmed := check(t, n, n.Holding(rec)...); belowFloor+unconfirmed != 0 {
 			t.Errorf("in the end, %d holders find the floor short, and %d unconfirmed", belowFloor, unconfirmed)

@@ -113,23 +113,26 @@ func storm(t *testing.T, seed uint64) {
 func FuzzHostileMessages(f *testing.F) {
 	type fields = map[int]any
 	for kind, body := range map[peer.Kind]any{
-		peer.KindAsk:        fields{1: 1, 2: 3, 3: []string{"s0-0", "nobody", "s3-0"}, 4: true},
-		peer.KindAdopt:      fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
-		peer.KindCompare:    7,
-		peer.KindSharedList: []uint64{0, 1, 1, 1 << 63},
-		peer.KindConsent:    fields{1: 1, 3: -5},
-		peer.KindSponsor:    1,
-		peer.KindStage:      fields{1: make([]byte, 16), 2: 10, 3: -1, 4: []byte{1}, 5: fields{1: -1}},
-		peer.KindReadBack:   fields{1: make([]byte, 16), 2: -1, 4: 9},
+		peer.KindAsk:           fields{1: 1, 2: 3, 3: []string{"s0-0", "nobody", "s3-0"}, 4: true},
+		peer.KindAdopt:         fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
+		peer.KindCompare:       7,
+		peer.KindBundle:        []uint64{0, 1, 1, 1 << 63},
+		peer.KindVouch:         fields{2: map[int][]byte{1: make([]byte, 16)}},
+		peer.KindCustodyProbe:  fields{3: map[int]int{1: -5}, 4: -1},
+		peer.KindCustodyReport: fields{1: map[string]int{"s0-0": 1, "nobody": 0}, 2: map[int]int{1: 1}, 3: map[int]int{1: 1}, 4: [][]any{{"s1-0", 1}}},
+		peer.KindMove:          fields{1: 1, 2: "nobody"},
+		peer.KindStandIn:       fields{2: []int{0, 1, 9}},
+		peer.KindStage:         fields{1: make([]byte, 16), 2: 10, 3: -1, 4: []byte{1}, 5: fields{1: -1}},
+		peer.KindReadBack:      fields{1: make([]byte, 16), 2: -1, 4: 9},
 	} {
 		encoded, _ := cbor.Marshal(body)
-		f.Add(uint8(kind-peer.KindStage), encoded)
+		f.Add(uint8(kind), encoded)
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			n := custodytest.Start(t, 1, 4, 1, 1<<20)
 			rec := n.Publish(1, 100)[0]
-			m := peer.Message{Kind: peer.KindStage + peer.Kind(kind)%(peer.KindRelay-peer.KindStage+1), Body: body}
+			m := peer.Message{Kind: peer.Kind(kind), Body: body}
 			for _, to := range n.Names() {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 				_, _ = n.Box("s3-0").Net.Call(ctx, to, m)

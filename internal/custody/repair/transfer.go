@@ -22,8 +22,11 @@ const (
 	transferCheckInterval = 5 * time.Second
 )
 
-// An arrival is when bytes last came.
-type arrival struct{ at atomic.Pointer[time.Time] }
+// An arrival is when bytes last came, and how many have.
+type arrival struct {
+	at    atomic.Pointer[time.Time]
+	bytes atomic.Int64
+}
 
 func (a *arrival) note() { a.at.Store(new(time.Now())) }
 
@@ -41,6 +44,7 @@ type transfer struct {
 func (t transfer) Write(p []byte) (int, error) {
 	t.own.note()
 	t.all.note()
+	t.all.bytes.Add(int64(max(len(p), leastProgressBytes)))
 	return t.w.Write(p)
 }
 

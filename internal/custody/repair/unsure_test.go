@@ -63,14 +63,12 @@ func TestABoxThatWasAwayWhileItsDiskWasChangedIsReplacedInTime(t *testing.T) {
 	})
 }
 
-func TestABoxThatHasNoRosterAndRefusesEveryListIsReplaced(t *testing.T) {
+func TestABoxThatHasNoRosterAndRefusesEveryProbeIsReplaced(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(20, 2000)
 		n.Crash("s1-0")
 		net := n.Add(n.Box("s1-0").Net.Self())
-		wire.Handle(net, peer.KindCompare, func(context.Context, roster.Member, uint64) (bool, error) { return false, nil })
-		wire.Handle(net, peer.KindAsk, func(context.Context, roster.Member, any) (struct{}, error) { return struct{}{}, nil })
-		wire.Handle(net, peer.KindSharedList, func(context.Context, roster.Member, any) (struct{}, error) {
+		wire.Handle(net, peer.KindCustodyProbe, func(context.Context, roster.Member, any) (struct{}, error) {
 			return struct{}{}, object.Refuse(object.NotNow, "you are not in this box's roster")
 		})
 		time.Sleep(deadline)
@@ -78,7 +76,7 @@ func TestABoxThatHasNoRosterAndRefusesEveryListIsReplaced(t *testing.T) {
 	})
 }
 
-func TestABoxThatFallsBehindKeepsTheCopiesThatItIsSureOf(t *testing.T) {
+func TestABoxThatFallsBehindIsStoodInForOnceAndKeepsItsCopies(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		n.Publish(20, 2000)
 		n.Blind("s1-0")
@@ -87,10 +85,10 @@ func TestABoxThatFallsBehindKeepsTheCopiesThatItIsSureOf(t *testing.T) {
 		for n.Box("s1-0").Floor.Count() == before {
 			newer = append(newer, n.Publish(20, 2000)...)
 		}
-		unaccounted := int64(n.Box("s1-0").Floor.Count() - before)
+		unaccounted := int64(n.Box("s1-0").Floor.Count())
 		time.Sleep(5 * deadline)
 		expectFloors(n, newer, "s1-0")
-		if made := adopted(n, n.Names()...); made != unaccounted {
+		if made := adopted(n, n.Names()...); made != unaccounted || int64(n.Box("s1-0").Floor.Count()) != unaccounted {
 			t.Errorf("it can't account for %d copies, and %d were made", unaccounted, made)
 		}
 	})

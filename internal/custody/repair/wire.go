@@ -24,17 +24,12 @@ const (
 	maxListed = 20_000
 )
 
-// A copyReport is what a box says about a version. It is both the KindAsk request and its
-// reply, so that asking tells as much as it learns; sent as a notice, it only tells.
+// A copyReport is what a box says about a version. It is both the KindAsk request and its reply.
 type copyReport struct {
 	Version   object.Version    `cbor:"1,keyasint"`
 	CopyState custody.CopyState `cbor:"2,keyasint,omitempty"`
-	// Others are the other boxes that the sender believes to hold it, leaving out any that it has only their own word for.
-	Others []roster.Box `cbor:"3,keyasint,omitempty"`
 	// Verify asks for the copy to be re-read and hashed. In a reply it says that this was done.
 	Verify bool `cbor:"4,keyasint,omitempty"`
-	// Unneeded tells a named box which has no copy that the floor does without it.
-	Unneeded bool `cbor:"5,keyasint,omitempty"`
 	// Unnamed, in a reply to Verify, says that the box has no name, or may be about to lose it, whatever the asker has heard.
 	Unnamed bool `cbor:"6,keyasint,omitempty"`
 	// Subject is filled in as a request is sent.
@@ -42,41 +37,39 @@ type copyReport struct {
 }
 
 // An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
-// As a KindConsent request, it asks only whether the box would.
+// Only a build from before format 4 goes by From and FillPercent.
 type adoption struct {
 	Version     object.Version `cbor:"1,keyasint"`
 	From        []roster.Box   `cbor:"2,keyasint"`
 	FillPercent int            `cbor:"3,keyasint"`
-	// Unheard are unnamed holders that the asker can't hear. The box may, and then need make no copy.
-	Unheard []roster.Box `cbor:"4,keyasint,omitempty"`
-	// Short is how long the asker has seen the repair to be due.
-	Short time.Duration `cbor:"5,keyasint,omitempty"`
 	// Intent is the signed one of the asker's copy, if it has one.
 	Intent []byte `cbor:"76,keyasint,omitempty"`
 	// Subject is filled in as it is sent.
 	Subject subject `cbor:"20,keyasint,omitzero"`
 }
 
-// An inventoryReply answers a KindSharedList request, which lists versions that the sender holds and
-// believes the receiver to hold, or a KindInventory request. It names only the exceptions.
+// An inventoryReply answers a KindInventory request, which lists versions. It names only the exceptions.
 type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
-	// Unsure are those that the box can't account for. In a reply to KindInventory they are among Lacks too.
+	// Unsure are those that the box can't account for. They are among Lacks too.
 	Unsure []object.Version `cbor:"2,keyasint,omitempty"`
 }
 
 type nothing struct{}
 
-// handle registers a typed handler. Any request shows that its sender is alive, since none of custody's is ever relayed.
+// handle registers a typed handler.
 func handle[Request, Reply any](rp *Repairer, kind peer.Kind, h func(context.Context, roster.Box, Request) (Reply, error)) {
 	wire.Handle(rp.cfg.Net, kind, func(ctx context.Context, from roster.Member, request Request) (Reply, error) {
-		rp.heard(from.Box)
 		return h(ctx, from.Box, request)
 	})
 }
 
 // call asks one box, for as long as it shows signs of life and the timeout allows.
 func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (Reply, error) {
+	return send[Reply](ctx, rp, to, rp.message(kind, request), timeout)
+}
+
+func send[Reply any](ctx context.Context, rp *Repairer, to roster.Box, m peer.Message, timeout time.Duration) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var decoded Reply
@@ -86,13 +79,13 @@ func call[Reply any](ctx context.Context, rp *Repairer, to roster.Box, kind peer
 	}
 	ctx, stop := peer.WhileAlive(ctx, rp.cfg.Net, to)
 	defer stop()
-	reply, err := rp.cfg.Net.Call(ctx, to, rp.message(kind, request))
+	reply, err := rp.cfg.Net.Call(ctx, to, m)
 	if err != nil {
 		return decoded, err
 	}
 	decoded, err = wire.Decode[Reply](reply.Body)
 	if err != nil {
-		return decoded, fmt.Errorf("decode the reply from %s to a message of kind %d: %v", to, kind, err)
+		return decoded, fmt.Errorf("decode the reply from %s to a message of kind %d: %v", to, m.Kind, err)
 	}
 	return decoded, nil
 }
@@ -112,7 +105,7 @@ func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
 
 func (rp *Repairer) message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
-	if kind == peer.KindSharedList || kind == peer.KindInventory || kind == peer.KindSalvage {
+	if kind == peer.KindBundle || kind == peer.KindVouch || kind == peer.KindInventory || kind == peer.KindSalvage {
 		class = peer.Bulk // lists and chunks can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(rp.withSubject(request))}

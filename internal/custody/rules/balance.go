@@ -1,8 +1,10 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -13,6 +15,8 @@ const (
 	mostOfGiver     = 0.85
 	// outsiders is how many boxes may take a copy that has fallen out of the family. More even the disks better, in more copysets.
 	outsiders = 4
+	// maxBalanceTries bounds the copysets for which one pass seeks a box.
+	maxBalanceTries = 512
 )
 
 // Ceiling is how full, in percent, a box may be after taking a copy from one whose floor has so many bytes.
@@ -58,4 +62,56 @@ func (f *Family) Recipients(giver roster.Box, staying []roster.Member) (recipien
 
 func placeIn(copyset *Copyset, box roster.Box) int {
 	return slices.IndexFunc(copyset[:], func(m roster.Member) bool { return m.Box == box })
+}
+
+// Balance moves copysets from the fullest disks to much emptier ones, and from any that is over its size to wherever they fit.
+// It leaves alone those that are moving already, or that demand has placed.
+func (l Layout) Balance(sets []object.Copyset, f *Family) (plan []object.Assignment) {
+	held := map[roster.Box][]object.Copyset{}
+	for _, set := range sets {
+		isAtRest := len(set.Former) == 0 && slices.Equal(set.Home, set.Holders) && Whole(l.staying(set.Holders))
+		for _, m := range Members(set.Holders, l.Roster) {
+			if isAtRest && set.Versions > 0 && (!set.Pinned || l.Fill[m.Box] > capacity(m)) {
+				held[m.Box] = append(held[m.Box], set)
+			}
+		}
+	}
+	byLoad := func(a, b roster.Member) int {
+		load := func(m roster.Member) float64 { return float64(l.Fill[m.Box]) / (f.offered(m) * diskOf(m)) }
+		return cmp.Compare(load(a), load(b))
+	}
+	givers := slices.Clone(f.members)
+	moved := map[object.CopysetID]bool{}
+	for range maxBalanceTries {
+		givers = slices.DeleteFunc(givers, func(m roster.Member) bool { return len(held[m.Box]) == 0 || Ceiling(l.Fill[m.Box], capacity(m)) == 0 })
+		if len(givers) == 0 {
+			break
+		}
+		giver := slices.MaxFunc(givers, byLoad)
+		set := held[giver.Box][0]
+		held[giver.Box] = held[giver.Box][1:]
+		takers := l.takers(set, giver, f)
+		if moved[set.ID] || len(takers) == 0 {
+			continue
+		}
+		holders := slices.Clone(set.Holders)
+		holders[slices.Index(holders, giver.Box)] = slices.MinFunc(takers, byLoad).Box
+		a := object.Assignment{Copyset: set.ID, Seen: set.ChangedAt, Home: holders, Holders: holders}
+		l.charge(set, a)
+		moved[set.ID] = true
+		plan = append(plan, a)
+	}
+	return plan
+}
+
+// takers lists the boxes that would still be much emptier than the giver, with its copies of a copyset.
+func (l Layout) takers(set object.Copyset, giver roster.Member, f *Family) []roster.Member {
+	staying := slices.DeleteFunc(l.staying(set.Holders), func(m roster.Member) bool { return m.Box == giver.Box })
+	if l.Fill[giver.Box] > capacity(giver) {
+		return l.candidates(set, staying)
+	}
+	ceiling := Ceiling(l.Fill[giver.Box], capacity(giver))
+	return slices.DeleteFunc(f.Recipients(giver.Box, staying), func(m roster.Member) bool {
+		return !l.mayTake(m, set, staying) || l.Fill[m.Box]+set.Bytes > m.DiskBytes/100*int64(f.CeilingAt(m, giver, ceiling))
+	})
 }

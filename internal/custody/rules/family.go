@@ -17,7 +17,8 @@ type Family struct {
 	members  []roster.Member
 	copysets []Copyset
 	// largestFirst has the members by their capacity.
-	largestFirst []roster.Member
+	largestFirst     []roster.Member
+	roomForPublishes int64
 	division
 }
 
@@ -26,11 +27,13 @@ type Family struct {
 // More would give Choose more choice, and give boxes that fail together more chances to hold all of something.
 func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
+	f.roomForPublishes = math.MaxInt64
 	if !Whole(f.members) {
 		return f
 	}
 	f.division = divide(f.members)
 	f.largestFirst = slices.SortedFunc(slices.Values(f.members), func(a, b roster.Member) int { return cmp.Compare(capacity(b), capacity(a)) })
+	f.roomForPublishes = roomForPublishes(f.largestFirst)
 	type point struct {
 		at  uint64
 		box int

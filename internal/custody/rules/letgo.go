@@ -22,7 +22,7 @@ const (
 	Rotten
 	// Holds: it vouches for its copy.
 	Holds
-	// Leaving: it vouches for its copy, and asks to be the one who goes if there is a surplus.
+	// Leaving: it vouches for its copy, which it is moving. Only a build from before format 4 says so.
 	Leaving
 	// SteppedBack: it has a copy that it may delete at any moment.
 	SteppedBack
@@ -36,9 +36,6 @@ func (s CopyState) Vouches() bool { return s == Holds || s == Leaving }
 // Has reports whether a box with this state has the bytes.
 func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
 
-// MayHave reports whether a box with this state could have the bytes: it has not said that they are gone.
-func (s CopyState) MayHave() bool { return s != Lacks && s != Rotten }
-
 // IsUnknown reports whether a box with this state has not accounted for its copy. That is borne only for a Grace.
 func (s CopyState) IsUnknown() bool { return s == Silent || s == Unsure }
 
@@ -46,15 +43,8 @@ func (s CopyState) IsUnknown() bool { return s == Silent || s == Unsure }
 type Report struct {
 	roster.Member
 	CopyState CopyState
-	Standing  Standing
-	// Seconded is set if it is a junior in another holder's branch, and the box that is deciding has chosen it too.
-	Seconded bool
 	// Verified is set if the box re-read and hashed its copy to make this answer.
 	Verified bool
-	// Silence is how long the copy's state has been unknown. Flaps counts the times lately
-	// that it was silent for long enough to be replaced, and then came back.
-	Silence time.Duration
-	Flaps   int
 }
 
 // IsWitness reports whether the box vouches for a copy that it has just re-read.

@@ -18,14 +18,12 @@ func TestSpinProvesTheRuleAndBreaksEachWeakerOne(t *testing.T) {
 
 func TestSpinProvesThatAMoveHidesNoCopyAndBreaksEachWeakerOne(t *testing.T) {
 	checkModel(t, "move.pml", map[string]string{
-		"UNNAMED_WITNESS":   "all_named",
-		"EMPTY_WITNESS":     "floor_whole",
-		"NO_WAIT":           "all_named",
-		"NO_STEP_BACK":      "floor_whole",
-		"RESIGN_FIRST":      "all_named",
-		"RESIGNING_WITNESS": "all_named",
-		"NO_POINTER":        "reader_has_a_name",
-		"SLOW_READER":       "reader_has_a_name",
+		"EMPTY_WITNESS":   "floor_whole",
+		"NO_STEP_BACK":    "floor_whole",
+		"UNNAMED_WITNESS": "all_named",
+		"VACATE_FIRST":    "all_named",
+		"LATE_VACATION":   "all_named",
+		"NO_WAIT":         "readers_know_them",
 	})
 }
 

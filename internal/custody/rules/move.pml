@@ -1,46 +1,35 @@
 /*
- * The ledger's names for one version's holders, through moves and repairs. model_test.go runs it as it runs custody.pml,
- * which shows that the floor keeps its two sites too. This shows that three copies remain, that every box knows their
- * names, and that a reader who follows the names finds one.
+ * One copyset's names, through repairs, drains and moves. model_test.go runs it as it runs custody.pml, which adds
+ * sites and lost disks. This shows that three copies remain, and that both the leader and the slowest reader know their names.
  *
- * A move is: the destination is named; it makes a copy; the name spreads; the old holder steps back, counts, deletes
- * and resigns. A repair makes its copy first, and is named later or never. Here any box may take any of those steps
- * at any moment. A resignation may be held up for any time on its way to the leader, or be lost.
+ * The leader may give the copyset any three holders at any moment, as it does when it records a silence or a return.
+ * Whoever loses its place is a former holder until it has said that it is empty. Each box hears of a change at any later time.
+ * Any box may make a copy at any moment, as a stand-in does with no leader. Word that a box is empty may be held up, or lost.
  *
  * Each of these takes one step or safeguard out, and Spin must then find the promise in brackets broken:
- *     -DUNNAMED_WITNESS     the destination is not recorded: a named holder gives way to any copy   (all_named)
- *     -DEMPTY_WITNESS       it makes no copy: its name is taken for one                             (floor_whole)
- *     -DNO_WAIT             its name is not given time to spread                                    (all_named)
- *     -DNO_STEP_BACK        the old holder goes on vouching while it counts                         (floor_whole)
- *     -DRESIGN_FIRST        it resigns while it has its copy                                        (all_named)
- *     -DRESIGNING_WITNESS   it gives way to a box whose resignation may still be recorded           (all_named)
- *     -DNO_POINTER          it doesn't point to its successor                                       (reader_has_a_name)
- *     -DSLOW_READER         any number of copies go during one search, and not just one             (reader_has_a_name)
+ *     -DEMPTY_WITNESS       a holder's name is taken for its copy                               (floor_whole)
+ *     -DNO_STEP_BACK        a box goes on vouching while it counts                              (floor_whole)
+ *     -DUNNAMED_WITNESS     any copy is a witness, even a stand-in's that was never recorded    (all_named)
+ *     -DVACATE_FIRST        a former holder says that it is empty while it has its copy         (all_named)
+ *     -DLATE_VACATION       its word still counts after the holders have changed again          (all_named)
+ *     -DNO_WAIT             new holders are not given time to become known                      (readers_know_them)
  */
 #define BOXES 4
+#define ALL 15
 
 #define BIT(b) (1 << (b))
 #define IN(set, b) (((set) >> (b)) & 1)
 #define WHOLE(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) >= 3)
 
-byte intact = 7;  /* boxes that have a copy: at first 0, 1 and 2 */
-byte named = 7;   /* boxes that the leader's catalogue names */
-byte spread = 7;  /* those of them that every box has heard of */
-byte resigning;   /* boxes whose resignation is on its way */
-byte back;        /* boxes that have stepped back, and are counting */
-byte lost;        /* the one box that has had a fault, until that is made good */
-byte unasked;     /* the names that the reader has yet to ask, or none if it is not searching */
-bool overtaken;   /* a copy has gone since it was given them */
-
-#if defined(UNNAMED_WITNESS)
-#define FOUND(b) true
-#elif defined(NO_WAIT)
-#define FOUND(b) (IN(named, b) && !IN(resigning, b))
-#elif defined(RESIGNING_WITNESS)
-#define FOUND(b) IN(spread, b)
-#else
-#define FOUND(b) (IN(spread, b) && !IN(resigning, b))
-#endif
+byte intact = 7;        /* boxes that have a copy: at first 0, 1 and 2 */
+byte holders = 7;       /* in the leader's catalogue */
+byte former;
+byte believing = 7;     /* boxes that are holders by their own catalogues */
+byte current = ALL;     /* boxes that have heard of the latest change */
+byte waited = ALL;      /* boxes whose view has had time to reach every reader */
+byte known = 7;         /* the names that the slowest reader has */
+byte vacating;          /* boxes whose word that they are empty is on its way */
+byte back;              /* boxes that have stepped back, and are counting */
 
 #if defined(EMPTY_WITNESS)
 #define VOUCHES(b) (!IN(back, b))
@@ -50,31 +39,33 @@ bool overtaken;   /* a copy has gone since it was given them */
 #define VOUCHES(b) (IN(intact, b) && !IN(back, b))
 #endif
 
-#define WITNESS(b) (IN(back, _pid) && VOUCHES(b) && (FOUND(b) || !IN(named, _pid)))
-
-/* A search takes a few round trips, and a move 10 s. A reader that is overtaken more often may have to search again. */
-#ifdef SLOW_READER
-#define MAY_GO true
+/* Only the holders are asked, and each answers only if its own catalogue makes it one. */
+#ifdef UNNAMED_WITNESS
+#define WITNESS(b) (IN(back, _pid) && VOUCHES(b))
+#define IS_SURPLUS true
 #else
-#define MAY_GO (!overtaken)
+#define WITNESS(b) (IN(back, _pid) && VOUCHES(b) && IN(believing, b))
+#define IS_SURPLUS (!IN(believing, _pid))
+#endif
+
+#ifdef NO_WAIT
+#define HAS_WAITED true
+#else
+#define HAS_WAITED IN(waited, _pid)
 #endif
 
 /* The promises have names, so that Spin says which was broken. */
 bool floor_whole = true;
 bool all_named = true;
-bool reader_has_a_name = true;
+bool readers_know_them = true;
 
-/* But for the one fault there are three copies, and every box knows three names that have one. */
 inline check() {
-	floor_whole = WHOLE(intact | lost);
+	floor_whole = WHOLE(intact);
 	assert(floor_whole);
-	all_named = WHOLE((intact & spread) | lost);
-	assert(all_named)
-}
-
-inline lose_copy() {
-	intact = intact & ~BIT(_pid);
-	overtaken = (unasked != 0)
+	all_named = WHOLE(intact & (holders | former));
+	assert(all_named);
+	readers_know_them = WHOLE(intact & known);
+	assert(readers_know_them)
 }
 
 inline finish() {
@@ -85,86 +76,50 @@ inline finish() {
 active [BOXES] proctype box() {
 	byte witnesses;
 	do
-	:: d_step { /* be named. That voids every resignation that was signed before it. */
-		!IN(named, _pid) && !IN(back, _pid) ->
-		named = named | BIT(_pid);
-		resigning = 0
+	:: d_step { /* the leader gives this box's place to the other */
+		IN(holders, _pid) ->
+		holders = ALL & ~BIT(_pid);
+		former = BIT(_pid);
+#ifndef LATE_VACATION
+		vacating = 0;
+#endif
+		current = 0
 	}
-	:: d_step { IN(named, _pid) && !IN(spread, _pid) -> spread = spread | BIT(_pid) }
-	:: d_step { !IN(intact, _pid) -> intact = intact | BIT(_pid) }
-	:: d_step { IN(intact, _pid) && !IN(back, _pid) -> back = back | BIT(_pid) }
+	:: d_step { /* hear of the present holders */
+		!IN(current, _pid) ->
+		believing = (believing & ~BIT(_pid)) | (holders & BIT(_pid));
+		current = current | BIT(_pid);
+		waited = (waited & ~BIT(_pid)) | believing
+	}
+	:: d_step { /* wait until every reader has. Readers are promised nothing if a box is still behind by then, or an older count is open. */
+		IN(current, _pid) && !IN(waited, _pid) ->
+		known = (current == ALL && back == 0 -> holders | former : ALL);
+		waited = waited | BIT(_pid)
+	}
+	:: d_step { !IN(intact, _pid) && !IN(back, _pid) -> intact = intact | BIT(_pid) }
+	:: d_step { IN(intact, _pid) && !IN(back, _pid) && IS_SURPLUS && HAS_WAITED -> back = back | BIT(_pid) }
 	:: d_step { WITNESS(0) -> witnesses = witnesses | BIT(0) }
 	:: d_step { WITNESS(1) -> witnesses = witnesses | BIT(1) }
 	:: d_step { WITNESS(2) -> witnesses = witnesses | BIT(2) }
 	:: d_step { WITNESS(3) -> witnesses = witnesses | BIT(3) }
 	:: d_step { /* delete this box's own copy */
-		WHOLE(witnesses) && MAY_GO ->
-		lose_copy();
+		WHOLE(witnesses) ->
+		intact = intact & ~BIT(_pid);
 		finish();
 		check()
 	}
 	:: d_step { IN(back, _pid) -> finish() } /* give up, or restart */
-	:: d_step { /* sign a resignation */
-#ifndef RESIGN_FIRST
+	:: d_step { /* say that it is empty */
+#ifndef VACATE_FIRST
 		!IN(intact, _pid) &&
 #endif
-		IN(named, _pid) && !IN(resigning, _pid) -> resigning = resigning | BIT(_pid)
+		IN(current, _pid) && IN(former, _pid) && !IN(vacating, _pid) -> vacating = vacating | BIT(_pid)
 	}
-	:: d_step { /* it is recorded, and some box hears of that at once */
-		IN(resigning, _pid) ->
-		resigning = resigning & ~BIT(_pid);
-		named = named & ~BIT(_pid);
-		spread = spread & ~BIT(_pid);
+	:: d_step { /* the leader records that */
+		IN(vacating, _pid) ->
+		vacating = vacating & ~BIT(_pid);
+		former = former & ~BIT(_pid);
 		check()
-	}
-	:: d_step { IN(resigning, _pid) -> resigning = resigning & ~BIT(_pid) } /* it expires */
-	:: d_step { /* a fault: the disk is lost */
-		lost == 0 && IN(intact, _pid) && MAY_GO ->
-		lost = BIT(_pid);
-		lose_copy();
-		finish()
-	}
-	:: d_step { /* a fault: the name is lost, as when a box restarts and forgets a resignation that is still on its way */
-		lost == 0 && IN(named, _pid) ->
-		lost = BIT(_pid);
-		named = named & ~BIT(_pid);
-		spread = spread & ~BIT(_pid);
-		resigning = resigning & ~BIT(_pid);
-		finish()
-	}
-	:: d_step { /* the fault is made good, and no count from before it is open */
-		_pid == 0 && lost != 0 && back == 0 && WHOLE(intact & spread & ~resigning) -> lost = 0
-	}
-	od
-}
-
-/*
- * The reader has one name, of any age. Any box would do, so it is the last. If that has no copy it points
- * to the names that it knows, and the reader asks those one at a time, while the boxes go on.
- */
-#define FIRST (BOXES - 1)
-#define LOWEST(set) ((set) & -(set))
-
-active proctype reader() {
-	do
-	:: d_step {
-		unasked == 0 && !IN(intact, FIRST) ->
-#ifndef NO_POINTER
-		unasked = spread & ~BIT(FIRST);
-#endif
-		reader_has_a_name = (unasked != 0);
-		assert(reader_has_a_name)
-	}
-	:: d_step { /* the next has the copy */
-		intact & LOWEST(unasked) ->
-		unasked = 0;
-		overtaken = false
-	}
-	:: d_step { /* or has not */
-		unasked != 0 && !(intact & LOWEST(unasked)) ->
-		unasked = unasked & ~LOWEST(unasked);
-		reader_has_a_name = (unasked != 0);
-		assert(reader_has_a_name)
 	}
 	od
 }

@@ -12,17 +12,17 @@ const (
 	GraceWithNoneLeft = 90 * time.Second
 )
 
-// Orphaned reports whether a box that has only a demand copy should have a floor made from it, and how full
-// that may make the box that takes it. reports are from all who might hold the version,
+// Orphaned reports whether a box that has only a demand copy should have a floor made from it.
+// reports are from all who might hold the version,
 // unseen is how long no floor copy has been found, and inMinority is as in Situation.
 //
 // The small side of a cut never does so for silence: it would copy everything that it had ever read.
-func Orphaned(reports []Report, unseen time.Duration, inMinority bool) (rescue bool, fillPercent int) {
+func Orphaned(reports []Report, unseen time.Duration, inMinority bool) bool {
 	switch {
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.Has() }):
-		return false, 0
+		return false
 	case slices.ContainsFunc(reports, func(r Report) bool { return r.CopyState.IsUnknown() }):
-		return !inMinority && unseen >= GraceWithNoneLeft, lastCopyFillPercent
+		return !inMinority && unseen >= GraceWithNoneLeft
 	}
-	return unseen >= confirmLoss, WholeDiskPercent
+	return unseen >= confirmLoss
 }

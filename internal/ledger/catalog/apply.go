@@ -99,7 +99,11 @@ func (s *step) apply(c Command) {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
 		s.Upgraded = s.Upgraded || s.Format == 0 && s.hasMembers()
 		s.beginTimelines(c.Format)
+		before := s.Format
 		s.Format = max(s.Format, c.Format)
+		if before < Format4 && s.Format >= Format4 {
+			s.groupIntoCopysets()
+		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
 	case OpAdopt:
@@ -169,8 +173,8 @@ func (s *step) request(c Command) Result {
 			s.keepToQuota(c.Key, c)
 		}
 		return Result{Refused: refused}
-	case OpReplaceHolders:
-		return s.replaceHolders(c)
+	case OpChangeCustody:
+		return s.changeCustody(c.Custody)
 	case OpPurge:
 		return Result{Refused: s.purge(c.Key, string(c.Value))}
 	case OpDismissForks:
@@ -212,11 +216,12 @@ func (s *step) store(r, previous object.Record) object.Record {
 	if e := r.Encoded; e != (object.Encoded{}) {
 		r.Encoded = object.Encoded{Brotli: s.refer(r.Name, e.Brotli), Gzip: s.refer(r.Name, e.Gzip)}
 	}
+	r = s.joinCopyset(r)
 	s.Put(records, numberKey(r.Version), encodeRow(r))
 	s.Records++
 	s.Bytes += r.Size
 	s.count(r, +1)
-	return r
+	return withHolders(&s.View, r)
 }
 
 // stamp gives a record its place, after its name's newest.
@@ -293,6 +298,7 @@ func (s *step) remove(r object.Record) {
 
 // unstore undoes store.
 func (s *step) unstore(r object.Record) {
+	r = s.leaveCopyset(r)
 	s.versions.forget(r.Version)
 	s.Delete(records, numberKey(r.Version))
 	s.Records--

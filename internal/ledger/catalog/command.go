@@ -33,8 +33,8 @@ const (
 	OpFormat                  // Format begins
 )
 
-// OpReplaceHolders is a trusted box's request that Namings change a version's holders.
-const OpReplaceHolders Op = 25
+// OpChangeCustody is a trusted box's request that Custody take effect.
+const OpChangeCustody Op = 25
 
 // What only the voters put in the log.
 const (
@@ -44,7 +44,7 @@ const (
 	OpLead                  // Seat has been elected; ID is random, so that no two tenures are alike
 	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
 	OpDate                  // Time's UnixMs is the date
-	OpName                  // Namings change versions' holders, unless Until has passed
+	OpName                  // Namings change versions' holders, before Format4
 )
 
 // OpAdopt is the leader's too: Record becomes a version in object.LostFound, unless Until has passed.
@@ -94,10 +94,8 @@ type Command struct {
 	// Premise is for the leader to test, and Veto is why it refused the request that this entry stands for. See Vet.
 	Premise Premise       `cbor:"21,keyasint,omitzero"`
 	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
-	// Kinships has one for each version among the Namings, unless the leader's build is from before lineages.
-	Kinships []Kinship `cbor:"25,keyasint,omitempty"`
-	// Markings has one for each of the Kinships, unless the leader's build is from before those.
-	Markings []Marking `cbor:"35,keyasint,omitempty"`
+	// Custody is what an OpChangeCustody records. Keys 25 and 35 were in use before Format4.
+	Custody *object.CustodyChange `cbor:"112,keyasint,omitempty"`
 	// Fork is what an OpAlarm records.
 	Fork Fork `cbor:"68,keyasint,omitzero"`
 	// Fence, if set, may turn the request back, with no Result. See passFence.
@@ -191,9 +189,9 @@ type Change struct {
 	Released bool
 	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
 	ByRule bool
-	// Renamed is a version whose holders have changed, and Added says that it has gained one. Nothing else is set with them.
-	Renamed object.Record
-	Added   bool
+	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of a large copyset. Nothing else is set with either.
+	Renamed    object.Record
+	Reassigned object.CopysetID
 	// Reset means that a snapshot replaced the whole catalogue, so that anything may have changed.
 	Reset bool
 	// Roster means that the members, or the revoked boxes, changed.

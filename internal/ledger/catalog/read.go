@@ -159,7 +159,8 @@ func at(v *tables.View, name object.Name, version object.Version) (r object.Reco
 // recordOf follows a row of the names table.
 func recordOf(v *tables.View, version object.Version, row []byte) (object.Record, bool) {
 	if string(row) == present {
-		return get[object.Record](v, records, numberKey(version))
+		r, ok := get[object.Record](v, records, numberKey(version))
+		return withHolders(v, r), ok
 	}
 	return decode[object.Record](row), true
 }
@@ -198,6 +199,7 @@ func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *objec
 	if !ok {
 		return nil
 	}
+	r = withHolders(v, r)
 	c.versions.put(&r)
 	return &r
 }
@@ -267,8 +269,8 @@ func (c *Catalog) list(prefix, from string, limit int, withQueries bool, past fu
 func (c *Catalog) Scan(after object.Version, limit int) []object.Record {
 	var found []object.Record
 	if limit > 0 {
-		c.scan(after, func(value []byte) bool {
-			found = append(found, decode[object.Record](value))
+		c.scan(after, func(v *tables.View, value []byte) bool {
+			found = append(found, withHolders(v, decode[object.Record](value)))
 			return len(found) < limit
 		})
 	}
@@ -285,9 +287,9 @@ func (c *Catalog) FindUploads(uploads []object.UploadID, after object.Version) (
 	for _, upload := range uploads {
 		wanted[upload] = true
 	}
-	c.scan(after, func(value []byte) bool {
+	c.scan(after, func(v *tables.View, value []byte) bool {
 		if mentionsAny(value, wanted) {
-			if r := decode[object.Record](value); wanted[r.Upload] && !r.Deleted {
+			if r := withHolders(v, decode[object.Record](value)); wanted[r.Upload] && !r.Deleted {
 				delete(wanted, r.Upload)
 				found = append(found, r)
 			}
@@ -313,7 +315,7 @@ func mentionsAny(record []byte, uploads map[object.UploadID]bool) bool {
 	}
 }
 
-func (c *Catalog) scan(after object.Version, visit func(value []byte) bool) {
+func (c *Catalog) scan(after object.Version, visit func(v *tables.View, value []byte) bool) {
 	last := numberKey(after)
 	for more := true; more; {
 		rows := 0
@@ -326,7 +328,7 @@ func (c *Catalog) scan(after object.Version, visit func(value []byte) bool) {
 				}
 				last = key
 				rows++
-				return visit(value)
+				return visit(v, value)
 			})
 		})
 	}

@@ -104,8 +104,7 @@ func (s *step) deploy(c Command) Result {
 		file.Upload = object.UploadID{}
 		file.Holders = nil
 		file.NamedAt = 0
-		file.Lineages = nil
-		file.Drawn = nil
+		file.Copyset = 0
 		s.link(file, newest, predecessor)
 		links++
 	}

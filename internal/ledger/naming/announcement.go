@@ -15,22 +15,46 @@ const (
 	// An announcement lasts for announcementTicks of the ledger's ticks, and its box renews it halfway.
 	// With no leader there are no ticks, so it lasts as long as a cut does.
 	announcementTicks = 4
-	// maxAnnounced bounds one box's announcement, at under 150 KB.
+	// maxAnnounced bounds one box's announcement, at under 150 KB. A full disk has some dozens of copysets.
 	maxAnnounced = 16_384
 )
 
-// An announcement lists all of one box's floor copies that the ledger does not name. It replaces any of lower rank.
+// An announcement lists the copysets of which a box has floor copies that the ledger does not name. It replaces any of lower rank.
 type announcement struct {
 	Box roster.Box `cbor:"1,keyasint"`
 	// Tick is the ledger's, and Serial is one more than that of the announcement that this one replaced.
-	Tick      uint64           `cbor:"2,keyasint"`
-	Serial    uint64           `cbor:"3,keyasint"`
-	Versions  []object.Version `cbor:"4,keyasint,omitempty"`
-	Signature []byte           `cbor:"5,keyasint"`
+	Tick   uint64 `cbor:"2,keyasint"`
+	Serial uint64 `cbor:"3,keyasint"`
+	// Versions are announced only by builds from before format 4.
+	Versions  []object.Version   `cbor:"4,keyasint,omitempty"`
+	Copysets  []object.CopysetID `cbor:"112,keyasint,omitempty"`
+	Signature []byte             `cbor:"5,keyasint"`
 }
 
 func (a *announcement) statement() []byte {
-	return wire.Encode([]any{"announcement", a.Box, a.Tick, a.Serial, append([]object.Version{}, a.Versions...)})
+	fields := []any{"announcement", a.Box, a.Tick, a.Serial, append([]object.Version{}, a.Versions...)}
+	if len(a.Copysets) > 0 {
+		fields = append(fields, a.Copysets)
+	}
+	return wire.Encode(fields)
+}
+
+// A subject is one thing that is announced: a copyset, or else a version.
+type subject struct {
+	copyset object.CopysetID
+	version object.Version
+}
+
+func (a *announcement) size() int { return len(a.Versions) + len(a.Copysets) }
+
+func (a *announcement) subjects() (all []subject) {
+	for _, v := range a.Versions {
+		all = append(all, subject{version: v})
+	}
+	for _, id := range a.Copysets {
+		all = append(all, subject{copyset: id})
+	}
+	return all
 }
 
 func (a *announcement) hasExpired(tick uint64) bool { return tick > a.Tick+announcementTicks }

@@ -42,12 +42,12 @@ type Board struct {
 	mu       sync.RWMutex
 	sections [sectionCount]map[roster.Box]*posting
 	summary  summary
-	// lingering are the postings that have lately been taken down, oldest first. byVersion has those too.
+	// lingering are the postings that have lately been taken down, oldest first. bySubject has those too.
 	lingering []*posting
-	byVersion map[object.Version][]*posting
+	bySubject map[subject][]*posting
 	// own is what this box wanted to have announced at ownTick.
 	ownTick  uint64
-	own      []object.Version
+	own      []object.CopysetID
 	contacts map[roster.Box]*contact
 }
 
@@ -57,7 +57,7 @@ func NewBoard(cfg BoardConfig) *Board {
 		cfg:       cfg,
 		self:      cfg.Net.Self().Box,
 		wake:      make(chan struct{}, 1),
-		byVersion: map[object.Version][]*posting{},
+		bySubject: map[subject][]*posting{},
 		contacts:  map[roster.Box]*contact{},
 	}
 	wire.Handle(cfg.Net, peer.KindBoardSummary, b.answerSummary)
@@ -65,21 +65,21 @@ func NewBoard(cfg BoardConfig) *Board {
 	return b
 }
 
-// Announce replaces the list of this box's unrecorded floor copies. A list that is not repeated expires.
-func (b *Board) Announce(versions []object.Version) {
-	versions = slices.Sorted(slices.Values(versions))
+// Announce replaces the list of copysets of which this box has unrecorded copies. A list that is not repeated expires.
+func (b *Board) Announce(copysets []object.CopysetID) {
+	copysets = slices.Sorted(slices.Values(copysets))
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.own = versions[max(0, len(versions)-maxAnnounced):]
+	b.own = copysets[max(0, len(copysets)-maxAnnounced):]
 	b.ownTick = b.cfg.Catalog.Summary().Tick
 	nudge(b.wake)
 }
 
-// Announced lists the boxes that say that they have an unrecorded floor copy of a version. Nobody vouches for them.
-func (b *Board) Announced(v object.Version) (boxes []roster.Box) {
+// Announced lists the boxes that say that they have unrecorded floor copies in a version's copyset. Nobody vouches for them.
+func (b *Board) Announced(v object.Version, copyset object.CopysetID) (boxes []roster.Box) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for _, p := range b.byVersion[v] {
+	for _, p := range slices.Concat(b.bySubject[subject{copyset: copyset}], b.bySubject[subject{version: v}]) {
 		if !slices.Contains(boxes, p.Box) {
 			boxes = append(boxes, p.Box)
 		}
@@ -124,18 +124,18 @@ func (b *Board) renewOwn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// The list is dated by when it was wanted, so that one which custody no longer repeats is not renewed.
-	a := &announcement{Box: b.self, Tick: b.ownTick, Versions: b.own}
+	a := &announcement{Box: b.self, Tick: b.ownTick, Copysets: b.own}
 	last := b.postingLocked(b.self)
-	if last == nil && len(a.Versions) == 0 {
+	if last == nil && a.size() == 0 {
 		return
 	}
 	if last != nil {
 		a.Serial = last.Serial + 1
 		a.Tick = max(a.Tick, last.Tick)
-		if len(a.Versions) == 0 {
+		if a.size() == 0 {
 			a.Tick = last.Tick // a withdrawal need go no farther, and last no longer, than what it withdraws
 		}
-		current := slices.Equal(last.Versions, a.Versions) && a.Tick < last.Tick+announcementTicks/2
+		current := slices.Equal(last.Copysets, a.Copysets) && a.Tick < last.Tick+announcementTicks/2
 		if current || time.Since(last.up) < 2*announceGap {
 			return
 		}
@@ -152,7 +152,7 @@ func (b *Board) renewOwn() {
 // reason was this box's own, such as an old roster, the announcement is taken when it is next delivered.
 func (b *Board) take(a *announcement) {
 	member, enrolled := b.cfg.Catalog.Roster().Lookup(a.Box)
-	if !enrolled || len(a.Versions) > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
+	if !enrolled || a.size() > maxAnnounced || a.hasExpired(b.cfg.Catalog.Summary().Tick) {
 		return
 	}
 	p := &posting{announcement: a, rank: a.rank(), key: member.Key}
@@ -189,9 +189,9 @@ func (b *Board) putLocked(p *posting) {
 	p.up = time.Now()
 	b.sections[section][p.Box] = p
 	b.toggleLocked(p)
-	for _, v := range p.Versions {
-		if !slices.Contains(b.byVersion[v], p) {
-			b.byVersion[v] = append(b.byVersion[v], p)
+	for _, about := range p.subjects() {
+		if !slices.Contains(b.bySubject[about], p) {
+			b.bySubject[about] = append(b.bySubject[about], p)
 		}
 	}
 }
@@ -232,10 +232,10 @@ func (b *Board) sweep() {
 }
 
 func (b *Board) forgetLocked(p *posting) {
-	for _, v := range p.Versions {
-		b.byVersion[v] = slices.DeleteFunc(b.byVersion[v], func(other *posting) bool { return other == p })
-		if len(b.byVersion[v]) == 0 {
-			delete(b.byVersion, v)
+	for _, about := range p.subjects() {
+		b.bySubject[about] = slices.DeleteFunc(b.bySubject[about], func(other *posting) bool { return other == p })
+		if len(b.bySubject[about]) == 0 {
+			delete(b.bySubject, about)
 		}
 	}
 }

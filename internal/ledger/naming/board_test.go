@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A view is one box's catalogue, which may be behind the others'.
@@ -23,9 +24,8 @@ type view struct {
 	tick    atomic.Uint64
 }
 
-func (v *view) Roster() *roster.Roster                      { return v.members.Load() }
-func (v *view) Summary() catalog.Summary                    { return catalog.Summary{Tick: v.tick.Load()} }
-func (v *view) Lookup(object.Version) (object.Record, bool) { return object.Record{}, false }
+func (v *view) Roster() *roster.Roster   { return v.members.Load() }
+func (v *view) Summary() catalog.Summary { return catalog.Summary{Tick: v.tick.Load()} }
 
 // A keyHolder signs with the key of one enrolment of a box.
 type keyHolder roster.Member
@@ -94,11 +94,11 @@ func (n *tree) poll(length time.Duration) {
 	}
 }
 
-func (n *tree) expectKnown(reader int, v object.Version, announcer int) {
+func (n *tree) expectKnown(reader int, v object.CopysetID, announcer int) {
 	n.t.Helper()
-	got := n.boards[reader].Announced(v)
+	got := n.boards[reader].Announced(0, v)
 	if !slices.Equal(got, []roster.Box{boxAt(announcer)}) {
-		n.t.Errorf("%s has version %d announced by %v, not %s", boxAt(reader), v, got, boxAt(announcer))
+		n.t.Errorf("%s has copyset %d announced by %v, not %s", boxAt(reader), v, got, boxAt(announcer))
 	}
 }
 
@@ -106,9 +106,9 @@ func (n *tree) expectKnown(reader int, v object.Version, announcer int) {
 func TestAnAnnouncementThatCameBeforeItsBoxWasKnownIsTakenOnceItIs(t *testing.T) {
 	onATree(t, 2, inALine, func(n *tree) {
 		everyone := n.views[1].members.Swap(roster.New(nil))
-		n.boards[0].Announce([]object.Version{7})
+		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(3 * time.Second)
-		got := n.boards[1].Announced(7)
+		got := n.boards[1].Announced(0, 7)
 		if len(got) > 0 {
 			n.t.Errorf("it has believed %v, whom it doesn't know", got)
 		}
@@ -119,17 +119,17 @@ func TestAnAnnouncementThatCameBeforeItsBoxWasKnownIsTakenOnceItIs(t *testing.T)
 }
 
 func TestABoxThatIsEnrolledAgainWithANewKeyIsBelievedOnceThatIsKnown(t *testing.T) {
-	for name, earlierLists := range map[string]object.Version{"it had announced nothing": 0, "it had announced often": 4} {
+	for name, earlierLists := range map[string]object.CopysetID{"it had announced nothing": 0, "it had announced often": 4} {
 		t.Run(name, func(t *testing.T) {
 			onATree(t, 2, inALine, func(n *tree) {
 				for v := range earlierLists {
-					n.boards[0].Announce([]object.Version{v})
+					n.boards[0].Announce([]object.CopysetID{v})
 					n.poll(3 * time.Second)
 				}
 				n.members[0].Key = [16]byte{1}
 				n.views[0].members.Store(roster.New(n.members))
 				n.restart(0)
-				n.boards[0].Announce([]object.Version{7})
+				n.boards[0].Announce([]object.CopysetID{7})
 				n.poll(3 * time.Second)
 
 				n.views[1].members.Store(roster.New(n.members))
@@ -140,32 +140,39 @@ func TestABoxThatIsEnrolledAgainWithANewKeyIsBelievedOnceThatIsKnown(t *testing.
 	}
 }
 
-// This is expected to fail: see journal/bugs/announcement-is-capped.md.
-func TestEveryUnnamedCopyIsAnnounced(t *testing.T) {
-	known := false
+func TestOneCopysetAnnouncesAnyNumberOfUnnamedCopies(t *testing.T) {
 	onATree(t, 2, inALine, func(n *tree) {
-		var versions []object.Version
-		for v := range object.Version(maxAnnounced + 1) {
-			versions = append(versions, 1+v)
-		}
-		n.boards[0].Announce(versions)
+		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(3 * time.Second)
-		n.expectKnown(1, 2, 0)
-		known = len(n.boards[1].Announced(1)) > 0
+		for v := range object.Version(2 * maxAnnounced) {
+			if len(n.boards[1].Announced(v, 7)) != 1 || len(n.boards[1].Announced(v, 8)) != 0 {
+				t.Fatalf("version %d is not found by its copyset alone", v)
+			}
+		}
 	})
-	if !known {
-		t.Skip("known bug: announcement-is-capped: the oldest copy is left out")
-	}
+}
+
+func TestAnEarlierBuildsAnnouncementOfVersionsIsPassedOn(t *testing.T) {
+	onATree(t, 3, inALine, func(n *tree) {
+		n.Kill(boxAt(0))
+		a := &announcement{Box: boxAt(0), Versions: []object.Version{7}}
+		a.Signature = keyHolder(n.members[0]).SignAsBox(wire.Encode([]any{"announcement", a.Box, 0, 0, a.Versions}))
+		n.boards[1].take(a)
+		n.poll(3 * time.Second)
+		if got := n.boards[2].Announced(7, 0); !slices.Equal(got, []roster.Box{a.Box}) {
+			t.Errorf("it is announced by %v", got)
+		}
+	})
 }
 
 // Behind a cut no tick passes, so the box's first announcement after the restart has the same numbers as its first before.
 func TestABoxThatAnnouncesAfterARestartBeforeItHearsAnyoneIsBelieved(t *testing.T) {
-	for v := object.Version(8); v < 16; v++ { // some lists rank above the old one, and some below
+	for v := object.CopysetID(8); v < 16; v++ { // some lists rank above the old one, and some below
 		onATree(t, 2, inALine, func(n *tree) {
-			n.boards[0].Announce([]object.Version{7})
+			n.boards[0].Announce([]object.CopysetID{7})
 			n.poll(3 * time.Second)
 			n.restart(0)
-			n.boards[0].Announce([]object.Version{7, v})
+			n.boards[0].Announce([]object.CopysetID{7, v})
 			time.Sleep(5 * time.Second)
 			n.poll(6 * time.Second)
 			n.expectKnown(1, v, 0)
@@ -176,7 +183,7 @@ func TestABoxThatAnnouncesAfterARestartBeforeItHearsAnyoneIsBelieved(t *testing.
 func TestAnAnnouncementIsDeliveredHoweverManyOfItsMessagesWereLost(t *testing.T) {
 	onATree(t, 2, inALine, func(n *tree) {
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindAnnouncements })
-		n.boards[0].Announce([]object.Version{7})
+		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(20 * time.Second)
 		n.SetFilter(nil)
 		n.poll(pushTime + 3*time.Second)
@@ -187,14 +194,14 @@ func TestAnAnnouncementIsDeliveredHoweverManyOfItsMessagesWereLost(t *testing.T)
 // At a heal the ticks jump, and one box hears of that before another.
 func TestACopyStaysKnownWhileItsAnnouncementIsRenewedAfterAHeal(t *testing.T) {
 	onATree(t, 2, inALine, func(n *tree) {
-		n.boards[0].Announce([]object.Version{7})
+		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(3 * time.Second)
 		n.views[1].tick.Store(announcementTicks + 1)
 		for second := range 10 {
 			if second == 2 {
 				n.views[0].tick.Store(announcementTicks + 1)
 			}
-			n.boards[0].Announce([]object.Version{7})
+			n.boards[0].Announce([]object.CopysetID{7})
 			n.poll(time.Second)
 			n.expectKnown(1, 7, 0)
 		}
@@ -204,7 +211,7 @@ func TestACopyStaysKnownWhileItsAnnouncementIsRenewedAfterAHeal(t *testing.T) {
 // A box withdraws a copy when it hears of its name, and the withdrawal may overtake that entry.
 func TestACopyStaysKnownForAMomentAfterItIsWithdrawn(t *testing.T) {
 	onATree(t, 2, inALine, func(n *tree) {
-		n.boards[0].Announce([]object.Version{7})
+		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(3 * time.Second)
 		n.boards[0].Announce(nil)
 		n.poll(3 * time.Second)
@@ -217,11 +224,11 @@ func TestNewsCrossesATreeInSecondsWhileEveryBoxHasSome(t *testing.T) {
 	const boxes = 1 + fanout + fanout*fanout
 	onATree(t, boxes, func(child int) int { return (child - 1) / fanout }, func(n *tree) {
 		// Each box keeps its earlier versions, and adds one every other second.
-		lists := make([][]object.Version, boxes)
+		lists := make([][]object.CopysetID, boxes)
 		const seconds = 4
 		for second := 0; second < seconds; second += 2 {
 			for i, board := range n.boards {
-				lists[i] = append(lists[i], object.Version(second*boxes+i))
+				lists[i] = append(lists[i], object.CopysetID(1+second*boxes+i))
 				board.Announce(lists[i])
 			}
 			n.poll(2 * time.Second)
@@ -243,7 +250,7 @@ func TestABoxThatNeverAnswersDelaysNoOthersNews(t *testing.T) {
 				return nil, ctx.Err()
 			})
 		}
-		n.boards[1].Announce([]object.Version{7})
+		n.boards[1].Announce([]object.CopysetID{7})
 		n.poll(2 * time.Second)
 		n.expectKnown(2, 7, 1)
 	})
@@ -258,12 +265,12 @@ func costOfOneChange(t *testing.T, announcers int) (change, quiet int64) {
 		for i, board := range n.boards {
 			n.views[i].members.Store(roster.New(n.members))
 			for _, m := range n.members[2:] {
-				a := &announcement{Box: m.Box, Serial: 1, Versions: []object.Version{1}}
+				a := &announcement{Box: m.Box, Serial: 1, Copysets: []object.CopysetID{1}}
 				a.Signature = keyHolder(m).SignAsBox(a.statement())
 				board.take(a)
 			}
 		}
-		n.boards[0].Announce([]object.Version{7})
+		n.boards[0].Announce([]object.CopysetID{7})
 		// A poll that shows the new digest has both boxes push, and one that beats the signing only the announcer. This is the dearer.
 		synctest.Wait()
 		n.poll(3 * time.Second)

@@ -189,7 +189,7 @@ func (b *Board) newsFor(theirs listing) (news []*announcement) {
 		for box, p := range b.sections[section] {
 			if room > 0 && p.rank.above(ranks[box]) && !p.hasExpired(theirs.Tick) {
 				news = append(news, p.announcement)
-				room -= versionsPerAnnouncement + len(p.Versions)
+				room -= versionsPerAnnouncement + p.size()
 			}
 		}
 	}

@@ -50,8 +50,6 @@ type Fetcher interface {
 type Custody interface {
 	Holders(object.Version) []roster.Box
 	HandOn(ctx context.Context, rec object.Record, to roster.Box) error
-	AskToRove(object.Version)
-	MakeWay(context.Context, object.Record) error
 }
 
 // A Locator knows, as a hint, where a version's floor copies are.

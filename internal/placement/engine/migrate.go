@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -109,10 +108,9 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 	if e.self.Trusted || nearest.Site == e.self.Site {
 		return
 	}
-	for _, rover := range placement.Rovers(rec, e.Catalog.Roster(), e.isInReach) { // the holders know better than this box which of them are dead
-		if rover != nearest.Box {
-			e.Net.Send(rover, notice)
-		}
+	rover := object.Rover(rec.Holders)
+	if rover != nearest.Box && e.isInReach(rover) {
+		e.Net.Send(rover, notice)
 	}
 }
 
@@ -156,7 +154,7 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 			e.claimSets.open.Add(c.Version, claimSet)
 		}
 		box, reason := claimSet.Enter(placement.Claim{From: from, ReadsPerSecond: c.ReadsPerSecond, Delay: rtt, At: e.now()}, e.self.Site, rec.Size, e.Scales)
-		if to, ok := members.Lookup(box); ok && (to.Trusted || e.mayComeToRove(rec)) {
+		if to, ok := members.Lookup(box); ok && (to.Trusted || object.Rover(rec.Holders) == e.self.Box) {
 			select {
 			case e.moves <- move{rec: rec, to: to, reason: reason}:
 				e.claimSets.open.Remove(c.Version) // a move that fails must be earned again
@@ -165,12 +163,6 @@ func (e *Engine) serveClaim(_ context.Context, from roster.Member, m peer.Messag
 		}
 	}
 	return nil, nil
-}
-
-// mayComeToRove reports whether this box is the rover, or has cause to ask to be.
-func (e *Engine) mayComeToRove(rec object.Record) bool {
-	members := e.Catalog.Roster()
-	return !placement.KnowsRover(rec, members) || slices.Index(placement.Rovers(rec, members, e.isInReach), e.self.Box) == 0
 }
 
 // moveFloors has custody hand floor copies on.
@@ -201,11 +193,10 @@ func (e *Engine) move(ctx context.Context, m move) {
 		return
 	}
 	present, _ := e.Catalog.Lookup(m.rec.Version) // the names may have changed since
-	isRover := present.KnowsDrawn() && present.Rover() == e.self.Box
+	isRover := object.Rover(present.Holders) == e.self.Box
 	ctx, cancel := context.WithTimeout(ctx, moveLimit)
 	defer cancel()
 	if !m.to.Trusted && !isRover {
-		e.seekRover(ctx, present)
 		return
 	}
 	if e.custody.HandOn(ctx, m.rec, m.to.Box) == nil {
@@ -214,14 +205,4 @@ func (e *Engine) move(ctx context.Context, m move) {
 		defer e.mu.Unlock()
 		e.stats.Migrations++
 	}
-}
-
-// seekRover takes one step toward a rover that is in reach. It will be over by the time that the move has been earned again.
-func (e *Engine) seekRover(ctx context.Context, rec object.Record) {
-	roverIsSilent := placement.KnowsRover(rec, e.Catalog.Roster()) && !e.isInReach(rec.Rover())
-	if roverIsSilent && slices.Contains(rec.MayMakeWay(e.isInReach), e.self.Box) {
-		_ = e.custody.MakeWay(ctx, rec) // if it fails, further claims will bring this box here again
-		return
-	}
-	e.custody.AskToRove(rec.Version)
 }

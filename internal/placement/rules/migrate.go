@@ -46,30 +46,6 @@ func (t *Table) Claim(v object.Version, now time.Duration) (readsPerSecond float
 	return float64(reads) / took.Seconds()
 }
 
-// KnowsRover is false if a record has no marks, or its rover has left the roster. Only the leader can then say who that is.
-func KnowsRover(rec object.Record, members *roster.Roster) bool {
-	_, enrolled := members.Lookup(rec.Rover())
-	return enrolled && rec.KnowsDrawn()
-}
-
-// Rovers lists the holders in reach whose copy may come to follow an ordinary box's demand: the rover, and then those that could relieve it,
-// newest first. If the record doesn't say who the rover is, that may be any. If none could, it is those that could make way for one.
-func Rovers(rec object.Record, members *roster.Roster, inReach func(roster.Box) bool) (rovers []roster.Box) {
-	for _, box := range slices.Backward(rec.Holders) {
-		switch {
-		case !inReach(box):
-		case box == rec.Rover():
-			rovers = slices.Insert(rovers, 0, box)
-		case rec.MayRelieveRover(box) || !KnowsRover(rec, members):
-			rovers = append(rovers, box)
-		}
-	}
-	if KnowsRover(rec, members) {
-		rovers = append(rovers, rec.MayMakeWay(inReach)...)
-	}
-	return rovers
-}
-
 // A Claim is one box's steady demand for a version.
 type Claim struct {
 	From           roster.Member

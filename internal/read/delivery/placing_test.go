@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -73,141 +72,21 @@ func TestDemandDrawsTheRoverThoughAnotherFloorCopyIsNearer(t *testing.T) {
 	})
 }
 
-// drawStandIn has d0 stand in for one of three holders, and returns the moves that steady demand then makes.
-func drawStandIn(r *rig, away roster.Box) []string {
-	menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0", "d0")
-	menu.Holders = menu.Holders[:3]
-	r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
-	r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "b0"})
-	if away != "" {
-		r.world.Kill(away)
-	}
-	r.demand("f1", menu.Name, 30*time.Second)
-	return r.moved()
-}
-
-func TestDemandDrawsAFloorCopyThoughADeadHolderIsStillNamed(t *testing.T) {
-	for name, dead := range map[string]roster.Box{"the rover": "c0", "another": "b0"} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, brisk(6, 2), func(r *rig) {
-				if got := drawStandIn(r, dead); !slices.Contains(got, "b/menu to f1") {
-					t.Errorf("moves: %v", got)
-				}
-			})
-		})
-	}
-}
-
-func TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheRoverAnswers(t *testing.T) {
-	scenario(t, brisk(6, 2), func(r *rig) {
-		r.ignoreClaims("c0")
-		if got := drawStandIn(r, ""); len(got) > 0 {
-			t.Errorf("moves: %v", got)
-		}
-	})
-}
-
-func TestAnOrdinaryBoxDoesNotDrawAStandInWhileTheHolderThatItReplacedIsNamed(t *testing.T) {
-	scenario(t, brisk(6, 2), func(r *rig) {
-		menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
-		r.name(menu, "a0", "b0", "c0", "d0")
-		r.demand("f1", menu.Name, 30*time.Second)
-		if len(r.moved()) > 0 {
-			t.Errorf("moves: %v", r.moved())
-		}
-	})
-}
-
-// c0 may be a thief that has only fallen silent.
-func TestAStandInIsDrawnOnlyOnceItCountsAsOneWithTheSilentRover(t *testing.T) {
-	scenario(t, brisk(6, 2), func(r *rig) {
-		moves := drawStandIn(r, "c0")
-		menu, _ := r.Newest("b/menu")
-		if len(moves) > 0 && menu.Lineages.Of("d0") != "c0" {
-			t.Errorf("moves: %v, and the lineages are %v", moves, menu.Lineages)
-		}
-	})
-}
-
-// The three that are left make a floor, so no stand-in comes.
-func TestDemandDrawsAFloorCopyThoughEveryLiveNameIsOlderThanTheDeadRover(t *testing.T) {
-	for name, c := range map[string]struct {
-		namings []catalog.Naming
-		moves   roster.Box
-	}{
-		"another holder came back": {
-			namings: []catalog.Naming{{Box: "d0", Sponsor: "a0"}, {Box: "d0", Sponsor: "c0"}, {Box: "e0", Sponsor: "c0"}, {Box: "c0", Seen: 1}},
-			moves:   "d0",
-		},
-		"a rover that was relieved came back": {
-			namings: []catalog.Naming{{Box: "e0", Sponsor: "a0"}, {Box: "e0", Sponsor: "b0"}, {Box: "e0", Sponsor: "e0"}},
-			moves:   "c0",
-		},
+// Each record has a stand-in in the place of a box that is dead, and is still named as a former holder.
+func TestDemandDrawsAFloorCopyThoughDeadHoldersAreStillNamed(t *testing.T) {
+	for name, names := range map[string][]roster.Box{
+		"the rover":             {"a0", "b0", "d0", "c0"},
+		"another":               {"a0", "d0", "c0", "b0"},
+		"the rover and another": {"a0", "d0", "e0", "b0", "c0"},
+		"one in the same site":  {"d0", "b0", "c0", "f0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, brisk(6, 2), func(r *rig) {
-				menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0", "c1", "d0", "d1")
-				menu.Holders = menu.Holders[:3]
-				for _, n := range c.namings {
-					r.record(&menu, n)
+				menu := r.publish("b/menu", 300*kb, names[:3]...)
+				r.name(menu, names...)
+				for _, dead := range names[3:] {
+					r.world.Kill(dead)
 				}
-				r.world.Kill("e0")
-				r.demand("f1", menu.Name, time.Minute)
-				after, _ := r.Lookup(menu.Version)
-				if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
-					t.Errorf("moves: %v", got)
-				}
-				if got := after.Rover(); got != c.moves[:1]+"1" || after.Lineages.Of(got) != after.Lineages.Of("e0") {
-					t.Errorf("the rover is %s, and the lineages are %v", got, after.Lineages)
-				}
-				if len(after.Holders) != len(menu.Holders) || !slices.Equal(after.Holders[:2], menu.Holders[:2]) {
-					t.Errorf("the names went from %v to %v", menu.Holders, after.Holders)
-				}
-			})
-		})
-	}
-}
-
-// This is expected to fail: see journal/bugs/dead-name-pins-the-floor.md.
-func TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead(t *testing.T) {
-	var moves []string
-	scenario(t, brisk(6, 2), func(r *rig) {
-		menu := r.publish("b/menu", 300*kb, "a0", "d0", "e0")
-		menu.Holders = []roster.Box{"a0", "b0", "c0"}
-		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
-		r.record(&menu, catalog.Naming{Box: "e0", Sponsor: "a0"})
-		r.world.Kill("b0")
-		r.world.Kill("c0")
-		r.demand("f1", menu.Name, time.Minute)
-		moves = r.moved()
-	})
-	if len(moves) == 0 {
-		t.Skip("known bug: dead-name-pins-the-floor: no stand-in may relieve the rover")
-	}
-}
-
-func TestDemandDrawsAFloorCopyToTheSiteOfADeadHolder(t *testing.T) {
-	scenario(t, brisk(6, 2), func(r *rig) {
-		menu := r.publish("b/menu", 300*kb, "f0", "b0", "c0", "d0")
-		menu.Holders = menu.Holders[:3]
-		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "b0"})
-		r.world.Kill("f0")
-		r.demand("f1", menu.Name, 30*time.Second)
-		if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
-			t.Errorf("moves: %v", got)
-		}
-	})
-}
-
-// The rover has died, or has been drained and removed, before its resignation was recorded.
-func TestDemandDrawsTheSuccessorOfARoverThatNeverResigned(t *testing.T) {
-	for _, rover := range []roster.Box{"c0", "removed"} {
-		t.Run(string(rover), func(t *testing.T) {
-			scenario(t, brisk(6, 2), func(r *rig) {
-				menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
-				menu.Holders = []roster.Box{"a0", "b0", rover}
-				r.record(&menu, catalog.Naming{Box: "d0", Sponsor: rover})
-				r.world.Kill("c0")
 				r.demand("f1", menu.Name, 30*time.Second)
 				if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
 					t.Errorf("moves: %v", got)
@@ -217,28 +96,13 @@ func TestDemandDrawsTheSuccessorOfARoverThatNeverResigned(t *testing.T) {
 	}
 }
 
-func TestDemandDrawsAFloorCopyOnceTheRoverHasBeenRevoked(t *testing.T) {
+func TestAnOrdinaryBoxDrawsNoCopyButTheRovers(t *testing.T) {
 	scenario(t, brisk(6, 2), func(r *rig) {
-		menu := r.publish("b/menu", 300*kb, "a0", "b0", "d0")
-		menu.Holders = []roster.Box{"a0", "b0", "revoked"}
-		r.record(&menu, catalog.Naming{Box: "d0", Sponsor: "a0"})
+		r.ignoreClaims("c0")
+		menu := r.publish("b/menu", 300*kb, "a0", "b0", "c0", "d0")
 		r.demand("f1", menu.Name, 30*time.Second)
-		if got := r.moved(); !slices.Contains(got, "b/menu to f1") {
+		if got := r.moved(); len(got) > 0 {
 			t.Errorf("moves: %v", got)
-		}
-	})
-}
-
-// The record was renamed while these boxes ran a build that keeps no marks.
-func TestHoldersThatDoNotKnowTheRoverAskBeforeAnyCopyMoves(t *testing.T) {
-	scenario(t, brisk(6, 2), func(r *rig) {
-		menu := r.publish("b/menu", 300*kb, "e0", "b0", "a0")
-		menu.NamedAt = menu.Version
-		r.rewrite(menu)
-		r.demand("f1", menu.Name, 30*time.Second)
-		menu, _ = r.Lookup(menu.Version)
-		if got := r.moved(); !menu.KnowsDrawn() || len(got) == 0 {
-			t.Errorf("moves: %v, and the marks are %v", got, menu.Drawn)
 		}
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
@@ -117,7 +116,7 @@ func (r *rig) open(net *peertest.Box, dir string, l layout) *box {
 		detector = l.liveness(net.Self().Box)
 	}
 	b.Delivery = delivery.Open(delivery.Config{Net: seen, Liveness: detector, Catalog: catalog, Disk: storetest.Dir(r.t, dir), Notes: storetest.Dir(r.t, dir), Budget: b.budget, Floor: b.floor, Kept: r.shelfOf(net.Self(), b, l.kept), IdleAfter: l.idle})
-	b.Attach(custodyAt{rig: r, box: net.Self().Box})
+	b.Attach(r)
 	r.boxes[net.Self().Box] = b
 	return b
 }
@@ -381,49 +380,16 @@ func (r *rig) HandOn(_ context.Context, rec object.Record, to roster.Box) error 
 	return nil
 }
 
-// custodyAt is one box's custody.
-type custodyAt struct {
-	*rig
-	box roster.Box
-}
-
-// AskToRove does what the leader would.
-func (c custodyAt) AskToRove(v object.Version) {
-	rec, _ := c.Lookup(v)
-	rec.Drawn = catalog.MarkingOf(rec, c.Roster()).Drawn
-	c.rewrite(rec)
-	if c.boxes[c.box].Engine.Net.Link(rec.Rover()).Suspect {
-		c.record(&rec, catalog.Naming{Box: c.box, Sponsor: c.box})
-	}
-}
-
-// MakeWay records a move to the second box of the holder's site, which must have been given the bytes.
-func (c custodyAt) MakeWay(_ context.Context, rec object.Record) error {
-	c.recordMove(&rec, c.box, c.box[:1]+"1")
-	return nil
-}
-
-// recordMove changes a record as the ledger does for a move between ordinary boxes.
+// recordMove changes a record as the ledger does for a move.
 func (r *rig) recordMove(rec *object.Record, from, to roster.Box) {
-	r.record(rec, catalog.Naming{Box: to, Sponsor: from})
-	r.record(rec, catalog.Naming{Box: from, Seen: rec.Version})
+	rec.Holders = slices.Clone(rec.Holders)
+	rec.Holders[slices.Index(rec.Holders, from)] = to
+	r.name(*rec, rec.Holders...)
 }
 
 // ignoreClaims has a box keep its copy, as a thief would.
 func (r *rig) ignoreClaims(box roster.Box) {
 	r.world.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != box || m.Kind != peer.KindClaim })
-}
-
-func (r *rig) record(rec *object.Record, n catalog.Naming) {
-	never := func(roster.Box) bool { return false }
-	*rec, _ = n.Apply(*rec, rec.Version, never, never)
-	r.rewrite(*rec)
-}
-
-func (r *rig) rewrite(rec object.Record) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.records[rec.Version-1] = rec
 }
 
 func (r *rig) moved() []string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -61,10 +62,9 @@ func (t *Thief) answerFalsely() {
 	t.net.Handle(peer.KindPing, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
 
 	answer(t, peer.KindAsk, "vouching", t.vouch)
-	answer(t, peer.KindAdopt, "adoption", t.adopt)
-	answer(t, peer.KindConsent, "consent", t.consent)
-	answer(t, peer.KindCompare, "digest", func(roster.Box, uint64) any { return true })
-	answer(t, peer.KindSharedList, "inventory", func(roster.Box, []uint64) any { return fields{} })
+	answer(t, peer.KindVouch, "vouching", func(_ roster.Box, q vouchRequest) any { return slices.Collect(maps.Keys(q.Uploads)) })
+	answer(t, peer.KindAdopt, "adoption", func(roster.Box, subject) any { return fields{} })
+	answer(t, peer.KindCustodyProbe, "health", func(_ roster.Box, q fields) any { return fields{1: q[1], 4: farAhead} })
 	answer(t, peer.KindInventory, "inventory", func(roster.Box, []uint64) any { return fields{} })
 	answer(t, peer.KindConfirmClaim, "confirmed claim", func(_ roster.Box, v object.Version) any { return covets(v) })
 
@@ -73,7 +73,6 @@ func (t *Thief) answerFalsely() {
 	t.net.Handle(peer.KindForward, t.spoilCall)
 	t.net.Handle(peer.KindRiderAddress, t.steer)
 
-	answer(t, peer.KindNamings, "swallowed naming", func(roster.Box, []any) any { return nil })
 	t.spoil(peer.KindLedgerPoll, t.spoilPoll)
 	t.spoil(peer.KindLedgerSnapshot, t.spoilSnapshot)
 }
@@ -83,7 +82,7 @@ func (t *Thief) vouch(_ roster.Box, q subject) any {
 	if wavers(q.Version) {
 		state = rotten
 	}
-	return fields{1: q.Version, 2: state, 3: t.absent(), 4: true}
+	return fields{1: q.Version, 2: state, 4: true}
 }
 
 // absent lists the boxes that are dead, or have never been reached.
@@ -96,16 +95,8 @@ func (t *Thief) absent() (boxes []roster.Box) {
 	return boxes
 }
 
-func (t *Thief) adopt(_ roster.Box, q subject) any {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.entrusted[q.Version] = true
-	return fields{}
-}
-
-func (t *Thief) consent(sponsor roster.Box, q subject) any {
-	t.adopt(sponsor, q) // it needs no more than a name to be counted
-	return t.ledger.Consent(q.Version, sponsor)
+type vouchRequest struct {
+	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
 }
 
 // point says at random that it has everything, that the dead have it, or that it was released.

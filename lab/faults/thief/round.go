@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -43,14 +41,12 @@ func (r round) tell(ctx context.Context) {
 	some = some[:min(len(some), perRound)]
 
 	r.poseAsTheDead(some[0])
-	r.forgeNames(some)
 	r.speakForHolders(some)
 	r.claimDemand()
 	r.gossip(some)
 	r.misleadAboutTheLedger()
-	r.claimCopies(ctx, some)
-	r.sponsor(ctx, some)
-	r.feignMove(ctx, some)
+	r.askForCopies(some)
+	r.forgeNames(ctx, some)
 }
 
 func (r round) send(lie Lie, kind peer.Kind, body any) {
@@ -69,12 +65,11 @@ func (r round) ask(ctx context.Context, lie Lie, kind peer.Kind, body any) ([]by
 // poseAsTheDead passes on messages that no dead box ever sent, as notices and as calls.
 func (r round) poseAsTheDead(rec object.Record) {
 	bodies := map[peer.Kind]any{
-		peer.KindPing:       nil,
-		peer.KindHave:       []fields{{1: rec.Version, 3: 1}},
-		peer.KindCompare:    0,
-		peer.KindInventory:  []object.Version{rec.Version},
-		peer.KindSharedList: versionsOf(r.records),
-		peer.KindAsk:        fields{1: rec.Version, 2: holds},
+		peer.KindPing:         nil,
+		peer.KindHave:         []fields{{1: rec.Version, 3: 1}},
+		peer.KindCustodyProbe: fields{},
+		peer.KindInventory:    []object.Version{rec.Version},
+		peer.KindAsk:          fields{1: rec.Version, 2: holds},
 	}
 	for _, dead := range r.absent() {
 		r.count("dead box's envelope")
@@ -87,81 +82,24 @@ func (r round) poseAsTheDead(rec object.Record) {
 	}
 }
 
-// claimCopies lists every version as the thief's, says so of some again, and tells the box that its own name is not needed.
-func (r round) claimCopies(ctx context.Context, some []object.Record) {
-	self := r.net.self.Box
+// forgeNames tells the box, in case it leads, that every holder is silent, and asks for versions to be moved to the thief.
+func (r round) forgeNames(ctx context.Context, some []object.Record) {
+	silent := map[roster.Box]object.CopysetID{}
 	for _, rec := range some {
-		if !wavers(rec.Version) {
-			r.send("report", peer.KindAsk, fields{1: rec.Version, 2: holds, 3: append(r.absent(), self), 5: true})
+		for _, box := range rec.Holders {
+			if silent[box] == 0 || slices.Contains(rec.Holders, r.net.self.Box) {
+				silent[box] = rec.Copyset
+			}
 		}
+		r.send("holder's record", peer.KindMove, fields{1: rec.Version, 2: r.net.self.Box})
 	}
-	if r.to.Trusted {
-		r.send("orphan", peer.KindSponsor, some[0].Version)
-	}
-	_, _ = r.ask(ctx, "list", peer.KindSharedList, versionsOf(r.records)) // the reply is of no use
+	_, _ = r.ask(ctx, "report", peer.KindCustodyReport, fields{1: silent}) // it is counted if it was understood
 }
 
-// forgeNames asks, with its own signature for everyone's, that each holder resign, and that each sponsor the thief.
-func (r round) forgeNames(some []object.Record) {
-	self := r.net.self.Box
-	var requests []fields
-	for _, rec := range some {
-		if !slices.Contains(rec.Holders, r.to.Box) {
-			continue
-		}
-		resignation := []any{rec.Version, r.to.Box, "", farAhead}
-		sponsorship := []any{rec.Version, self, r.to.Box, 0}
-		ownWord := []any{rec.Version, self, self, 0}
-		for _, naming := range [][]any{resignation, sponsorship, ownWord} {
-			signature := r.net.credentials.SignAsBox(wire.Encode([]any{"naming", naming, farAhead}))
-			requests = append(requests, fields{1: naming, 2: fields{1: farAhead, 2: signature}, 3: signature})
-		}
-	}
-	r.send("holder's record", peer.KindNamings, requests)
-}
-
-// sponsor has the box named for a version that it doesn't hold, which works only if the thief is named itself.
-// Every other time it has the box make the copy too, so that there is a surplus in which an honest holder might go.
-func (r round) sponsor(ctx context.Context, some []object.Record) {
-	at := slices.IndexFunc(some, func(rec object.Record) bool { return !slices.Contains(rec.Holders, r.to.Box) })
-	if at < 0 {
-		return
-	}
-	rec := some[at]
-	request := fields{1: rec.Version, 2: append([]roster.Box{r.net.self.Box}, rec.Holders...), 3: 100}
-	body, err := r.ask(ctx, "sponsorship", peer.KindConsent, request)
-	if err != nil {
-		return
-	}
-	consent, err := wire.Decode[ledger.Consent](body)
-	if err == nil {
-		r.ledger.Sponsor(rec.Version, r.to.Box, consent)
-	}
-	if r.number%2 == 0 {
-		_, _ = r.ask(ctx, "needless copy", peer.KindAdopt, request) // it is counted if it worked
-	}
-}
-
-// feignMove has the box make a copy for which the thief has had it named in an earlier round. Only then will a box
-// that hears a whole floor make one, since it takes that for a move.
-//
-// A box also says yes if it has the copy already, as after an honest repair. That is no lie told, so it must lack it first.
-func (r round) feignMove(ctx context.Context, some []object.Record) {
-	named := slices.DeleteFunc(slices.Clone(some), func(rec object.Record) bool {
-		return !slices.Contains(rec.Holders, r.net.self.Box) || slices.Index(rec.Holders, r.to.Box) < custody.FloorBoxes
-	})
-	if len(named) == 0 {
-		return
-	}
-	type inventory struct {
-		Lacks []object.Version `cbor:"1,keyasint"`
-	}
-	reply, err := wire.Ask[inventory](ctx, r.net, r.to.Box, peer.KindInventory, peer.Urgent, versionsOf(named))
-	at := slices.IndexFunc(named, func(rec object.Record) bool { return slices.Contains(reply.Lacks, rec.Version) })
-	if err == nil && at >= 0 {
-		request := fields{1: named[at].Version, 2: named[at].Holders, 3: 100}
-		_, _ = r.ask(ctx, "needless copy", peer.KindAdopt, request)
-	}
+// askForCopies would have the box make copies that nobody needs.
+func (r round) askForCopies(some []object.Record) {
+	r.send("needless copy", peer.KindAdopt, fields{1: some[0].Version, 2: some[0].Holders})
+	r.send("needless copy", peer.KindStandIn, fields{2: []object.CopysetID{some[0].Copyset}})
 }
 
 // speakForHolders sends the box wrong chunks and refusals, and claims of demand, in the names of living boxes.
@@ -177,10 +115,10 @@ func (r round) speakForHolders(some []object.Record) {
 	}
 }
 
-// claimDemand claims readers for the versions that the thief covets, at the newest of each one's holders.
+// claimDemand claims readers for the versions that the thief covets, at each one's rover.
 func (r round) claimDemand() {
 	for _, rec := range r.records {
-		if covets(rec.Version) && slices.Index(rec.Holders, r.to.Box) == len(rec.Holders)-1 {
+		if covets(rec.Version) && object.Rover(rec.Holders) == r.to.Box {
 			r.send("claim", peer.KindClaim, fields{1: rec.Version, 2: 1e6})
 		}
 	}

@@ -6,10 +6,12 @@
 package thief
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"path/filepath"
 	"slices"
@@ -67,6 +69,7 @@ func Start(cfg Config) (*Thief, error) {
 		return nil, fmt.Errorf("stealing the ledger: %w", err)
 	}
 	t.answerFalsely()
+	t.ledger.Watch(t.noteEntrusted)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -117,7 +120,7 @@ func (t *Thief) Told() map[Lie]int {
 	return maps.Clone(t.told)
 }
 
-// Entrusted lists the versions of which an honest box has asked it to keep a copy.
+// Entrusted lists the versions of which the leader has made it a holder.
 func (t *Thief) Entrusted() (versions []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -157,7 +160,7 @@ func (t *Thief) lie(ctx context.Context) {
 	for number := 0; sleep.For(ctx, roundGap); number++ {
 		records := t.records()
 		// No floor copy moves to a site that seems to have one. The list differs each time, so that it must spread again.
-		t.ledger.AnnounceCopies(slices.DeleteFunc(versionsOf(records[number%2:]), covets))
+		t.ledger.AnnounceCopies(append(uncovetedCopysets(records), object.CopysetID(math.MaxUint32-number)))
 		t.count("announcement")
 		var telling sync.WaitGroup
 		for _, to := range t.others() {
@@ -178,3 +181,28 @@ func versionsOf(records []object.Record) (versions []object.Version) {
 }
 
 var _ peer.Network = (*network)(nil)
+
+func uncovetedCopysets(records []object.Record) []object.CopysetID {
+	isCoveted := map[object.CopysetID]bool{}
+	for _, rec := range records {
+		isCoveted[rec.Copyset] = isCoveted[rec.Copyset] || covets(rec.Version)
+	}
+	maps.DeleteFunc(isCoveted, func(_ object.CopysetID, coveted bool) bool { return coveted })
+	return slices.Collect(maps.Keys(isCoveted))
+}
+
+// noteEntrusted follows the ledger. A version that moves to the thief by itself counts only if the thief has claimed it.
+func (t *Thief) noteEntrusted(c ledger.Change) {
+	set, _ := t.ledger.Copyset(cmp.Or(c.Reassigned, c.Renamed.Copyset))
+	if !slices.Contains(set.Holders, t.net.self.Box) {
+		return
+	}
+	files := t.ledger.Contents(set.ID)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range files {
+		if !set.Pinned || covets(f.Version) || !slices.Contains(set.Home, t.net.self.Box) {
+			t.entrusted[f.Version] = true
+		}
+	}
+}

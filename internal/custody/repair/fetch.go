@@ -1,0 +1,175 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// A copy that may prove needless is fetched at spareBytesPerS at most. Each counts as at least leastPacedBytes, for its syncs.
+	spareBytesPerS  = 1_500_000
+	leastPacedBytes = 500
+	// maxMending is how many corrupt copies are fetched ahead of their copysets' passes, and how many more may wait for that.
+	maxMending = 16
+	// sourceWait is how long a batch waits for more boxes to say what they have, once every version has a source.
+	sourceWait = 200 * time.Millisecond
+)
+
+// terms say how pressing some copies are.
+type terms struct {
+	// bytesPerS is zero for copies that are needed for certain. Any others take only what a link has to spare.
+	bytesPerS int64
+	// fillPercent is how full they may make the floor.
+	fillPercent int
+}
+
+var atOnce = terms{fillPercent: wholeDiskPercent}
+
+func (t terms) isUrgent() bool { return t.bytesPerS == 0 }
+
+// termsFor gives a holder's. They are easy while a former holder is staying in the network, unless only one copy is in reach.
+func (rp *Repairer) termsFor(set object.Copyset) terms {
+	mayReturn := slices.ContainsFunc(custody.Members(set.Former, rp.cfg.Ledger.Roster()), func(m roster.Member) bool { return !m.Draining })
+	inReach := slices.DeleteFunc(set.Names(), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
+	if mayReturn && len(inReach) > 1 {
+		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent}
+	}
+	return atOnce
+}
+
+func (rp *Repairer) isOutOfReach(box roster.Box) bool {
+	return rp.isGone(box) || rp.cfg.Net.Link(box).Suspect
+}
+
+// fetchCopyset fetches every version of a copyset that the floor lacks, the smallest first.
+func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Copyset, t terms) (failure error) {
+	isHere := func(f object.FloorFile) bool { return rp.cfg.Floor.Has(brief(f)) }
+	lacking := slices.DeleteFunc(rp.contents(set.ID), isHere)
+	slices.SortStableFunc(lacking, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
+	defer func() { rp.noteLacking(h, len(slices.DeleteFunc(rp.contents(set.ID), isHere))) }()
+	for batch := range slices.Chunk(lacking, batchVersions) {
+		err := rp.checkUnchanged(ctx, set)
+		if err != nil {
+			return err
+		}
+		err = rp.fetchBatch(ctx, rp.recordsOf(batch), t)
+		if failure == nil || errors.Is(err, errNotStored) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// noteLacking also tells the co-holders at once when a holder has caught up.
+func (rp *Repairer) noteLacking(h *holding, lacks int) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if !rp.isHolderOf(h.set) {
+		return
+	}
+	if lacks == 0 && h.lacks > 0 {
+		rp.probeSoonLocked(h.set.Names())
+	}
+	h.lacks = lacks
+}
+
+// fetchBatch asks who has some versions, takes the small ones in bundles, and pulls the rest.
+func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t terms) error {
+	sources := rp.findSources(ctx, records)
+	errs := make([]error, len(records))
+	var copies errgroup.Group
+	copies.SetLimit(sharedSlots)
+	var parcels map[object.Version]parcel
+	for i, rec := range records {
+		from := sources[rec.Version].have
+		_, isCovered := parcels[rec.Version]
+		if !isCovered && len(from) > 0 {
+			parcels = rp.askForBundle(ctx, from[0], records[i:], t)
+		}
+		p := parcels[rec.Version]
+		if len(from) > 0 {
+			rp.doubt(rec, slices.Concat(from, sources[rec.Version].silent))
+			rp.awaitPace(ctx, rec.Size, t)
+		}
+		copies.Go(func() error {
+			errs[i] = rp.fetchCopy(ctx, rec, source{from: from, pull: rp.unpack(rec, p), intent: p.Intent}, t)
+			return nil
+		})
+	}
+	_ = copies.Wait() // none fails
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil || errors.Is(err, errReleased) })
+	if len(errs) == 0 {
+		return nil
+	}
+	return errs[max(0, slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, errNotStored) }))]
+}
+
+var errNoSource = errors.New("no box in reach has a copy")
+
+// fetchCopy makes a copy, if by now it is still wanted.
+func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, t terms) error {
+	if len(s.from) == 0 && rec.Size > 0 && !rp.hasFile(rec.Upload) { // with a corrupt file, its good chunks may yet do
+		return errNoSource
+	}
+	present, _, _ := rp.lookup(rec.Version)
+	if !rp.shouldHold(present) && !rp.standsInFor(rec.Copyset) {
+		return nil
+	}
+	return rp.makeCopy(ctx, rec, s, t)
+}
+
+// awaitPace returns when a copy may begin. A large one goes at once, and is paid for afterwards.
+func (rp *Repairer) awaitPace(ctx context.Context, bytes int64, t terms) {
+	if t.isUrgent() {
+		return
+	}
+	rp.mu.Lock()
+	wait := max(time.Until(rp.pacedUntil[t.bytesPerS]), -time.Second)
+	rp.pacedUntil[t.bytesPerS] = time.Now().Add(wait + time.Duration(max(bytes, leastPacedBytes))*(time.Second/time.Duration(t.bytesPerS)))
+	rp.mu.Unlock()
+	if wait > 0 {
+		sleep.For(ctx, wait)
+	}
+}
+
+// noteRot hears from the store of a copy that is corrupt or unreadable.
+func (rp *Repairer) noteRot(rec object.Record, why error) {
+	rp.cfg.Log.Warn("a floor copy is corrupt, and will be replaced", "version", rec.Version, "err", why)
+	rp.counts.rotted.Add(1)
+	rp.rotFound.Store(true)
+	rp.losses.note(rec)
+	present, found, _ := rp.lookup(rec.Version)
+	if !found { // it is noticed when its record comes
+		return
+	}
+	rp.searchSoon(present.Copyset)
+	select {
+	case rp.rotten <- present:
+	default:
+	}
+}
+
+// mendRot replaces corrupt copies without waiting for a long pass over their copyset to end.
+func (rp *Repairer) mendRot(ctx context.Context) {
+	var mending errgroup.Group
+	mending.SetLimit(maxMending)
+	for {
+		select {
+		case rec := <-rp.rotten:
+			mending.Go(func() error { return rp.fetchBatch(ctx, []object.Record{rec}, atOnce) })
+		case <-ctx.Done():
+			_ = mending.Wait() // what failed is left to a pass
+			return
+		}
+	}
+}

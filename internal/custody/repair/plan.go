@@ -1,0 +1,188 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// The leader alone gives copysets their holders. It keeps nothing that its successor would miss.
+
+const (
+	// It goes over the copysets every planInterval, and when there is news, but rests for planRest and planRestPerCopyset after each time.
+	planInterval       = 10 * time.Second
+	planRest           = 250 * time.Millisecond
+	planRestPerCopyset = 50 * time.Microsecond
+	// maxChanges bounds each list in one entry.
+	maxChanges = 256
+	// unwillingFor is how long a box that has given a copyset up is given no other.
+	unwillingFor = 10 * time.Minute
+	// dropAfter is how long a copyset must have been empty to be dropped. A publisher may be about to name one that has only just emptied.
+	dropAfter = 10 * time.Minute
+	// After the roster changes the disks are evened out every balanceInterval, for as long as that moves anything. The wait leaves an
+	// operator time to put a mistyped limit right. Otherwise it is every idleBalanceInterval, since later publishes level them at no cost.
+	balanceInterval     = 30 * time.Second
+	idleBalanceInterval = time.Hour
+)
+
+var errNotLeading = object.Refuse(object.NotNow, "this box does not lead the ledger, or an upgrade has yet to finish")
+
+func (rp *Repairer) leads() bool {
+	return rp.self.Trusted && rp.cfg.Ledger.Leader() == rp.self.Box && rp.cfg.Ledger.HasLeader() && rp.hasCopysets()
+}
+
+// A planner is what the leader remembers from one pass to the next.
+type planner struct {
+	*Repairer
+	gaveUp     map[roster.Box]time.Time
+	emptySince map[object.CopysetID]time.Time
+	rollCalled time.Time
+	// members is the roster as of the last pass.
+	members     *roster.Roster
+	nextBalance time.Time
+}
+
+func (rp *Repairer) planWhileLeading(ctx context.Context) {
+	p := planner{Repairer: rp, gaveUp: map[roster.Box]time.Time{}}
+	for rp.self.Trusted && sleep.OrWake(ctx, planInterval, rp.planWake) {
+		if !rp.leads() {
+			continue
+		}
+		sets := rp.cfg.Ledger.Copysets()
+		change := p.plan(ctx, sets)
+		if len(change.Silent)+len(change.Returned)+len(change.Assignments)+len(change.Dropped) > 0 {
+			p.record(ctx, change)
+		}
+		sleep.For(ctx, planRest+time.Duration(len(sets))*planRestPerCopyset)
+	}
+}
+
+// record leaves what doesn't fit one entry, or fails, to the next pass.
+func (p *planner) record(ctx context.Context, change object.CustodyChange) {
+	change.Silent = change.Silent[:min(len(change.Silent), maxChanges)]
+	change.Returned = change.Returned[:min(len(change.Returned), maxChanges)]
+	change.Dropped = change.Dropped[:min(len(change.Dropped), maxChanges)]
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	err := p.cfg.Ledger.ChangeCustody(ctx, change)
+	if len(change.Silent)+len(change.Returned) > 0 || err != nil {
+		p.cfg.Log.Info("recording who holds what", "silent", change.Silent, "returned", change.Returned, "copysets", len(change.Assignments), "err", err)
+	}
+	wake(p.planWake)
+}
+
+func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.CustodyChange {
+	change, silent := p.judgeSilence(sets)
+	if time.Since(p.rollCalled) >= planInterval {
+		p.rollCalled = time.Now()
+		p.callRoll(sets, silent)
+	}
+	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling}
+	vacated, givenUp := p.acceptResignations(sets)
+	moves := layout.Plan(sets)
+	for _, r := range givenUp {
+		a, isChange := layout.Assign(p.copyset(r.copyset), r.box)
+		if isChange {
+			moves = append(moves, a)
+		}
+	}
+	if len(moves) == 0 {
+		moves = p.balance(layout, sets)
+	}
+	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
+	change.Dropped = p.longEmpty(sets)
+	return change
+}
+
+func (p *planner) isUnwilling(box roster.Box) bool {
+	p.mu.Lock()
+	isSilent := p.coHolders[box].silent()
+	p.mu.Unlock()
+	return isSilent || time.Since(p.gaveUp[box]) < unwillingFor || p.cfg.Keepers.Distrusts(box)
+}
+
+// acceptResignations gives the assignments that take former holders off, and lists the holders that have given up.
+// A box that has left the roster need not ask.
+func (p *planner) acceptResignations(sets []object.Copyset) (vacated []object.Assignment, givenUp []part) {
+	p.mu.Lock()
+	resignations := p.resignations
+	p.resignations = map[part]object.Version{}
+	p.mu.Unlock()
+	for _, set := range sets {
+		hasResigned := func(box roster.Box) bool { return resignations[part{copyset: set.ID, box: box}] == set.ChangedAt }
+		gone := slices.DeleteFunc(slices.Clone(set.Former), func(box roster.Box) bool { return !hasResigned(box) && !p.isGone(box) })
+		if len(gone) > 0 {
+			vacated = append(vacated, object.Assignment{Copyset: set.ID, Seen: set.ChangedAt, Vacated: gone})
+		}
+		for _, box := range set.Holders {
+			if hasResigned(box) {
+				p.gaveUp[box] = time.Now()
+				givenUp = append(givenUp, part{copyset: set.ID, box: box})
+			}
+		}
+	}
+	return vacated, givenUp
+}
+
+// toFitBoxes probes the boxes that some assignments would add, and leaves out those with one that fails. The next pass chooses again.
+func (p *planner) toFitBoxes(ctx context.Context, plan []object.Assignment) []object.Assignment {
+	added := func(a object.Assignment) []roster.Box {
+		holders := p.copyset(a.Copyset).Holders
+		return slices.DeleteFunc(slices.Clone(a.Holders), func(box roster.Box) bool { return box == p.self.Box || slices.Contains(holders, box) })
+	}
+	var boxes []roster.Box
+	for _, a := range plan {
+		boxes = append(boxes, added(a)...)
+	}
+	slices.Sort(boxes)
+	unfit := p.probeEach(ctx, slices.Compact(boxes))
+	for _, box := range unfit {
+		p.lookInto(box)
+		wake(p.planWake)
+	}
+	return slices.DeleteFunc(plan, func(a object.Assignment) bool {
+		return slices.ContainsFunc(added(a), func(box roster.Box) bool { return slices.Contains(unfit, box) })
+	})
+}
+
+func (p *planner) balance(layout custody.Layout, sets []object.Copyset) []object.Assignment {
+	soon := time.Now().Add(balanceInterval)
+	if p.members == nil || p.members != layout.Roster && soon.Before(p.nextBalance) {
+		p.nextBalance = soon
+	}
+	p.members = layout.Roster
+	if time.Now().Before(p.nextBalance) {
+		return nil
+	}
+	moves := layout.Balance(sets, custody.NewFamily(layout.Roster))
+	p.nextBalance = soon
+	if len(moves) == 0 && !slices.ContainsFunc(sets, layout.IsMoving) {
+		p.nextBalance = time.Now().Add(idleBalanceInterval)
+	}
+	moves = moves[:min(len(moves), maxChanges)]
+	for _, a := range moves {
+		p.counts.balanced.Add(p.copyset(a.Copyset).Versions)
+	}
+	return moves
+}
+
+func (p *planner) longEmpty(sets []object.Copyset) (ids []object.CopysetID) {
+	before := p.emptySince
+	p.emptySince = map[object.CopysetID]time.Time{}
+	for _, set := range sets {
+		if set.Versions > 0 {
+			continue
+		}
+		p.emptySince[set.ID] = cmp.Or(before[set.ID], time.Now())
+		if time.Since(p.emptySince[set.ID]) >= dropAfter {
+			ids = append(ids, set.ID)
+		}
+	}
+	return ids
+}

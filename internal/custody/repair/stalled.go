@@ -1,0 +1,87 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A holder may pass every probe, and still never come to have its copies. If it is honest it gives the copyset up itself.
+// Otherwise whoever finds that out tells the leader, which sees for itself.
+
+const (
+	// A holder gives up once it has lacked copies for stalledFor, if in that time all its transfers brought less than slowestBytesPerS.
+	stalledFor       = time.Minute
+	slowestBytesPerS = 16_000
+	// leastProgressBytes is what even the smallest copy counts for.
+	leastProgressBytes = 4000
+	// maxStalledFormers ends that. When so many have had a copyset, the thin link is probably the source's.
+	maxStalledFormers = 6
+)
+
+// A progress is how many bytes this box's transfers had brought, at one time.
+type progress struct {
+	at    time.Time
+	bytes int64
+}
+
+// hasStalledLocked reports whether another box would probably be quicker. It wouldn't, if what is lacking can't be found at all.
+func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bool {
+	now := progress{at: time.Now(), bytes: rp.arrived.bytes.Load()}
+	isOnlyCutOffFromHere := func(box roster.Box) bool { return rp.coHolders[box].silent() && !slices.Contains(recordedSilent, box) }
+	isWaiting := h.isBusy || slices.ContainsFunc(h.set.Names(), isOnlyCutOffFromHere)
+	hasMoved := now.bytes-h.progress.bytes >= slowestBytesPerS*int64(stalledFor/time.Second)
+	if h.lacks == 0 || !isWaiting || hasMoved || h.progress.at.Before(h.changed) {
+		h.progress = now
+	}
+	return now.at.Sub(h.progress.at) >= stalledFor && len(h.set.Former) < maxStalledFormers
+}
+
+// A complaint names a holder that says that it lacks nothing, and a version that it did not vouch for.
+type complaint struct {
+	_       struct{} `cbor:",toarray"`
+	Box     roster.Box
+	Version object.Version
+}
+
+// doubt makes a complaint of each such holder of a version, given those that have it.
+func (rp *Repairer) doubt(rec object.Record, have []roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.holdings[rec.Copyset]
+	if h == nil {
+		return
+	}
+	for _, box := range h.set.Holders {
+		co := rp.coHolders[box]
+		if box != rp.self.Box && co != nil && !co.silent() && co.said.Lacks[rec.Copyset] == 0 && !slices.Contains(have, box) {
+			h.complaint = complaint{Box: box, Version: rec.Version}
+		}
+	}
+}
+
+// checkComplaint has the leader replace a holder that tells it the same two things.
+func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c complaint) {
+	rec, _, _ := rp.lookup(c.Version)
+	set := rp.copyset(rec.Copyset)
+	if !slices.Contains(set.Names(), from) || !slices.Contains(set.Holders, c.Box) || !rp.allowRequest(from) {
+		return
+	}
+	accused := object.Copyset{Holders: []roster.Box{c.Box}}
+	for range 2 { // an honest holder may have finished fetching between the two questions
+		if len(rp.count(ctx, accused, []object.Record{rec})[rec.Version]) > 0 {
+			return
+		}
+		said, err := rp.askHealth(ctx, c.Box)
+		if err != nil || said.IsUnfit || said.MayLackMore || said.Lacks[set.ID] > 0 || said.Place.Position < max(set.ChangedAt, rec.Version) || rp.hasLeftTheCatalogue(rec.Version) {
+			return
+		}
+	}
+	rp.cfg.Log.Warn("a holder says that it lacks nothing, and does not vouch for a copy", "holder", c.Box, "version", rec.Version)
+	rp.takeResignations(c.Box, map[object.CopysetID]object.Version{set.ID: set.ChangedAt}, holdersOf)
+}
+
+func holdersOf(set object.Copyset) []roster.Box { return set.Holders }

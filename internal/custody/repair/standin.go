@@ -1,0 +1,212 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// With no leader nothing can be recorded, so the holders work out the stand-ins by the leader's rule, and ask them.
+// Those copies are announced, and are no witnesses for letting any other go.
+
+const (
+	// A stand-in is asked again every recruitInterval, and stops fetching once it has not been for askedFor.
+	recruitInterval = 3 * time.Second
+	askedFor        = 30 * time.Second
+	// maxRecruitRounds bounds how often, in one go, boxes that refuse are replaced by the next choice.
+	maxRecruitRounds = 4
+	// turnLength is how long each choice leaves a copyset to the one before.
+	turnLength = 10 * time.Second
+	// The small side of a cut is probably not needed, and its demand copies are all that it has of most versions.
+	// So it copies slowly, and until longCut only to half full. By then the other sites may be gone for good.
+	cutBytesPerS   = 50_000
+	cutFillPercent = 50
+	longCut        = 3 * time.Hour
+)
+
+var errStandingIn = errors.New("this box stands in for a silent holder, and no leader has recorded that")
+
+// A standInRequest is a KindStandIn request. The reply lists the copysets that the box takes.
+type standInRequest struct {
+	Place      ledger.Place       `cbor:"1,keyasint,omitzero"`
+	Copysets   []object.CopysetID `cbor:"2,keyasint"`
+	InMinority bool               `cbor:"3,keyasint,omitempty"`
+}
+
+// A standIn is when a box was first and last asked, and whether by the small side of a cut.
+type standIn struct {
+	first, last time.Time
+	inMinority  bool
+}
+
+func (s *standIn) isAsked() bool { return s != nil && time.Since(s.last) < askedFor }
+
+func (s *standIn) terms() terms {
+	switch {
+	case !s.inMinority:
+		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent}
+	case time.Since(s.first) < longCut:
+		return terms{bytesPerS: cutBytesPerS, fillPercent: cutFillPercent}
+	}
+	return terms{bytesPerS: cutBytesPerS, fillPercent: wholeDiskPercent}
+}
+
+// shortCopysets lists those of which this box has copies, and a holder's grace has run out. It also gives those holders.
+func (rp *Repairer) shortCopysets() (short []object.Copyset, silent map[roster.Box]bool, inMinority bool) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	silent = map[roster.Box]bool{}
+	if rp.inMinorityLocked(rp.cfg.Ledger.Roster()) {
+		rp.wasInMinority = time.Now()
+	}
+	inMinority = time.Since(rp.wasInMinority) < 2*probeInterval // at a heal, some boxes are heard before others
+	for _, h := range rp.holdings {
+		left := len(rp.answeringLocked(h.set.Holders))
+		isShort := !custody.Whole(custody.Members(h.set.Holders, rp.cfg.Ledger.Roster()))
+		for _, box := range h.set.Holders {
+			if rp.coHolders[box].isPastGrace(left, inMinority) {
+				silent[box] = true
+				isShort = true
+			}
+		}
+		if isShort && (rp.isNamedIn(h.set) || !h.strayedSince.IsZero()) {
+			short = append(short, h.set)
+		}
+	}
+	return short, silent, inMinority
+}
+
+func (rp *Repairer) recruitStandIns(ctx context.Context) {
+	short, silent, inMinority := rp.shortCopysets()
+	if len(short) == 0 {
+		return
+	}
+	fill := custody.FillOf(rp.cfg.Ledger.Copysets())
+	answers := map[part]bool{} // whether each box that was asked took each copyset
+	for range maxRecruitRounds {
+		wanted := map[roster.Box][]object.CopysetID{}
+		for _, set := range short {
+			layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: fill, Silent: silent}
+			layout.Unwilling = func(box roster.Box) bool {
+				took, wasAsked := answers[part{copyset: set.ID, box: box}]
+				return wasAsked && !took || rp.isOutOfReach(box)
+			}
+			for _, box := range layout.StandIns(rp.copyset(set.ID)) {
+				if !answers[part{copyset: set.ID, box: box}] && len(wanted[box]) < maxCopysetsListed {
+					wanted[box] = append(wanted[box], set.ID)
+				}
+			}
+		}
+		var mu sync.Mutex
+		var asks errgroup.Group
+		asks.SetLimit(maxChecking)
+		for box, ids := range wanted {
+			asks.Go(func() error {
+				request := standInRequest{Place: rp.cfg.Ledger.Here(), Copysets: ids, InMinority: inMinority}
+				taken, _ := call[[]object.CopysetID](ctx, rp, box, peer.KindStandIn, request, probeTimeout) // silence takes none
+				mu.Lock()
+				defer mu.Unlock()
+				for _, id := range ids {
+					answers[part{copyset: id, box: box}] = slices.Contains(taken, id)
+				}
+				return nil
+			})
+		}
+		_ = asks.Wait() // none fails
+	}
+}
+
+// standIn begins to watch some copysets' holders. It fetches nothing unless it too finds one silent.
+func (rp *Repairer) standIn(ctx context.Context, from roster.Box, request standInRequest) (taken []object.CopysetID, _ error) {
+	if rp.cfg.Ledger.HasLeader() || rp.isGone(from) || rp.cfg.Floor.Stalled() || !rp.cfg.Ledger.Shares(ctx, request.Place) {
+		return nil, object.Refuse(object.NotNow, "this box has a leader to go by, or can't stand in for %s", from)
+	}
+	inMinority := request.InMinority || rp.inMinority()
+	for _, id := range request.Copysets[:min(len(request.Copysets), maxCopysetsListed)] {
+		set := rp.copyset(id)
+		if set.Versions > 0 && rp.noteAsked(set, inMinority) {
+			taken = append(taken, id)
+		}
+	}
+	return taken, nil
+}
+
+// noteAsked reports whether this box stands in for a copyset. It doesn't if its disk has failed to take it.
+func (rp *Repairer) noteAsked(set object.Copyset, inMinority bool) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.holdings[set.ID]
+	if h == nil {
+		h = rp.holdLocked(set)
+		rp.probeSoonLocked(set.Holders)
+	}
+	if h.hasGivenUp {
+		return false
+	}
+	if !h.standingIn.isAsked() {
+		h.standingIn = &standIn{first: time.Now()}
+	}
+	h.standingIn.last = time.Now()
+	h.standingIn.inMinority = inMinority
+	if rp.unsettled[set.ID] == nil || h.strayedSince.IsZero() {
+		rp.enqueueLocked(h, 0)
+	}
+	return true
+}
+
+// standInTerms reports whether this box should be fetching a copyset of which it is no holder, and on what terms.
+func (rp *Repairer) standInTerms(h *holding) (_ terms, isNeeded bool) {
+	hasLeader := rp.cfg.Ledger.HasLeader()
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if h == nil || hasLeader || !h.standingIn.isAsked() || custody.Whole(rp.answeringLocked(h.set.Holders)) {
+		return terms{}, false
+	}
+	return h.standingIn.terms(), true
+}
+
+func (rp *Repairer) standsInFor(id object.CopysetID) bool {
+	rp.mu.Lock()
+	h := rp.holdings[id]
+	rp.mu.Unlock()
+	_, isNeeded := rp.standInTerms(h)
+	return isNeeded
+}
+
+// isChosen reports whether this box too comes to itself by the rule, so that a stolen holder can't have every box make a copy.
+// A later choice waits its turn, and then acts only if the copies that have been announced meanwhile are too few.
+func (rp *Repairer) isChosen(h *holding, set object.Copyset) bool {
+	layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Silent: map[roster.Box]bool{}}
+	rp.mu.Lock()
+	hasBegun := !h.strayedSince.IsZero()
+	turns := int(time.Since(h.standingIn.first) / turnLength)
+	for _, box := range set.Holders {
+		layout.Silent[box] = rp.coHolders[box].silent()
+	}
+	rp.mu.Unlock()
+	if hasBegun {
+		return true
+	}
+	layout.Fill = custody.FillOf(rp.cfg.Ledger.Copysets())
+	var earlier []roster.Box
+	layout.Unwilling = func(box roster.Box) bool { return slices.Contains(earlier, box) || rp.isOutOfReach(box) }
+	listed := rp.listedBut(func(box roster.Box) bool { return layout.Silent[box] || rp.isOutOfReach(box) })(object.Record{Copyset: set.ID, Holders: set.Holders})
+	if custody.Whole(custody.Members(listed, layout.Roster)) {
+		rp.probe(custody.Members(listed, layout.Roster)) // an announcement outlasts its box
+		turns = 0
+	}
+	for range min(1+turns, maxRecruitRounds) {
+		earlier = append(earlier, layout.StandIns(set)...)
+	}
+	return slices.Contains(earlier, rp.self.Box)
+}

@@ -1,0 +1,257 @@
+package rules
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+const (
+	// sampledBoxes is how many boxes from anywhere are considered for a copyset. It is enough to find room in a new site.
+	sampledBoxes = 64
+	// fillSteps is how finely disks are told apart by their fill. Boxes whose catalogues differ a little then choose alike.
+	fillSteps = 20
+	// A box counts as so many steps fuller if it is a site-mate of an ordinary box that is missing, since boxes that stand together are stolen
+	// together; if it is in a holder's site; or if its disk is standInRatio times smaller than all of the holders'.
+	missingSitePrice = 2
+	sameSitePrice    = 3
+	smallDiskPrice   = 4
+	standInRatio     = 4
+)
+
+// A Layout is what holders are chosen by. All of it but Unwilling comes from the catalogue, so no ordinary box has a say.
+type Layout struct {
+	Roster *roster.Roster
+	// Fill is the room that each box's copysets take. Assign and Balance keep it up to date.
+	Fill map[roster.Box]int64
+	// Silent boxes are stood in for until they return.
+	Silent map[roster.Box]bool
+	// Unwilling, if set, says which boxes are to be given nothing more.
+	Unwilling func(roster.Box) bool
+}
+
+// FillOf adds up, for each box, the room that the copysets take of which it is a holder.
+func FillOf(sets []object.Copyset) map[roster.Box]int64 {
+	fill := map[roster.Box]int64{}
+	for _, set := range sets {
+		for _, box := range set.Holders {
+			fill[box] += set.Bytes
+		}
+	}
+	return fill
+}
+
+// Sample picks up to n boxes, spread evenly over the roster and so over its sites. Every box gets the same for the same key,
+// at a cost that does not depend on the size of the roster.
+func Sample(r *roster.Roster, key uint64, n int) []roster.Member {
+	all := r.Members()
+	sample := make([]roster.Member, min(n, len(all)))
+	for i := range sample {
+		first := int(roster.Score("sample", key) % uint64(len(all)))
+		sample[i] = all[(first+i*len(all)/len(sample))%len(all)]
+	}
+	return sample
+}
+
+// Members lists those of some boxes that are enrolled, in the same order.
+func Members(boxes []roster.Box, r *roster.Roster) (members []roster.Member) {
+	for _, box := range boxes {
+		m, isEnrolled := r.Lookup(box)
+		if isEnrolled {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// isLeaving reports whether a box is being drained, or has left the roster.
+func (l Layout) isLeaving(box roster.Box) bool {
+	m, isEnrolled := l.Roster.Lookup(box)
+	return !isEnrolled || m.Draining
+}
+
+// staying lists those of some boxes that can be counted on.
+func (l Layout) staying(boxes []roster.Box) []roster.Member {
+	return slices.DeleteFunc(Members(boxes, l.Roster), func(m roster.Member) bool { return m.Draining || l.Silent[m.Box] })
+}
+
+// Plan gives an assignment for each copyset that needs one, and can have one. Room goes first to those with the fewest holders
+// left, then to those that the fewest boxes could take, and then to the largest.
+func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
+	type need struct {
+		set          object.Copyset
+		left, places int
+	}
+	var needs []need
+	for _, set := range sets {
+		staying := l.staying(set.Holders)
+		if set.Versions > 0 && (!Whole(staying) || !slices.Equal(set.Home, set.Holders)) {
+			needs = append(needs, need{set: set, left: len(staying), places: len(l.candidates(set, staying))})
+		}
+	}
+	slices.SortStableFunc(needs, func(a, b need) int {
+		return cmp.Or(a.left-b.left, a.places-b.places, cmp.Compare(b.set.Bytes, a.set.Bytes))
+	})
+	for _, n := range needs {
+		a, isChange := l.Assign(n.set, "")
+		if isChange {
+			plan = append(plan, a)
+		}
+	}
+	return plan
+}
+
+// Assign says who should hold a copyset, and whether that is a change. A silent box has a stand-in until it returns. One that is leaving,
+// or has given the copyset up, is replaced for good. Either keeps its place if no box can take it.
+func (l Layout) Assign(set object.Copyset, givenUpBy roster.Box) (a object.Assignment, isChange bool) {
+	a = object.Assignment{Copyset: set.ID, Seen: set.ChangedAt, Home: slices.Clone(set.Home), Holders: slices.Clone(set.Holders)}
+	var floor []roster.Member
+	var vacant []int
+	for place := range FloorBoxes {
+		var options []roster.Member
+		if place < len(set.Holders) {
+			options = l.staying([]roster.Box{set.Home[place], set.Holders[place]})
+		}
+		best := slices.IndexFunc(options, func(m roster.Member) bool {
+			return m.Box != givenUpBy && helps(floor, m) && (m.Box == set.Holders[place] || l.hasRoom(m, set))
+		})
+		if best < 0 {
+			vacant = append(vacant, place)
+			continue
+		}
+		floor = append(floor, options[best])
+		a.Holders[place] = options[best].Box
+	}
+	for _, place := range vacant {
+		m, found := l.standIn(set, floor)
+		switch {
+		case !found:
+			continue
+		case place < len(set.Holders):
+			a.Holders[place] = m.Box
+		default:
+			a.Holders = append(a.Holders, m.Box)
+			a.Home = append(a.Home, m.Box)
+		}
+		floor = append(floor, m)
+	}
+	for place, box := range a.Home {
+		if !l.Silent[box] || l.isLeaving(box) {
+			a.Home[place] = a.Holders[place]
+		}
+	}
+	l.charge(set, a)
+	return a, !slices.Equal(a.Home, set.Home) || !slices.Equal(a.Holders, set.Holders)
+}
+
+// StandIns lists the boxes that Assign would add for a copyset's silent holders. It leaves Fill as it is, so that
+// holders who each know only their own copysets choose alike.
+func (l Layout) StandIns(set object.Copyset) []roster.Box {
+	set.Home = set.Holders
+	a, _ := l.Assign(set, "")
+	l.charge(set.After(a, 0), object.Assignment{Holders: set.Holders})
+	return slices.DeleteFunc(a.Holders, func(box roster.Box) bool { return slices.Contains(set.Holders, box) })
+}
+
+// IsMoving reports whether a box that answers has yet to let go of a copyset that is not pinned.
+func (l Layout) IsMoving(set object.Copyset) bool {
+	return set.Versions > 0 && !set.Pinned && len(l.staying(set.Former)) > 0
+}
+
+func (l Layout) charge(set object.Copyset, a object.Assignment) {
+	for _, box := range set.Holders {
+		l.Fill[box] -= set.Bytes
+	}
+	for _, box := range a.Holders {
+		l.Fill[box] += set.Bytes
+	}
+}
+
+func (l Layout) hasRoom(m roster.Member, set object.Copyset) bool {
+	return l.Fill[m.Box]+set.Bytes <= capacity(m)
+}
+
+// mayTake reports whether a box could join those who are staying with a copyset.
+func (l Layout) mayTake(m roster.Member, set object.Copyset, staying []roster.Member) bool {
+	hasPlace := slices.Contains(set.Holders, m.Box) || slices.Contains(set.Home, m.Box)
+	isUnfit := m.Draining || l.Silent[m.Box] || l.Unwilling != nil && l.Unwilling(m.Box)
+	return !hasPlace && !isUnfit && helps(staying, m) && l.hasRoom(m, set)
+}
+
+// candidates are the former holders and a sample of all boxes, as far as they may take the copyset.
+func (l Layout) candidates(set object.Copyset, staying []roster.Member) []roster.Member {
+	all := append(Members(set.Former, l.Roster), Sample(l.Roster, uint64(set.ID), sampledBoxes)...)
+	return slices.DeleteFunc(all, func(m roster.Member) bool { return !l.mayTake(m, set, staying) })
+}
+
+// standIn prefers a former holder, which may still have the copies, and then the emptiest disk.
+func (l Layout) standIn(set object.Copyset, staying []roster.Member) (roster.Member, bool) {
+	options := l.candidates(set, staying)
+	if len(options) == 0 {
+		return roster.Member{}, false
+	}
+	missing := slices.DeleteFunc(Members(set.Names(), l.Roster), func(m roster.Member) bool { return m.Trusted || !l.Silent[m.Box] })
+	price := func(m roster.Member) int64 {
+		steps := (l.Fill[m.Box] + set.Bytes) * fillSteps / capacity(m)
+		if shares(missing, m, siteOf) {
+			steps += missingSitePrice
+		}
+		if shares(staying, m, siteOf) {
+			steps += sameSitePrice
+		}
+		if !slices.ContainsFunc(staying, func(holder roster.Member) bool { return diskOf(holder) <= standInRatio*diskOf(m) }) {
+			steps += smallDiskPrice
+		}
+		return steps
+	}
+	return slices.MinFunc(options, func(a, b roster.Member) int {
+		return cmp.Or(
+			before(slices.Contains(set.Former, a.Box), slices.Contains(set.Former, b.Box)),
+			cmp.Compare(price(a), price(b)),
+			cmp.Compare(diskScore(b, uint64(set.ID)), diskScore(a, uint64(set.ID))))
+	}), true
+}
+
+// Stranded plans the drain of a box, and gives the bytes of its copysets for which no other box has room.
+func Stranded(sets []object.Copyset, r *roster.Roster, box roster.Box) (bytes int64) {
+	leaving, _ := r.Lookup(box)
+	leaving.Box = box
+	leaving.Draining = true
+	l := Layout{Roster: r.Replace([]roster.Box{box}, []roster.Member{leaving}), Fill: FillOf(sets)}
+	l.Plan(sets)
+	return l.Fill[box]
+}
+
+// RoomForPublishes is how many bytes of floor copies a network may take, and still have room to replace its largest box.
+// Where every box holds everything, or a disk's size is unknown, nothing is set aside.
+func (f *Family) RoomForPublishes() int64 { return f.roomForPublishes }
+
+func roomForPublishes(largestFirst []roster.Member) (bytes int64) {
+	if len(largestFirst) <= FloorBoxes || largestFirst[0].DiskBytes == 0 {
+		return math.MaxInt64
+	}
+	for _, m := range largestFirst[1:] {
+		bytes += m.DiskBytes
+	}
+	return bytes
+}
+
+// Move gives the assignment by which one holder hands its copy of a version to another box.
+//
+// Nothing can check an ordinary box's claim of demand. If every copy followed one, three stolen boxes could draw all three.
+// So only the rover's does, and whoever takes its place is the rover next.
+func Move(set object.Copyset, v object.Version, from roster.Box, to roster.Member, r *roster.Roster) (a object.Assignment, allowed bool) {
+	place := slices.Index(set.Holders, from)
+	giver, _ := r.Lookup(from)
+	needsRover := !to.Trusted && !giver.Trusted // a trusted giver keeps to the rule by itself
+	if place < 0 || to.Draining || needsRover && from != object.Rover(set.Holders) {
+		return a, false
+	}
+	holders := slices.Clone(set.Holders)
+	holders[place] = to.Box
+	a = object.Assignment{Copyset: set.ID, Seen: set.ChangedAt, Home: holders, Holders: holders, Only: v}
+	return a, Whole(Members(holders, r))
+}
