@@ -24,9 +24,8 @@ func (s *Service) fetchPages(ctx context.Context, box roster.Box, o offer, pages
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan fetched, maxWindow)
-	preferred := s.pace.prefer
 	for underWay := 0; len(pages)+underWay > 0; underWay-- {
-		for ; len(pages) > 0 && underWay < s.pace.window && s.pace.prefer == preferred; underWay++ {
+		for ; len(pages) > 0 && underWay < s.pace.window && s.pace.prefer == s.preferred; underWay++ {
 			page := pages[0]
 			pages = pages[1:]
 			asked := time.Now()

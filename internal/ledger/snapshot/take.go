@@ -62,6 +62,7 @@ func (s *Service) take(ctx context.Context, after object.Version) error {
 			return errNoSource
 		}
 		s.source.Store(&box)
+		s.preferred = s.pace.prefer
 		err := s.takeFrom(ctx, box, after)
 		if _, isOwn := errors.AsType[ownError](err); err == nil || isOwn {
 			return err
