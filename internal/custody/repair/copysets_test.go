@@ -27,7 +27,7 @@ func TestADeadBoxsSmallCopiesAreRemadeByOneEntryAndAFewMessages(t *testing.T) {
 		n.Crash("s3-0")
 		time.Sleep(deadline)
 		expectFloors(n, records, "s3-0")
-		if n.Log.CustodyEntries() != 1 || messages.Load() > 50 {
+		if n.Log.CustodyEntries() != 1 || messages.Load() > 100 {
 			t.Errorf("that took %d entries and %d messages", n.Log.CustodyEntries(), messages.Load())
 		}
 	})
@@ -102,5 +102,18 @@ func TestADrainThatCannotFitIsRefusedAtTheStart(t *testing.T) {
 		if n.Box("s1-0").Repairer.CheckDrain() == nil {
 			t.Error("the only other box has no room, and the drain may begin")
 		}
+	})
+}
+
+func TestWithNoLeaderManyDeadBoxesAreReplacedWithinTheMinute(t *testing.T) {
+	scenario(t, 6, 3, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(600, 100)
+		dead := []roster.Box{"s0-1", "s1-1", "s2-1", "s3-1", "s4-1", "s5-1", "s5-2"}
+		n.Log.SetLeader(false)
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		time.Sleep(deadline)
+		expectFloors(n, slices.DeleteFunc(records, func(rec object.Record) bool { return len(without(rec.Holders, dead...)) == 0 }), dead...)
 	})
 }

@@ -193,6 +193,7 @@ func TestALiarThatClaimsCopiesItWasNeverGivenMasksNoLoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 5, 2, func(t *testing.T, n *custodytest.Network) {
 				const liar = "s4-1"
+				n.Resize(liar, 1) // so that the leader does not choose it by chance
 				n.Crash(liar)
 				records := notOn(liar, n.Publish(40, 2000))
 				ctx, stop := context.WithCancel(t.Context())

@@ -100,7 +100,7 @@ func (rp *Repairer) pass(ctx context.Context, h *holding, set object.Copyset) er
 		return store.ErrStalled
 	}
 	if rp.isHolderOf(set) {
-		return rp.fetchCopyset(ctx, h, set, rp.termsFor(set))
+		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.termsFor(set)), rp.spotCheck(ctx, set))
 	}
 	terms, isNeeded := rp.standInTerms(h)
 	if isNeeded && !rp.isChosen(h, set) {

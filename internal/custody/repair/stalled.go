@@ -85,3 +85,20 @@ func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c compl
 }
 
 func holdersOf(set object.Copyset) []roster.Box { return set.Holders }
+
+// spotCheck asks the holders in reach for one version of a copyset that has changed hands. It fails until all of them have it.
+func (rp *Repairer) spotCheck(ctx context.Context, set object.Copyset) error {
+	if len(set.Former) == 0 {
+		return nil
+	}
+	files := rp.contents(set.ID)
+	for _, rec := range rp.recordsOf(files[:min(len(files), 1)]) {
+		inReach := slices.DeleteFunc(slices.Clone(set.Holders), rp.isOutOfReach)
+		have := rp.survey(ctx, []object.Record{rec}, func(object.Record) []roster.Box { return inReach }, suspectTimeout)[rec.Version].have
+		if len(have) < len(inReach) {
+			rp.doubt(rec, have)
+			return errNotVouched
+		}
+	}
+	return nil
+}

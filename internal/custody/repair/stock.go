@@ -150,7 +150,7 @@ func (rp *Repairer) review(set object.Copyset, files []object.FloorFile) {
 	switch {
 	case !hasFiles && !rp.isNamedIn(set) && !h.standingIn.isAsked():
 		rp.dropLocked(set.ID)
-	case lacks > 0 || !isHolder:
+	case lacks > 0 || !isHolder || len(set.Former) > 0:
 		rp.enqueueLocked(h, 0)
 	}
 }
