@@ -17,6 +17,8 @@ const (
 	maxBelow = 24
 	// maxLevels of registrars serve 100,000 sites.
 	maxLevels = 3
+	// registrationLife is how long a registrar goes on introducing a box.
+	registrationLife = 2 * time.Minute
 	// maxPathBytes is the longest name.
 	maxPathBytes = object.MaxBucketBytes + 1 + object.MaxKeyBytes
 )
@@ -161,7 +163,7 @@ func (o *Orders) register(_ context.Context, from roster.Member, q request) (a a
 		return a, nil
 	}
 	s.registered = slices.DeleteFunc(s.registered, func(g registration) bool {
-		return now-g.at >= seriesLife || g.Box == from.Box && g.level == q.Level
+		return now-g.at >= registrationLife || g.Box == from.Box && g.level == q.Level
 	})
 	for _, g := range s.registered {
 		if g.level == q.Level {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// seriesLife is the longest gap between two versions of a series that is still going.
-	seriesLife = 2 * time.Minute
+	// seriesLife is the longest gap between two versions of a series that is still going. It covers feeds of every 30 s.
+	// A slower one's readers seldom come so soon after a publish that an order would pay for its renewals.
+	seriesLife = 40 * time.Second
 	// A series has ended after quietGaps of its longest recent gap, and at least leastQuiet.
 	quietGaps  = 4
 	leastQuiet = 15 * time.Second
