@@ -34,6 +34,7 @@ type Ledger interface {
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
+	Contents(object.CopysetID) []object.FloorFile
 	Watch(func(ledger.Change))
 	Age(object.Record) time.Duration
 	HasLeader() bool
@@ -67,6 +68,8 @@ type Keeper struct {
 	catalogues atomic.Int64
 	fetching   chan struct{} // slots for copies that nobody is waiting for
 	rebuilt    atomic.Int64
+	// reassigned has, as its keys, the large copysets whose holders have changed.
+	reassigned sync.Map
 
 	peers    peers
 	work     work
@@ -113,7 +116,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		return nil
 	}
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.workOn, k.auditFloors, k.scrub, k.tidy} {
+	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()
@@ -183,7 +186,9 @@ func (k *Keeper) observe(c ledger.Change) {
 		k.needsSweep.Store(true)
 	case c.Roster: // membership notices if it concerns a keeper
 	case c.Reassigned != 0:
-		k.needsSweep.Store(true)
+		if k.isNeeded() || k.shelf.Count() > 0 {
+			k.reassigned.Store(c.Reassigned, true)
+		}
 	case c.Released:
 		k.work.forget(c.Record.Version)
 		k.noteRelease(c)

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -69,6 +70,28 @@ func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 	}
 	k.holdUnrecorded(began)
 	return pages, true
+}
+
+// followCopysets looks at the versions of each large copyset that has new holders, at a sweep's pace.
+func (k *Keeper) followCopysets(ctx context.Context) {
+	for k.awaitActive(ctx) {
+		for id := range k.reassigned.Range {
+			k.reassigned.Delete(id)
+			for files := range slices.Chunk(k.cfg.Ledger.Contents(id.(object.CopysetID)), sweepPage) {
+				var page []object.Record
+				for _, file := range files {
+					if rec, found := k.cfg.Ledger.Lookup(file.Version); found {
+						k.auditIfDistrusted(rec)
+						page = append(page, rec)
+					}
+				}
+				k.examine(ctx, page, nil)
+				if !sleep.For(ctx, sweepRest) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // holdUnrecorded sees to the copies whose records a whole sweep has not met. They went while the box was away, or in a recovery.
