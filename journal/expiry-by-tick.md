@@ -40,6 +40,7 @@ What is left is about 25 searches of the tables for each publish, with no single
 
 On real processes (ten boxes and a bystander on ext4, 32 cores, 1,000 a second, a 10 s expiry, one run of 40 s) the bystander received 8.5 GB a day, wrote 23 GB and took 11.8% of a core.
 That was before records named a copyset, so each entry still spelled out three holders, and before the store's checkpoints were made rarer.
+With both, at 500 a second on three busy cores, it received 3.5 GB (81 bytes a publish), wrote 5.4 GB and took 6.7%, where the last release has 13 GB, 70 GB and 10%. That is one run too, and neither had a large catalogue.
 
 The row in `results` stays. It is what makes a repeated proposal harmless, and a holder's proof after an election.
 
