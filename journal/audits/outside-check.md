@@ -366,7 +366,7 @@ No run lost a saved byte, gave a wrong one in any one answer, or took back a cli
 going forward and staleness. It found nothing more. The record has no floor files for the two buckets that S3 copies from and that have an origin, so it could not count those. The judge noted no stall of the cores in the first run, and 18 in the second.
 
 - **New: 36 versions stayed on two copies for 84 to 122 s** (P27). All had the same three holders. The first came back empty at 938 s, and had them all again by 942 s. But the second had been wiped at 937 s, and was down or cut off until 1036 s.
-  So what was late is the replacement of a silent holder, with seven or eight boxes silent, and no leader from 978 s. That [its bounded rate](../../docs/design/custody.md#watching-and-repair) held them back is inferred. All were whole 7 s after the heal.
+  So what was late is the replacement of a silent holder, with seven or eight boxes silent, and no leader from 978 s. That [its bounded rate](../../docs/design/copysets.md) held them back is inferred. All were whole 7 s after the heal.
   The judge counts the whole of that time from the first loss. The run was not repeated.
 - **The 7 [splices](../bugs/s3-download-spliced.md)** were all by the client that changes box at each range.
 - **Of the 58 [refusals by the guard](../bugs/s3-guard-refuses-a-reader.md),** 57 came within five minutes of an S3 answer with another version at that box, and one within 70 s of its restart.

@@ -6,10 +6,6 @@
 
 **Cause.** A record has twelve names, the dead keep theirs, and a move names its destination first.
 
-**Open.** A drain could hand the copy to a box with no name, or resign first to make room. `move.pml` has both, as `UNNAMED_WITNESS` and `RESIGN_FIRST`, and Spin finds that each leaves readers fewer than three names with a copy.
-Two more ways were only weighed. A larger limit only moves the number, and builds with different limits would name different holders. The leader could drop a name that it can't hear. But a stolen holder
-can fill a record, and could then have an honest name behind a cut taken away, which SECURITY.md promises that it can't. Nothing is lost meanwhile, and `tidewater revoke` for one of the dead ends it.
+**Fix.** A copyset has three holders, and the dead are only former ones. The oldest of those is dropped when there are over nine. See [copysets](../copysets.md).
 
-**Test.** `TestADrainEndsThoughTheDeadHaveFilledARecord` in `internal/custody/repair`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `TestADrainEndsThoughTheDeadHaveFilledARecord` in `internal/custody/repair`.

@@ -7,6 +7,6 @@ Seven or eight boxes of 18 were silent, and for a minute there was no leader. No
 
 **Cause.** Inferred, since the boxes don't log it. A silent holder is replaced at a rate that the whole network shares. With no leader a box can't see what the others use, so it keeps to its own eighteenth.
 
-**Open.** No fix was tried. That rate is what keeps a cut from starting a storm of copies. The judge times the whole shortfall from the first loss, and was left as it is.
+**Fix.** The shared rate has gone. With no leader each stand-in fetches at its own pace, which is slow only on the small side of a cut. The run that showed this was not repeated. See [copysets](../copysets.md).
 
-**Test.** `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` in `internal/custody/rules` is expected to fail. It shows the rate, and not the whole run.
+**Test.** `TestWithNoLeaderManyDeadBoxesAreReplacedWithinTheMinute` in `internal/custody/repair`.

@@ -10,7 +10,7 @@ The usual copyset scheme cuts shuffled lists into threes, but one box joining th
 box makes a trio with the next boxes in other sites on each of three hashed rings. In a network of 200, a new box
 changes at most 15 of the 600 trios.
 
-`go test ./internal/custody/rules -run '^$' -bench Erosion -benchtime 1x` places 200,000 versions on 4,000 boxes in 500
+A benchmark, since removed, placed 200,000 versions on 4,000 boxes in 500
 sites, counts the distinct trios, and works out the chance that 40 disks lost at once held all of some version:
 
 | | trios | fellows for each box | chance of a loss |

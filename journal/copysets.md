@@ -1,0 +1,39 @@
+# Copysets: the leader names holders, and each holder fetches
+
+**Problem.** Each version named its own holders, who chose a stand-in among themselves. A repaired copy was an entry on every box, so the network
+made 50 a second. A holder kept about a kilobyte for each copy. Holders that heard different things chose differently, and with a third of
+the links broken, 30 idle boxes copied and deleted for ever. Lineages, seconding and lots existed only because a holder might be stolen.
+
+**Decision.** [The design](../docs/design/copysets.md). It replaces [named holders](named-holders.md). The rule for letting go is unchanged.
+
+## Figures
+
+Real processes on four shared cores, with data on tmpfs, one run each. "Before" was measured earlier, on six.
+
+| | before | after |
+| --- | --- | --- |
+| a dead box's 53,000 copies of 500 bytes | 22 minutes | under 50 s from its death, grace included |
+| 30 boxes, a third of the links broken | never at rest | at rest |
+
+## Options that were weighed, and not built
+
+- **Choosing stand-ins as an entry is applied.** It saves a few bytes, but every later build would have to choose alike, floating point included.
+- **One copyset for each trio.** Among five boxes that is a sixth of a disk, which a nearly full network can't place. Hence the limit of a thirty-second.
+- **Copying first, and then recording a move.** The unnamed copy would be announced to every box, at each move.
+- **Comparing digests between co-holders.** A box's own catalogue tells it what it lacks, so probes only ask whether it can still act on that.
+- **Keeping the old repair until an upgrade ends.** That is two mechanisms for good, to cover some minutes.
+
+## Wrong guesses
+
+- A box that came back let its copies go before the leader had noticed, and then fetched them all again. A home box now waits.
+- That a holder which passes its probes will get its copies. One behind a thin or broken link, or a liar, does not. Hence giving up, and complaints.
+- With no leader, a stand-in at first checked only that a holder was silent. A stolen box then had 19 boxes copy one version.
+- Preferring a new site before anything else filled the small disks when a large site died. It is now a price in fill.
+
+## Costs
+
+- Among four equal boxes, publishes stop at three quarters full.
+- No room is kept back for last copies once a first repair has used that reserve.
+- A box whose ledger stands still is stood in for altogether, and not only for the versions that it hasn't heard of.
+- Reports and moves go straight to the leader, which costs it a connection for each box that has one.
+- A version that follows demand keeps a row of its own in the table of copysets until it is released.
