@@ -30,7 +30,7 @@ const (
 
 func stepOf(kind peer.Kind) step {
 	switch kind {
-	case peer.KindAsk, peer.KindAdopt, peer.KindConsent, peer.KindSponsor, peer.KindNamings:
+	case peer.KindAsk, peer.KindAdopt, peer.KindMove, peer.KindBundle, peer.KindVouch, peer.KindCustodyReport, peer.KindStandIn:
 		return stepCustody
 	case peer.KindStage, peer.KindRelay, peer.KindUnstage, peer.KindLedgerPropose, peer.KindLedgerSave:
 		return stepPublish

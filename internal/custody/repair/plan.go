@@ -25,7 +25,7 @@ const (
 	unwillingFor = 10 * time.Minute
 	// dropAfter is how long a copyset must have been empty to be dropped. A publisher may be about to name one that has only just emptied.
 	dropAfter = 10 * time.Minute
-	// After the roster changes the disks are evened out every balanceInterval, for as long as that moves anything. The wait leaves an
+	// After disks come or go, they are evened out every balanceInterval, for as long as that moves anything. The wait leaves an
 	// operator time to put a mistyped limit right. Otherwise it is every idleBalanceInterval, since later publishes level them at no cost.
 	balanceInterval     = 30 * time.Second
 	idleBalanceInterval = time.Hour
@@ -43,14 +43,18 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
-	// members is the roster as of the last pass.
-	members     *roster.Roster
-	nextBalance time.Time
+	// diskBytes adds up the disks that take copies, and resizedAt is the position at which that last changed.
+	diskBytes int64
+	resizedAt object.Version
+	// nextBalance is for the copysets from before then, and nextIdleBalance for all.
+	nextBalance, nextIdleBalance time.Time
 }
 
 func (rp *Repairer) planWhileLeading(ctx context.Context) {
-	p := planner{Repairer: rp, gaveUp: map[roster.Box]time.Time{}}
+	p := planner{Repairer: rp, gaveUp: map[roster.Box]time.Time{}, nextIdleBalance: time.Now().Add(idleBalanceInterval)}
+	p.noteDisks()
 	for rp.self.Trusted && sleep.OrWake(ctx, planInterval, rp.planWake) {
+		p.noteDisks()
 		if !rp.leads() {
 			continue
 		}
@@ -151,19 +155,34 @@ func (p *planner) toFitBoxes(ctx context.Context, plan []object.Assignment) []ob
 	})
 }
 
-func (p *planner) balance(layout custody.Layout, sets []object.Copyset) []object.Assignment {
-	soon := time.Now().Add(balanceInterval)
-	if p.members == nil || p.members != layout.Roster && soon.Before(p.nextBalance) {
-		p.nextBalance = soon
+func (p *planner) noteDisks() {
+	var total int64
+	for _, m := range p.cfg.Ledger.Roster().Members() {
+		if !m.Draining {
+			total += m.DiskBytes
+		}
 	}
-	p.members = layout.Roster
+	if total != p.diskBytes && p.diskBytes != 0 {
+		p.resizedAt = p.cfg.Ledger.Position()
+		p.nextBalance = time.Now().Add(balanceInterval)
+	}
+	p.diskBytes = total
+}
+
+func (p *planner) balance(layout custody.Layout, sets []object.Copyset) []object.Assignment {
 	if time.Now().Before(p.nextBalance) {
 		return nil
 	}
-	moves := layout.Balance(sets, custody.NewFamily(layout.Roster))
-	p.nextBalance = soon
+	movable := slices.Clone(sets)
+	isIdlePass := !time.Now().Before(p.nextIdleBalance)
+	for i, set := range movable {
+		movable[i].Pinned = set.Pinned || !isIdlePass && set.ChangedAt > p.resizedAt
+	}
+	moves := layout.Balance(movable, custody.NewFamily(layout.Roster))
+	p.nextBalance = time.Now().Add(balanceInterval)
 	if len(moves) == 0 && !slices.ContainsFunc(sets, layout.IsMoving) {
-		p.nextBalance = time.Now().Add(idleBalanceInterval)
+		p.nextIdleBalance = time.Now().Add(idleBalanceInterval)
+		p.nextBalance = p.nextIdleBalance
 	}
 	moves = moves[:min(len(moves), maxChanges)]
 	for _, a := range moves {

@@ -38,8 +38,7 @@ const KindLedgerConsult Kind = 36
 
 // The ledger's names of holders.
 const (
-	KindNamings Kind = 40 + iota
-	KindAnnouncements
+	KindAnnouncements Kind = 41 + iota // 40 was in use before format 4
 	KindBoardSummary
 )
 
@@ -51,9 +50,9 @@ const (
 	KindAsk
 	KindAdopt
 	KindCompare
-	KindSharedList
-	KindConsent
-	KindSponsor
+	_ // these three were in use before format 4
+	_
+	_
 	KindRelay
 	KindWanted
 	KindInventory
@@ -133,12 +132,14 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindParcel:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
 	case k >= KindOrder && k < KindParcel:
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
+	case k >= KindCustodyProbe && k <= KindStandIn:
+		return "custody"
 	case k == KindForward:
 		return "relayed"
 	case k < KindRaft:

@@ -173,13 +173,6 @@ func (t *Thief) lie(ctx context.Context) {
 	}
 }
 
-func versionsOf(records []object.Record) (versions []object.Version) {
-	for _, rec := range records {
-		versions = append(versions, rec.Version)
-	}
-	return versions
-}
-
 var _ peer.Network = (*network)(nil)
 
 func uncovetedCopysets(records []object.Record) []object.CopysetID {
