@@ -79,7 +79,10 @@ func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.
 		time.Sleep(3 * time.Minute)
 		n.kill("s2-1")
 		n.withholdSnapshots() // and so their seals
-		n.fill([]roster.Box{n.status().Leader}, 256, 4000, 5<<10)
+		for range 4 { // with pauses, so that no running box needs a snapshot
+			n.fill([]roster.Box{n.status().Leader}, 256, 1000, 5<<10)
+			time.Sleep(10 * time.Second)
+		}
 		time.Sleep(4 * time.Minute)
 		n.IsolateSites("s0", "s1")
 		n.SetFilter(nil)
