@@ -79,7 +79,7 @@ func TestBehindACutABoxDoesNotWaitForASnapshotThatNobodyThereCanSeal(t *testing.
 		time.Sleep(3 * time.Minute)
 		n.kill("s2-1")
 		n.withholdSnapshots() // and so their seals
-		for range 4 { // with pauses, so that no running box needs a snapshot
+		for range 4 {         // with pauses, so that no running box needs a snapshot
 			n.fill([]roster.Box{n.status().Leader}, 256, 1000, 5<<10)
 			time.Sleep(10 * time.Second)
 		}
