@@ -63,6 +63,17 @@ const (
 // A pull that says more than a name.
 const KindPullRequest Kind = 170
 
+// Custody by copyset.
+const (
+	KindCustodyProbe Kind = 211 + iota
+	KindSecondProbe
+	KindCustodyReport
+	KindMove
+	KindBundle
+	KindVouch
+	KindStandIn
+)
+
 // Reads and placement.
 const (
 	KindHave Kind = 80 + iota
