@@ -25,6 +25,8 @@ reasoned about).
 disks were the busiest and so were taken for slow: it took 15.0 s and not 8.3, in 208 trios and not 166. The allowance
 now grows with the publisher's uploads under way, and two runs took 9.2 and 8.8 s, in 166 and 165 trios.
 
+The memory of slow sites has since given way to [probes](slow-boxes.md), and a long upload races its holders. The rest is as it stood before that.
+
 **Still slow.** The p99 is little better. An upload of over 1 MB can't change holders for speed, so each publisher may
 spend one of those on each lossy site in ten minutes. Publishers don't share what they learn. One whose own link is
 lossy is slow whatever it chooses. A repair goes round a stand-in only after it has run out of time once, which takes a

@@ -7,8 +7,8 @@ The JavaScript client has the same rule, and was not tried. Nothing leaks.
 
 **Cause.** The gate in `internal/auth/private` refuses by the box's old setting, with no `Tidewater-Stale`. The clients take any unmarked 4xx for what every box would say.
 
-**Open.** No fix was built. The mend is for a box that is out of touch to mark that refusal stale, since the clients look past those. They could look past every 401, but each bad link would then be shown to every box.
+**Fix.** A box that is out of touch marks that refusal stale, and the Go client looks past those. To look past every 401 would show each bad link to every box.
 
-**Test.** `TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate` in `client`, which is expected to fail. Its boxes are stand-ins, so a mend in the gate needs a test of its own.
+**Test.** `TestARefusalIsMarkedStaleOnlyByABoxThatIsOutOfTouch` in `internal/auth/private`, and `TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate` in `client`.
 
-**Cost.** None.
+**Cost.** In a cut, a bad link is tried at each box.

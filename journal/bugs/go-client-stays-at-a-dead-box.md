@@ -4,7 +4,7 @@
 
 **Showed.** With two boxes given, writes failed with `ErrUnsure`. Nothing was lost.
 
-| on real boxes | failed | now |
+| on real boxes | failed | after the first fix |
 | --- | --- | --- |
 | the first drops packets, and writes have 5 s each | 9 of 9 | 1, without `ErrUnsure` |
 | the first dies after an import, and answers with resets | 32 of 50 | 1 |
@@ -17,13 +17,13 @@
 **Fix.** A write whose context ends before it has had a connection fails without `ErrUnsure`, and puts the box last if it had waited for `Config.Patience`.
 One that had a connection and gets no answer closes the idle ones, so the next has to connect. It doesn't put the box last: only that box can keep a write that is in doubt from undoing the next.
 
-**Open.** The last two rows. Writes that have been sent can't move on, so a burst still spends the idle connections of a box that has just gone silent. Fewer of those would cost an import a handshake for most writes.
-A transport can't be asked whether it has changed, and a copy for each `Client` is what ran out of files. `Config.HTTP` says when it is copied. No fix was tried for either.
+The last two rows were mended later. Beyond its first two writes, a burst at a box that has been quiet waits for one new connection to show that the box is there, so 2 are left in doubt and not 32.
+The shared copy of the default transport is made again when a field of the original has changed. Both were tried only against stand-ins.
 
-**Test.** `TestWritesWithShortDeadlinesLeaveABoxThatTakesNoConnection` and `TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections` in `client` fail without the fix. `TestWritesStayAtABoxThatHasOneInDoubtAndStillTakesConnections` guards its limit.
-`TestClientsShareTheirConnectionsForWrites` now also requires HTTP/1.1. `TestABurstIsNotSpentOnASilentBoxsIdleConnections` and `TestANewClientsWritesFollowAChangeToTheDefaultTransport` show what is open.
+**Test.** In `client`: `TestWritesWithShortDeadlinesLeaveABoxThatTakesNoConnection`, `TestOnlyOneWriteIsSpentOnADeadBoxsIdleConnections`, `TestABurstIsNotSpentOnASilentBoxsIdleConnections` and
+`TestANewClientsWritesFollowAChangeToTheDefaultTransport`. `TestWritesStayAtABoxThatHasOneInDoubtAndStillTakesConnections` and `TestABurstOfWritesCostsOneNewConnection` guard its limits.
 
-**Cost.** A write with no answer closes the program's idle connections for writes, to every box. A live box that is too slow to connect within a write's deadline is put last for a minute. A `Client` with `Config.HTTP` gains nothing.
+**Cost.** A burst waits one round trip more. A write with no answer closes the program's idle connections for writes. A `Client` with `Config.HTTP` gains nothing.
 
-**Attack.** An independent check saw both tests fail without the fix. On real boxes it found that closing the idle connections can discard the 204 of another `Delete`, even another `Client`'s at a box that is well, which then fails with `ErrUnsure` (`go-client-breaks-anothers-delete`).
+**Attack** on the first fix. An independent check saw both tests fail without the fix. On real boxes it found that closing the idle connections can discard the 204 of another `Delete`, even another `Client`'s at a box that is well, which then fails with `ErrUnsure` (`go-client-breaks-anothers-delete`).
 While some 400 writes a second were given up, that hit 6 of 26,843 deletes. It hit none of 27,663 on `3bf9247d`, and none of 12,335 with this fix undone.

@@ -7,9 +7,8 @@
 
 **Cause.** `write` moves on only after a failed dial or a bad certificate, and `sendWrite` notes a box only if the context has ended. Each false doubt also holds its name to that box.
 
-**Open.** No fix was built. A write that never had a connection could move on, unless an earlier one of its name is in doubt or under way at that box. To get that wrong loses a confirmed write, and this bug only refuses one.
-A read takes the `Client`'s other names to a box that answers.
+**Fix.** A write that never had a connection is not in doubt, whatever the error, and moves on. After a failed handshake it is refused instead, if another of its name is in doubt or under way at that box.
 
-**Test.** `TestAWriteLeavesABoxThatClosesItsHandshakes` in `client`, which is expected to fail.
+**Test.** `TestAWriteLeavesABoxThatClosesItsHandshakes` and `TestAWriteDoesNotLeaveAFailedHandshakeWhileAnotherOfItsNameIsAtThatBox` in `client`.
 
-**Cost.** None.
+**Cost.** None. A `Client` with `Config.HTTP` gains nothing.
