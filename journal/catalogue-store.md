@@ -52,6 +52,9 @@ Three trusted boxes were given their names offline, and committed records with n
 | a join, the worst of three | 2.7 s, 75 MB of memory, 90 MB fetched | 7.2 s, 82 MB of memory, 885 MB fetched |
 | a start, with a cold page cache | 0.7 s, 37 MB | 0.5 s, 41 MB |
 | the same at 1,000 publishes a second, the worst of four | | 3.4 s, 97 MB |
+| back after ten minutes of 1,000 expiring publishes a second, one run | | 10.6 s from its start, 11 MB received |
+
+That return just misses 10 s. It had its snapshot after about 3 s, and spent the rest on the entries since that checkpoint. Ten minutes of publishes that all stay were not measured.
 
 The box's 6.7% of a core misses the target of 4%. Three quarters of it is in applying entries, spread over decoding, searches and puts, with no one hot spot.
 
