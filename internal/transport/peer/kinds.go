@@ -145,7 +145,7 @@ func (k Kind) Part() string {
 	switch {
 	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
-	case k >= KindOrder && k < KindParcel:
+	case k >= KindOrder && k < KindParcel || k == KindGuesses || k == KindBooking:
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
