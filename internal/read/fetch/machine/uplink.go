@@ -76,7 +76,7 @@ func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) {
 	meanwhile := float64(l.delivered - c.delivered)
 	l.speed = max(l.speed, together/(beyond+grain), meanwhile/(took+grain))
 	// One chunk alone can't tell a slow link from a late one.
-	if seen := max(together/(max(0, beyond-usual)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && bytes > object.ChunkBytes/2 {
+	if seen := max(together/(max(0, beyond-usual)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && together > object.ChunkBytes/2 {
 		l.speed += (seen - l.speed) * weight
 	}
 }
