@@ -13,8 +13,14 @@ const rentMargin = 4
 // maxCandidates bounds the pieces that wait to be prefetched. Review finds the others again.
 const maxCandidates = 2048
 
-// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
-const firstFillShare = 0.25
+const (
+	// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
+	firstFillShare = 0.25
+	// The first fill keeps pace with the reads, and waits until they have opened their connections and measured the link.
+	// Otherwise a network that starts all at once fills all at once, when its readers miss most.
+	firstFillPerRead     = 24 << 10
+	readsBeforeFirstFill = 256
+)
 
 // A Prefetch is chunks to fetch before anyone has asked.
 type Prefetch struct {
@@ -89,20 +95,26 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 // charge notes that chunks are about to be prefetched.
 func (t *Table) charge(e *entry, chunks object.ChunkSet) Prefetch {
 	e.unread |= chunks
-	bytes := chunks.Bytes(int64(e.bytes))
-	if e.lead && t.firstFill > 0 {
-		t.firstFill -= bytes
-	} else if e.lead {
-		t.account.Wasted += float32(bytes)
+	if e.lead {
+		t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
 		t.settle()
 	}
 	return Prefetch{Piece: e.piece(), Chunks: chunks}
 }
 
 // BeginFirstFill tells a new table of its disk. Until that has first been full, a prefetch takes only idle room and idle link
-// time, and is not charged. That is bounded too, since a disk whose copies keep expiring may never be full.
+// time, and its charge is forgiven. That is bounded too, since a disk whose copies keep expiring may never be full.
 func (t *Table) BeginFirstFill(diskBytes int64) {
 	t.firstFill = int64(firstFillShare * float64(diskBytes))
+}
+
+// forgive takes one read's share of the first fill off the account.
+func (t *Table) forgive() {
+	if t.firstFill > 0 && t.counted >= readsBeforeFirstFill {
+		bytes := min(t.firstFill, firstFillPerRead, int64(t.account.Wasted))
+		t.firstFill -= bytes
+		t.account.Wasted -= float32(bytes)
+	}
 }
 
 // NextPrefetch is Prefetch for the best of the candidates that news and Review have found.

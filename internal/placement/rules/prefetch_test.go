@@ -17,25 +17,27 @@ func (l *lead) guess(p object.Piece, strength float64) bool {
 	return ok
 }
 
-func TestPrefetchesAreFreeUntilTheDiskIsFirstFullOrHasHadItsShare(t *testing.T) {
-	const diskPieces = 40
-	for name, test := range map[string]struct{ room, free int }{
-		"a disk that fills":       {room: 3, free: 4},
-		"a disk that never fills": {room: math.MaxInt, free: firstFillShare * diskPieces},
+func TestAFirstFillIsForgivenAtThePaceOfReadsUntilTheDiskIsFullOrHasHadItsShare(t *testing.T) {
+	const diskBytes = 400 * firstFillPerRead
+	for name, test := range map[string]struct{ room, reads, forgiven int }{
+		"just started":   {room: math.MaxInt, reads: readsBeforeFirstFill},
+		"ten reads more": {room: math.MaxInt, reads: readsBeforeFirstFill + 10, forgiven: 10 * firstFillPerRead},
+		"never full":     {room: math.MaxInt, reads: 1000, forgiven: firstFillShare * diskBytes},
+		"full":           {room: 1, reads: 1000},
 	} {
-		l := newLead(test.room)
-		l.BeginFirstFill(diskPieces * object.PieceBytes)
-		free := 0
-		for l.guess(piece(free+1, 0), 4) && l.Account().Wasted == 0 {
-			free++
+		before := newLead(test.room)
+		before.BeginFirstFill(diskBytes)
+		before.read(piece(1, 0), true)
+		before.read(piece(2, 0), true)
+		before.account.Wasted = diskBytes
+		l := newLead(test.room) // a restart changes nothing
+		l.BeginFirstFill(diskBytes)
+		l.Restore(before.Save(0).Encode(), 0)
+		for l.Reads() < int64(test.reads) {
+			l.Read(Reading{Piece: piece(1, 0)}, nil, 0)
 		}
-		if free != test.free {
-			t.Errorf("on %s, %d prefetches were free, and %d should have been", name, free, test.free)
-		}
-		restarted := newLead(test.room)
-		restarted.BeginFirstFill(diskPieces * object.PieceBytes)
-		if !restarted.Restore(l.Save(l.now).Encode(), 0) || restarted.firstFill > 0 {
-			t.Errorf("on %s, a restart made %d bytes free again", name, restarted.firstFill)
+		if forgiven := diskBytes - int(l.Account().Wasted); forgiven != test.forgiven {
+			t.Errorf("%s: %d bytes were forgiven, and %d should have been", name, forgiven, test.forgiven)
 		}
 	}
 }

@@ -120,7 +120,7 @@ type Table struct {
 
 	// rent is about the worth of the copies that a full disk has lately turned out.
 	rent Worth
-	// firstFill is the bytes that may yet be prefetched free of charge.
+	// firstFill is the bytes that may yet be forgiven.
 	firstFill int64
 	forecast  forecast
 	hints     hints
@@ -240,6 +240,7 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 	if !r.ByNeighbour { // which would have fetched the bytes from somewhere anyway
 		t.redeem(e, r)
 	}
+	t.forgive()
 	e.reads++
 	e.read = t.clock
 	e.active = now
