@@ -14,6 +14,10 @@ Real processes on four shared cores, with data on tmpfs, one run each. "Before" 
 | --- | --- | --- |
 | a dead box's 53,000 copies of 500 bytes | 22 minutes | under 50 s from its death, grace included |
 | 30 boxes, a third of the links broken | never at rest | at rest |
+| 200 live parts a second, beside 112,000 copies | 95% of a core; live p99 303 ms | 47%; 35 ms. Beside 5,000 copies it was 36% |
+| handshakes for a publish, at 50 and then 200 a second | 2.5 | 0.60 in the first 12 s, then 0.12 |
+
+Other runs shared the cores with the last two, and the code had other changes too. No change was timed alone. A holder of a million copies was not measured.
 
 ## Options that were weighed, and not built
 

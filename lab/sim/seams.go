@@ -69,7 +69,7 @@ func (n *network) HandleInline(kind peer.Kind, handle peer.InlineHandler) {
 }
 
 func (n *network) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
-	if m.Kind == peer.KindAsk {
+	if m.Kind == peer.KindVouch {
 		n.noteCount(m)
 	}
 	n.sim.step(n.run, stepOf(m.Kind))
@@ -85,11 +85,11 @@ func (n *network) Send(to roster.Box, m peer.Message) {
 // noteCount picks out the questions that ask a witness to hash its copy, by the repairer's own field numbers.
 func (n *network) noteCount(m peer.Message) {
 	var ask struct {
-		Version object.Version `cbor:"1,keyasint"`
-		Verify  bool           `cbor:"4,keyasint"`
+		Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
 	}
-	if cbor.Unmarshal(m.Body, &ask) == nil && ask.Verify {
-		n.sim.locked(func() { n.run.counting[ask.Version] = time.Now() })
+	_ = cbor.Unmarshal(m.Body, &ask) // one that can't be read excuses no loss
+	for v := range ask.Uploads {
+		n.sim.locked(func() { n.run.counting[v] = time.Now() })
 	}
 }
 
