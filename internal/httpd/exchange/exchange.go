@@ -46,7 +46,7 @@ type Exchange struct {
 	parts  *parts
 	// readable is the soonest that the request could have been read, and opened is when it was.
 	readable, opened time.Time
-	// rationed is how long it then waited to be taken up, which is as if it had lain unread.
+	// rationed is how long it waited to be taken up, which is as if it had lain unread.
 	rationed time.Duration
 	// fence is what the connection's was at the opening.
 	fence                 object.Version
@@ -95,17 +95,15 @@ func (x *Exchange) Close() {
 	spareParts.Put(p)
 }
 
-// Serve has the frontend answer the request, and reports whether the whole answer was sent.
-func (x *Exchange) Serve() (isWhole bool) {
+// Serve has the frontend answer the request, and reports whether the whole answer was sent. rationed is from Port.TakeUp.
+func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	r := x.Request
 	x.isMultiplexed = r.Major > 1
 	x.isRead = r.IsRead()
 	reader := x.port.reader
 	x.isDirect = x.isRead && reader != nil && len(r.Path) > 0 && r.Path[0] == '/' && reader.Takes(r.Path)
-	if x.isDirect {
-		x.rationed = reader.TakeUp()
-	}
-	if x.rationed > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
+	x.rationed = rationed
+	if x.isRead && rationed > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
 		return false
 	}
 	bytes := handlerBytes + r.HeaderBytes()

@@ -72,3 +72,11 @@ func NewPort(serving context.Context, cfg Config) *Port {
 
 // IsStopping reports whether clients should be told to go elsewhere.
 func (p *Port) IsStopping() bool { return p.serving.Err() != nil }
+
+// TakeUp comes before any work on a read. It returns when the box has time for another, and says how long that took.
+func (p *Port) TakeUp() time.Duration {
+	if p.reader == nil {
+		return 0
+	}
+	return p.reader.TakeUp()
+}

@@ -65,13 +65,25 @@ func (x *Exchange) Err() error {
 // was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
 func (x *Exchange) Value(key any) any {
 	if key == (admission.Unread{}) && x.isRead && !x.isAged.Swap(true) {
-		sinceReadable := min(x.conn.Socket.SinceData(), time.Since(x.readable), time.Since(x.port.opened))
-		return max(0, sinceReadable-time.Since(x.opened)) + x.rationed
+		return x.unread()
 	}
 	if !x.isWatched.Load() {
 		return nil
 	}
 	return x.context().Value(key) // by which a derived context needs no goroutine
+}
+
+// unread asks the kernel only if that could tell the gate anything. In a flood, the call is a twentieth of a refusal's cost.
+func (x *Exchange) unread() time.Duration {
+	const (
+		plainlyPrompt = 10 * time.Millisecond
+		plainlyLate   = 200 * time.Millisecond
+	)
+	atMost := min(x.opened.Sub(x.readable), x.opened.Sub(x.port.opened))
+	if atMost < plainlyPrompt || x.rationed > plainlyLate {
+		return x.rationed
+	}
+	return max(x.rationed, min(atMost, x.conn.Socket.SinceData()-time.Since(x.opened)))
 }
 
 // Cancel ends the context. Any goroutine may call it.

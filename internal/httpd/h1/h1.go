@@ -35,8 +35,9 @@ func Serve(port *exchange.Port, w *wire.Conn) {
 	defer w.Slot.Close()
 	c := &conn{port: port, wire: w, in: bufio.NewReaderSize(w, bufferBytes)}
 	for c.await() {
+		rationed := c.takeUp()
 		s := &stream{conn: c}
-		isWhole := s.serve()
+		isWhole := s.serve(rationed)
 		switch {
 		case !isWhole:
 			return
@@ -69,6 +70,15 @@ func (c *conn) await() bool {
 		}
 		c.allow(c.port.Timeouts.Idle - idle)
 	}
+}
+
+// takeUp has a GET wait for its turn in an overload, before any memory is spent on it.
+func (c *conn) takeUp() time.Duration {
+	first, _ := c.in.Peek(1)
+	if first[0] != 'G' {
+		return 0
+	}
+	return c.port.TakeUp()
 }
 
 // allow sets how long reads may take from now.

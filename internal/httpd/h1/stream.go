@@ -31,14 +31,14 @@ type stream struct {
 	isAnswered, isChunked bool
 }
 
-func (s *stream) serve() (isWhole bool) {
+func (s *stream) serve(rationed time.Duration) (isWhole bool) {
 	c := s.conn
 	s.Open(c.port, c.wire, s, c.lastAnswered, time.Now())
 	defer s.Close()
 	verdict := s.readHeader()
 	switch verdict {
 	case accepted:
-		return s.Serve()
+		return s.Serve(rationed)
 	case cutOff:
 		return false
 	}

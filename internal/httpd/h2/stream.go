@@ -60,10 +60,13 @@ func (s *stream) run() {
 func (s *stream) runLocked() {
 	c := s.conn
 	c.mu.Unlock()
-	if s.refusal != 0 {
+	switch {
+	case s.refusal != 0:
 		s.Refuse(s.refusal)
-	} else {
-		s.Serve()
+	case s.Request.IsRead():
+		s.Serve(c.port.TakeUp())
+	default:
+		s.Serve(0)
 	}
 	c.mu.Lock()
 	if s.err == nil { // so the answer was broken off
