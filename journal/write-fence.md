@@ -33,7 +33,7 @@ Other choices:
 - **Settings** have 4,096 rows for when they were last changed, by a hash. A row for each key would outlive every version's tags.
   A collision costs a second proposal.
 - **HTTP/2.** A reset may lie unread at a box that was paused. So a look waits until the reader has dealt with every byte that the kernel had
-  received; without that, a reset stream took effect 5 times of 5. Streams reach their handlers in any order, so an abandoned one is refused.
+  received; without that, a reset stream took effect 5 times of 5. A stream has the fence and the place of its opening.
 - **Unread bytes** can hide a client's leaving, but a chunked body's last few are often unread too. Over 1 KiB counts as having left.
 - **Deploys and settings** get their fence from their proviso, which travels in the context. A write of a name has its `Sender` in its condition.
 
@@ -58,7 +58,7 @@ ffmpeg, through a pause of 6 s, kept all 28 segments and its playlists' order, w
 A record that a waiting client wrote is 7 bytes longer. An unanswered write on a connection older than another's write of that name is now dropped.
 
 **Parking went too.** A request that waits in its handler was measured at 20 KB, where the port reckoned 48 and a parked one 11. It is now charged 24.
-So a token may have about 1,800 uploads open, where it had 3,600 ([publish-flood](bugs/publish-flood.md)).
+So until a port's room followed the box's memory, a token could have about 1,800 uploads open, where it had 3,600 ([publish-flood](bugs/publish-flood.md)).
 
 ## What checks it
 

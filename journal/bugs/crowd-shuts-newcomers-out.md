@@ -13,7 +13,7 @@ were begun. The others gave up and dialled again, 500 a second, until their dead
 With only that, all 5,000 got in, and the test failed: two probes were evicted. Two more things were mended, both found by reading the code. A connection that the box had yet to read was excused for only 2 s, and now is until it has been read.
 And a [rationed](../after-an-overload.md#refusals-can-take-the-whole-cpu) request gave up its place before it had the gate's lock, so the whole queue could move on to that lock, and take memory there.
 
-**Open.** Under TLS the larger batches [evicted honest riders](large-batch-evicts-tls-riders.md), which was worse, so there a batch is 16 again, and a crowd can still keep newcomers waiting until they give up.
+**Under TLS** the larger batches [evicted honest riders](large-batch-evicts-tls-riders.md), which was worse, so for a time a batch was 16 there.
 Two bounds by the port's free memory were tried: one still evicted, and the other did no better than 16.
 
 A bound on the handshakes in progress was tried too: batches as in plain HTTP, while fewer than 256 handshakes were open and the port was under three quarters full.
@@ -29,7 +29,9 @@ probably the CPU that handshakes take, though that was not profiled. To give the
 
 **Test.** `TestRidersWhoKeepAskingDoNotShutNewcomersOut` in `internal/httpd/server`, a case of `TestWhoIsEvicted` in `internal/httpd/connlimit`, and
 `TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed four runs of four, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
-`TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` in `internal/httpd/server` shows what is open, and is expected to fail.
+
+**Since then** a port's room follows the box's memory, and a batch grows under TLS too, to a sixteenth of what is free (`TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut`).
+A port whose riders take all its CPU [keeps newcomers out on purpose](../front-door.md#overload). That is a limit: to let them in is to serve fewer.
 
 **Cost.** In such a crowd every rider now waits about 2 s for a refusal, where a fifth of them waited 0.4 s and the rest got nothing.
 

@@ -39,3 +39,17 @@ It would keep a share of goodput, but have every refusal, and every small read, 
 **Attack.** Before the fix, an independent tester ran `TestOverloadCostsOnlyTimeOrRefusals` once on a busy machine, and it passed, at 0.64
 and 1.43 of capacity.
 A later independent check saw that the two tests in `admission` fail without the fix. It measured no goodput.
+
+## With the new front door
+
+Reads got cheaper, so the capacity that `TestOverloadCostsOnlyTimeOrRefusals/site` measures rose by about a quarter, and its flood with it. Refusals got no cheaper.
+On a very busy machine, where it needs 0.5:
+
+| build | capacity | goodput over that |
+| --- | --- | --- |
+| `d1eb6364` | 270 to 367 | 1.01, 0.64, 0.81, 0.80 |
+| [the new door](../front-door.md), which at first left the wait for rationing out of a read's lateness | 424 to 458 | 0.26, 0.31, 0.17, 0.12, with most answers late |
+| with that mended | 340 to 475 | 0.13, 0.49, 0.20, 0.38 |
+| a read is rationed before it is parsed, and one that is plainly late costs no look at its socket | 390, 366 | 0.64, 0.36 |
+
+So that test now fails more often than it did. It is unchanged.

@@ -38,3 +38,6 @@ It also failed 1 of 4 beside four busy loops, by timeouts. A log of evictions sh
 
 **Attack.** An independent tester ran `HTTP2 unread answers` once, on three cores of a busy machine, and it passed at 128 MB with no read or call
 lost. The starved form was not run.
+
+**With [the new front door](../front-door.md)** all the attacks passed one run on four cores, the two above included, with no rider failed.
+Starved, the box peaked at 145 MB and failed no read. But 125 of 225 small calls and 177 of 225 large ones timed out, so that part is still open.

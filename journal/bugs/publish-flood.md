@@ -22,7 +22,7 @@ For a time it was *parked* outside net/http, at 11 KiB. That went with [the line
 Our own Go client never repeats a write, so beyond the line its imports did not finish: over 2,200 of 8,000 small writes failed. Under TLS it chose HTTP/2, and 68 of 100 large ones
 failed, as did 62 of 100 `tidewater put` that ran at once. It now writes by HTTP/1.1, some hundreds at a time, and the rest wait in the client.
 
-**Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestStreamsThatWaitCannotFillTheirConnectionsWindow`,
+**Test.** `TestAWideImportIsReadAFewAtATimeAndInOrder`, `TestTheBodiesOfStreamsThatWaitCountTowardTheirTokensShareOfThePort`,
 `TestAWideImportOfSmallFilesWaitsItsTurn` and `TestAnImportOverASlowLinkIsNotRefusedWhileItsLineMoves` in
 `internal/httpd/intake`, and `TestTransfersToAStalledHolderShareOneBoundAndEachKeepsAFewChunks` in
 `internal/custody/publish`, which each fail with their part taken out.
@@ -35,10 +35,9 @@ the Go client with 8,000 small writes at once, plain and under TLS, and 100 larg
 **Cost.** An upload may wait for as long as those before it take, and so may take effect long after its client has given up. The S3 port may have 3,500 connections, where it had 2,000.
 A Go program has separate connections for writes, and under TLS each costs a handshake.
 
-**Open.** No line holds any width, since each connection is a file and some memory. Beyond about 1,800 at once for a token (750
-through S3, fewer under TLS, 32 large ones over HTTP/2) an upload gets 503 with `Retry-After`. Nothing is lost, and an import that
-tries again finishes. What is left is a client that does neither that nor wait its turn: thousands of `put` or `curl` processes at once, or a Go client that is given its own `Config.HTTP`.
-`TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` in `internal/httpd/intake` is expected to fail.
+**A limit.** No line holds any width, since each connection is a file and some memory. The line now [follows the box's memory](../front-door.md): a token may have about 4,500 small uploads open
+at 512 MiB (`TestATokenMayHave3600UploadsOpenAtASmallBox`), and 3,000 through S3 at 2 GiB (`TestAWideImportThroughS3WaitsItsTurn`). HTTP/2's streams no longer share a window that can fill.
+Beyond the line an upload gets 503 with `Retry-After`, and nothing is lost.
 Leaving the rest unaccepted would put the riders behind the import, since the kernel's queue is one line.
 
 **Attack.** An independent check held 34 uploads open on slow links, with others in line for 74 s, one of them after `Expect:

@@ -6,7 +6,6 @@
 
 **Cause.** Not traced.
 
-**Open.** No fix was tried.
+**Fix.** None was aimed at it. With [the new front door](../front-door.md), a box that is told that it has 300 MB peaked at 194, in one run.
 
-**Test.** `TestStrangersDoNotStopTheRiders/callers_who_do_not_read` in `lab/faults`. Its load and its limits are as they were, but since that failure a peak over 300 MB is reported as this bug, and does not fail it.
-So it no longer guards that attack's memory. It still fails if riders are not served.
+**Test.** `TestStrangersDoNotStopTheRiders/callers_who_do_not_read` in `lab/faults` fails above 300 MB again.

@@ -330,16 +330,17 @@ func TestARevocationEndsUploadsThatWaitForTheirQuota(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain(t *testing.T) {
+func TestAWideImportThroughS3WaitsItsTurn(t *testing.T) {
 	const width = 2000
 	var refused int64
 	scenario(t, func(r *rig) {
+		r.door = r.door.gate.Door(connlimit.Share(2<<30, 20_000).S3.Bytes)
 		for range width {
 			r.open("importer", "menus", 20_000)
 		}
 		_, _, refused = r.count()
 	})
 	if refused > 0 {
-		t.Skipf("known bug: publish-flood: at the S3 port, %d of %d small uploads at once get 503, and must be sent again", refused, width)
+		t.Errorf("%d of %d small uploads at once got 503", refused, width)
 	}
 }

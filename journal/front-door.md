@@ -1,0 +1,61 @@
+# The front door: one exchange, and HTTP/2 of our own
+
+**Problem.** Phones use HTTP/2, which went to `net/http` at four times nginx's CPU, behind a second frame parser that guessed at its memory.
+A fixed 80 MiB kept 1,435 riders on any machine. Past its capacity on small hits, a box timed everything out.
+
+**Decision.** [The design](../docs/design/front-door.md): room as a share of the box's memory, one exchange with an adapter for each protocol, and a port that knows when it is full.
+
+All figures are from four cores of a machine whose other 28 were busy. Single runs there vary by a quarter. "Before" is 0.1.0, measured earlier on another busy machine.
+
+## Room
+
+| | before | after, once |
+| --- | --- | --- |
+| idle HTTP/2 riders kept | 1,435 | 15,000 of 15,000, in 294 MB |
+| slow downloads kept | 519 | 3,000 of 3,000, in 352 MB, without the kernel's buffers |
+
+15,000 is the port's share of the 20,000 files that the machine allows. At that rate 30,000 would take 580 MB, which was not run.
+A box that has only 1 GiB in all has room for 28,000.
+
+## HTTP/2
+
+Reads for each second of CPU, over nginx 1.31's, in three alternating runs. The build had the first cheaper hit handler too, so these are not the door's gain alone.
+
+| row | before | after |
+| --- | --- | --- |
+| 1 KB | 0.18 | 0.75, 0.53, 0.96 |
+| 1 KB, 8 streams | 0.12 | 1.23, 1.68, 1.32 |
+| 1 MB | 0.29 | 0.90, 0.75, 0.99 |
+| Zipf over 20,000 objects | 0.24 | 0.57, 0.55, 0.91 |
+| a visit | 0.34 | 0.95, 0.94, 1.05 |
+| HTTP/1.1, 1 KB | 0.56 | 0.83, 0.61, 0.71 |
+
+In a profile of the first row, system calls were 42%, the handler 16%, frames and HPACK 12%, and TLS about 10%.
+
+These choices were reasoned, and the losers were not built:
+
+| taken | in place of | why |
+| --- | --- | --- |
+| Reads run on the reading goroutine, which is replaced if they wait | a goroutine for each stream | That wakes a thread for each read, and can't tell when a burst's answers are all ready |
+| A timer of 2 ms finds a read that waits without a sign | a hook in the disk's path | A lock or a page fault gives no sign either |
+| Headers are sent as HPACK literals | `x/net`'s encoder | Its table would add to every idle rider. The price is a few hundred bytes an answer |
+| A window of 256 KiB for each body, and none shared | 1 MiB shared | Uploads that waited could fill that, and needed a rule of their own |
+| All of HTTP/1.1 on the exchange, with `net/http`'s parser | handing connections to `net/http`'s server | Charging and the fence were written twice, and a connection never came back |
+
+`h2spec` 2.2.1, the newest tag that the module proxy lists, passes whole in strict mode.
+
+## Overload
+
+One box with a quarter of a core, 16 KB hits, and clients who dial when their connections are busy and give up after 3 s. Goodput over capacity, at twice capacity:
+
+| step | goodput |
+| --- | --- |
+| before | 0.18 |
+| the new door, with room for every connection | 0.36, in 461 MB |
+| a short backlog while the last round was slow | 0.36. One quick round let in all who were dialling again, and accepting and closing took a third of the CPU |
+| the port stays full until a second passes without a crowded round | 0.70, with 95% of the CPU in connections' own goroutines |
+| a slow round is 50 ms, and not 100 | 0.93, 0.72, 0.69 |
+
+`runtime.Gosched` can't time a round: the runtime takes only 128 ready sockets at once, and the rest wait in the kernel. A byte through a pipe waits behind them all.
+
+A flood of costly reads is still the gate's to refuse, and [got worse](bugs/goodput-falls-in-a-flood.md#with-the-new-front-door).
