@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,11 @@ func (c *conn) receiveLocked(f *http2.DataFrame) error {
 	switch {
 	case err != nil:
 		return err
+	case slices.Contains(c.unwanted, f.StreamID):
+		if f.StreamEnded() {
+			c.forgetBodyLocked(f.StreamID)
+		}
+		return nil
 	case s == nil || s.isReceived:
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeStreamClosed}
 	case int(f.Length) > s.body.window:

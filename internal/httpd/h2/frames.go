@@ -73,6 +73,7 @@ func (c *conn) applyLocked(frame http2.Frame) error {
 		return c.widenLocked(f)
 	case *http2.RSTStreamFrame:
 		c.budget.spend(streamCost)
+		c.forgetBodyLocked(f.StreamID)
 		s, err := c.findLocked(f.StreamID)
 		if s != nil {
 			s.abortLocked(errStreamClosed)

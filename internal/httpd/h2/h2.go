@@ -78,7 +78,9 @@ type conn struct {
 	isLeaving, isClosed bool
 	// uploads counts the bodies that are being read.
 	uploads int
-	budget  budget
+	// unwanted are the streams that have been answered, and whose bodies are dropped as they come.
+	unwanted []uint32
+	budget   budget
 	turns
 	output
 }

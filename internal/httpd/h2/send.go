@@ -145,7 +145,7 @@ func (s *stream) awaitPendingLocked() error {
 // finishLocked follows the answer's last frame.
 func (s *stream) finishLocked() {
 	if !s.isReceived {
-		s.conn.appendWordsLocked(http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
+		s.conn.stopBodyLocked(s.id)
 	}
 	s.conn.budget.earn()
 	s.closeLocked(errStreamClosed)

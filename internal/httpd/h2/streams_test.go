@@ -224,3 +224,15 @@ func TestAStoppingPortDoesNotWaitOutAClientThatTakesNothing(t *testing.T) {
 		t.Error("it is still waiting")
 	}
 }
+
+func TestAnEarlyAnswerLeavesWellBeforeTheResetOfItsBody(t *testing.T) {
+	c := dial(t, serve(t, sized).addr)
+	asked := time.Now()
+	id := c.open(request("PUT", "/1"), false)
+	c.awaitEnd(id)
+	c.WriteData(id, false, []byte("on its way"))
+	reset := next[*http2.RSTStreamFrame](c)
+	if took := time.Since(asked); reset.ErrCode != http2.ErrCodeNo || took < 100*time.Millisecond { // a busy machine only makes it later
+		t.Errorf("got %v after %v", reset.ErrCode, took)
+	}
+}
