@@ -40,4 +40,5 @@ It also failed 1 of 4 beside four busy loops, by timeouts. A log of evictions sh
 lost. The starved form was not run.
 
 **With [the new front door](../front-door.md)** all the attacks passed one run on four cores, the two above included, with no rider failed.
+In a second run, on a busier machine, `TLS reads that wait` failed: at 1,670 connections a second, 10 of 440 new reads and 69 of 435 calls timed out.
 Starved, the box peaked at 145 MB and failed no read. But 125 of 225 small calls and 177 of 225 large ones timed out, so that part is still open.

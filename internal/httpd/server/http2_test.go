@@ -63,12 +63,6 @@ func (c *hoarder) send(kind, flags, stream byte, payload string) {
 	c.conn.Write(append([]byte{0, byte(len(payload) >> 8), byte(len(payload)), kind, flags, 0, 0, 0, stream}, payload...))
 }
 
-// get opens a stream, and waits for the header of its answer.
-func (c *hoarder) get() {
-	c.open(wholeRequest, getRoot)
-	c.await(headersFrame)
-}
-
 func (c *hoarder) open(flags byte, header string) {
 	c.send(headersFrame, flags, 2*c.streams+1, header)
 	c.streams++
