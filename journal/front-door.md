@@ -32,6 +32,8 @@ Reads for each second of CPU, over nginx 1.31's, in three alternating runs. The 
 
 In a profile of the first row, system calls were 42%, the handler 16%, frames and HPACK 12%, and TLS about 10%.
 
+At 4,200 reads a second on 256 connections, the median wait was 1.1 ms and the p99 23, in one run at a load average over 100. The aim is 2 ms, and needs a quiet machine to judge.
+
 These choices were reasoned, and the losers were not built:
 
 | taken | in place of | why |
