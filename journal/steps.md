@@ -78,6 +78,16 @@ Waits are p50 and p90 of reads that left their site, in ms.
 nginx's finishes were 17.3 and 482. So the evidence for bookings is thin: they seem to pay for the bulk that whole ranges add,
 and no more. A gateway that grants the link would cost each request a round trip in the site, and was not built.
 
+## Real runs on a fresh seed
+
+One run each, on stream links, with seed 8102 and 80 s from cold. `transit` has the flags given below.
+
+| | p99, ms | worst site | finish p50, p99 | MB between sites | left the site |
+| --- | --- | --- | --- | --- | --- |
+| `transit` | 20.3 | 54 | 6.1, 177 | 1,118, of which keepers' at most 16 | 2.1% |
+| nginx | 47.0 | 94 | 6.9, 188 | 756 | 11.5% |
+| `rides.py` | 16.5 | 24 | 8.7, 147 | 2,493 | 1.0% |
+
 ## What real runs have not shown
 
 Three alternating runs on fresh seeds were tried, twelve networks at a time on 32 cores. That overloaded the machine, and
