@@ -37,12 +37,16 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Placement
 
+- [standing-orders](standing-orders.md): live bytes travel while they are being saved
+- [steps](steps.md): learning which name lies next to which
 - [full-disks-and-finishes](full-disks-and-finishes.md): three regressions traced; a price for a request; starts that share lanes
 - [trains-and-tiles](trains-and-tiles.md): harder days; a clip follows its train; what each byte ahead of demand buys
 
 ### Reading
 
-- [express-lane](express-lane.md): a hit at about nginx's rate
+- [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
+- [cost-of-a-read](cost-of-a-read.md): ready answers, the memory cache, and the distance to the roofline
+- [express-lane](express-lane.md): a hit at about nginx's rate. **Replaced** by front-door.
 - [http-door](http-door.md): the HTTP frontend's costs and traps. **Replaced** for plain reads by express-lane.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
 - [buffers-and-timers](buffers-and-timers.md): a quarter of the garbage, and far less CPU saved than the profile promised
@@ -56,6 +60,10 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Keeping what was published
 
+- [copysets](copysets.md): a repair is one entry for each set
+- [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
+- [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box
+- [handing-over](handing-over.md): a slow or stopping leader gives way, and a dead one is replaced at once
 - [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
 - [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
@@ -65,12 +73,12 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [three-to-five-voters](three-to-five-voters.md): forming, shrinking, a note for one boot, and lent logs
 - [fork-alarm](fork-alarm.md): proof of a fork stops new versions, and not the voters
 - [announcements](announcements.md): eight ways in which a box missed an unnamed copy or made too many, and an exchange that remembers nothing
-- [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing
+- [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing. **Replaced** by copysets.
 - [publish-chain](publish-chain.md): a large upload crosses its uplink once
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 - [abandoned-uploads](abandoned-uploads.md): bytes that stayed too long
-- [ledger-catalogue](ledger-catalogue.md): 200,000 records on every box
+- [ledger-catalogue](ledger-catalogue.md): 200,000 records on every box. **Replaced** by catalogue-store.
 - [catalogue-rot](catalogue-rot.md): rows that are sound, and still wrong
 - [restarts-and-heals](restarts-and-heals.md): held reads that passed for a flood, a start that read the catalogue three times, and a flush that set the peak of memory
 - [date-through-a-restart](date-through-a-restart.md): good links refused after a restart, and a clock that nobody can set
@@ -78,6 +86,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Between boxes
 
+- [slow-boxes](slow-boxes.md): one service time for each peer, and outliers lose their roles
 - [trust](trust.md): joining, and what a stolen box can do
 - [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut

@@ -5,23 +5,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 ## Still open
 
-[The known issues](../../docs/known-issues.md) has these by symptom. Each has a test that is expected to fail.
+[The known issues](../../docs/known-issues.md) has these by symptom. A test that is named here is expected to fail.
 
 | bug | what went wrong | mended | test |
 | --- | --- | --- | --- |
-| [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest | no | `TestEveryUnnamedCopyIsAnnounced` |
-| [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect | in part | `TestKnownIssueRidersWhoKeepAskingShutTLSNewcomersOut` |
-| [cut-off-box-refuses-a-public-bucket](cut-off-box-refuses-a-public-bucket.md) | a client stops at the 401 of a box that has not heard that a bucket is public | no | `TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate` |
-| [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced | in part | `TestADeadHolderOfMuchIsReplacedThoughEveryDiskIsNearlyFull` |
-| [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions | in part | `TestDemandDrawsAFloorCopyThoughTheRoverAndAnotherHolderAreDead` |
-| [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked | no | `TestADrainEndsThoughTheDeadHaveFilledARecord` |
-| [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions | no | `TestDeletionsOfNamesThatNeverExistedStayWithinTheQuota` |
-| [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them | no | `TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
-| [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well | in part | `TestABurstIsNotSpentOnASilentBoxsIdleConnections`, `TestANewClientsWritesFollowAChangeToTheDefaultTransport` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
-| [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung | in part | `TestReadsWithShortDeadlinesLeaveAnHTTP2ConnectionThatHasGoneSilent` |
 | [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
 | [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
@@ -32,15 +22,31 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers | in part | `TestKnownIssueAnImportWiderThanThePortsLineMustTryAgain` |
-| [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back | no | `TestKnownIssueASmallNetworkWithNoLeaderReplacesAHolderWithinTheMinute` |
-| [reset-streams-of-one-name-have-no-order](reset-streams-of-one-name-have-no-order.md) | of abandoned HTTP/2 writes of one name that opened together, the last may be dropped | in part | `TestKnownIssueTheLastOfResetStreamsThatOpenTogetherTakesEffect` |
-| [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | `TestKnownIssueAStrangerDoesNotEvictASignedDownload` |
-| [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate | no | `TestABoxThatTheLogHasLeftBehindCatchesUpWithAnOrdinaryMateInACut` |
-| [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away | no | `TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce` |
-| [unread-calls-pass-the-memory-bound](unread-calls-pass-the-memory-bound.md) | callers who don't read a service's answers can take a box past 300 MB | no | `TestStrangersDoNotStopTheRiders` |
+| [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | none |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
-| [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box | no | `TestAWriteLeavesABoxThatClosesItsHandshakes` |
+
+## Ended with the new door, copysets and catalogue
+
+| bug | what went wrong |
+| --- | --- |
+| [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest |
+| [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect |
+| [cut-off-box-refuses-a-public-bucket](cut-off-box-refuses-a-public-bucket.md) | a client stops at the 401 of a box that has not heard that a bucket is public |
+| [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced |
+| [dead-name-pins-the-floor](dead-name-pins-the-floor.md) | once a holder had died, an ordinary box's demand drew no floor copy of its versions |
+| [dead-names-stop-a-drain](dead-names-stop-a-drain.md) | a version whose record is full of dead holders can't be drained until one is revoked |
+| [deletions-outgrow-the-quota](deletions-outgrow-the-quota.md) | a publisher can grow every box's catalogue with deletions |
+| [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them |
+| [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well |
+| [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung |
+| [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers |
+| [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back |
+| [reset-streams-of-one-name-have-no-order](reset-streams-of-one-name-have-no-order.md) | of abandoned HTTP/2 writes of one name that opened together, the last may be dropped |
+| [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate |
+| [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away |
+| [unread-calls-pass-the-memory-bound](unread-calls-pass-the-memory-bound.md) | callers who don't read a service's answers can take a box past 300 MB |
+| [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box |
+| [audit-clears-a-newer-suspicion](audit-clears-a-newer-suspicion.md) | a keeper's audit could end a suspicion that arose while it ran |
 
 ## Ended with format 4
 
