@@ -26,7 +26,8 @@ const (
 	copiedBucket   = "copied" // by S3
 	mirrorBucket   = "mirror" // has an origin
 	ruledBucket    = "ruled"  // has a host name, and releases with rules
-	leasedBuckets  = "leased" // and a number; these alone do expire
+	leasedBuckets  = "leased" // and a number; these do expire
+	liveBucket     = "live"   // and so does this, which has streams and feeds
 	cappedBuckets  = "capped" // and a number; each has a quota
 )
 
@@ -551,6 +552,10 @@ func (t *trial) locksmith(d dice) {
 		op.Link = "none"
 		t.do(t.put(op.Name, d), b, extras{})
 		time.Sleep(d.seconds(0, 6))
+		for _, reader := range slices.Repeat(sample(d, t.net.Boxes, 3), 3) { // so that these have an answer ready
+			read := op
+			t.briefly(func() { t.do(&read, reader, extras{}) })
+		}
 		if !t.makePrivate(bucket, t.writerBox(d)) {
 			return
 		}

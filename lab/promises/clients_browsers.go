@@ -27,7 +27,7 @@ func urlOf(op *Op) *url.URL {
 	if op.Kind == "browse" {
 		path = strings.TrimPrefix(op.Name, shopBucket)
 	}
-	return &url.URL{Scheme: "http", Host: cookieHost, Path: path}
+	return &url.URL{Scheme: "https", Host: cookieHost, Path: path}
 }
 
 // header is the Cookie header for a request.

@@ -67,7 +67,8 @@ func frayedWayTo(b *box, limit int64) (string, io.Closer) {
 	}
 	carry := func(near net.Conn) {
 		defer near.Close()
-		far, err := net.Dial("tcp", strings.TrimPrefix(b.URL, "http://"))
+		_, host := b.address()
+		far, err := net.Dial("tcp", host)
 		if err != nil {
 			return
 		}
@@ -85,7 +86,8 @@ func frayedWayTo(b *box, limit int64) (string, io.Closer) {
 			go carry(near)
 		}
 	}()
-	return "http://" + listener.Addr().String(), listener
+	scheme, _ := b.address()
+	return scheme + "://" + listener.Addr().String(), listener
 }
 
 // A fetcher runs `tidewater get` into a file, with the newest version that it has had. Its first box breaks off, so that it must resume at another.

@@ -6,9 +6,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -49,7 +47,7 @@ func (t *trial) straggler(d dice) {
 	if t.net.ask(b, "POST", "/v1/tokens", map[string]any{"role": "publisher"}, &made)/100 != 2 {
 		return
 	}
-	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
+	conn, err := b.dial()
 	if err != nil {
 		return
 	}

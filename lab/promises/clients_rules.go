@@ -60,7 +60,7 @@ func (t *trial) visitor(id string) func(dice) {
 func (t *trial) visit(op *Op, b *box, cookies jar) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	asKept := &url.URL{Scheme: "http", Host: ruledHost, Path: strings.TrimPrefix(op.Name, ruledBucket)}
+	asKept := &url.URL{Scheme: "https", Host: ruledHost, Path: strings.TrimPrefix(op.Name, ruledBucket)}
 	request, _ := http.NewRequestWithContext(ctx, "GET", b.URL+asKept.Path, nil)
 	request.Host = ruledHost
 	request.Header.Set("Accept", "text/html")

@@ -46,7 +46,7 @@ func (t *trial) call(op *Op, b *box, path string, cookies jar) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, "GET", b.URL+"/-/run/"+serviceName+path, nil)
-	asKept := &url.URL{Scheme: "http", Host: cookieHost, Path: request.URL.Path}
+	asKept := &url.URL{Scheme: "https", Host: cookieHost, Path: request.URL.Path}
 	for _, cookie := range cookies.Cookies(asKept) {
 		request.AddCookie(cookie)
 	}

@@ -4,9 +4,7 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -38,7 +36,7 @@ func (t *trial) quitter(d dice) {
 
 // sendAndHangUp reports whether it could connect. Each put ends when the connection has been closed.
 func (t *trial) sendAndHangUp(name string, puts int, b *box, stay time.Duration, d dice) bool {
-	conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second)
+	conn, err := b.dial()
 	if err != nil {
 		return false
 	}

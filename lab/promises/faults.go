@@ -23,6 +23,9 @@ type episode struct {
 var episodes = []episode{
 	{"kill", func(t *trial, d dice) { t.bringDown(d, t.net.kill, 13, 16) }},
 	{"pause", func(t *trial, d dice) { t.bringDown(d, t.net.pause, 12, 16) }},
+	{"stop", func(t *trial, d dice) { t.bringDown(d, t.net.stop, 13, 16) }},
+	{"roll", (*trial).roll},
+	{"slow", (*trial).slowBoxes},
 	{"cut", (*trial).cutAndHealInParts},
 	{"wipe", func(t *trial, d dice) { t.loseDisks(d, false) }},
 	{"old", func(t *trial, d dice) { t.loseDisks(d, true) }},

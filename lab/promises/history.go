@@ -64,7 +64,7 @@ type version struct {
 	deleted bool
 	writer  *Op     // nil if unknown
 	acked   float64 // or never
-	// doomed is when its release was first asked for, or never. release is the one that was acknowledged.
+	// doomed is when its release was first asked for, or it could first expire, or never. release is the one that was acknowledged.
 	doomed  float64
 	release *Op
 }
@@ -108,7 +108,7 @@ func (h *history) readFaults() {
 		down := h.down[f.Box]
 		isDown := len(down) > 0 && down[len(down)-1].to == never
 		switch f.Kind {
-		case "kill", "pause", "died":
+		case "kill", "stop", "pause", "died":
 			if !isDown {
 				h.down[f.Box] = append(down, span{f.T0, never})
 			}
@@ -216,6 +216,9 @@ func (h *history) readVersions() {
 		if v.writer != nil && v.writer.acked() && v.writer.Version == number {
 			v.acked = v.writer.T1
 		}
+		if isLive(name) {
+			v.doomed = v.began() + liveLease
+		}
 		found[name][number] = v
 	}
 	for _, op := range h.Ops {
@@ -234,7 +237,8 @@ func (h *history) readVersions() {
 	}
 	for _, op := range h.Ops {
 		ofItsName := op.isRead() || op.Kind == "browse" && !op.Fallback
-		if ofItsName && op.Version != 0 && (op.hasBytes() || op.Status == 404) {
+		isDeletion := op.Status == 404 && !isLive(op.Name) // there its number is the bucket's, and not the name's
+		if ofItsName && op.Version != 0 && (op.hasBytes() || isDeletion) {
 			add(op.Name, op.Version, op.Got, op.Status == 404, nil)
 		}
 	}
@@ -336,7 +340,7 @@ func (h *history) calm(during span) bool { return !h.anyCut(during) && len(h.dow
 // steady is whether no fault began or ended in that time.
 func (h *history) steady(during span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return f.Kind != "episode" && f.Kind != "full" && during.overlaps(span{f.T0, f.T1})
+		return f.Kind != "episode" && f.Kind != "full" && f.Kind != "slow" && during.overlaps(span{f.T0, f.T1})
 	})
 }
 

@@ -57,7 +57,9 @@ var rules = []rule{
 	{name: "forward-parallel", promises: "P13", says: "never backwards, with cookies and several requests at once"},
 	{name: "forward-host", promises: "P12 P13", says: "never backwards, at a host name with a fallback"},
 	{name: "fallback", promises: "P25", says: "no fallback stands in for a page that exists"},
-	{name: "unexpired", promises: "P37", says: "nothing of a release expires early"},
+	{name: "unexpired", promises: "P37", says: "nothing of a release or a stream expires early"},
+	{name: "expired", promises: "P79", says: "with no faults, an expiry is at most 30 s late"},
+	{name: "graceful", promises: "P80", says: "a restart by SIGTERM breaks off no answer, and fails no publish elsewhere"},
 	{name: "copied", promises: "P38 P64", says: "an S3 copy is of a source that was not long superseded"},
 	{name: "origin", promises: "P41", says: "what comes from an origin is whole, and meant for all"},
 	{name: "purged", promises: "P41", says: "a purge holds within 10 s"},
@@ -157,6 +159,7 @@ func judgeRecord(r *Record) *judge {
 	j.judgeReleases()
 	j.judgeDisks()
 	j.judgeHangs()
+	j.judgeStops()
 	j.judgeBoxes()
 	j.judgeSequel()
 	return j

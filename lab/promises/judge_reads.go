@@ -53,6 +53,9 @@ func (j *judge) judgeReads() {
 			j.judgeNewest(op)
 		}
 		j.judgeExistence(op)
+		if isLive(op.Name) {
+			j.judgeExpiry(op)
+		}
 		j.judgeWait(op)
 		j.judgeConfirmed(op)
 		j.judgeRange(op)

@@ -30,7 +30,8 @@ type options struct {
 	siteCount, boxCount, trusted int
 	trustedSites                 int
 	duration, idleAfter          time.Duration
-	rate                         float64
+	rate, partRate               float64
+	https                        bool
 	episodes                     []episode
 	module                       []byte // of the service, or nil
 }
@@ -48,6 +49,9 @@ func main() {
 	flag.IntVar(&o.trustedSites, "trusted-sites", 0, "drain the trusted boxes of all but this many sites first, as in a real network (default: keep them)")
 	flag.DurationVar(&o.idleAfter, "idle-after", 4*time.Second, "the boxes' --idle-after")
 	flag.Float64Var(&o.rate, "rate", 600, "reads a second, roughly; a crowd doubles it")
+	flag.Float64Var(&o.partRate, "part-rate", 12, "parts of live streams published a second, beside about 25 other writes")
+	flag.BoolVar(&o.https, "https", false, "after the opening, have clients use TLS, and most of them HTTP/2")
+	skipped := flag.String("skip", "", "episodes not to play, such as opening,"+sequelName)
 	faults := flag.String("faults", strings.Join(known, ","), "the episodes to play")
 	flag.StringVar(&o.out, "out", "", "the folder for the record, the violations and the boxes' logs (default promises-SEED-SIZE)")
 	again := flag.String("judge", "", "run nothing, and judge the record in this folder")
@@ -64,7 +68,9 @@ func main() {
 			if !slices.Contains(known, name) {
 				abort(fmt.Errorf("no episode is called %q", name))
 			}
-			o.episodes = append(o.episodes, episodes[slices.Index(known, name)])
+			if !slices.Contains(strings.Split(*skipped, ","), name) {
+				o.episodes = append(o.episodes, episodes[slices.Index(known, name)])
+			}
 		}
 		if _, err := fmt.Sscanf(*size, "%dx%d", &o.siteCount, &o.boxCount); err != nil || o.siteCount < 3 || o.binary == "" {
 			abort(errors.New("set TIDEWATER_BIN, and give a -size such as 6x3, with three sites or more"))

@@ -37,10 +37,11 @@ type box struct {
 	skew    int64 // for its next start
 }
 
-// A network is `tidewater dev`, driven only by what CONTRACT.md promises.
+// A network is `tidewater dev`, driven only by what CONTRACT.md promises, but for slow links.
 type network struct {
-	Token string
-	S3    struct {
+	Token   string
+	Control string // dev's own address
+	S3      struct {
 		s3Key
 		Region string
 	}

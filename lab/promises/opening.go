@@ -189,7 +189,7 @@ func (t *trial) floodWithStrangers(d dice) {
 	conns := make([]net.Conn, strangers)
 	var next atomic.Int32
 	each(make([]struct{}, strangers), 16, func(struct{}) {
-		if conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second); err == nil {
+		if conn, err := b.dial(); err == nil {
 			conn.SetDeadline(time.Now().Add(time.Second))
 			conn.Write(header)
 			conns[next.Add(1)-1] = conn

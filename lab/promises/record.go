@@ -85,6 +85,7 @@ type Op struct {
 	// What came back.
 	Fallback bool             `json:",omitempty"` // the bytes are those of the site's fallback
 	Status   int              // 0 if nothing did
+	HTTP2    bool             `json:",omitempty"`
 	Err      string           `json:",omitempty"`
 	Detail   string           `json:",omitempty"` // a refusal's
 	Flaw     string           `json:",omitempty"` // what is malformed about the answer
@@ -133,7 +134,8 @@ func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o
 
 // A Fault is something that the check did, or that happened to a box. It took effect between T0 and T1.
 type Fault struct {
-	// Kind is kill, pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
+	// Kind is kill, stop (by SIGTERM), pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
+	// slow (a box) or roll (restarts, one at a time), from T0 to T1,
 	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
 	// stayed (though ordered out), episode, stuck, panic, end or restless (if the moves then never came to rest);
 	// or, from T0 to T1 in the opening, flood, outage, silence, demand, rescue or lie (by a stolen box, to some sites).

@@ -8,10 +8,10 @@ import (
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -29,6 +29,8 @@ var (
 	readers = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
 	// A write has a connection of its own, so that it is never repeated unseen.
 	writers = &http.Transport{DisableCompression: true, DisableKeepAlives: true}
+	// Over TLS those two speak HTTP/2, so some reads go by this one.
+	oldReaders = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute, TLSClientConfig: &tls.Config{NextProtos: []string{"http/1.1"}}}
 )
 
 // extras are the parts of a request that the record has no use for.
@@ -45,11 +47,11 @@ func (t *trial) send(op *Op, b *box, x extras) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	request := t.request(ctx, op, b, x)
+	t.begin(op, b)
 	transport := writers
 	if op.wantsBytes() {
-		transport = readers
+		transport = []*http.Transport{readers, readers, readers, oldReaders}[op.ID%4]
 	}
-	t.begin(op, b)
 	defer func() { op.T1 = max(op.T1, op.T0) }()
 	response, err := transport.RoundTrip(request)
 	if err != nil {
@@ -138,6 +140,7 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 	header := response.Header
 	op.Status = response.StatusCode
+	op.HTTP2 = response.ProtoMajor == 2
 	op.Whole = op.Err == ""
 	op.Version, _ = strconv.ParseUint(header.Get("Tidewater-Version"), 10, 64)
 	if op.S3 && op.Version == 0 && op.Kind != "release" && op.Status < 400 {
@@ -253,9 +256,11 @@ func (t *trial) keep(op *Op) *Op {
 	if op.Kind == "put" && op.acked() {
 		t.disks.mark(op.ID)
 		t.library.get(op.Sent).kept.Store(true)
-		t.mu.Lock()
-		t.saved = append(t.saved, op)
-		t.mu.Unlock()
+		if !isLive(op.Name) {
+			t.mu.Lock()
+			t.saved = append(t.saved, op)
+			t.mu.Unlock()
+		}
 	}
 	t.rec.write(line{Op: op})
 	return op
@@ -266,7 +271,7 @@ func (t *trial) tear(name string, b *box, dice dice) {
 	c := t.library.make(name, sizeOf(name, dice))
 	op := &Op{Kind: "put", Name: name, Sent: c.id, Torn: true}
 	t.begin(op, b)
-	if conn, err := net.DialTimeout("tcp", strings.TrimPrefix(b.URL, "http://"), time.Second); err == nil {
+	if conn, err := b.dial(); err == nil {
 		conn.SetDeadline(time.Now().Add(3 * time.Second))
 		framing := fmt.Sprintf("Content-Length: %d\r\n\r\n", len(c.data))
 		if dice.chance(0.5) {

@@ -85,7 +85,13 @@ func (t *trial) run() (err error) {
 		opening.play(t, t.dice())
 		t.mend()
 	}
+	if t.https {
+		if err := t.turnOnHTTPS(); err != nil {
+			return err
+		}
+	}
 	t.startClients()
+	t.startChannels()
 	time.Sleep(12 * time.Second)
 	t.playEpisodes(dice{rand.New(rand.NewPCG(t.seed, 0))})
 	time.Sleep(12 * time.Second)
@@ -203,7 +209,7 @@ func (t *trial) finish() {
 	quiet := t.rec.now()
 	time.Sleep(11 * time.Second) // so that every write is due
 	d := t.dice()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), isPassing)
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), func(name string) bool { return isPassing(name) || isLive(name) })
 	for _, b := range sample(d, t.trustedBoxes, 3) {
 		each(names, 8, func(name string) { t.listVersions(name, b) })
 	}
