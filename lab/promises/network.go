@@ -34,7 +34,8 @@ type box struct {
 	mu      sync.Mutex
 	process *os.Process // nil while it is killed
 	paused  bool
-	skew    int64 // for its next start
+	skew    int64    // for its next start
+	env     []string // likewise
 }
 
 // A network is `tidewater dev`, driven only by what CONTRACT.md promises, but for slow links.
@@ -219,6 +220,7 @@ func (n *network) revive(b *box) {
 		cmd = exec.Command(n.skewedBinary, b.Argv[1:]...)
 		cmd.Env = append(os.Environ(), fmt.Sprint("SKEW_S=", b.skew))
 	}
+	cmd.Env = append(cmd.Environ(), b.env...)
 	log, _ := os.OpenFile(b.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	defer log.Close()
 	fmt.Fprintf(log, "--- started by the check at %.1f s, with its clock off by %d s\n", n.rec.now(), b.skew)

@@ -171,6 +171,8 @@ func (t *trial) floodWithStrangers(d dice) {
 		headerBytes = 30_000
 	)
 	b := pick(d, t.net.Boxes)
+	t.restartWithEnv(b, "GOMEMLIMIT=288MiB") // of which the riders' port gets 80
+	defer t.restartWithEnv(b)
 	flood := Fault{Kind: "flood", Box: b.Name, T0: t.rec.now()}
 	var over atomic.Bool
 	var watchers sync.WaitGroup
@@ -203,6 +205,13 @@ func (t *trial) floodWithStrangers(d dice) {
 	}
 	flood.Note = fmt.Sprint(next.Load(), " strangers")
 	t.net.fault(flood)
+}
+
+func (t *trial) restartWithEnv(b *box, env ...string) {
+	t.net.stop(b)
+	b.env = env
+	t.net.revive(b)
+	until(patience, func() bool { return t.net.ready(b) })
 }
 
 // ride downloads a name at about 50 Mbit/s, which is slow enough for the box to wait for it.
