@@ -95,6 +95,7 @@ func (t *trial) run() (err error) {
 	time.Sleep(12 * time.Second)
 	t.playEpisodes(dice{rand.New(rand.NewPCG(t.seed, 0))})
 	time.Sleep(12 * time.Second)
+	t.printOrders()
 	t.over.Store(true)
 	t.clients.Wait()
 	fmt.Printf("%6.1f s  reading everything back\n", t.rec.now())
