@@ -20,8 +20,19 @@ func (j *judge) judgeExpiry(op *Op) {
 	if len(versions) != 1 || j.lastPuts[op.Name] != versions[0].writer {
 		return
 	}
-	during := span{op.T0 - expiredIn - visibleIn, op.T1}
-	if due := versions[0].acked + liveLease; due < during.from && j.calm(span{versions[0].acked, op.T1}) && !j.holds("expired", !op.hasBytes()) {
-		j.fail("expired", j.late(during), op, "it was due to expire %.0f s before, and there has been no fault", op.T0-due)
+	during := span{op.T0 - visibleIn, op.T1}
+	age := j.calmSeconds(span{versions[0].acked, during.from})
+	if age > liveLease+expiredIn && j.calm(during) && !j.holds("expired", !op.hasBytes()) {
+		j.fail("expired", j.late(during), op, "%d s with no fault have passed since its publish", age)
 	}
+}
+
+// calmSeconds counts those in which the ledger must have had a leader.
+func (j *judge) calmSeconds(during span) (count int) {
+	for at := during.from; at+1 <= during.to; at++ {
+		if j.calm(span{at - visibleIn, at + 1}) {
+			count++
+		}
+	}
+	return count
 }

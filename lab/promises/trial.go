@@ -122,6 +122,7 @@ func (t *trial) stock() error {
 		t.net.ask(b, "PATCH", "/v1/buckets/"+mirrorBucket, map[string]any{"origin": t.origin.url}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+ruledBucket, map[string]any{"hosts": []string{ruledHost}}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+pinnedBucket, map[string]any{"pinned_ranges": true}, nil)/100 == 2 &&
+		t.net.ask(b, "PATCH", "/v1/buckets/"+liveBucket, map[string]any{"expire_after_ms": liveLease * 1000}, nil)/100 == 2 &&
 		t.makeReadersKey(b) &&
 		t.release(t.firstApp, b).acked() &&
 		t.deployRules(d).acked() &&
@@ -223,6 +224,8 @@ func (t *trial) finish() {
 		}
 	})
 	until(time.Duration((quiet+settleWithin-t.rec.now())*float64(time.Second)), func() bool { return t.isSettled() && t.isAtRest() })
+	expired := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), func(name string) bool { return !isLive(name) })
+	each(sample(d, expired, 500), 8, func(name string) { t.readBack(name, 0, pick(t.dice(), t.net.Boxes), true) })
 	t.disks.rescan()
 	for _, op := range t.lostAndFound() {
 		t.rec.write(line{Op: op})
