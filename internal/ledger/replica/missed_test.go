@@ -88,3 +88,25 @@ func TestAnEntryWhoseSyncFailedIsShownOnlyOnceAnotherHasPassed(t *testing.T) {
 		t.Errorf("with the disk mended it shows %d, and says %v", r.Position(), r.Unrecorded())
 	}
 }
+
+func TestASlowDiskKeepsUpThoughRunsArriveFasterThanItSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncTime = 200 * time.Millisecond
+		r := openBehind(t, func() error {
+			time.Sleep(syncTime)
+			return nil
+		})
+		var run chain.Run
+		for range 100 {
+			entry := chain.Entry{Position: run.Head.Position + 1, Term: 1}
+			run = chain.Run{Entries: append(run.Entries, entry), Head: run.Head.Then(entry)}
+			go r.Extend(run)
+			time.Sleep(syncTime / 4)
+		}
+		time.Sleep(2 * syncTime)
+		if r.Position() != run.Head.Position {
+			t.Errorf("it has %d of %d entries", r.Position(), run.Head.Position)
+		}
+		time.Sleep(2 * extendWait)
+	})
+}

@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Replica struct {
 	missed      atomic.Pointer[miss]
 	// writingSince is when the write of entries that is under way began, if one is.
 	writingSince atomic.Pointer[time.Time]
+	// furthestWaiting is the furthest run that has come to Extend since one last had its turn.
+	furthestWaiting atomic.Pointer[chain.Run]
 	// Write puts entries in the log, and syncs them. It is a field so that a test can stand a slow disk in.
 	Write func(chain.Run) error
 
@@ -121,15 +124,32 @@ func (r *Replica) Extend(run chain.Run) error {
 	if !r.Signer.Verify(chain.Committed(run.Head), run.Seal) {
 		return fmt.Errorf("extend the ledger to %d: no trusted box signed these entries", run.Head.Position)
 	}
+	r.noteWaiting(&run)
 	if !r.mu.LockWithin(extendWait) {
 		return fmt.Errorf("extend the ledger to %d: an earlier write has yet to end", run.Head.Position)
 	}
 	defer r.mu.Unlock()
-	news, err := run.Beyond(r.Catalog.Summary().Mark)
-	if err != nil || len(news.Entries) == 0 {
+	furthest := r.furthestWaiting.Swap(nil)
+	mark := r.Catalog.Summary().Mark
+	news, err := run.Beyond(mark)
+	// One sync serves all who wait. With one each, a slow disk would fall further behind the more often it was told the news.
+	if furthest != nil && furthest != &run {
+		more, _ := furthest.Beyond(mark) // its own caller reports it, if it doesn't fit
+		if len(more.Entries) > len(news.Entries) {
+			news = more
+		}
+	}
+	if len(news.Entries) == 0 {
 		return err
 	}
-	return r.appendLocked(news)
+	return cmp.Or(r.appendLocked(news), err)
+}
+
+func (r *Replica) noteWaiting(run *chain.Run) {
+	other := r.furthestWaiting.Load()
+	if other == nil || other.Head.Position < run.Head.Position {
+		r.furthestWaiting.Store(run) // to lose a race here costs one sync
+	}
 }
 
 // Commit takes entries that this box knows at first hand to be committed, and seals them.
