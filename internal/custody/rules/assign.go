@@ -181,9 +181,15 @@ func (l Layout) mayTake(m roster.Member, set object.Copyset, staying []roster.Me
 	return !hasPlace && !isUnfit && helps(staying, m) && l.hasRoom(m, set)
 }
 
-// candidates are the former holders and a sample of all boxes, as far as they may take the copyset.
+// preferredFormer lists the former holders that are first in line. Where demand has placed a copyset, those are only the
+// trusted ones: thieves can pass the rover's place along, and would then be given the other two.
+func (l Layout) preferredFormer(set object.Copyset) []roster.Member {
+	return slices.DeleteFunc(Members(set.Former, l.Roster), func(m roster.Member) bool { return set.Pinned && !m.Trusted })
+}
+
+// candidates are those former holders and a sample of all boxes, as far as they may take the copyset.
 func (l Layout) candidates(set object.Copyset, staying []roster.Member) []roster.Member {
-	all := append(Members(set.Former, l.Roster), Sample(l.Roster, uint64(set.ID), sampledBoxes)...)
+	all := append(l.preferredFormer(set), Sample(l.Roster, uint64(set.ID), sampledBoxes)...)
 	return slices.DeleteFunc(all, func(m roster.Member) bool { return !l.mayTake(m, set, staying) })
 }
 
@@ -207,9 +213,10 @@ func (l Layout) standIn(set object.Copyset, staying []roster.Member) (roster.Mem
 		}
 		return steps
 	}
+	former := Boxes(l.preferredFormer(set))
 	return slices.MinFunc(options, func(a, b roster.Member) int {
 		return cmp.Or(
-			before(slices.Contains(set.Former, a.Box), slices.Contains(set.Former, b.Box)),
+			before(slices.Contains(former, a.Box), slices.Contains(former, b.Box)),
 			cmp.Compare(price(a), price(b)),
 			cmp.Compare(diskScore(b, uint64(set.ID)), diskScore(a, uint64(set.ID))))
 	}), true
