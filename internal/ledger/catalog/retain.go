@@ -157,6 +157,8 @@ func (w *sweep) forgetIfSpent(deletion *object.Record) {
 	isSpent := w.hasExpired(deletion.ElapsedMs) || w.hasPassed(deletion.ElapsedMs, forgetAfterMs)
 	if w.Policy.HasOrigin && deletion.Origin == nil {
 		isSpent = w.hasExpired(deletion.ElapsedMs) && !isWithheld(&w.View, *deletion)
+	} else if w.Policy == (policy{}) && isWithheld(&w.View, *deletion) {
+		isSpent = false // the bucket may be given an origin again, and nobody has asked for the takedown to end
 	}
 	if isSpent {
 		w.forget(deletion, deletion.Version)
