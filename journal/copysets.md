@@ -39,5 +39,6 @@ Other runs shared the cores with the last two, and the code had other changes to
 - Among four equal boxes, publishes stop at three quarters full.
 - No room is kept back for last copies once a first repair has used that reserve.
 - A box whose ledger stands still is stood in for altogether, and not only for the versions that it hasn't heard of.
-- Reports and moves go straight to the leader, which costs it a connection for each box that has one.
+- Moves, and a box's word about itself, go straight to the leader, which costs it a connection each. Word of a silence is only a hint, and is relayed.
+  Sent directly, it had the leader of 1,000 simulated boxes make 53 handshakes a second in a cut.
 - A version that follows demand keeps a row of its own in the table of copysets until it is released.

@@ -120,7 +120,7 @@ func (t *tables) changeCustody(change object.CustodyChange) (changes []ledger.Ch
 		case !found || set.ChangedAt != a.Seen:
 		case a.Only == 0:
 			t.copysets[set.ID] = set.After(a, t.position)
-			changes = append(changes, ledger.Change{Reassigned: set.ID})
+			changes = append(changes, ledger.Change{Reassigned: []object.CopysetID{set.ID}})
 		case rec.Copyset == set.ID:
 			set.Pinned = true
 			t.leave(rec)

@@ -185,9 +185,11 @@ func (k *Keeper) observe(c ledger.Change) {
 		k.catalogues.Add(1)
 		k.needsSweep.Store(true)
 	case c.Roster: // membership notices if it concerns a keeper
-	case c.Reassigned != 0:
+	case len(c.Reassigned) > 0:
 		if k.isNeeded() || k.shelf.Count() > 0 {
-			k.reassigned.Store(c.Reassigned, true)
+			for _, id := range c.Reassigned {
+				k.reassigned.Store(id, true)
+			}
 		}
 	case c.Released:
 		k.work.forget(c.Record.Version)

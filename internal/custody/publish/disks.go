@@ -38,7 +38,7 @@ func (d *disks) observe(c ledger.Change) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.isStale = d.isStale || c.Reset || c.Reassigned != 0
+	d.isStale = d.isStale || c.Reset || len(c.Reassigned) > 0
 	d.total += custody.FloorBoxes * bytes
 	for _, box := range c.Record.Holders {
 		d.floors[box] = max(0, d.floors[box]+bytes)

@@ -168,6 +168,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindCustodyProbe, rp.answerProbe)
 	handle(rp, peer.KindSecondProbe, rp.giveSecondOpinion)
 	handle(rp, peer.KindCustodyReport, rp.takeReport)
+	handle(rp, peer.KindSilenceHint, rp.takeHint)
 	handle(rp, peer.KindMove, rp.recordMove)
 	handle(rp, peer.KindStandIn, rp.standIn)
 	cfg.Ledger.Watch(rp.observe)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -55,7 +56,11 @@ func (rp *Repairer) reportToLeader(ctx context.Context) {
 		if r.size() == 0 || r.equals(last) && leader == lastLeader && time.Since(sent) < repeatReportAfter {
 			continue
 		}
-		_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout) // it will be repeated
+		if r.size() == len(r.Silent) && !rp.isAnyOverdue(r.Silent) {
+			rp.cfg.Net.Send(leader, rp.message(peer.KindSilenceHint, r.Silent))
+		} else {
+			_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout) // it will be repeated
+		}
 		last = r
 		lastLeader = leader
 		sent = time.Now()
@@ -100,12 +105,7 @@ func (rp *Repairer) takeReport(ctx context.Context, from roster.Box, r report) (
 	if !rp.leads() || r.size() > 2*maxCopysetsListed {
 		return nothing{}, errNotLeading
 	}
-	for box, id := range r.Silent {
-		names := rp.copyset(id).Names()
-		if slices.Contains(names, from) && slices.Contains(names, box) {
-			rp.lookInto(box)
-		}
-	}
+	rp.lookIntoSilent(from, r.Silent)
 	rp.takeResignations(from, r.GivenUp, holdersOf)
 	rp.takeResignations(from, r.Vacated, func(set object.Copyset) []roster.Box { return set.Former })
 	var checks sync.WaitGroup
@@ -124,6 +124,35 @@ func (rp *Repairer) takeResignations(from roster.Box, copysets map[object.Copyse
 			rp.resignations[part{copyset: id, box: from}] = seen
 			rp.mu.Unlock()
 			wake(rp.planWake)
+		}
+	}
+}
+
+// isAnyOverdue reports whether the leader should have recorded a silence by now. If so, a relay may be dropping the hints.
+func (rp *Repairer) isAnyOverdue(silent map[roster.Box]object.CopysetID) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for box := range silent {
+		if rp.coHolderLocked(box).silence > 2*custody.ShortestGrace {
+			return true
+		}
+	}
+	return false
+}
+
+// takeHint takes a KindSilenceHint notice, which is a report's Silent alone. It may be relayed, so that not every co-holder of a dead box dials the leader.
+func (rp *Repairer) takeHint(_ context.Context, from roster.Box, silent map[roster.Box]object.CopysetID) (nothing, error) {
+	if rp.leads() && len(silent) <= maxCopysetsListed {
+		rp.lookIntoSilent(from, silent)
+	}
+	return nothing{}, nil
+}
+
+func (rp *Repairer) lookIntoSilent(from roster.Box, silent map[roster.Box]object.CopysetID) {
+	for box, id := range silent {
+		names := rp.copyset(id).Names()
+		if slices.Contains(names, from) && slices.Contains(names, box) {
+			rp.lookInto(box)
 		}
 	}
 }

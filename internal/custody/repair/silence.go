@@ -37,12 +37,12 @@ func (rp *Repairer) lookInto(box roster.Box) {
 	co.calledUntil = time.Now().Add(lookIntoFor)
 }
 
-// needsSecondOpinion is true from halfway through a box's grace until it has been recorded.
+// needsSecondOpinion is true from the last probes of a box's shortest grace until it has been recorded.
 func (rp *Repairer) needsSecondOpinion(box roster.Box) bool {
 	leads := rp.leads()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	return leads && rp.coHolderLocked(box).silence >= custody.ShortestGrace/2 && !rp.recordedSilent[box]
+	return leads && rp.coHolderLocked(box).silence >= custody.ShortestGrace-maxSilenceStep && !rp.recordedSilent[box]
 }
 
 func (rp *Repairer) askSecondOpinions(ctx context.Context, box roster.Box) (health, error) {

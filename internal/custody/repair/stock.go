@@ -23,8 +23,10 @@ func (rp *Repairer) observe(c ledger.Change) {
 		wake(rp.planWake)
 	case c.Roster:
 		wake(rp.planWake)
-	case c.Reassigned != 0:
-		rp.reviewSoon(c.Reassigned)
+	case len(c.Reassigned) > 0:
+		for _, id := range c.Reassigned {
+			rp.reviewSoon(id)
+		}
 	case c.Renamed.Version != 0:
 		rp.observeRecord(c.Renamed, true)
 	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep

@@ -16,8 +16,6 @@ const (
 	floorBoxes = 3
 	// blockBytes is the unit in which a disk gives a file room.
 	blockBytes = 4096
-	// mostForgottenSingly is the size of copyset past which a change empties the caches of records, instead of reading each.
-	mostForgottenSingly = 64
 )
 
 // joinCopyset puts a version in a copyset, and gives its record as its row has it. The record names that copyset, or else its boxes.
@@ -113,8 +111,15 @@ func (s *step) changeCustody(change *object.CustodyChange) Result {
 	for _, box := range change.Returned {
 		s.Delete(silentBoxes, string(box))
 	}
+	var reassigned []object.CopysetID
 	for _, a := range change.Assignments {
-		s.assign(a)
+		if s.assign(a) {
+			reassigned = append(reassigned, a.Copyset)
+		}
+	}
+	if len(reassigned) > 0 {
+		s.forgetAllRecords()
+		s.changes = append(s.changes, Change{Reassigned: reassigned})
 	}
 	for _, id := range change.Dropped {
 		set, found := copysetAt(&s.View, id)
@@ -126,48 +131,41 @@ func (s *step) changeCustody(change *object.CustodyChange) Result {
 	return Result{}
 }
 
-func (s *step) assign(a object.Assignment) {
+// assign reports whether it has changed a whole copyset. Moves are frequent, so a version that has moved is told of by itself instead.
+func (s *step) assign(a object.Assignment) bool {
 	before, found := copysetAt(&s.View, a.Copyset)
 	if !found || before.ChangedAt != a.Seen {
-		return
+		return false
 	}
 	set := before.After(a, s.Mark.Position)
 	if a.Only != 0 {
 		r := s.recordRow(a.Only)
 		if r.Copyset != set.ID {
-			return
+			return false
 		}
 		set.Pinned = true
 		if set.Versions > 1 {
 			r = s.enterCopyset(s.leaveCopyset(r), s.newCopysetLike(set).ID)
 			s.putRecordRow(r)
 			s.noteRenamed(r)
-			return
+			return false
 		}
 	}
 	s.closeCopyset(before)
 	s.Put(copysets, idKey(set.ID), encodeCopyset(set))
-	s.noteReassigned(set)
+	if set.Pinned && set.Versions == 1 {
+		s.noteRenamed(s.recordRow(s.firstVersionIn(set.ID)))
+		return false
+	}
+	return true
 }
 
-// noteReassigned tells of a copyset's new names: version by version if there are few.
-func (s *step) noteReassigned(set object.Copyset) {
-	if set.Versions > mostForgottenSingly {
-		s.forgetAllRecords()
-		s.changes = append(s.changes, Change{Reassigned: set.ID})
-		return
-	}
-	var versions []object.Version
-	s.Ascend(contents, idKey(set.ID), func(key string, _ []byte) bool {
-		isInSet := idOf([]byte(key)) == set.ID
-		if isInSet {
-			versions = append(versions, object.Version(binary.BigEndian.Uint64([]byte(key[idKeyBytes:]))))
-		}
-		return isInSet
+func (s *step) firstVersionIn(id object.CopysetID) (v object.Version) {
+	s.Ascend(contents, idKey(id), func(key string, _ []byte) bool {
+		v = object.Version(binary.BigEndian.Uint64([]byte(key[idKeyBytes:])))
+		return false
 	})
-	for _, v := range versions {
-		s.noteRenamed(s.recordRow(v))
-	}
+	return v
 }
 
 func (s *step) noteRenamed(r object.Record) {

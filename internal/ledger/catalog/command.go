@@ -189,9 +189,9 @@ type Change struct {
 	Released bool
 	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
 	ByRule bool
-	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of a large copyset. Nothing else is set with either.
+	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of some copysets. Nothing else is set with either.
 	Renamed    object.Record
-	Reassigned object.CopysetID
+	Reassigned []object.CopysetID
 	// Reset means that a snapshot replaced the whole catalogue, so that anything may have changed.
 	Reset bool
 	// Roster means that the members, or the revoked boxes, changed.

@@ -73,7 +73,7 @@ func (d depot) expectNames(r object.Record, want string) {
 }
 
 func TestOneEntryGivesEveryVersionOfACopysetOtherHolders(t *testing.T) {
-	for _, count := range []int{2, 2 * mostForgottenSingly} {
+	for _, count := range []int{1, 100} {
 		d := newDepot(t, Format4)
 		all := []object.Record{d.publish("xyz", 0)} // of unknown disks, so that only their number is limited
 		for len(all) < count {

@@ -17,7 +17,7 @@ import (
 // so it must need no right, and its answer must be either checked against a hash or only a hint.
 func relayable(kind peer.Kind) bool {
 	switch kind {
-	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover:
+	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover, peer.KindSilenceHint:
 		return true
 	}
 	return false

@@ -72,6 +72,7 @@ const (
 	KindBundle
 	KindVouch
 	KindStandIn
+	KindSilenceHint
 )
 
 // Reads and placement.
@@ -149,7 +150,7 @@ func (k Kind) Part() string {
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
-	case k >= KindCustodyProbe && k <= KindStandIn:
+	case k >= KindCustodyProbe && k <= KindSilenceHint:
 		return "custody"
 	case k == KindForward:
 		return "relayed"

@@ -6,7 +6,6 @@
 package thief
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -186,7 +185,14 @@ func uncovetedCopysets(records []object.Record) []object.CopysetID {
 
 // noteEntrusted follows the ledger. A version that moves to the thief by itself counts only if the thief has claimed it.
 func (t *Thief) noteEntrusted(c ledger.Change) {
-	set, _ := t.ledger.Copyset(cmp.Or(c.Reassigned, c.Renamed.Copyset))
+	t.noteIfHolder(c.Renamed.Copyset)
+	for _, id := range c.Reassigned {
+		t.noteIfHolder(id)
+	}
+}
+
+func (t *Thief) noteIfHolder(id object.CopysetID) {
+	set, _ := t.ledger.Copyset(id)
 	if !slices.Contains(set.Holders, t.net.self.Box) {
 		return
 	}
