@@ -247,7 +247,8 @@ func (rp *Repairer) takeHealthLocked(co *coHolder, said health, position object.
 		co.awaited = position
 		co.awaitedSince = time.Now()
 	}
-	if said.IsUnfit || time.Since(co.awaitedSince) > maxSilenceStep {
+	hasNoLedger := said.Place.Position == 0 && position > 0
+	if said.IsUnfit || hasNoLedger || time.Since(co.awaitedSince) > maxSilenceStep {
 		return false
 	}
 	if co.silence >= custody.ShortestGrace {
