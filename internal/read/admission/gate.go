@@ -72,6 +72,7 @@ type Gate struct {
 
 	rationing atomic.Bool   // changed only under mu
 	intake    chan struct{} // has an element for each request that is being taken up; made before any rationing
+	passes    chan struct{} // has one for each that may skip the queue for that
 
 	mu       sync.Mutex
 	inside   int
@@ -88,6 +89,7 @@ type Gate struct {
 
 	stalled    bool      // the last lag was at least shortWait
 	rationedAt time.Time // when rationing was last needed
+	lateTurns  int       // how many requests in a row have waited for a pause to be taken up
 }
 
 type waiter struct {
@@ -143,7 +145,7 @@ func (g *Gate) Screen(ctx context.Context, bytes int64) error {
 // isShutLocked reports whether a lasting overload leaves no room even for a read that has only just come.
 func (g *Gate) isShutLocked() bool {
 	isFull := g.inside >= g.limit && g.waiting.Len() >= g.limit/4
-	return g.Shedding() && g.limit > 0 && (isFull || g.inside >= leastLimit/8 && g.drainingLocked())
+	return g.Shedding() && g.limit > 0 && (isFull || g.inside >= leastLimit/8 && g.lateTurns == 0 && g.drainingLocked())
 }
 
 // screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -86,4 +87,51 @@ func TestRationedRequestsDoNotPileUpBehindTheGatesLock(t *testing.T) {
 	}
 	g.mu.Unlock()
 	requests.Wait()
+}
+
+// standingQueue gives a rationing gate with no free place, from whose queue turnsPerPass requests have come after a wait.
+func standingQueue(wait time.Duration) *Gate {
+	g := &Gate{Clock: new(stoppedClock)}
+	g.Adjust(time.Second)
+	g.Adjust(time.Second)
+	for range intakePlaces {
+		g.intake <- struct{}{}
+	}
+	for range turnsPerPass {
+		time.AfterFunc(wait, func() { <-g.intake })
+		late := context.WithValue(context.Background(), Unread{}, g.TakeUp())
+		g.Screen(late, 1<<20)
+		g.intake <- struct{}{}
+	}
+	return g
+}
+
+func TestAShareOfNewRequestsPassesAQueueThatRefusingDoesNotClear(t *testing.T) {
+	for wait, wantPasses := range map[time.Duration]int{shortWait: 0, 2 * pause: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			g := standingQueue(wait)
+			time.AfterFunc(time.Minute, func() { <-g.intake })
+			passes := 0
+			for g.TakeUp() == 0 && passes <= wantPasses {
+				passes++
+			}
+			if passes != wantPasses {
+				t.Errorf("%d requests passed a queue of %v, want %d", passes, wait, wantPasses)
+			}
+		})
+	}
+}
+
+func TestReadsThatPassTheQueueHaveAllTheGatesPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := standingQueue(2 * pause)
+		if !g.Shedding() {
+			t.Fatal("so long a queue was not taken for a lasting overload")
+		}
+		for i := range leastLimit {
+			if err := g.Enter(t.Context(), 1<<20); err != nil {
+				t.Fatalf("read %d: %v", i, err)
+			}
+		}
+	})
 }
