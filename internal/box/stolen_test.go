@@ -253,8 +253,9 @@ func TestAStolenOrdinaryBoxCannotRewriteTheLedgerForABoxThatHearsOnlyFromIt(t *t
 		const runField = 2
 		var news map[int]cbor.RawMessage
 		var run chain.Run
-		if m.Kind != peer.KindLedgerPoll || !bytes.Contains(real, []byte("menus/today")) ||
-			cbor.Unmarshal(real, &news) != nil || cbor.Unmarshal(news[runField], &run) != nil || forgeries.Add(1) > attempts {
+		hasName := func(e chain.Entry) bool { return bytes.Contains(e.Command, []byte("menus/today")) }
+		if m.Kind != peer.KindLedgerPoll || cbor.Unmarshal(real, &news) != nil || cbor.Unmarshal(news[runField], &run) != nil ||
+			!slices.ContainsFunc(run.Entries, hasName) || forgeries.Add(1) > attempts {
 			return real, err
 		}
 		run.Head = chain.Mark{} // a ledger this short comes in one run
