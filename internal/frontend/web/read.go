@@ -56,7 +56,11 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	if err := fe.checkHost(ctx, a); err != nil {
 		return err
 	}
+	return fe.findAndSend(ctx, w, add, a, from, began)
+}
 
+// findAndSend is apart from read for its large frame. Without that, a refusal fits in a stack of 8 KiB, and a flood has thousands.
+func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, began time.Time) error {
 	var l lookup
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
 	l.jar = jars.Get().(*session.Jar)
