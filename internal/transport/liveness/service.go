@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,9 @@ const (
 	serviceWeight = 4
 	// longestService bounds what one answer, or a peer's word about its disk, counts for.
 	longestService = 5 * time.Second
+	// A peak halves in each peakHalfLife. It is at most highestPeak, so that one long pause is forgotten in a few seconds.
+	peakHalfLife = time.Second
+	highestPeak  = 2 * time.Second
 	// A disk is tested once in wellDiskGap while peers ask about it, and once in sickDiskGap after a test that was slow.
 	wellDiskGap = 500 * time.Millisecond
 	sickDiskGap = 100 * time.Millisecond
@@ -22,6 +26,13 @@ const (
 type serviceTime struct {
 	// answers is a moving average, in which the peer's link and processor show. disk is the peer's own latest word.
 	answers, disk atomic.Int64
+	peak          atomic.Pointer[peak]
+}
+
+// A peak is an answer that took longer than the others of its time.
+type peak struct {
+	delay time.Duration
+	at    time.Time
 }
 
 // Answered notes that the peer has answered a short question, so much later than a round trip.
@@ -29,6 +40,19 @@ func (r *Record) Answered(delay time.Duration) {
 	mean := time.Duration(r.service.answers.Load())
 	mean += (min(max(delay, 0), longestService) - mean) / serviceWeight
 	r.service.answers.Store(int64(mean)) // of two answers at once, one may go uncounted
+	if now := time.Now(); delay > r.Peak(now) {
+		r.service.peak.Store(&peak{min(delay, highestPeak), now})
+	}
+}
+
+// Peak is the longest delay of the peer's recent answers, less the longer ago it was. A busy box answers some questions at once,
+// and others after a queue, so this says more of its load than its latest answer does.
+func (r *Record) Peak(now time.Time) time.Duration {
+	p := r.service.peak.Load()
+	if p == nil {
+		return 0
+	}
+	return time.Duration(float64(p.delay) * math.Exp2(-float64(now.Sub(p.at))/float64(peakHalfLife)))
 }
 
 // ReportedDisk notes how long the peer says that its disk keeps work waiting.

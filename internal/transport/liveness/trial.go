@@ -16,11 +16,15 @@ const (
 	// One would not do: a stolen box that answered quickly could then discredit all of its busy site-mates.
 	outlierFactor = 4
 	Witnesses     = 2
+	// It must also pass it by peakFactor times their peaks. Among boxes that are equally busy, two are often quick by chance.
+	peakFactor = 2
 
 	// A late probe adds one to a peer's score, and a prompt one takes one off. It is an outlier from guiltyScore until it is back
 	// at zero. Meanwhile a late probe adds two, so it takes over half of them to condemn a peer, and under a third to clear it.
 	guiltyScore  = 5
 	highestScore = 10
+	// A verdict is upheld by upholdingProbes more that are late, in a row.
+	upholdingProbes = 2
 	// A delay of over longDelay lasts as long as several probes would, and counts twice. One pause still delays only one probe.
 	longDelay = 150 * time.Millisecond
 	// A probe of over largeProbeBytes is an average over many packets, and is dear. It counts largeProbeWeight times.
@@ -58,11 +62,17 @@ func (p Path) ControlLimit(delay time.Duration) time.Duration {
 	return (delay - p.Tolerance()) / outlierFactor
 }
 
+// ControlDelay is what a control's answer counts for, given the control's Peak.
+func ControlDelay(delay, peak time.Duration) time.Duration {
+	return max(delay, peak*peakFactor/outlierFactor)
+}
+
 // A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock. The zero value is ready.
 type Trial struct {
 	score     int
 	lateInRow int
 	outlier   bool
+	upheld    bool
 	sentence  time.Duration
 	// changedAt is when the peer last became an outlier, or was cleared.
 	changedAt time.Time
@@ -70,6 +80,9 @@ type Trial struct {
 
 // Outlier reports whether the peer has been found slow, and not yet cleared.
 func (t *Trial) Outlier() bool { return t.outlier }
+
+// Upheld reports whether the peer is an outlier, and has gone on being late since the verdict.
+func (t *Trial) Upheld() bool { return t.upheld }
 
 // Over reports whether the peer needs no more probes.
 func (t *Trial) Over() bool { return t.score == 0 && !t.outlier }
@@ -103,6 +116,7 @@ func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
 	case t.outlier:
 		t.score = min(highestScore, t.score+2*weight)
 		t.lateInRow++
+		t.upheld = t.upheld || t.lateInRow >= upholdingProbes
 	default:
 		t.score += weight
 	}
@@ -130,6 +144,7 @@ func (t *Trial) Drop(now time.Time) {
 		t.changedAt = now
 	}
 	t.outlier = false
+	t.upheld = false
 	t.score = 0
 	t.lateInRow = 0
 }

@@ -96,6 +96,8 @@ type Mesh struct {
 	mateTriedAt, farTriedAt time.Time
 	// This box stands aside while it has withdrawn, by StandAside, or is outvoted by site-mates that find it slow.
 	withdrawn, outvoted bool
+	// accused is whether any site-mate finds it slow.
+	accused bool
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.

@@ -42,10 +42,10 @@ func (m *Mesh) Straggled(box roster.Box, bytes int) {
 	m.beginTrialLocked(l)
 }
 
-// doubtLocked puts a box that has been late on trial, unless it has just been found prompt, or another's trial has just begun.
+// doubtLocked puts a box that has been late on trial, unless it has just been tried, or another's trial has just begun.
 func (m *Mesh) doubtLocked(l *link) {
 	now := time.Now()
-	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest && !l.current.isOftenLate() {
+	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest {
 		return
 	}
 	last := &m.mateTriedAt
@@ -167,9 +167,9 @@ func (m *Mesh) announceVerdictLocked(l *link) {
 		return
 	}
 	if l.alive.Trial.Outlier() {
-		m.cfg.Log.Info("passing over a slow box", "box", l.box, "service_time", l.alive.Service().Round(time.Millisecond))
+		m.cfg.Log.Info("finding a box slow", "peer", l.box, "service_time", l.alive.Service().Round(time.Millisecond))
 	} else {
-		m.cfg.Log.Info("no longer passing over a box", "box", l.box)
+		m.cfg.Log.Info("no longer finding a box slow", "peer", l.box)
 	}
 	if !c.isFar() {
 		m.tellStandingLocked(c)
@@ -187,11 +187,19 @@ func (m *Mesh) matesLocked() (mates []*connection) {
 }
 
 // slow is peer.Link's Slow. Like fit, it needs Mesh.mu.
+// To pass a site-mate over is to fetch its share of the cache again, so that waits until the site agrees, or the verdict is upheld.
 func (l *link) slow() bool {
-	return l.alive.Trial.Outlier() || l.current != nil && l.current.theirs.aside
+	c := l.current
+	switch {
+	case c != nil && c.theirs.aside:
+		return true
+	case c != nil && !c.isFar():
+		return l.alive.Trial.Upheld()
+	}
+	return l.alive.Trial.Outlier()
 }
 
-func (l *link) fit() bool { return !l.slow() && !l.alive.Suspect() }
+func (l *link) fit() bool { return !l.slow() && !l.alive.Trial.Outlier() && !l.alive.Suspect() }
 
 func (c *connection) isOftenLate() bool { return c.link.alive.Service() > c.path().Tolerance() }
 

@@ -49,6 +49,7 @@ func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
 }
 
 // controlsLocked picks fit boxes to compare one with. Site-mates are compared with each other, as far as there are enough.
+// While there is one, too few others make up the number to condemn without it: beside idle sites, every box of a busy site is slow.
 // Any other box is compared with boxes of third sites, whose answers share this site's uplink and not its own.
 func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	var best, rest []*connection
@@ -64,6 +65,9 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	}
 	for _, list := range [][]*connection{best, rest} {
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	}
+	if !subject.isFar() && len(best) > 0 {
+		rest = rest[:min(len(rest), liveness.Witnesses-1)]
 	}
 	controls := slices.Concat(best, rest)
 	return controls[:min(len(controls), controlsPerRound)]
@@ -105,7 +109,7 @@ func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
 	if err != nil {
 		return probeTimeout
 	}
-	return probe.Delay
+	return liveness.ControlDelay(probe.Delay, c.link.alive.Peak(time.Now()))
 }
 
 // probeService measures the other box's service time once, with a ping of so many bytes, and adds that to its record.

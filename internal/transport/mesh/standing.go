@@ -12,7 +12,7 @@ import (
 // and one that most of its site-mates find slow stands aside: it asks all of its peers to pass it over, and passes itself over too.
 // A box can say that only of itself, so the word of a stolen one costs no other its roles.
 
-// invitationLife ends the trials of a box whose disk is slow, but no slower than the others'.
+// invitationLife ends the trials of a box that is ailing, but no slower than the others.
 const invitationLife = 10 * time.Second
 
 // A standing is what a box has said on one connection, and ends with that connection.
@@ -20,7 +20,7 @@ type standing struct {
 	serial uint64 // notices can overtake each other
 	// aside is whether the sender stands aside, and accuses whether it finds the receiver slow.
 	aside, accuses bool
-	// ailing invites a site-mate to try the sender, whose disk is slow. One that has stopped asking it for chunks would not find out.
+	// ailing invites a site-mate to try the sender, whose disk is slow, or which another finds slow. One that asks it for nothing would not find out.
 	ailing bool
 }
 
@@ -52,19 +52,27 @@ func (m *Mesh) StandAside(aside bool) {
 
 func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted }
 
-// reviewStandingsLocked is a tick's work. It has this box stand aside while most of its site-mates find it slow.
+// reviewStandingsLocked is a tick's work.
 func (m *Mesh) reviewStandingsLocked() {
-	mates := m.matesLocked()
-	accusers := 0
-	for _, c := range mates {
+	m.countAccusersLocked()
+	for _, c := range m.matesLocked() {
 		m.tellStandingLocked(c)
 		if c.theirs.ailing && time.Since(c.ailingAt) < invitationLife {
 			m.doubtLocked(c.link)
 		}
+	}
+}
+
+// countAccusersLocked has this box stand aside while most of its site-mates find it slow.
+func (m *Mesh) countAccusersLocked() {
+	mates := m.matesLocked()
+	accusers := 0
+	for _, c := range mates {
 		if c.theirs.accuses {
 			accusers++
 		}
 	}
+	m.accused = accusers > 0
 	outvoted := accusers >= liveness.Witnesses && 2*accusers > len(mates)
 	if outvoted && !m.outvoted {
 		m.cfg.Log.Warn("standing aside, because site-mates find this box slow: check its cable, processor and disk", "site_mates", accusers)
@@ -93,7 +101,7 @@ func (m *Mesh) tellStandingLocked(c *connection) {
 	now := standing{serial: c.ours.serial, aside: m.isAsideLocked()}
 	if !c.isFar() {
 		now.accuses = c.link.alive.Trial.Outlier()
-		now.ailing = m.cfg.Liveness.Disk.Ailing()
+		now.ailing = m.accused || m.cfg.Liveness.Disk.Ailing()
 	}
 	if now != c.ours {
 		now.serial++
@@ -112,5 +120,9 @@ func (c *connection) takeStanding(said standing) {
 	if said.ailing && !c.theirs.ailing {
 		c.ailingAt = time.Now()
 	}
+	isNewVerdict := said.accuses != c.theirs.accuses
 	c.theirs = said
+	if isNewVerdict {
+		c.mesh.countAccusersLocked()
+	}
 }
