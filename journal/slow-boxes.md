@@ -29,16 +29,39 @@ Under the fault check's load the same delay was found in 2.3 s.
 
 ## Near saturation
 
-Four site-mates shared one core of a very busy machine, at 1,800 reads a second each, about 80% of what they carried. The same build was run with trials and hedges of leads on and off.
+The first rules condemned healthy boxes at about 80% load. On a very busy machine the calm p99 was 363, 1,280 and 1,705 ms with trials on, and 121, 140 and 80 with them off. A log of every probe, and the code, showed why.
 
-| | off | on |
-| --- | --- | --- |
-| no fault | 121, 140, 80 | 363, 1,280, 1,705 |
-| a bad cable | 750, 1,240, 772 | 972, 111, 782 |
-| a tenth of its CPU | 103, 178, 180 | 89, 112; in the other run a box's process ended, and its log was lost |
+| cause | change |
+| --- | --- |
+| A busy box's delay swings tenfold from one probe to the next. Only the controls' latest answers counted, so two were often quick by chance. | A control also counts by its recent peak. |
+| With one box of four condemned, two boxes of idle sites were enough to condemn the next. | A site-mate must be among the witnesses. |
+| One box's verdict moved its leads at once, and the new misses added load. | It waits for the site, or for two more late probes. The accused invites the others to try it, and counts verdicts as they come. |
+| A peer that was often late was tried again with no rest. | Every trial is followed by a rest. |
 
-**This is not good enough.** The noise is large: one warm-up with trials off had 1,653. But in two of the calm runs healthy boxes were condemned, and 49 to 58 MB crossed between sites in place of 34 to 39.
-A verdict, right or wrong, adds misses to a site that has no room for them. Counting the judge's own wait for a core as one more control did not stop that, and was dropped.
+Counting the judge's own wait for a core as one more control had not helped, and was dropped. The four changes were timed only together.
+
+16 boxes in four sites, on a quiet machine. Four site-mates share one core, and three of them take 2,240 reads a second each. That is 80% of the highest rate whose p99 was under 500 ms, and keeps the core over 90% busy.
+Each run has 9 s with cold caches, which is overload, then 9 calm, then 9 of a fault. The first rules (`ec44a5a0`) and the present ones ran alternately, beside a build with no trials or hedges of leads.
+The first run of the first rules had a busy host and did not finish, and is left out. Times are p99 in ms, in the worst 3 s; for a fault, after its first 3 s.
+
+| | no trials | first rules | present rules |
+| --- | --- | --- | --- |
+| calm: verdicts | | 6, 0, 1, 0 | none in six |
+| calm: p99 | 689, 354, 570, 167, 176 | 2,339, 410, 313, 82 | 353, 614, 146, 260, 368, 185 |
+| calm: MB between sites | 45 to 49 | 38 to 66 | 44 to 49 |
+| cold: times that a box stood aside | | 7 in four runs | 2 in six |
+| cold: MB between sites | 82 to 90 | 103 to 155 | 85 to 109 |
+| a bad cable | 778, 748 | 174, 82 | 340, 272, 191 |
+| a tenth of its CPU | 202, 102, 100 | 432, 83 | 106, 126, 145 |
+| light load, a bad cable | | 35, 35 | 36, 36, 35 |
+| light load, a tenth of its CPU | | 35, 35 | 35, 35, 36 |
+
+The calm p99 is now within the spread of the build with no trials, which is wide. At 95%, six calm spells had one verdict, and no box stood aside.
+
+The price is a slower verdict in a busy site. The bad cable's box stood aside in every run, but the starved one in only one of three: its 90 ms are no longer than the others' queues.
+In overload, a box that is seconds behind an idle site-mate can still be made to stand aside.
+
+One box's process ended during a CPU fault in an early run, and its log was lost. No later run has repeated that.
 
 ## A thin venue
 
