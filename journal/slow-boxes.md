@@ -39,6 +39,7 @@ The first rules condemned healthy boxes at about 80% load. On a very busy machin
 | A peer that was often late was tried again with no rest. | Every trial is followed by a rest. |
 
 Counting the judge's own wait for a core as one more control had not helped, and was dropped. The four changes were timed only together.
+A fifth came after the timing: a long probe counts once if its witnesses are slow too. Without it, `TestEquallyBusySiteMatesAllKeepTheirRoles` failed once in 42 runs.
 
 16 boxes in four sites, on a quiet machine. Four site-mates share one core, and three of them take 2,240 reads a second each. That is 80% of the highest rate whose p99 was under 500 ms, and keeps the core over 90% busy.
 Each run has 9 s with cold caches, which is overload, then 9 calm, then 9 of a fault. The first rules (`ec44a5a0`) and the present ones ran alternately, beside a build with no trials or hedges of leads.

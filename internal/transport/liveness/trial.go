@@ -94,13 +94,15 @@ type Probe struct {
 	Delay, Disk time.Duration
 	// Late is whether enough controls were within the ControlLimit.
 	Late bool
+	// Busy is whether one of those was itself beyond the tolerance. Among such queues, a long delay counts only once.
+	Busy bool
 }
 
 func (p Probe) weight() int {
 	switch {
 	case p.Bytes > largeProbeBytes:
 		return largeProbeWeight
-	case p.Delay > longDelay:
+	case p.Delay > longDelay && !p.Busy:
 		return 2
 	}
 	return 1

@@ -88,12 +88,16 @@ func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	}
 	defer time.AfterFunc(controlsWait, cancel).Stop()
 	witnesses := 0
+	var slowest time.Duration
 	for range r.controls {
-		if <-delays <= limit {
+		delay := <-delays
+		if delay <= limit {
 			witnesses++
+			slowest = max(slowest, delay)
 		}
 		if witnesses == liveness.Witnesses {
 			probe.Late = true
+			probe.Busy = slowest > r.path.Tolerance()
 			break
 		}
 	}
