@@ -36,7 +36,10 @@ func (u *upload) checkOrders() (chunks int) {
 
 // dispatch sends an ordered body on its way, when its first holders have been chosen and before they are sent anything.
 func (u *upload) dispatch(holders []roster.Member) {
-	if u.cost != nil && len(u.undispatched) > 0 && len(holders) > 0 {
+	if len(u.undispatched) == 0 { // these are later holders, and the first are being filled
+		return
+	}
+	if u.cost != nil && len(holders) > 0 {
 		u.label = u.cfg.Orders.Dispatch(u.draft, u.intent, u.body.hashes, u.undispatched, holders)
 	}
 	if u.label != nil && u.draft.Size <= onePieceBytes {

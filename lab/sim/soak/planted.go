@@ -19,7 +19,7 @@ var bugs = []bug{
 	{
 		name:    "seal-without-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/stage.go", old: "err = f.disk.SyncDir(c.dir())", new: ""},
+		patch:   patch{file: "$INTERNAL/custody/store/stage.go", old: "err := f.disk.SyncDir(c.dir())", new: "var err error"},
 	},
 	{
 		name:    "two-copies-will-do",
@@ -43,12 +43,12 @@ var bugs = []bug{
 	{
 		name:    "trust-demand-copies",
 		checker: "exact",
-		patch:   patch{file: "$INTERNAL/read/cache/cache.go", old: "!hashes.Verify(index, chunk.Data)", new: "len(hashes) == 0"},
+		patch:   patch{file: "$INTERNAL/read/cache/cache.go", old: "!check(hashes, index, chunk.Data)", new: "len(hashes) == 0"},
 	},
 	{
 		name:    "trust-floor-copies",
 		checker: "exact",
-		patch:   patch{file: "$INTERNAL/custody/store/read.go", old: "!hashes.Verify(index, chunk.Data)", new: "len(hashes) == 0"},
+		patch:   patch{file: "$INTERNAL/custody/store/read.go", old: "!check(hashes, index, chunk.Data)", new: "len(hashes) == 0"},
 	},
 	{
 		name:    "fall-back-past-min-version",
@@ -96,15 +96,15 @@ var bugs = []bug{
 	{
 		name:    "count-then-delete",
 		checker: "kept",
-		patch:   patch{file: "$INTERNAL/custody/repair/letgo.go", old: "h.intent = custody.SteppedBack", new: ""},
+		patch:   patch{file: "$INTERNAL/custody/repair/letgo.go", old: "rp.steppedBack[v] = true", new: ""},
 	},
 	{
 		name:    "rot-vouches",
 		checker: "kept",
 		patch: patch{
-			file: "$INTERNAL/custody/repair/holders.go",
-			old:  "verified = rp.cfg.Floor.Verify(rec) == nil",
-			new:  "verified = true",
+			file: "$INTERNAL/custody/repair/letgo.go",
+			old:  "rp.cfg.Floor.Verify(rec) == nil",
+			new:  "true",
 		},
 	},
 	{
