@@ -88,7 +88,8 @@ func slowDisk(b *box, lasting time.Duration) error {
 		return err
 	}
 	timer := time.AfterFunc(lasting, func() { tracer.Process.Kill() })
-	if err := tracer.Wait(); timer.Stop() {
+	err := tracer.Wait()
+	if timer.Stop() {
 		return fmt.Errorf("strace ended early: %w", err)
 	}
 	return nil
