@@ -42,3 +42,4 @@ Other runs shared the cores with the last two, and the code had other changes to
 - Moves, and a box's word about itself, go straight to the leader, which costs it a connection each. Word of a silence is only a hint, and is relayed.
   Sent directly, it had the leader of 1,000 simulated boxes make 53 handshakes a second in a cut.
 - A version that follows demand keeps a row of its own in the table of copysets until it is released.
+- The first 15 s of a grace are on a co-holder's word, so that short outages cost the leader nothing. A thief can take that much off the grace of a box that no trusted box can reach.

@@ -17,6 +17,10 @@ import (
 // repeatReportAfter is how long a box waits before it tells the same leader the same thing again.
 const repeatReportAfter = 10 * time.Second
 
+// reportAfter is how long a silence lasts before the leader is told, so that restarts and short cuts cost it nothing.
+// It counts that much of the grace as gone, and times the rest by its own probes.
+const reportAfter = 15 * time.Second
+
 // A report is a KindCustodyReport request: what a box would have the leader know. The leader takes its word only about itself.
 type report struct {
 	// Silent are the holders that it can't hear, each with a copyset that the two share.
@@ -87,7 +91,7 @@ func (rp *Repairer) report() report {
 			h.complaint = complaint{}
 		}
 		for _, box := range h.set.Holders {
-			if rp.coHolders[box].silent() && !rp.isGone(box) && !slices.Contains(recorded, box) {
+			if rp.coHolders[box].silent() && rp.coHolders[box].silence >= reportAfter && !rp.isGone(box) && !slices.Contains(recorded, box) {
 				r.Silent[box] = max(r.Silent[box], id)
 			}
 		}
@@ -152,7 +156,14 @@ func (rp *Repairer) lookIntoSilent(from roster.Box, silent map[roster.Box]object
 	for box, id := range silent {
 		names := rp.copyset(id).Names()
 		if slices.Contains(names, from) && slices.Contains(names, box) {
+			rp.noteReported(box)
 			rp.lookInto(box)
 		}
 	}
+}
+
+func (rp *Repairer) noteReported(box roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.coHolderLocked(box).reported = time.Now()
 }

@@ -62,6 +62,8 @@ type coHolder struct {
 	// shared counts those copysets. It is watched while there are any, and until calledUntil.
 	shared      int
 	calledUntil time.Time
+	// reported is when another box last told this one, as the leader, that it was silent.
+	reported time.Time
 
 	next      time.Time // when to probe it
 	isProbing bool
@@ -272,6 +274,9 @@ func (rp *Repairer) missedLocked(co *coHolder) {
 	before := co.silence
 	if co.silent() {
 		co.silence += min(time.Since(co.lastMiss), maxSilenceStep)
+	}
+	if co.reported.After(co.heard) && time.Since(co.reported) < lookIntoFor {
+		co.silence = max(co.silence, reportAfter)
 	}
 	co.lastMiss = time.Now()
 	if co.silence < custody.ShortestGrace {
