@@ -61,6 +61,10 @@ The calm p99 is now within the spread of the build with no trials, which is wide
 
 The price is a slower verdict in a busy site. The bad cable's box stood aside in every run, but the starved one in only one of three: its 90 ms are no longer than the others' queues.
 In overload, a box that is seconds behind an idle site-mate can still be made to stand aside.
+With 24 boxes on three cores and 600 publishes at once, three of the six publishers did, and the ledger's lead moved three times, with no leader for up to 0.3 s each.
+At light load the first 3 s of a bad cable cost 489 to 625 ms by either set of rules. That is more than the table above had, for a reason not yet found.
+
+One run with all five changes, at 1,400 reads a second each on a busy machine, had no false verdict: 113 and 51 ms when calm, 88 with a bad cable and 80 with a tenth of a CPU.
 
 One box's process ended during a CPU fault in an early run, and its log was lost. No later run has repeated that.
 
