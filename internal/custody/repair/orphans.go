@@ -137,6 +137,9 @@ func (rp *Repairer) settleOffers(offers []offer) {
 			continue
 		}
 		rp.dispose(o.label, fate)
+		if fate.Outcome == ledger.Committed {
+			_ = rp.cfg.Floor.Verify(fate.Record) // no scrub could read it while it had no record. The store reports what it finds
+		}
 	}
 }
 
