@@ -88,15 +88,36 @@ One run each, on stream links, with seed 8102 and 80 s from cold. `transit` has 
 | nginx | 47.0 | 94 | 6.9, 188 | 756 | 11.5% |
 | `rides.py` | 16.5 | 24 | 8.7, 147 | 2,493 | 1.0% |
 
+**On `rush` and `weekday`, real runs show fewer misses and no better p99,** against the model. These had 24 boxes on three cores, and the lab
+flagged all of Tidewater's (links 3 ms late). In 80 s the first fill is probably still under way, and in the way of starts.
+
+| p99 / MB / left the site | now | `d1eb6364` | nginx |
+| --- | --- | --- | --- |
+| `rush --warmup 35s --duration 45s` | 30.8 / 1,771 / 2.9% | 28.9 / 1,248 / 4.0% | 55.6 / 1,257 / 14.9% |
+| `weekday --duration 80s --rate 900` | 39.9 / 2,429 / 1.9% | 37.8 / 2,364 / 2.3% | 56.4 / 2,007 / 10.4% |
+| its finish p50, p99 | 47.0, 224 | 48.8, 198 | 47.7, 291 |
+
+`transit` with `--riders h2` had a p99 of 790 ms to nginx's 51, from two bursts in which the lab's player was late too (178 ms at p99).
+
 ## What real runs have not shown
 
 Three alternating runs on fresh seeds were tried, twelve networks at a time on 32 cores. That overloaded the machine, and
 no figure for the new rules survived.
 
-A cold `transit --seed 8102 --boxes 20 --objects 4000 --warmup 35s --duration 45s` on packet links and four busy cores
-**collapses from its first second, and does not recover**, as [a larger run did before](live-workloads.md#a-run-that-collapsed).
-We blamed the first fill, and pacing it did not end this. In one short run each, reads that left their box in the first two seconds had a p90
-of up to 113 ms at `d1eb6364`, 1,340 just before these rules, and 664 with them. The cause has not been found.
-
 Before the fill was paced, a cold flash crowd of 16 boxes took 1,036 MB against 1,007, and reached every site in 4.7 s against
 4.8. With every box restarted in turn no read failed, but the worst site's p99 was 146 ms against 68, in a run that the lab flagged.
+
+## A collapse on packet links
+
+A cold `transit --seed 8102 --boxes 20 --objects 4000 --warmup 35s --duration 45s` on four cores collapsed from its first
+second, as [a larger run had](live-workloads.md#a-run-that-collapsed). We blamed the first fill, wrongly. The lab's carrier of
+packets gets only a fair share of the cores among the boxes' threads. Once it is late, boxes open lanes and poll their windows
+and overdue requests, which keeps it late. Elections follow seconds afterwards. The first 3 s of reads, on three cores, two runs each:
+
+| | p99 | links late at p99, ms |
+| --- | --- | --- |
+| `d1eb6364` | 4.3 and 11 s | 262 and 680 |
+| now | 19 and 16 s | 572 and 680 |
+| now, with the boxes under `nice -n 19` | 0.27 and 0.18 s | 4 and 2 |
+
+So niced, the whole workload failed no read. The lab doesn't do that by itself, since any other work on the machine would then starve the boxes.
