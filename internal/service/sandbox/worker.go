@@ -51,8 +51,6 @@ func startWorker(command []string) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	widen(in)
-	widen(out)
 	if err := process.Start(); err != nil {
 		return nil, fmt.Errorf("starting a worker: %w", err)
 	}

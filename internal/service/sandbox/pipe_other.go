@@ -1,7 +1,0 @@
-//go:build !linux
-
-package sandbox
-
-import "io"
-
-func widen(io.Closer) {}
