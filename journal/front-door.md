@@ -57,7 +57,26 @@ One box with a quarter of a core, 16 KB hits, and clients who dial when their co
 | a short backlog while the last round was slow | 0.36. One quick round let in all who were dialling again, and accepting and closing took a third of the CPU |
 | the port stays full until a second passes without a crowded round | 0.70, with 95% of the CPU in connections' own goroutines |
 | a slow round is 50 ms, and not 100 | 0.93, 0.72, 0.69 |
+| 25 ms, not kept | 0.71, 0.59, 0.71, alternating with 0.89, 0.63, 0.72 at 50. The aim of 0.8 is missed |
 
 `runtime.Gosched` can't time a round: the runtime takes only 128 ready sockets at once, and the rest wait in the kernel. A byte through a pipe waits behind them all.
 
-A flood of costly reads is still the gate's to refuse, and [got worse](bugs/goodput-falls-in-a-flood.md#with-the-new-front-door).
+A flood of costly reads is still the gate's to refuse, and [needed changes there](bugs/goodput-falls-in-a-flood.md#with-the-new-front-door).
+
+## A burst of handshakes
+
+The attack `TLS reads that wait` fails on a busy machine, and is not mended. It opens 4,000 connections at once, and a rider behind them has 2 s.
+Nothing tells a rider from a stranger before the handshake. A connection costs the box about 0.7 ms, 55% of it under the handshake; collecting, there and elsewhere, is 24%.
+So the box's two threads need about 1.4 s, by arithmetic. The service calls that were held up then come together, and take up to 1.4 s more. Why was not established.
+
+These runs had four busy cores, shared with the strangers. All three that opened over 27,000 connections passed, and all that opened under 23,000 failed.
+
+| build | passed |
+| --- | --- |
+| `d1eb6364` | 1 of 2 |
+| **the new door** | 2 of 7 |
+| the first worker at niceness 3, and not 10 | 0 of 3 |
+| pipes of 256 KiB to the workers (`c09d53ec`, reverted) | 1 of 6 |
+| those pipes, and niceness 3 | 0 of 2 |
+| those pipes, and a worker loads compiled code at the box's priority | 1 of 3 |
+| those pipes, and 80 MiB of slack for the collector | 1 of 2, with a peak of 266 MB, from 210 |

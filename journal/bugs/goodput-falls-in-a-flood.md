@@ -52,4 +52,21 @@ On a very busy machine, where it needs 0.5:
 | with that mended | 340 to 475 | 0.13, 0.49, 0.20, 0.38 |
 | a read is rationed before it is parsed, and one that is plainly late costs no look at its socket | 390, 366 | 0.64, 0.36 |
 
-So that test now fails more often than it did. It is unchanged.
+A copy of the test that offers 4,800 reads a second brings the failure on. Profiles and metrics of it showed three causes.
+
+1. Once refusing fell behind, clients dialled more connections, up to 8,000 at one box. Their requests queued for seconds to be rationed, in order, so nearly all were too late to serve.
+   Now, while that queue is over a second long, a request that has just come may pass it after every fourth turn. The rest wait longer.
+2. A refusal just overflowed a stack of 8 KiB. Copying stacks took 15% of the CPU. With the refusal in a frame of its own that is 6 to 11%, and a connection's stack averages 11 KB, from 17.
+3. The two starved boxes found each other slow, and sent their misses to other sites: 1,195 chunks before the flood, where `d1eb6364` sent for 23. Since `004f8f0e` there were none, in one run.
+
+| build, on two busy cores | useful reads a second, of 4,800 |
+| --- | --- |
+| `d1eb6364` | 91 |
+| the new door | 73 |
+| with the smaller stack | 57: no gain alone |
+| and a pass after seven turns | 230, 221 |
+| **or after four** | 240, which is within the noise of that |
+
+At the test's own load, `site` then gave 0.99, 1.25, 1.46 and 1.63, and 1.45 with `004f8f0e`. `network` gave 1.55, and the flood after a pause 1.88.
+But `site` had also passed its one run just before these changes, at 0.81, and none of these runs of it measured a capacity over 376. At a capacity near 480 it may still fail.
+`TestAShareOfNewRequestsPassesAQueueThatRefusingDoesNotClear` and `TestReadsThatPassTheQueueHaveAllTheGatesPlaces` test the rule.
