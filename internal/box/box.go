@@ -152,6 +152,6 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 			return err
 		}
 	}
-	b.addDoor("readiness", b.takeRoles)
+	b.addAt(roles, "readiness", b.takeRoles)
 	return b.runParts(ctx)
 }

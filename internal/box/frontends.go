@@ -118,5 +118,5 @@ func (b *box) wireFrontends() error {
 }
 
 func (b *box) serve(name string, port *server.Server, frontend http.Handler) {
-	b.addDoor(name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
+	b.addAt(doors, name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
 }

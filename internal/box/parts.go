@@ -18,33 +18,40 @@ const (
 	doorStopTimeout = 28 * time.Second
 )
 
+// A stage says when a part stops.
+type stage int
+
+const (
+	// last parts stop one by one, in the opposite order to their start.
+	last stage = iota
+	// roles are given up first, while clients are still served, since whatever steers them here needs time to notice.
+	roles
+	// doors then close together, while all that their requests need still runs.
+	doors
+)
+
 // A part runs until its context ends. If it returns an error before then, the box stops.
 type part struct {
-	name string
-	run  func(context.Context) error
-	// isDoor marks the parts by which work comes in. They stop first and together, while all that their work needs still runs.
-	isDoor bool
+	name  string
+	run   func(context.Context) error
+	stage stage
 }
 
 // add has a part run with the box.
 func (b *box) add(name string, run func(context.Context) error) {
-	b.parts = append(b.parts, part{name: name, run: run})
+	b.addAt(last, name, run)
 }
 
-func (b *box) addDoor(name string, run func(context.Context) error) {
-	b.parts = append(b.parts, part{name: name, run: run, isDoor: true})
+func (b *box) addAt(s stage, name string, run func(context.Context) error) {
+	b.parts = append(b.parts, part{name: name, run: run, stage: s})
 }
 
 func (b *box) runParts(ctx context.Context) error {
 	ctx = sleep.Together(ctx)
 	failed := make(chan error, len(b.parts))
-	var doors, others []func()
+	stops := map[stage][]func(){}
 	for _, p := range b.parts {
-		if p.isDoor {
-			doors = append(doors, b.start(ctx, p, failed, doorStopTimeout))
-		} else {
-			others = append(others, b.start(ctx, p, failed, stopTimeout))
-		}
+		stops[p.stage] = append(stops[p.stage], b.start(ctx, p, failed))
 	}
 	var err error
 	select {
@@ -52,19 +59,25 @@ func (b *box) runParts(ctx context.Context) error {
 	case err = <-failed:
 	}
 	b.log.Info("stopping")
-	var closing sync.WaitGroup
-	for _, stop := range doors {
-		closing.Go(stop)
+	for _, s := range []stage{roles, doors} {
+		var stopping sync.WaitGroup
+		for _, stop := range stops[s] {
+			stopping.Go(stop)
+		}
+		stopping.Wait()
 	}
-	closing.Wait()
-	for _, stop := range slices.Backward(others) {
+	for _, stop := range slices.Backward(stops[last]) {
 		stop()
 	}
 	return err
 }
 
 // start runs a part until stop is called.
-func (b *box) start(ctx context.Context, p part, failed chan<- error, timeout time.Duration) (stop func()) {
+func (b *box) start(ctx context.Context, p part, failed chan<- error) (stop func()) {
+	timeout := doorStopTimeout
+	if p.stage == last {
+		timeout = stopTimeout
+	}
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
 	go func() {
