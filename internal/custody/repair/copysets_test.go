@@ -117,3 +117,15 @@ func TestWithNoLeaderManyDeadBoxesAreReplacedWithinTheMinute(t *testing.T) {
 		expectFloors(n, slices.DeleteFunc(records, func(rec object.Record) bool { return len(without(rec.Holders, dead...)) == 0 }), dead...)
 	})
 }
+
+func TestAWipedHolderRefillsAtOnceThoughItsCopysetHasAFormerHolder(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 20, 1<<20, "s1-0", "s2-0", "s3-0")
+		n.Crash("s3-0")
+		time.Sleep(2 * deadline)
+		expectFloors(n, records, "s3-0")
+		n.Wipe("s2-0")
+		time.Sleep(6 * time.Second) // half of what they would take of a link's spare time
+		expectFloors(n, records, "s3-0")
+	})
+}

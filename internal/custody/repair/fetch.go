@@ -31,18 +31,28 @@ type terms struct {
 	bytesPerS int64
 	// fillPercent is how full they may make the floor.
 	fillPercent int
+	// isHome is set for a box that is no stand-in, so that nobody's return can make its copies needless.
+	isHome bool
 }
 
 var atOnce = terms{fillPercent: wholeDiskPercent}
 
 func (t terms) isUrgent() bool { return t.bytesPerS == 0 }
 
+// given is the terms for one version, which so many other boxes have.
+func (t terms) given(copies int) terms {
+	if t.isHome && copies < custody.FloorBoxes {
+		return atOnce
+	}
+	return t
+}
+
 // termsFor gives a holder's. They are easy while a former holder is staying in the network, unless only one copy is in reach.
 func (rp *Repairer) termsFor(set object.Copyset) terms {
 	mayReturn := slices.ContainsFunc(custody.Members(set.Former, rp.cfg.Ledger.Roster()), func(m roster.Member) bool { return !m.Draining })
 	inReach := slices.DeleteFunc(set.Names(), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
 	if mayReturn && len(inReach) > 1 {
-		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent}
+		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent, isHome: slices.Contains(set.Home, rp.self.Box)}
 	}
 	return atOnce
 }
@@ -92,6 +102,7 @@ func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t t
 	var parcels map[object.Version]parcel
 	for i, rec := range records {
 		from := sources[rec.Version].have
+		t := t.given(len(from))
 		_, isCovered := parcels[rec.Version]
 		if !isCovered && len(from) > 0 {
 			parcels = rp.askForBundle(ctx, from[0], records[i:], t)
