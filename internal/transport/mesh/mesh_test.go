@@ -169,20 +169,23 @@ func TestABoxThatRestartsIsWarmAgainUnasked(t *testing.T) {
 	})
 }
 
+// Each case has an idle link of its own, since a doubt begins a trial, whose answers would clear the next.
 func TestDoubtIsNoVerdictUntilAFewRoundTripsHavePassed(t *testing.T) {
-	scenario(t, func(t *testing.T, w *world) {
-		a, b := w.pair(nil)
-		time.Sleep(time.Minute)
-		for _, cut := range []bool{false, true} {
-			b.cut.Store(cut)
-			a.Probe("b")
-			before := a.Link("b").Suspect
-			time.Sleep(61 * time.Millisecond)
-			if before || a.Link("b").Suspect != cut {
-				t.Errorf("cut: %v; suspect: %v, and then %v", cut, before, a.Link("b").Suspect)
-			}
-		}
-	})
+	for name, cut := range map[string]bool{"whole": false, "cut": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, w *world) {
+				a, b := w.pair(nil)
+				time.Sleep(time.Minute)
+				b.cut.Store(cut)
+				a.Probe("b")
+				before := a.Link("b").Suspect
+				time.Sleep(61 * time.Millisecond)
+				if before || a.Link("b").Suspect != cut {
+					t.Errorf("suspect: %v, and then %v", before, a.Link("b").Suspect)
+				}
+			})
+		})
+	}
 }
 
 func TestASilentSiteMateIsSuspectedWithoutAnyCall(t *testing.T) {
