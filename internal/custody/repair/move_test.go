@@ -314,7 +314,7 @@ func TestADrainEndsIfTheOtherDisksHaveRoomBetweenThem(t *testing.T) {
 		records := n.Publish(130, 1000) // 78% of five disks, and 98% of four
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		_ = n.Drain(ctx, "s0-0") // what is left says how it went
+		t.Log("the drain ended with", n.Drain(ctx, "s0-0"))
 		left = n.Box("s0-0").Floor.Count()
 		for _, rec := range records {
 			n.ExpectFloor(rec)

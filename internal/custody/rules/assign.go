@@ -78,32 +78,6 @@ func (l Layout) staying(boxes []roster.Box) []roster.Member {
 	return slices.DeleteFunc(Members(boxes, l.Roster), func(m roster.Member) bool { return m.Draining || l.Silent[m.Box] })
 }
 
-// Plan gives an assignment for each copyset that needs one, and can have one. Room goes first to those with the fewest holders
-// left, then to those that the fewest boxes could take, and then to the largest.
-func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
-	type need struct {
-		set          object.Copyset
-		left, places int
-	}
-	var needs []need
-	for _, set := range sets {
-		staying := l.staying(set.Holders)
-		if set.Versions > 0 && (!Whole(staying) || !slices.Equal(set.Home, set.Holders)) {
-			needs = append(needs, need{set: set, left: len(staying), places: len(l.candidates(set, staying))})
-		}
-	}
-	slices.SortStableFunc(needs, func(a, b need) int {
-		return cmp.Or(a.left-b.left, a.places-b.places, cmp.Compare(b.set.Bytes, a.set.Bytes))
-	})
-	for _, n := range needs {
-		a, isChange := l.Assign(n.set, "")
-		if isChange {
-			plan = append(plan, a)
-		}
-	}
-	return plan
-}
-
 // Assign says who should hold a copyset, and whether that is a change. A silent box has a stand-in until it returns. One that is leaving,
 // or has given the copyset up, is replaced for good. Either keeps its place if no box can take it.
 func (l Layout) Assign(set object.Copyset, givenUpBy roster.Box) (a object.Assignment, isChange bool) {

@@ -1,0 +1,54 @@
+package rules
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// planTries bounds the search for an order in which all copysets fit. Only a network that is nearly full needs more than one.
+const planTries = 8
+
+// Plan gives an assignment for each copyset that needs one, and can have one. Room goes first to those with the fewest holders
+// left, then to those that the fewest boxes could take, and then to the largest. If some are crowded out by the others, it tries again with those ahead.
+func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
+	type need struct {
+		set                      object.Copyset
+		left, places, crowdedOut int
+	}
+	var needs []need
+	for _, set := range sets {
+		staying := l.staying(set.Holders)
+		if set.Versions > 0 && (!Whole(staying) || !slices.Equal(set.Home, set.Holders)) {
+			needs = append(needs, need{set: set, left: len(staying), places: len(l.candidates(set, staying))})
+		}
+	}
+	if len(needs) == 0 {
+		return nil
+	}
+	fill := maps.Clone(l.Fill)
+	for range planTries {
+		slices.SortStableFunc(needs, func(a, b need) int {
+			return cmp.Or(a.left-b.left, b.crowdedOut-a.crowdedOut, a.places-b.places, cmp.Compare(b.set.Bytes, a.set.Bytes))
+		})
+		clear(l.Fill)
+		maps.Copy(l.Fill, fill)
+		plan = nil
+		allFit := true
+		for i, n := range needs {
+			a, isChange := l.Assign(n.set, "")
+			if isChange {
+				plan = append(plan, a)
+			} else if n.places > 0 && n.left < FloorBoxes {
+				needs[i].crowdedOut++
+				allFit = false
+			}
+		}
+		if allFit {
+			break
+		}
+	}
+	return plan
+}
