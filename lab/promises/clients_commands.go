@@ -137,7 +137,7 @@ func (t *trial) filer(d dice) {
 		op.Version = said.Version
 		if ended && !op.acked() && !strings.Contains(op.Err, "See whether it did") {
 			op.Status = 400
-			if strings.Contains(op.Err, "have room") {
+			if strings.Contains(op.Err, "have room") || strings.Contains(op.Err, "have no room") {
 				op.Status = 507
 			}
 		}
