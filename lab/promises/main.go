@@ -49,7 +49,7 @@ func main() {
 	flag.IntVar(&o.trustedSites, "trusted-sites", 0, "drain the trusted boxes of all but this many sites first, as in a real network (default: keep them)")
 	flag.DurationVar(&o.idleAfter, "idle-after", 4*time.Second, "the boxes' --idle-after")
 	flag.Float64Var(&o.rate, "rate", 600, "reads a second, roughly; a crowd doubles it")
-	flag.Float64Var(&o.partRate, "part-rate", 12, "parts of live streams published a second, beside about 25 other writes")
+	flag.Float64Var(&o.partRate, "part-rate", 12, "parts of live streams published a second, beside the other writes")
 	flag.BoolVar(&o.https, "https", false, "after the opening, have clients use TLS, and most of them HTTP/2")
 	skipped := flag.String("skip", "", "episodes not to play, such as opening,"+sequelName)
 	faults := flag.String("faults", strings.Join(known, ","), "the episodes to play")
