@@ -48,6 +48,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box |
 | [slow-sync-falls-behind](slow-sync-falls-behind.md) | a box whose syncs took 200 ms fell seconds behind a quiet ledger |
 | [wiped-holder-refills-at-leisure](wiped-holder-refills-at-leisure.md) | a wiped box took over 60 s to refill, if its copysets had former holders |
+| [hung-keeper-never-answers](hung-keeper-never-answers.md) | a publish at a trusted box whose sync hung got no answer |
 | [audit-clears-a-newer-suspicion](audit-clears-a-newer-suspicion.md) | a keeper's audit could end a suspicion that arose while it ran |
 
 ## Ended with format 4

@@ -3,11 +3,17 @@ package keep
 import (
 	"context"
 	"io"
-	"sync"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// syncPatience is how long a committed publish waits for this box's own copy to be synced, and discardPatience how long any waits to be rid of that.
+	syncPatience    = 10 * time.Second
+	discardPatience = 100 * time.Millisecond
 )
 
 // Publisher wraps one so that it acknowledges a version only once a trusted box has it, unless none in reach has room.
@@ -35,11 +41,11 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 	if err != nil || rec.Size == 0 || len(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())) > 0 {
 		return rec, err
 	}
-	body.finishing.Wait()
-	if body.stage != nil && k.install(body.stage, rec) == nil {
+	isHung := !body.awaitSync(syncPatience)
+	if !isHung && body.stage != nil && k.install(body.stage, rec) == nil {
 		return rec, nil
 	}
-	if k.isWithheld(ctx, rec) {
+	if isHung || k.isWithheld(ctx, rec) {
 		// The record is committed, so there is nothing to settle.
 		return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}
 	}
@@ -52,8 +58,8 @@ type tee struct {
 	in    io.Reader
 	size  int64
 	stage *stage // is begun by the first read, if there is room
-	// finishing is the sync, which runs while the holders do theirs and the ledger commits.
-	finishing    sync.WaitGroup
+	// synced is nil until the sync begins, which runs while the holders do theirs and the ledger commits.
+	synced       chan struct{}
 	begun, ended bool
 }
 
@@ -69,14 +75,38 @@ func (t *tee) Read(p []byte) (int, error) {
 	_, _ = t.stage.Write(p[:n]) // the stage remembers its failure
 	t.ended = err == io.EOF
 	if t.ended {
-		t.finishing.Go(t.stage.finish)
+		t.synced = make(chan struct{})
+		go func() {
+			defer close(t.synced)
+			t.stage.finish()
+		}()
 	}
 	return n, err
 }
 
+// awaitSync reports false if a sync is still under way after some time.
+func (t *tee) awaitSync(patience time.Duration) bool {
+	if t.synced == nil {
+		return true
+	}
+	select {
+	case <-t.synced:
+		return true
+	case <-time.After(patience):
+		return false
+	}
+}
+
+// discard doesn't keep the publisher from its answer if the disk hangs.
 func (t *tee) discard() {
-	t.finishing.Wait()
-	if t.stage != nil {
+	switch {
+	case t.stage == nil:
+	case t.awaitSync(discardPatience):
 		t.stage.discard()
+	default:
+		go func() {
+			<-t.synced
+			t.stage.discard()
+		}()
 	}
 }
