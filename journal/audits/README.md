@@ -13,3 +13,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - the same for [the bugs' fixes](../bugs/README.md), by area: [the catalogue](changed-tests-catalogue.md), [histories](changed-tests-histories.md),
   [the voters](changed-tests-voters.md), [freshness](changed-tests-freshness.md), [repair](changed-tests-repair.md),
   [the ports](changed-tests-doors.md) and [the tools](changed-tests-tools.md)
+- [outside-check-streams](outside-check-streams.md): its runs with live streams, HTTP/2, graceful stops and slow boxes
