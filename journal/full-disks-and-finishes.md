@@ -9,7 +9,7 @@ fell from 58% to 49%. And large reads finished later: a p99 of 1,006 ms for 760.
 Model figures are from `tidewater-lab model`, on `weekday --seed 12`, `matchday --seed 13` and `patchwork --seed 14`,
 each with `--duration 5m`, and on [the corner](buffers-and-timers.md#measuring-on-four-cores). Real ones are single runs
 of `weekday --seed 22 --boxes 32 --duration 150s` on packet links, three or four side by side on a quiet machine. The
-rivals were edits of a few lines, and were not committed. [The benchmarks](../docs/BENCHMARKS.md#harder-days) use other seeds.
+rivals were edits of a few lines, and were not committed. [The benchmarks](past-benchmarks.md#harder-days) use other seeds.
 
 ## Full disks: the traits that bought nothing did
 

@@ -19,7 +19,7 @@ and waits 0.7 s for the rest, so `tidewater status` would say "silent" of a box 
 `where` needs every version, where a report carries two. Either would have changed what operators see.
 
 **Rigs that were used once.** `lab/pairs` timed the transport alone, for [lanes](lanes.md). `lab/coldreads` played one site's
-reads on separate machines, for [one table](../docs/BENCHMARKS.md#hard-links-on-separate-machines). No check ran either, and
+reads on separate machines, for [one table](past-benchmarks.md#hard-links-on-separate-machines). No check ran either, and
 `tidewater-lab hard-links` asks the same question of whole boxes. Both are gone, and can be had at `903b918`.
 
 **The hit.** `web`'s `read` was one function of 135 lines, which called one with eight parameters. Its results are now in

@@ -23,7 +23,7 @@ perfectly. Its p99 is 45 to 60 ms.
     lab/workloads/days.py days                                  # a second generator, with other assumptions
     tidewater-lab model weekday [--no-next-range ...]
 
-The constants were chosen on seed 11 and `days.py`. [Real runs](../docs/BENCHMARKS.md) use other seeds.
+The constants were chosen on seed 11 and `days.py`. [Real runs](past-benchmarks.md) use other seeds.
 
 ## What to keep: one forecast
 

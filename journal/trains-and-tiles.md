@@ -26,7 +26,7 @@ rider who had moved on.
 
 Model figures below are **bytes / per cent of reads that left their site**, on `weekday --seed 12`,
 `matchday --seed 13`, `patchwork --seed 14` and `commute.py 1`. Bytes are a multiple of an ideal cache's. Constants were
-edited for each row, on these workloads only; [the benchmarks](../docs/BENCHMARKS.md) use other seeds. The model's p99
+edited for each row, on these workloads only; [the benchmarks](past-benchmarks.md) use other seeds. The model's p99
 says little here: it is 4.0 ms anywhere under the cliff.
 
 ## Who will be at the next station?

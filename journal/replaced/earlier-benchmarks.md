@@ -312,7 +312,7 @@ The [comparison with a central planner](rules.md#against-a-planner-that-knows-ev
 
 ## Warm days before disks set room aside, on `c4a2f09`
 
-`generate W --seed S --boxes 32`, on packet links, beside [the same runs of nginx](../../docs/BENCHMARKS.md#warm-days).
+`generate W --seed S --boxes 32`, on packet links, beside [the same runs of nginx](../past-benchmarks.md#warm-days).
 These missed the targets for bytes on all three workloads and for the p99 on patchwork, which is what
 [the floor's new rule](../second-day.md#what-real-processes-changed) is for. A round on seed 201 was spoiled for every
 system by a busy host: 19.8, 28.7 and 63.6 ms, against nginx's 67.9, 76.0 and 121.0.
@@ -374,10 +374,10 @@ deadlines for all three. In the one whose second day recovered (`--rate 2400 --d
 | **Tidewater** | 4.02 | 29.4 | **0.56** | 8.9% | 52.7 | 119 | 6,466 | 337 |
 | nginx | 7.49 | 52.5 | | 19.7% | 83.8 | 145 | 5,011 | 117 |
 
-That is [as it was](../../docs/BENCHMARKS.md#a-cold-start), on 1.29 times the bytes, and still **misses** the aim of 0.4.
+That is [as it was](../past-benchmarks.md#a-cold-start), on 1.29 times the bytes, and still **misses** the aim of 0.4.
 
 **Hard links,** on seeds 31 to 33 beside nginx: no read failed, and 29 of the 30 waits and 9 of the 10 finishes met
-[the target](../../docs/BENCHMARKS.md#hard-links). Both **misses** were with stock TCP: small reads beside downloads on a shared link (466 ms to
+[the target](../past-benchmarks.md#hard-links). Both **misses** were with stock TCP: small reads beside downloads on a shared link (466 ms to
 nginx's 350), and the finish with jitter (10.2 s to 6.2). The same seeds were then played beside `eae78ba`, to see whether
 this build had caused them. It had 342 ms and 5.6 s, and `eae78ba` 346 ms and 6.1 s.
 
