@@ -63,7 +63,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [copysets](copysets.md): a repair is one entry for each set
 - [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
 - [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box
-- [handing-over](handing-over.md): a slow or stopping leader gives way, and a dead one is replaced at once
+- [handing-over](handing-over.md), [its runs](handing-over-runs.md): a slow or stopping leader gives way, and a dead one is replaced at once
 - [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
 - [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
@@ -138,6 +138,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
+- [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
 - [four-thousand](four-thousand.md): the first whole run at full size, the one box that collapsed in it, and what else nearly failed
 - [large-runs](large-runs.md): making a run on hundreds of machines dependable
 - [h2-riders](h2-riders.md): a connection for each client, by TLS and HTTP/2, for every system

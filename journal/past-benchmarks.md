@@ -50,7 +50,7 @@ Tidewater failed no read and broke no promise. At most 0.12% of its reads were s
 - **Bytes are level with nginx's, and miss against Varnish,** which fetches nothing ahead and had the better p99 on eight days.
 - **CPU missed.** The worst site met its aim on every day.
 
-![Every percentile of the waits on three weekdays](../docs/waits-weekday.svg)
+![Every percentile of the waits on three weekdays](waits-weekday.svg)
 ![Every percentile of the waits on three match days](waits-matchday.svg)
 ![Every percentile of the waits on three patchwork days](waits-patchwork.svg)
 

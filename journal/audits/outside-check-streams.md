@@ -26,7 +26,7 @@ Each had 3 cores, but 31005 had 7 and 31007 had 4. From 31004 on the disks were 
 2. **A wiped holder was refilled late:** 64 s or more after it could reach a copy. The judge filed this as starvation, but the cores had room for the last 20 s.
    The likely cause is that any copyset with a former holder was fetched at 1.5 MB/s. Changed in `562af34e`. In 31007 the slowest repair took 47 s. Seed 31004 was not run again.
 3. **Reads through an origin hang while the pulling box's syncs do,** at other boxes too. The judge filed this as starvation as well. The stacks show failed publishes
-   waiting for the kept copy's sync, with no deadline, in `tee.discard` (`internal/custody/keep/publisher.go`). That code is older than these changes. No mend has been checked.
+   waiting for the kept copy's sync, with no deadline, in `tee.discard` (`internal/custody/keep/publisher.go`). That code is older than these changes. It was mended afterwards, in `81b9c1f4`.
 4. **In a cut after a forced recovery, three clients with cookies were refused old versions.** Each had seen 39 newer names or more. That fits
    [the limit of 25](../../docs/reference/never-backwards.md), which the judge doesn't know, and was not taught.
 5. **A box whose catalogue rotted stopped,** as documented. It does so by a panic, which the judge also counts as a crash. No other log has one.
