@@ -28,7 +28,8 @@ Reads have only their worst 5 s.
 - The hot site's 980 ms was in the first 5 s of the one run whose leader stood in that site.
 - In the restarts, one or two publishes of 150 found a shut port, on either build. So did 100 to 109 reads of 54,000 before, and **629 to 642** after.
   Of 7,104 reads of fresh parts, 4, 5 and 0 got 503, where none had. The whole roll took 29 s in place of 21.
-  `60b10b8c` then kept a stopping box's port open while it hands over. These runs predate it.
+  `60b10b8c` then kept a stopping box's port open while it hands over. These runs predate it. In three more, at `63764d98` on eight cores, 105 to 138 reads found a shut port and no read of a part got 503.
+  But the hot site's p99 was still 435 to 457 ms (before: 126, 135 and 445), and the rest's 259 to 314 (52 to 56).
 
 ## The same day's other comparisons
 

@@ -85,7 +85,8 @@ func (k *Keeper) ReportLost(records []object.Record) {
 	members := k.cfg.Ledger.Roster()
 	var versions []object.Version
 	for _, rec := range records {
-		if custody.IsExposed(rec, members) {
+		// Even holders that are all trusted may be standing in for ordinary ones, and have never had the bytes.
+		if custody.IsExposed(rec, members) || k.isNeeded() {
 			versions = append(versions, rec.Version)
 		}
 	}
