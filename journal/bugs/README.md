@@ -49,6 +49,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [slow-sync-falls-behind](slow-sync-falls-behind.md) | a box whose syncs took 200 ms fell seconds behind a quiet ledger |
 | [wiped-holder-refills-at-leisure](wiped-holder-refills-at-leisure.md) | a wiped box took over 60 s to refill, if its copysets had former holders |
 | [hung-keeper-never-answers](hung-keeper-never-answers.md) | a publish at a trusted box whose sync hung got no answer |
+| [wiped-box-drops-a-query](wiped-box-drops-a-query.md) | a box that was catching up gave an origin's answer for no query |
 | [audit-clears-a-newer-suspicion](audit-clears-a-newer-suspicion.md) | a keeper's audit could end a suspicion that arose while it ran |
 
 ## Ended with format 4

@@ -51,14 +51,11 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 // ownParameters begins the names of the box's parameters, but for a link's and "version".
 const ownParameters = "tidewater-"
 
-// tellOrigin adds to a query how the reader spelt its name, if the bucket has an origin.
+// tellOrigin adds to a query how the reader spelt its name. It always does, since a box that is behind may hear of the origin only as it reads.
 func (fe *Frontend) tellOrigin(a *ask, q *api.Query) {
 	hasOrigin := a.site.HasOrigin || a.site.Bucket == "" && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin != ""
-	if !hasOrigin {
-		return
-	}
 	q.Asked = api.Spelling{Name: q.Name, Path: a.escapedKey(), Query: withoutParameters(a.rawQuery, a.isOwnParameter)}
-	if q.Version == 0 && !q.SawLost {
+	if hasOrigin && q.Version == 0 && !q.SawLost {
 		// A tag may be of another of the key's answers, if the bucket has begun to ignore queries.
 		q.MinPosition = max(q.MinPosition, q.MinVersion)
 		q.MinVersion = a.least

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -52,6 +53,16 @@ func TestAnOriginsRedirectWithAVersionOfItsOwnCanBeFollowed(t *testing.T) {
 	version, err := queryVersion(query)
 	if err != nil || version != 0 {
 		t.Errorf("the box takes %q for its own", query)
+	}
+}
+
+func TestAReadKeepsItsQueryThoughTheBoxHasYetToHearOfTheOrigin(t *testing.T) {
+	a := ask{rawPath: "/times", rawQuery: "stop=airport"}
+	a.site.Bucket = "old"
+	q := api.Query{Name: "old/times"}
+	new(Frontend).tellOrigin(&a, &q)
+	if q.Asked.Query != a.rawQuery {
+		t.Errorf("the origin would be asked with %q", q.Asked.Query)
 	}
 }
 
