@@ -26,6 +26,8 @@ type Member struct {
 	Draining bool `cbor:"6,keyasint,omitempty"`
 	// Key is the fingerprint of the box's public key. It keeps a name from being enrolled twice.
 	Key [16]byte `cbor:"7,keyasint,omitzero"`
+	// Reach is empty if every box can dial Addr.
+	Reach PackedReach `cbor:"134,keyasint,omitempty" json:",omitempty"`
 }
 
 // A Roster is the members at one moment. It never changes, so it can be shared

@@ -1,0 +1,57 @@
+package roster
+
+import (
+	"net/netip"
+	"strings"
+)
+
+// A Reach says how to get to a box whose Addr is not enough. On a routed network every box's is zero.
+type Reach struct {
+	// Hidden boxes take no connection from outside their site, as behind NAT.
+	Hidden bool
+	// Local is the host and port at which site-mates reach it, if that is not Addr.
+	Local string
+	// Observed is the IP address that a hidden box's connections come from. The ledger's leader vouches for it.
+	Observed string
+	// Homes are boxes that can be dialled, and to which a hidden box stays connected. The nearer is first. Either may be empty.
+	Homes [2]Box
+}
+
+// A PackedReach is a Reach in one string, which keeps a Member small and comparable: its fields in order, with spaces between.
+type PackedReach string
+
+const hiddenWord = "hidden"
+
+// Pack is the inverse of Unpack.
+func (r Reach) Pack() PackedReach {
+	first := ""
+	if r.Hidden {
+		first = hiddenWord
+	}
+	fields := []string{first, r.Local, r.Observed, string(r.Homes[0]), string(r.Homes[1])}
+	return PackedReach(strings.TrimRight(strings.Join(fields, " "), " "))
+}
+
+// Unpack makes a Reach of any string.
+func (p PackedReach) Unpack() Reach {
+	var fields [5]string
+	rest := string(p)
+	for i := range fields {
+		fields[i], rest, _ = strings.Cut(rest, " ")
+	}
+	return Reach{Hidden: fields[0] == hiddenWord, Local: fields[1], Observed: fields[2], Homes: [2]Box{Box(fields[3]), Box(fields[4])}}
+}
+
+// Hidden reports whether the box takes no connection from outside its site.
+func (m Member) Hidden() bool { return m.Reach != "" && m.Reach.Unpack().Hidden }
+
+// PublicIP is the address by which other sites know the box: the one that it was observed at if it is hidden, and otherwise that of Addr.
+// It is not valid if that is unknown, or is a host name. On a private routed network it is a private address.
+func (m Member) PublicIP() netip.Addr {
+	if reach := m.Reach.Unpack(); reach.Hidden {
+		ip, _ := netip.ParseAddr(reach.Observed)
+		return ip
+	}
+	addr, _ := netip.ParseAddrPort(m.Addr)
+	return addr.Addr().Unmap()
+}
