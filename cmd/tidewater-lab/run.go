@@ -29,6 +29,7 @@ func newRunCommand() *cobra.Command {
 	var caches peers.Options
 	var quiet bool
 	var startAt int64
+	var natShare float64
 	var linkKind, tcp, riders string
 	command := &cobra.Command{
 		Use:   "run WORKLOAD_DIR --system tidewater|nginx|varnish --out DIR",
@@ -57,12 +58,16 @@ func newRunCommand() *cobra.Command {
 			o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != "")
 			if err != nil {
 				return err
+			} else if err := packets.CheckNAT(natShare, o.Packets); err != nil {
+				return err
+			} else if natShare > 0 && o.System != "tidewater" {
+				return errors.New("--nat is for tidewater alone")
 			} else if o.Packets != "" && !packets.Isolated() {
 				return runIsolated(command.Context())
 			}
 			switch o.System {
 			case "tidewater":
-				o.Start = subject.Tidewater
+				o.Start = subject.Tidewater(natShare)
 				o.Binary, err = findTidewater(o.Binary)
 				if err != nil {
 					return err
@@ -99,6 +104,7 @@ func newRunCommand() *cobra.Command {
 	// that is to be published. What it showed is in journal/h2-riders.md.
 	flags.StringVar(&riders, "riders", string(history.H1), "h1: clients share warm, plain connections; h2: each has its own, by TLS 1.3 and HTTP/2, and keeps cookies")
 	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
+	flags.Float64Var(&natShare, "nat", 0, "with --links packets: the share of the sites, from 0 to 1, to put behind NAT; one with a trusted box never is")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")
 	flags.Float64Var(&o.OriginMbit, "origin-mbit", peers.OriginMbit, "the speed of the caches' origin's own link; 0 makes it share its site's uplink")
 	// Saves a lone download the wait between slices, which was not measured apart. Off, since nginx's p99 on a match day was 129.0 ms

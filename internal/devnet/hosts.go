@@ -11,6 +11,8 @@ import (
 type Hosts interface {
 	links.Controls
 	IP(box string) netip.Addr
+	// BehindNAT says that only this process reaches the box at its IP. Other boxes see other addresses, or none.
+	BehindNAT(box string) bool
 	// Enter moves the calling thread to a box's host, for good.
 	Enter(box string) error
 }

@@ -96,8 +96,11 @@ func (n *Net) layBox(c Config, m *member) error {
 		"--listen", n.listenAddr(m, "http"),
 		"--s3-listen", n.listenAddr(m, "s3"),
 		"--admin-listen", n.listenAddr(m, "admin"),
-		"--peer-listen", n.listenAddr(m, "peer"),
-		"--advertise", n.addr(m, "peer"),
+	}
+	if n.hosts != nil && n.hosts.BehindNAT(m.Name) { // it finds its own address
+		m.Argv = append(m.Argv, "--peer-listen", Place{Port: firstHostPort}.addr("peer"))
+	} else {
+		m.Argv = append(m.Argv, "--peer-listen", n.listenAddr(m, "peer"), "--advertise", n.addr(m, "peer"))
 	}
 	if c.HTTPS != nil {
 		m.Argv = append(m.Argv, "--tls-cert", c.HTTPS.CertFile, "--tls-key", c.HTTPS.KeyFile)

@@ -1,13 +1,16 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
 	"io"
 	"log"
+	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,9 +22,10 @@ import (
 
 // packetLinks is set once, from the flags, before any test runs.
 var packetLinks struct {
-	tcp     packets.TCP
-	lossPct float64
-	jitter  time.Duration
+	tcp      packets.TCP
+	lossPct  float64
+	jitter   time.Duration
+	natShare float64
 }
 
 // chooseLinks reads the flags. If they ask for packet links, it runs the tests in namespaces of their own, and does not return.
@@ -34,7 +38,11 @@ func chooseLinks() {
 	})
 	flag.Float64Var(&packetLinks.lossPct, "loss-pct", 0, "with -packets: the packets that each site's uplink loses, each way")
 	flag.DurationVar(&packetLinks.jitter, "jitter", 0, "with -packets: the most that each site's uplink adds to a round trip")
+	flag.Float64Var(&packetLinks.natShare, "nat", 0, "with -packets: the `share` of each network's sites to put behind NAT, which makes their boxes ordinary")
 	flag.Parse()
+	if err := packets.CheckNAT(packetLinks.natShare, packetLinks.tcp); err != nil {
+		log.Fatal(err)
+	}
 	if packetLinks.tcp == "" || packets.Isolated() {
 		return
 	}
@@ -50,6 +58,10 @@ func (n *Network) startOnPackets(flags []string) {
 	n.t.Helper()
 	var hosts packets.Network
 	o := n.devOptions(flags)
+	behindNAT := makeRoomForNAT(&o.Shape, packetLinks.natShare)
+	if packetLinks.natShare > 0 {
+		n.t.Logf("%d of the %d sites are behind NAT: %v", len(behindNAT), o.Shape.Sites, behindNAT)
+	}
 	started := make(chan struct{})
 	o.StartHosts = func(t links.Topology) (_ devnet.Hosts, err error) {
 		defer close(started)
@@ -57,7 +69,7 @@ func (n *Network) startOnPackets(flags []string) {
 			t.Sites[i].Loss = packetLinks.lossPct / 100
 			t.Sites[i].Jitter = packetLinks.jitter
 		}
-		hosts, err = packets.Start(t, packetLinks.tcp)
+		hosts, err = packets.Start(t, packetLinks.tcp, behindNAT...)
 		return hosts, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -97,6 +109,20 @@ func (n *Network) startOnPackets(flags []string) {
 		b.host = func() error { return hosts.Enter(b.Name) }
 		b.within = func(do func() error) error { return hosts.Within(b.Name, do) }
 	}
+}
+
+// makeRoomForNAT picks the last sites of a network, as near to a share of them as it can, and makes their boxes
+// ordinary, since trusted ones must be reachable. Three sites stay as they are, so the ledger can lose any one.
+func makeRoomForNAT(shape *dev.Shape, share float64) (behindNAT []string) {
+	const fewestTrustedSites = 3
+	routed := max(fewestTrustedSites, shape.Sites-int(math.Round(share*float64(shape.Sites))))
+	for site := routed; site < shape.Sites; site++ {
+		behindNAT = append(behindNAT, "s"+strconv.Itoa(site))
+	}
+	if len(behindNAT) > 0 {
+		shape.TrustedSites = min(routed, cmp.Or(shape.TrustedSites, routed))
+	}
+	return behindNAT
 }
 
 // OnMachine calls do where the box runs, so that the sockets which it opens have the box's address and uplink.

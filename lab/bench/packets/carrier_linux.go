@@ -27,8 +27,8 @@ type carrier struct {
 	*network
 	sender  int
 	taps    []unix.PollFd
-	sources []int            // the host at each tap
-	routes  [][]*shape.Route // by tap and destination, made when first used
+	sources []int                   // the host at each tap
+	routes  map[[2]int]*shape.Route // by source and destination, made when first used
 	shaper  *shape.Shaper
 	inbox   *inbox
 	outbox  outbox
@@ -73,17 +73,18 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 	if !ok || f.PacketBytes() > shape.MTU {
 		return
 	}
-	from := c.sources[tap]
-	to := c.subnet.index(f.To())
-	if to < 0 || to >= len(c.hosts) || c.areApart(from, to) {
+	from, to, ok := c.ends(c.sources[tap], f)
+	if !ok || c.areApart(from, to) {
 		return
 	}
-	if c.routes[tap][to] == nil {
-		c.routes[tap][to] = c.route(from, to)
+	route := c.routes[[2]int{from, to}]
+	if route == nil {
+		route = c.route(from, to)
+		c.routes[[2]int{from, to}] = route
 	}
 	cable := c.cableBetween(from, to)
-	c.routes[tap][to].ExtraDelay = cable.Delay
-	c.routes[tap][to].ExtraLoss = cable.Loss
+	route.ExtraDelay = cable.Delay
+	route.ExtraLoss = cable.Loss
 	f.Address(mac(carrierEnd), mac(hostEnd))
 	switch {
 	case c.shaper.HeldBytes() > mostHeldBytes:
@@ -91,9 +92,9 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 		c.dropped++
 		c.mu.Unlock()
 	case c.capped.Load():
-		c.shaper.Send(c.routes[tap][to], f, sent)
+		c.shaper.Send(route, f, sent)
 	default:
-		c.shaper.SendUncapped(c.routes[tap][to], f, sent)
+		c.shaper.SendUncapped(route, f, sent)
 	}
 }
 
@@ -110,7 +111,7 @@ func (c *carrier) deliver() {
 				continue
 			}
 			batch = append(batch, t)
-			c.outbox.add(t.Frame.Bytes, c.cables[t.Route.To])
+			c.outbox.add(t.Frame.Bytes, c.entrance(t.Route.From, t.Route.To))
 		}
 		if len(batch) == 0 {
 			return

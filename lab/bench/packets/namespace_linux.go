@@ -101,7 +101,15 @@ func within(ns netns.NsHandle, do func() error) error {
 
 // plugIn lays a cable from the lab to host i, sets up both ends, and returns the lab's.
 func (s subnet) plugIn(i int, ns netns.NsHandle, tcp TCP) (device int, err error) {
-	name := fmt.Sprintf("host%d.%d", s, i)
+	cable, err := layCable(fmt.Sprintf("host%d.%d", s, i), "eth0", ns)
+	if err != nil {
+		return 0, err
+	}
+	return cable.Attrs().Index, errors.Join(within(ns, func() error { return s.setUpHost(i, tcp) }), adjoin(cable, s.host(i), hostEnd, s.addr(labNumber)))
+}
+
+// layCable joins the calling thread's namespace to another, and raises the near end.
+func layCable(name, farName string, ns netns.NsHandle) (netlink.Link, error) {
 	near := mac(labEnd)
 	far := mac(hostEnd)
 	attributes := netlink.NewLinkAttrs()
@@ -109,17 +117,13 @@ func (s subnet) plugIn(i int, ns netns.NsHandle, tcp TCP) (device int, err error
 	attributes.MTU = cableMTU
 	attributes.HardwareAddr = near[:]
 	veth := netlink.NewVeth(attributes)
-	veth.PeerName = "eth0"
+	veth.PeerName = farName
 	veth.PeerHardwareAddr = far[:]
 	veth.PeerNamespace = netlink.NsFd(ns)
 	if err := netlink.LinkAdd(veth); err != nil {
-		return 0, fmt.Errorf("making a veth device: %w", err)
+		return nil, fmt.Errorf("making a veth device: %w", err)
 	}
-	cable, err := raise(name)
-	if err != nil {
-		return 0, err
-	}
-	return cable.Attrs().Index, errors.Join(within(ns, func() error { return s.setUpHost(i, tcp) }), adjoin(cable, s.host(i), hostEnd, s.addr(labNumber)))
+	return raise(name)
 }
 
 func (s subnet) setUpHost(i int, tcp TCP) error {
@@ -130,17 +134,15 @@ func (s subnet) setUpHost(i int, tcp TCP) error {
 	if err != nil {
 		return err
 	}
-	congestion := "bbr"
 	restart := "0"
 	if tcp == Stock {
-		congestion = "cubic"
 		restart = "1"
 	}
 	return errors.Join(
 		assign(cable, s.host(i)),
 		adjoin(cable, s.addr(labNumber), labEnd, s.host(i)),
 		adjoin(cable, s.addr(gatewayNumber), carrierEnd, s.host(i)),
-		routeThrough(s.addr(gatewayNumber), congestion, tcp == Stock),
+		routeThrough(s.addr(gatewayNumber), everywhere(), s.host(i), tcp),
 		os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte(restart), 0))
 }
 
@@ -167,20 +169,28 @@ func adjoin(cable netlink.Link, other netip.Addr, end byte, self netip.Addr) err
 		netlink.RouteAdd(&netlink.Route{LinkIndex: device, Scope: netlink.SCOPE_LINK, Dst: only(other), Src: self.AsSlice(), Congctl: "cubic"}))
 }
 
-// routeThrough adds the default route. The congestion control is the route's, since a namespace's default must be
+func everywhere() netip.Prefix { return netip.PrefixFrom(netip.IPv4Unspecified(), 0) }
+
+// routeThrough sets a route to other hosts. The congestion control is the route's, since a namespace's default must be
 // on a list that belongs to the whole machine. A locked one refuses programs their own choice, as that list does on a
 // stock kernel. The request is put together here because netlink.Route can't express that lock.
-func routeThrough(gateway netip.Addr, congestion string, locked bool) error {
+func routeThrough(gateway netip.Addr, to netip.Prefix, self netip.Addr, tcp TCP) error {
+	congestion := "bbr"
+	if tcp == Stock {
+		congestion = "cubic"
+	}
 	metrics := nl.NewRtAttr(unix.RTA_METRICS, nil)
 	metrics.AddRtAttr(unix.RTAX_MTU, nl.Uint32Attr(shape.MTU))
 	metrics.AddRtAttr(unix.RTAX_CC_ALGO, nl.ZeroTerminated(congestion))
-	if locked {
+	if tcp == Stock {
 		metrics.AddRtAttr(unix.RTAX_LOCK, nl.Uint32Attr(1<<unix.RTAX_CC_ALGO))
 	}
 	route := nl.NewRtMsg()
 	route.Family = unix.AF_INET
-	request := nl.NewNetlinkRequest(unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
-	request.Data = []nl.NetlinkRequestData{route, nl.NewRtAttr(unix.RTA_GATEWAY, gateway.AsSlice()), metrics}
+	route.Dst_len = uint8(to.Bits())
+	request := nl.NewNetlinkRequest(unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_REPLACE|unix.NLM_F_ACK)
+	request.Data = []nl.NetlinkRequestData{route, nl.NewRtAttr(unix.RTA_DST, to.Addr().AsSlice()),
+		nl.NewRtAttr(unix.RTA_GATEWAY, gateway.AsSlice()), nl.NewRtAttr(unix.RTA_PREFSRC, self.AsSlice()), metrics}
 	if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil {
 		return fmt.Errorf("routing with %[1]s (is the kernel's tcp_%[1]s module loaded?): %[2]w", congestion, err)
 	}

@@ -44,12 +44,13 @@ type network struct {
 	dropped    int64  // by the lab itself, since the caps went on
 }
 
-// Start starts the hosts and links of a topology, capped and uncut. The process must be Isolated.
-func Start(t links.Topology, tcp TCP) (Network, error) {
+// Start starts the hosts and links of a topology, capped and uncut, with the boxes of some sites behind NAT.
+// The process must be Isolated.
+func Start(t links.Topology, tcp TCP, behindNAT ...string) (Network, error) {
 	if !Isolated() {
 		return nil, errors.New("packet links: this process is in the machine's own network")
 	}
-	p, err := newPlan(t)
+	p, err := newPlan(t, behindNAT)
 	if err != nil {
 		return nil, fmt.Errorf("packet links: %w", err)
 	}
@@ -71,6 +72,7 @@ func (n *network) start(tcp TCP) (err error) {
 	}
 	for range min(1+(len(n.hosts)-1)/hostsPerCarrier, max(1, runtime.NumCPU()/coresPerCarrier)) {
 		c := &carrier{network: n, shaper: shape.New(rand.Uint64()), inbox: newInbox(), in: make([]int64, len(n.sites)), out: make([]int64, len(n.sites))}
+		c.routes = map[[2]int]*shape.Route{}
 		c.sender, err = n.openSocket()
 		if err != nil {
 			return err
@@ -84,6 +86,11 @@ func (n *network) start(tcp TCP) (err error) {
 		}
 		if err := n.addHost(i, tcp, carriers); err != nil {
 			return fmt.Errorf("%s: %w", h.name, err)
+		}
+	}
+	for _, r := range n.routers {
+		if err := n.setUpRouter(r, tcp); err != nil {
+			return fmt.Errorf("%s: %w", n.hosts[r.host].name, err)
 		}
 	}
 	n.Heal()
@@ -113,7 +120,6 @@ func (n *network) addHost(i int, tcp TCP, carriers []*carrier) error {
 		}
 		c.taps = append(c.taps, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 		c.sources = append(c.sources, i)
-		c.routes = append(c.routes, make([]*shape.Route, len(n.hosts)))
 	}
 	return nil
 }
@@ -147,6 +153,8 @@ func (n *network) Close() error {
 func (n *network) now() time.Duration { return time.Since(n.began) }
 
 func (n *network) IP(host string) netip.Addr { return n.subnet.host(n.byName[host]) }
+
+func (n *network) BehindNAT(host string) bool { return n.hosts[n.byName[host]].router != nil }
 
 func (n *network) Enter(host string) error {
 	if err := netns.Set(n.namespaces[n.byName[host]]); err != nil {

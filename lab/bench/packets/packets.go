@@ -36,7 +36,7 @@ func ParseTCP(s string) (TCP, error) {
 // A Network is a running set of hosts, which are a topology's boxes and endpoints.
 // Its methods may be called concurrently.
 type Network interface {
-	// A host's IP is the same for other hosts and for this process. The programs
+	// A host's IP is the same for this process and, unless it is behind NAT, for other hosts. The programs
 	// that a thread starts once it has entered a host have no privileges.
 	devnet.Hosts
 	// Within calls do on a thread inside a host. The sockets that it opens stay there.
@@ -44,9 +44,9 @@ type Network interface {
 }
 
 // Hosts is a devnet.Config's StartHosts. With no tcp it is nil, which leaves the boxes on the stream relay.
-func Hosts(tcp TCP) func(links.Topology) (devnet.Hosts, error) {
+func Hosts(tcp TCP, behindNAT ...string) func(links.Topology) (devnet.Hosts, error) {
 	if tcp == "" {
 		return nil
 	}
-	return func(t links.Topology) (devnet.Hosts, error) { return Start(t, tcp) }
+	return func(t links.Topology) (devnet.Hosts, error) { return Start(t, tcp, behindNAT...) }
 }

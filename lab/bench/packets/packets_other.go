@@ -18,4 +18,4 @@ func Isolated() bool { return false }
 func Isolate(context.Context, ...string) (int, error) { return 0, errNotLinux }
 
 // Start always fails here.
-func Start(links.Topology, TCP) (Network, error) { return nil, errNotLinux }
+func Start(links.Topology, TCP, ...string) (Network, error) { return nil, errNotLinux }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/devnet/links"
@@ -22,11 +23,12 @@ const (
 
 // A plan is a topology with names turned into numbers, and caps into links.
 type plan struct {
-	sites  []string
-	hosts  []host
-	byName map[string]int
-	oneWay [][]time.Duration // by site and site
-	rivals []rival
+	sites   []string
+	hosts   []host
+	byName  map[string]int
+	oneWay  [][]time.Duration // by site and site
+	rivals  []rival
+	routers []*router
 }
 
 type host struct {
@@ -38,6 +40,8 @@ type host struct {
 	isFast bool
 	// isRival is set for other people's machines, whose bytes aren't counted.
 	isRival bool
+	// router is set for a box that is behind one, and for the router itself.
+	router *router
 }
 
 type duplex struct{ out, in *shape.Link }
@@ -48,7 +52,7 @@ type rival struct {
 	flows          int
 }
 
-func newPlan(t links.Topology) (*plan, error) {
+func newPlan(t links.Topology, behindNAT []string) (*plan, error) {
 	if len(t.Sites) == 0 || t.RTT == nil {
 		return nil, errors.New("a topology needs sites and their round trips")
 	}
@@ -79,6 +83,9 @@ func newPlan(t links.Topology) (*plan, error) {
 		p.hosts = append(p.hosts, h)
 	}
 	for i, s := range t.Sites {
+		if slices.Contains(behindNAT, s.Name) {
+			p.addRouter(i, s.Boxes)
+		}
 		if s.RivalFlows > 0 && len(t.Sites) > 1 {
 			r := rival{client: s.Name + "/rival", server: s.Name + "/rival's server", flows: s.RivalFlows}
 			p.rivals = append(p.rivals, r)

@@ -40,8 +40,14 @@ type network struct {
 	lastVersion uint64
 }
 
-// Tidewater is a system.Starter.
-func Tidewater(ctx context.Context, config system.Config) (system.System, error) {
+// Tidewater starts boxes, with a share of the sites behind NAT. Any share but zero needs packet links.
+func Tidewater(share float64) system.Starter {
+	return func(ctx context.Context, config system.Config) (system.System, error) {
+		return start(ctx, config, share)
+	}
+}
+
+func start(ctx context.Context, config system.Config, natShare float64) (system.System, error) {
 	diskMB := map[string]int64{}
 	for _, site := range config.Workload.Sites {
 		diskMB[site.Name] = max(1, int64(site.DiskMB))
@@ -54,9 +60,11 @@ func Tidewater(ctx context.Context, config system.Config) (system.System, error)
 	if c := config.Certificate; c != nil {
 		https = &devnet.HTTPS{CertFile: c.CertFile, KeyFile: c.KeyFile, Client: c.Client()}
 	}
-	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, HTTPS: https, Topology: system.Topology(config.Workload),
-		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share, StartHosts: packets.Hosts(config.Packets),
-		Trusted: func(box string) bool { return slices.Contains(config.Workload.Trusted, box) }})
+	topology := system.Topology(config.Workload)
+	isTrusted := func(box string) bool { return slices.Contains(config.Workload.Trusted, box) }
+	hosts := packets.Hosts(config.Packets, packets.ChooseNAT(topology, natShare, isTrusted)...)
+	net, err := devnet.Start(ctx, devnet.Config{Dir: config.Dir, Binary: config.Binary, HTTPS: https, Topology: topology,
+		DiskMB: func(site string) int64 { return diskMB[site] }, IdleAfter: idle, Share: config.Share, StartHosts: hosts, Trusted: isTrusted})
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,15 @@ func Parse(b []byte) (Frame, bool) {
 // To is the destination's address.
 func (f Frame) To() netip.Addr { return netip.AddrFrom4([4]byte(f.Bytes[ip+16:])) }
 
+// Ports are those of TCP or UDP. They are zero for any other protocol.
+func (f Frame) Ports() (from, to uint16) {
+	protocol := f.Bytes[ip+9]
+	if protocol != protocolTCP && protocol != protocolUDP || len(f.Bytes) < f.transport+allUDP {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint16(f.Bytes[f.transport:]), binary.BigEndian.Uint16(f.Bytes[f.transport+2:])
+}
+
 // Packets is how many the frame would be on a wire.
 func (f Frame) Packets() int { return (len(f.Bytes) - f.payload + f.segment - 1) / f.segment }
 
