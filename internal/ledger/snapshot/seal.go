@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
@@ -83,10 +84,16 @@ func (s *seals) keep(o offer) {
 	}
 }
 
+// expectsSeal reports whether others may be kept waiting for the newest checkpoint's seal.
+// It comes down the same tree as the lease's renewals, so none is expected once those have stopped.
+func (s *Service) expectsSeal() bool {
+	return s.askingForSeal.Load() && s.Replica.Lease.Within(2*replica.RenewEvery)
+}
+
 func (s *Service) giveSeal(position object.Version) answer {
 	for _, m := range s.store.Saved() {
 		if o := s.seals.offerOf(m); o.position() == position {
-			return answer{Seal: o.Seal, Pending: o.Seal == nil && s.sealIsDue.Load()}
+			return answer{Seal: o.Seal, Pending: o.Seal == nil && s.expectsSeal()}
 		}
 	}
 	return answer{Pending: s.store.Unsaved() > 0}
@@ -112,8 +119,8 @@ func (s *Service) keepSealed(ctx context.Context) {
 }
 
 func (s *Service) fetchSeal(ctx context.Context, o offer) bool {
-	s.sealIsDue.Store(true)
-	defer s.sealIsDue.Store(false)
+	s.askingForSeal.Store(true)
+	defer s.askingForSeal.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, sealWait)
 	defer cancel()
 	sources := s.Sources()

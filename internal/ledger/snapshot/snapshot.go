@@ -60,8 +60,8 @@ type Service struct {
 	target   atomic.Pointer[offer]
 	source   atomic.Pointer[roster.Box]
 	gaveUpAt atomic.Pointer[time.Time]
-	// sealIsDue is set while the seal of the newest checkpoint is expected at any moment.
-	sealIsDue atomic.Bool
+	// askingForSeal is set while this box asks for the seal of its newest checkpoint.
+	askingForSeal atomic.Bool
 	// progressed is raised whenever there may be more to give.
 	progressed replica.Signal
 
@@ -185,7 +185,7 @@ func (s *Service) giveOffer(asker roster.Box, q question) (answer, error) {
 	}
 	own := s.Replica.Position()
 	if s.Replica.Lease.Within(replica.LeaseTime) {
-		if own > q.After && s.sealIsDue.Load() {
+		if own > q.After && s.expectsSeal() {
 			return answer{Pending: true}, nil
 		}
 	} else if q.Follows && own >= q.After && *s.source.Load() != asker && time.Since(*s.gaveUpAt.Load()) >= failedTime {
