@@ -21,9 +21,6 @@ const claimTime = 2 * time.Second
 type claim struct {
 	request catalog.RequestID
 	target  catalog.Target
-	writer  uint32
-	// rank is shared by a writer's claims that wait together, since those don't turn each other back.
-	rank uint64
 	// lapse is set once its turn has come.
 	lapse *time.Timer
 	ended chan struct{}
@@ -31,9 +28,8 @@ type claim struct {
 
 // claims are the leader's. Each has a handler waiting for it, or lapses. The zero value is ready.
 type claims struct {
-	mu       sync.Mutex
-	open     []*claim
-	lastRank uint64
+	mu   sync.Mutex
+	open []*claim // oldest first
 }
 
 // proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
@@ -70,7 +66,7 @@ func (cs *claims) hasRival(c catalog.Command) bool {
 	return slices.ContainsFunc(cs.open, func(other *claim) bool { return other.target.Overlaps(target) })
 }
 
-// awaitTurn gives a request a claim, unless it has one, and returns once no other writer has an earlier one.
+// awaitTurn gives a request a claim, unless it has one, and returns once no rival has an earlier one.
 func (cs *claims) awaitTurn(ctx context.Context, c catalog.Command) error {
 	own := cs.enter(c)
 	for earlier := cs.advance(own); earlier != nil; earlier = cs.advance(own) {
@@ -84,17 +80,12 @@ func (cs *claims) awaitTurn(ctx context.Context, c catalog.Command) error {
 }
 
 func (cs *claims) enter(c catalog.Command) *claim {
-	own := &claim{request: c.Request(), target: c.Target(), writer: c.Fence.Writer, ended: make(chan struct{})}
+	own := &claim{request: c.Request(), target: c.Target(), ended: make(chan struct{})}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.lastRank++
-	own.rank = cs.lastRank
 	for _, other := range cs.open {
 		if other.request == own.request {
 			return other
-		}
-		if other.lapse == nil && other.target == own.target && own.goesWith(other) {
-			own.rank = other.rank
 		}
 	}
 	cs.open = append(cs.open, own)
@@ -105,8 +96,9 @@ func (cs *claims) enter(c catalog.Command) *claim {
 func (cs *claims) advance(own *claim) *claim {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for _, other := range slices.Backward(cs.open) {
-		if other.rank < own.rank && other.target.Overlaps(own.target) && !own.goesWith(other) {
+	place := max(0, slices.Index(cs.open, own)) // a call-off may have ended it
+	for _, other := range slices.Backward(cs.open[:place]) {
+		if other.target.Overlaps(own.target) {
 			return other
 		}
 	}
@@ -115,8 +107,6 @@ func (cs *claims) advance(own *claim) *claim {
 	}
 	return nil
 }
-
-func (c *claim) goesWith(other *claim) bool { return c.writer != 0 && c.writer == other.writer }
 
 // end ends a request's claim, if it has one.
 func (cs *claims) end(request catalog.RequestID) {

@@ -70,7 +70,7 @@ func (l *Ledger) withFence(ctx context.Context, c catalog.Command) (_ catalog.Co
 	case sender == nil && !isOrder:
 	case l.Format() >= catalog.Format4:
 		c.Fence = &fence
-	case sender != nil && fence.Writer == 0:
+	case sender != nil && !fence.IsAwaited:
 		c.Condition.Below = fence.Position + 1 // which every build tests
 	}
 	return c, nil

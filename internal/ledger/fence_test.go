@@ -17,7 +17,6 @@ import (
 // A client waits for a box's answer until it leaves.
 type client struct {
 	box       *run
-	writer    uint32
 	hasLeft   atomic.Bool
 	committed object.Version
 }
@@ -30,7 +29,7 @@ func (c *client) check() error {
 }
 
 func (c *client) Fence(<-chan struct{}) (object.Fence, error) {
-	return object.Fence{Position: c.box.Position(), Writer: c.writer}, c.check()
+	return object.Fence{Position: c.box.Position(), IsAwaited: true}, c.check()
 }
 
 func (c *client) Committed(v object.Version) { c.committed = v }
@@ -99,7 +98,7 @@ func setColour(_ *network, c *client, value int64) error {
 func overtake(n *network, kind string, leaves bool) (value int64, err error) {
 	rivals := rivalChanges[kind]
 	followers := without(n.all, n.status().Leader)
-	slow := &client{box: n.at(followers[0]), writer: 1}
+	slow := &client{box: n.at(followers[0])}
 	var stuck atomic.Pointer[peer.Message]
 	n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
 		return from != followers[0] || m.Kind != peer.KindLedgerPropose || !stuck.CompareAndSwap(nil, &m)
@@ -108,7 +107,7 @@ func overtake(n *network, kind string, leaves bool) (value int64, err error) {
 	go func() { answer <- rivals.first(n, slow, 1) }()
 	time.Sleep(time.Second)
 	slow.hasLeft.Store(leaves)
-	n.must(rivals.second(n, &client{box: n.at(followers[1]), writer: 2}, 2))
+	n.must(rivals.second(n, &client{box: n.at(followers[1])}, 2))
 	_, err = slow.box.net.Call(n.Context(), n.status().Leader, *stuck.Load())
 	n.must(err)
 	time.Sleep(time.Second)
@@ -137,7 +136,7 @@ func TestAChangeThatIsOvertakenStillTakesEffectIfItsClientWaits(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
 				followers := without(n.all, n.status().Leader)
-				slow := &client{box: n.at(followers[0]), writer: 1}
+				slow := &client{box: n.at(followers[0])}
 				overtaken := make(chan struct{})
 				n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
 					if from == followers[0] && m.Kind == peer.KindLedgerPropose {
@@ -148,7 +147,7 @@ func TestAChangeThatIsOvertakenStillTakesEffectIfItsClientWaits(t *testing.T) {
 				answer := make(chan error, 1)
 				go func() { answer <- rivals.first(n, slow, 1) }()
 				time.Sleep(time.Second)
-				err := rivals.second(n, &client{box: n.at(followers[1]), writer: 2}, 2)
+				err := rivals.second(n, &client{box: n.at(followers[1])}, 2)
 				close(overtaken)
 				n.must(err)
 				if err := <-answer; rivals.read(slow.box) != 1 || err != nil {
@@ -182,7 +181,7 @@ func contend(n *network, perBox int, beside func()) time.Duration {
 	for i := range len(n.all) * perBox {
 		clients.Go(func() {
 			for began := time.Now(); began.Before(end); began = time.Now() {
-				c := &client{box: n.at(n.all[i/perBox]), writer: uint32(1 + i/perBox)}
+				c := &client{box: n.at(n.all[i/perBox])}
 				rec, err := c.box.publish(page, object.Condition{Sender: c})
 				if err != nil || c.committed != rec.Version {
 					n.Errorf("it got version %d and %v, and its sender was told of %d", rec.Version, err, c.committed)
@@ -211,7 +210,12 @@ func TestNearBoxesThatKeepWritingANameDoNotStarveAFarOne(t *testing.T) {
 		t.Run(fmt.Sprint(perBox, " at each"), func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
 				n.SetRTT(oneFarSite)
-				if longest := contend(n, perBox, func() {}); longest > time.Second {
+				// A version takes a round trip to the leader and one among the voters. Each client may go first once, and each box once more.
+				var round time.Duration
+				for _, site := range []roster.Site{"s0", "s1", "s2", "s3", "s4"} {
+					round += oneFarSite("s0", site) + oneFarSite("s0", "s1")
+				}
+				if longest := contend(n, perBox, func() {}); longest > time.Duration(perBox+1)*round {
 					n.Errorf("a write waited %v", longest)
 				}
 			})
@@ -245,7 +249,7 @@ func (c *vanishingClient) Fence(<-chan struct{}) (object.Fence, error) {
 	if c.looks > 1 {
 		c.cut()
 	}
-	return object.Fence{Position: 1, Writer: 1}, nil
+	return object.Fence{Position: 1, IsAwaited: true}, nil
 }
 
 func TestABoxThatIsCutOffInItsTurnHoldsUpItsRivalsOnlyBriefly(t *testing.T) {
@@ -261,7 +265,7 @@ func TestABoxThatIsCutOffInItsTurnHoldsUpItsRivalsOnlyBriefly(t *testing.T) {
 		writing.Go(func() { _, _ = n.at(followers[0]).publish(page, object.Condition{Sender: lost}) })
 		<-isCut
 		began := time.Now()
-		err := putPage(n, &client{box: n.at(followers[1]), writer: 2}, 2)
+		err := putPage(n, &client{box: n.at(followers[1])}, 2)
 		if took := time.Since(began); err != nil || took > 3*time.Second {
 			n.Errorf("it got %v after %v", err, took)
 		}

@@ -4,15 +4,12 @@ package object
 type Fence struct {
 	// Position is in the ledger. The write may replace what was committed up to there.
 	Position Version `cbor:"1,keyasint,omitempty"`
-	// Writer, unless zero, is one run of a box. The write may also replace a record that has the same, since that box keeps
-	// their order itself. So rivals at one box commit together.
-	Writer uint32 `cbor:"2,keyasint,omitempty"`
+	// IsAwaited says that the client was waiting when the fence was given. It stays at its own box.
+	IsAwaited bool `cbor:"-"`
 }
 
 // Admits reports whether the write may replace a name's newest record.
-func (f Fence) Admits(newest Record) bool {
-	return newest.Version <= f.Position || f.Writer != 0 && f.Writer == newest.Writer
-}
+func (f Fence) Admits(newest Record) bool { return newest.Version <= f.Position }
 
 // A Sender is the client of a write of one name, as the ledger needs to know it.
 type Sender interface {

@@ -62,8 +62,6 @@ type Record struct {
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`
 	// IdleMs is how long before a deletion its name was last published. An earlier build left it zero.
 	IdleMs int64 `cbor:"24,keyasint,omitempty"`
-	// Writer is that of the Fence with which the record was published.
-	Writer uint32 `cbor:"85,keyasint,omitempty"`
 	// NamedAt is the position at which a holder was last added, before format 4. Keys 31 and 32 were in use then too.
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }

@@ -27,10 +27,9 @@ const (
 	fenceFromBeforeOpening rule = "a first fence is from before the connection was opened"
 	fenceRisesBeforeAnswer rule = "new connections' fences rise before an answer"
 	ledgerTestsFence       rule = "the ledger tests the fence"
-	writerIsOneBox         rule = "only a box's own records are exempt"
 	looksAgain             rule = "a client is looked at again when its write is turned back"
-	waitsForAbandoned      rule = "an awaited write waits for those that have been abandoned"
-	waitsForCommits        rule = "an unanswered write waits for the commits under way"
+	waitsForCommits        rule = "a write waits for the commit that is under way"
+	wakesNext              rule = "the next in line is woken"
 	remembersLastCommit    rule = "a box remembers its last commit"
 	comparesPlaces         rule = "an unanswered write replaces only an earlier one"
 	sparesAnswered         rule = "an unanswered write replaces no answered one"
@@ -55,15 +54,13 @@ type modelWrite struct {
 	connectionFence uint8
 	hasLeft         bool
 	// leftAt is the ledger's length when the client left.
-	leftAt uint8
-	// lookedAfter has a bit for each write whose client had left when this one was last given a fence.
-	lookedAfter uint8
-	fence       uint8
-	writer      uint8
-	version     uint8
-	isAnswered  bool
+	leftAt     uint8
+	fence      uint8
+	version    uint8
+	isAnswered bool
 
-	isSeenToHaveLeft, isAwaited, isCommitting bool
+	phase                     phase
+	isSeenToHaveLeft, isWoken bool
 }
 
 type modelBox struct {
@@ -86,12 +83,7 @@ func (w *world) at(version uint8) int {
 	return slices.IndexFunc(w.writes[:], func(m modelWrite) bool { return m.version == version })
 }
 
-func (w *world) recordAt(version uint8) object.Record {
-	if version == 0 {
-		return object.Record{}
-	}
-	return object.Record{Version: object.Version(version), Writer: uint32(w.writes[w.at(version)].writer)}
-}
+func recordAt(version uint8) object.Record { return object.Record{Version: object.Version(version)} }
 
 func (w *world) firstInQueue(box uint8) int {
 	return slices.IndexFunc(w.writes[:], func(m modelWrite) bool { return m.box == box && m.stage == inListenQueue })
@@ -115,7 +107,7 @@ func (v view) Position() object.Version {
 }
 
 func (v view) Newest(object.Name) (object.Record, bool) {
-	return v.recordAt(uint8(v.Position())), v.Position() > 0
+	return recordAt(uint8(v.Position())), v.Position() > 0
 }
 
 func (v view) Place() api.Place {
@@ -132,7 +124,7 @@ func (v view) IsWaitingAt(position object.Version) bool {
 	if v.without != fenceRisesBeforeAnswer {
 		v.lookAtQueue(m.box)
 	}
-	if m.hasLeft && !(v.without == looksAgain && m.isAwaited) {
+	if m.hasLeft && !(v.without == looksAgain && m.phase == committing) {
 		return false
 	}
 	m.connectionFence = max(m.connectionFence, uint8(position))
@@ -143,10 +135,6 @@ func (v view) IsWaitingAt(position object.Version) bool {
 func (v view) call(step func(*Turn)) {
 	box := v.writes[v.number].box
 	q := New(v)
-	q.writer = uint32(1 + box)
-	if v.without == writerIsOneBox {
-		q.writer = 1
-	}
 	if last := v.boxes[box].lastCommit; last != 0 && v.without != remembersLastCommit {
 		maker := view{world: v.world, number: v.at(last), without: v.without}
 		isAnswered := v.writes[maker.number].isAnswered && v.without != sparesAnswered
@@ -161,11 +149,14 @@ func (v view) call(step func(*Turn)) {
 	}
 	step(turns[v.number])
 	for i, t := range turns {
-		v.writes[i].isSeenToHaveLeft = t.hasLeft.Load()
+		m := &v.writes[i]
+		m.isSeenToHaveLeft = t.hasLeft.Load()
+		if i == v.number {
+			m.phase = t.phase
+		}
+		m.isWoken = m.phase == inLine && (m.isWoken || len(t.woken) > 0 && v.without != wakesNext)
 	}
 	own := &v.writes[v.number]
-	own.isAwaited = turns[v.number].isAwaited
-	own.isCommitting = turns[v.number].committing != nil
 	if last, _ := q.lastCommits.Peek(modelName); own.version != 0 && last.version == object.Version(own.version) {
 		v.boxes[box].lastCommit = own.version
 	}
@@ -174,12 +165,10 @@ func (v view) call(step func(*Turn)) {
 func (v view) turnOf(q *Queue, number int) *Turn {
 	m := v.writes[number]
 	peer := view{world: v.world, number: number, without: v.without}
-	t := &Turn{queue: q, name: modelName, peer: peer, place: peer.Place(), ended: make(chan struct{})}
+	t := &Turn{queue: q, name: modelName, peer: peer, place: peer.Place(), woken: make(chan struct{}, 1)}
 	t.hasLeft.Store(m.isSeenToHaveLeft)
-	isOwn := number == v.number
-	t.isAwaited = m.isAwaited && (isOwn || v.without != waitsForAbandoned)
-	if m.isCommitting && (isOwn || v.without != waitsForCommits) {
-		t.beginCommittingLocked()
+	if number == v.number || v.without != waitsForCommits {
+		t.phase = m.phase
 	}
 	return t
 }
@@ -226,7 +215,7 @@ func (e *exploration) expand(w world) {
 			try(func(w *world) { w.leave(i) })
 		}
 		switch {
-		case m.stage == accepted:
+		case m.stage == accepted && (m.phase != inLine || m.isWoken):
 			must(func(w *world) { e.look(w, i) })
 		case m.stage == proposed:
 			must(func(w *world) { e.apply(w, i) })
@@ -265,36 +254,29 @@ func (e *exploration) accept(w *world, box uint8) {
 
 func (e *exploration) look(w *world, i int) {
 	var fence object.Fence
-	var obstacle <-chan struct{}
+	var mustWait bool
 	var err error
-	view{world: w, number: i, without: e.without}.call(func(t *Turn) { fence, obstacle, err = t.look() })
 	m := &w.writes[i]
+	m.isWoken = false
+	view{world: w, number: i, without: e.without}.call(func(t *Turn) { fence, mustWait, err = t.look() })
 	for _, earlier := range w.writes[:i] {
 		w.hasOverlap = w.hasOverlap || !earlier.hasLeft && !earlier.isAnswered
 	}
 	switch {
 	case err != nil:
 		*m = modelWrite{box: m.box, stage: refused, hasLeft: m.hasLeft}
-	case obstacle == nil:
+	case !mustWait:
 		m.stage = proposed
 		m.fence = uint8(fence.Position)
-		m.writer = uint8(fence.Writer)
-		for j, other := range w.writes {
-			if other.hasLeft && other.box == m.box && other.stage < applied && j != i {
-				m.lookedAfter |= 1 << j
-			}
-		}
 	}
 }
 
 func (e *exploration) apply(w *world, i int) {
 	m := &w.writes[i]
-	fence := object.Fence{Position: object.Version(m.fence), Writer: uint32(m.writer)}
+	fence := object.Fence{Position: object.Version(m.fence)}
 	m.fence = 0
-	if !fence.Admits(w.recordAt(w.length)) && e.without != ledgerTestsFence {
+	if !fence.Admits(recordAt(w.length)) && e.without != ledgerTestsFence {
 		m.stage = accepted
-		m.writer = 0
-		m.lookedAfter = 0
 		return
 	}
 	if m.hasLeft && w.length > m.leftAt {
@@ -309,11 +291,9 @@ func (e *exploration) apply(w *world, i int) {
 // judgeLateWrite is for a write that replaces another which was committed after its own client had left.
 func (e *exploration) judgeLateWrite(w *world, late, replaced int) {
 	other := w.writes[replaced]
-	wereCommittingTogether := w.writes[late].writer != 0 && other.lookedAfter&(1<<late) == 0
 	switch {
 	case other.box != w.writes[late].box:
 		e.faults["a write undoes a later one at another box"] = true
-	case wereCommittingTogether:
 	case !other.hasLeft:
 		e.faults["a write undoes a later one whose client waited"] = true
 	case late < replaced:
@@ -325,7 +305,7 @@ func (e *exploration) answer(w *world, i int) {
 	version := w.writes[i].version
 	view{world: w, number: i, without: e.without}.call(func(t *Turn) { t.Committed(object.Version(version)) })
 	m := &w.writes[i]
-	*m = modelWrite{box: m.box, stage: finished, hasLeft: m.hasLeft, isAnswered: !m.hasLeft, version: version, writer: m.writer, lookedAfter: m.lookedAfter}
+	*m = modelWrite{box: m.box, stage: finished, hasLeft: m.hasLeft, isAnswered: !m.hasLeft, version: version}
 	// Whatever comes on a connection that is open by now may have been sent before this write.
 	w.hasOverlap = w.hasOverlap || m.isAnswered && i+1 < modelWrites && w.writes[i+1].stage != unopened
 }
@@ -356,8 +336,8 @@ func TestInNoOrderOfEventsAtTwoBoxesDoesAnAbandonedWriteUndoALaterOne(t *testing
 
 func TestTheModelOfTwoBoxesFailsWithoutAnyOneRule(t *testing.T) {
 	for _, without := range []rule{
-		fenceFromBeforeOpening, fenceRisesBeforeAnswer, ledgerTestsFence, writerIsOneBox, looksAgain,
-		waitsForAbandoned, waitsForCommits, remembersLastCommit, comparesPlaces, sparesAnswered,
+		fenceFromBeforeOpening, fenceRisesBeforeAnswer, ledgerTestsFence, looksAgain,
+		waitsForCommits, wakesNext, remembersLastCommit, comparesPlaces, sparesAnswered,
 	} {
 		t.Run(string(without), func(t *testing.T) {
 			t.Parallel()

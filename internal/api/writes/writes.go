@@ -4,17 +4,17 @@
 // Each write carries a fence: a position that the ledger had reached while the client was still there. The ledger turns the write
 // back if its name has anything newer. This package chooses the fence, from a look at the client (api.Peer):
 //
-//   - A client that is waiting gives the present position, as often as the ledger asks. Such writes of one box may replace each
-//     other whatever their fences, so that they can commit together. In return, each first waits for any whose client has since left.
+//   - A client that is waiting gives the present position, as often as the ledger asks.
 //   - A client that has left gives the last position at which its connection was seen open. Its write may also replace this box's
-//     unanswered write from an earlier place, and so first waits until it is known what those that are committing have become.
+//     unanswered write from an earlier place.
+//
+// So of writes that are proposed together only one can pass, and a box commits those of a name one at a time.
 //
 // model_test.go goes through every order of events at two boxes.
 package writes
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -43,8 +43,6 @@ type Catalog interface {
 // A Queue has the writes that are in progress at one box.
 type Queue struct {
 	catalog Catalog
-	// writer stands for this run of the box. It is never zero.
-	writer uint32
 
 	mu          sync.Mutex
 	open        map[object.Name][]*Turn
@@ -54,7 +52,7 @@ type Queue struct {
 // New makes a Queue. A box has one for all its ports.
 func New(catalog Catalog) *Queue {
 	lastCommits, _ := simplelru.NewLRU[object.Name, commit](rememberedNames, nil) // fails only for a size below one
-	return &Queue{catalog: catalog, writer: rand.Uint32() | 1, open: map[object.Name][]*Turn{}, lastCommits: lastCommits}
+	return &Queue{catalog: catalog, open: map[object.Name][]*Turn{}, lastCommits: lastCommits}
 }
 
 // A Turn is one write of one name. It is that write's object.Sender.
@@ -65,18 +63,16 @@ type Turn struct {
 	place   api.Place
 	ended   chan struct{}
 	hasLeft atomic.Bool
-
-	// Under the queue's lock.
-	// isAwaited is set once the write has been given a waiting client's fence, or may be about to.
-	isAwaited bool
-	// committing is set while the write may be on its way to the ledger, and closed when that ends.
-	committing chan struct{}
+	// woken has a token when the write may have become the next to commit.
+	woken chan struct{}
+	// phase is under the queue's lock.
+	phase phase
 }
 
 // Join begins a write for the request whose context is client. Call Done when it has ended.
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	peer := api.ClientOf(client)
-	t := &Turn{queue: q, name: name, peer: peer, place: peer.Place(), ended: make(chan struct{})}
+	t := &Turn{queue: q, name: name, peer: peer, place: peer.Place(), ended: make(chan struct{}), woken: make(chan struct{}, 1)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.open[name] = append(q.open[name], t)
@@ -92,7 +88,7 @@ func (t *Turn) Done() {
 	if len(q.open[t.name]) == 0 {
 		delete(q.open, t.name)
 	}
-	t.stopCommittingLocked()
+	t.leaveLineLocked()
 	close(t.ended)
 }
 
@@ -110,46 +106,46 @@ func (t *Turn) Await() error {
 // Fence implements object.Sender.
 func (t *Turn) Fence(giveUp <-chan struct{}) (object.Fence, error) {
 	for {
-		fence, obstacle, err := t.look()
-		if obstacle == nil {
+		fence, mustWait, err := t.look()
+		if !mustWait {
 			return fence, err
 		}
 		select {
-		case <-obstacle:
+		case <-t.woken:
 		case <-giveUp:
+			t.queue.mu.Lock()
+			t.leaveLineLocked()
+			t.queue.mu.Unlock()
 			return fence, object.Refuse(object.NotNow, "other writes of %s took too long, so this one had no effect; try again", t.name)
 		}
 	}
 }
 
-// look gives the write's fence, or else something to wait for.
-func (t *Turn) look() (fence object.Fence, obstacle <-chan struct{}, err error) {
-	if t.hasLeft.Load() {
-		return t.lookUnanswered()
-	}
-	// The order matters. A later write must find this one from the moment that its client can have left. And the rivals' clients
-	// are looked at first, so that a write waits only for one whose client left before its own, and no two wait for each other.
+// look gives the write's fence, or refuses it, or puts it in line.
+func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	q := t.queue
+	fence.Position = q.catalog.Position()
+	fence.IsAwaited = t.isWaitingAt(fence.Position)
 	q.mu.Lock()
-	wasAwaited := t.isAwaited
-	t.isAwaited = true
-	t.beginCommittingLocked()
-	position := q.catalog.Position()
-	rivals := slices.DeleteFunc(slices.Clone(q.open[t.name]), func(other *Turn) bool { return other == t || !other.isAwaited })
-	q.mu.Unlock()
-	abandoned := slices.IndexFunc(rivals, func(rival *Turn) bool { return !rival.isWaitingAt(position) })
-	isWaiting := t.isWaitingAt(position)
-	if isWaiting && abandoned < 0 {
-		return object.Fence{Position: position, Writer: q.writer}, nil, nil
+	defer q.mu.Unlock()
+	t.phase = max(t.phase, inLine)
+	isNext := nextToCommit(q.open[t.name]) == t
+	if !fence.IsAwaited {
+		last, _ := q.lastCommits.Peek(t.name)
+		fence = unansweredFence(t.peer.Fence(), t.place, last)
+		// Until it is next, the newest may be of a commit that is under way, which this write will be allowed to replace.
+		newest, _ := q.catalog.Newest(t.name)
+		if last.version > fence.Position || isNext && !fence.Admits(newest) {
+			t.leaveLineLocked()
+			return fence, false, t.errOvertaken()
+		}
 	}
-	q.mu.Lock()
-	t.isAwaited = wasAwaited
-	t.stopCommittingLocked()
-	q.mu.Unlock()
-	if isWaiting {
-		return fence, rivals[abandoned].ended, nil
+	if !isNext {
+		q.wakeNextLocked(t.name) // this write may have been, until its client was seen to have left
+		return fence, true, nil
 	}
-	return t.lookUnanswered()
+	t.phase = committing
+	return fence, false, nil
 }
 
 // isWaitingAt looks at the client, unless it has been seen to have left. position must have been read before the call.
@@ -158,28 +154,6 @@ func (t *Turn) isWaitingAt(position object.Version) bool {
 		t.hasLeft.Store(true)
 	}
 	return !t.hasLeft.Load()
-}
-
-func (t *Turn) lookUnanswered() (fence object.Fence, obstacle <-chan struct{}, err error) {
-	q := t.queue
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	last, _ := q.lastCommits.Peek(t.name)
-	fence = unansweredFence(t.peer.Fence(), t.place, last)
-	if last.version > fence.Position {
-		return fence, nil, t.errOvertaken()
-	}
-	for _, rival := range q.open[t.name] {
-		if rival != t && rival.committing != nil {
-			t.stopCommittingLocked()
-			return fence, rival.committing, nil
-		}
-	}
-	if newest, _ := q.catalog.Newest(t.name); !fence.Admits(newest) {
-		return fence, nil, t.errOvertaken()
-	}
-	t.beginCommittingLocked()
-	return fence, nil, nil
 }
 
 func (t *Turn) errOvertaken() error {
@@ -196,19 +170,21 @@ func (t *Turn) Committed(version object.Version) {
 		name := object.Name(strings.Clone(string(t.name))) // or it would keep its request's whole line
 		q.lastCommits.Add(name, commit{version: version, place: t.place, isAnswered: isAnswered})
 	}
-	t.isAwaited = false
-	t.stopCommittingLocked()
+	t.leaveLineLocked()
 }
 
-func (t *Turn) beginCommittingLocked() {
-	if t.committing == nil {
-		t.committing = make(chan struct{})
+func (t *Turn) leaveLineLocked() {
+	t.phase = notInLine
+	t.queue.wakeNextLocked(t.name)
+}
+
+func (q *Queue) wakeNextLocked(name object.Name) {
+	next := nextToCommit(q.open[name])
+	if next == nil {
+		return
 	}
-}
-
-func (t *Turn) stopCommittingLocked() {
-	if t.committing != nil {
-		close(t.committing)
-		t.committing = nil
+	select {
+	case next.woken <- struct{}{}:
+	default:
 	}
 }

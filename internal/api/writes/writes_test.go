@@ -1,7 +1,7 @@
 package writes
 
 import (
-	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,27 +33,43 @@ func TestAPlaylistWaitsForTheSegmentThatWasSentBeforeIt(t *testing.T) {
 	})
 }
 
-func TestAWriteWaitsOnlyForACommitOfItsNameWhoseClientHasLeftAndNotForEver(t *testing.T) {
+func TestAWriteWaitsOnlyForACommitOfItsNameAndNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := New(apitest.New())
-		waitOf := func(client context.Context, name object.Name) (time.Duration, error) {
+		waitOf := func(name object.Name) (time.Duration, error) {
 			began := time.Now()
-			err := q.Join(client, name).Await()
+			err := q.Join(t.Context(), name).Await()
 			return time.Since(began), err
 		}
-		gone, leave := context.WithCancel(t.Context())
-		q.Join(gone, "live/stalled") // its body never ends
-		for _, client := range []context.Context{gone, t.Context()} {
-			if waited, err := waitOf(client, "live/scores"); waited > 0 || err != nil {
-				t.Errorf("a rival of clients that wait got %v after %v", err, waited)
+		q.Join(t.Context(), "live/stalled") // its body never ends
+		for _, name := range []object.Name{"live/scores", "live/stalled"} {
+			if waited, err := waitOf(name); waited > 0 || err != nil {
+				t.Errorf("the first commit of %s got %v after %v", name, err, waited)
 			}
 		}
-		leave()
-		if waited, err := waitOf(t.Context(), "live/stalled"); waited > 0 || err != nil {
-			t.Errorf("a rival of a stalled upload got %v after %v", err, waited)
+		if waited, err := waitOf("live/scores"); waited != awaitTime || object.AsRefusal(err).Reason != object.NotNow {
+			t.Errorf("a rival of a commit that never ends got %v after %v", err, waited)
 		}
-		if waited, err := waitOf(t.Context(), "live/scores"); waited != awaitTime || object.AsRefusal(err).Reason != object.NotNow {
-			t.Errorf("a rival of an abandoned commit that never ends got %v after %v", err, waited)
+	})
+}
+
+func TestWritesOfOneNameWhoseClientsWaitCommitInTheOrderOfTheirArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(apitest.New())
+		began := time.Now()
+		var clients sync.WaitGroup
+		for place := range time.Duration(10) {
+			turn := q.Join(t.Context(), "live/scores")
+			clients.Go(func() {
+				defer turn.Done()
+				err := turn.Await()
+				if waited := time.Since(began); waited != place*time.Second || err != nil {
+					t.Errorf("write %d got %v after %v", place, err, waited)
+				}
+				time.Sleep(time.Second)
+			})
+			synctest.Wait()
 		}
+		clients.Wait()
 	})
 }

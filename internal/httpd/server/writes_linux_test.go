@@ -81,7 +81,7 @@ func (b *oneName) apply(value int64, fence object.Fence) object.Version {
 	if len(b.records) > 0 && !fence.Admits(b.records[len(b.records)-1]) {
 		return 0
 	}
-	b.records = append(b.records, object.Record{Version: object.Version(len(b.records) + 1), Size: value, Writer: fence.Writer})
+	b.records = append(b.records, object.Record{Version: object.Version(len(b.records) + 1), Size: value})
 	return object.Version(len(b.records))
 }
 

@@ -94,7 +94,6 @@ func (c *coder) command(m *Command) {
 	c.draft(&m.Record)
 	if fence := optional(c, &m.Fence); fence != nil {
 		number(c, &fence.Position)
-		number(c, &fence.Writer)
 	}
 	number(c, &m.Until)
 	number(c, &m.Op)
@@ -106,7 +105,6 @@ func (c *coder) record(r *object.Record) {
 	number(c, &r.Previous)
 	number(c, &r.ElapsedMs)
 	number(c, &r.IdleMs)
-	number(c, &r.Writer)
 	number(c, &r.Stored)
 	if dating := optional(c, &r.Dating); dating != nil {
 		number(c, &dating.AheadMs)

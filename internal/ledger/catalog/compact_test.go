@@ -83,7 +83,7 @@ func (p *liveParts) next(count int) (entries []chain.Entry) {
 		n := int(p.position)
 		c := Command{Op: OpTick, Time: Time{ElapsedMs: 10_000}}
 		if n%10_000 != 0 {
-			c = Command{Op: OpPublish, Until: uint64(n/10_000 + 4), Fence: &object.Fence{Position: p.position / 32 * 32, Writer: 0x9e3779b9 * (1 + draw.Uint32N(5))}}
+			c = Command{Op: OpPublish, Until: uint64(n/10_000 + 4), Fence: &object.Fence{Position: p.position / 32 * 32}}
 			c.Record = object.Record{Name: object.Name(fmt.Sprintf("live/stream%d/%d.m4s", n%200, n/200)), Size: 20_000 + draw.Int64N(9000), ContentType: "video/iso.segment"}
 			c.Record.PublishedUnixMs = 1_800_000_000_000 + int64(n) - draw.Int64N(80)
 			for _, digest := range [][]byte{c.Record.Upload[:], c.Record.Root[:], c.Record.MD5[:]} {

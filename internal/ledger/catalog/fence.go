@@ -74,9 +74,7 @@ func (s *step) passFence(c *Command) bool {
 	if !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c) {
 		return false
 	}
-	if c.Op == OpPublish {
-		c.Record.Writer = c.Fence.Writer
-	} else if !c.isRelease() {
+	if c.Op != OpPublish && !c.isRelease() {
 		s.Put(settings, c.orderKey(), encodeRow(s.Mark.Position))
 	}
 	return true
