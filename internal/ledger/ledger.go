@@ -107,6 +107,8 @@ type Ledger struct {
 	ready    atomic.Bool
 	sound    atomic.Bool // CaughtUp has passed
 
+	lastWriteUnixMs atomic.Int64
+
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances
 	vetting     [vettingLanes]lane
@@ -182,6 +184,7 @@ func Open(c Config) (*Ledger, error) {
 		Log:        c.Log,
 	})
 	l.opinions = l.newOpinions()
+	l.Watch(l.noteWrite)
 	wire.Handle(c.Net, peer.KindLedgerFormat, answerFormat)
 	wire.Handle(c.Net, peer.KindLedgerAdopt, l.answerAdopt)
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)

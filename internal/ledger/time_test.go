@@ -19,10 +19,12 @@ type machine struct {
 	booted     time.Time
 	clockAhead time.Duration
 	suspended  atomic.Int64
+	// stepped is how far the wall clock has been set forward since the boot.
+	stepped atomic.Int64
 }
 
 func (m *machine) wall() time.Time {
-	return time.Now().Add(m.clockAhead + time.Duration(m.suspended.Load()))
+	return time.Now().Add(m.clockAhead + time.Duration(m.suspended.Load()+m.stepped.Load()))
 }
 
 func (m *machine) uptime() time.Duration {

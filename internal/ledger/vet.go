@@ -38,6 +38,7 @@ func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.R
 	if isFetch(c) {
 		return l.proposeFetch(ctx, c)
 	}
+	c = l.dated(c)
 	subject := c.Subject()
 	if subject == "" {
 		return l.voter.Propose(ctx, c)

@@ -1,14 +1,15 @@
 package object
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// settledMs is how long a version must have stood for its replacement to open a RangeWindow. A playlist, which changes all the time, never does.
 	settledMs = 60_000
 	// rangeWindowMs outlasts the gaps between a download's requests, and leaves some of the ten seconds in which a version must be visible.
 	rangeWindowMs = 8_000
-	// maxSkewMs is how far ahead a publisher's clock may be without ending a RangeWindow early. With it, the window is those ten seconds.
-	maxSkewMs = 2_000
 )
 
 // Dating is what the ledger works out for a record from the one before it, so that nobody needs that one again.
@@ -18,7 +19,7 @@ type Dating struct {
 	AheadMs int64
 	// SharesSecond says that an earlier version of the name, other than a deletion, has its Date in the same second.
 	SharesSecond bool
-	// RangeWindowMs is how long after PublishedUnixMs a download of a long-standing earlier version may still be under way.
+	// RangeWindowMs is how long after the commit a download of a long-standing earlier version may still be under way.
 	RangeWindowMs int64
 }
 
@@ -56,11 +57,10 @@ func (r *Record) beganUnixMs() int64 {
 	return min(cmp.Or(r.BeganUnixMs, r.PublishedUnixMs), r.PublishedUnixMs)
 }
 
-// InRangeWindow reports whether, at some date, a range of the name may be meant for a version that has just been replaced.
-func (r *Record) InRangeWindow(nowUnixMs int64) bool {
-	if r.Dating == nil || r.Dating.RangeWindowMs == 0 {
-		return false
+// RangeWindow is how long after the record's commit a range of its name may be meant for an earlier version.
+func (r *Record) RangeWindow() time.Duration {
+	if r.Dating == nil {
+		return 0
 	}
-	ageMs := nowUnixMs - r.PublishedUnixMs
-	return ageMs > -maxSkewMs && ageMs < r.Dating.RangeWindowMs
+	return time.Duration(r.Dating.RangeWindowMs) * time.Millisecond
 }

@@ -25,7 +25,7 @@ func (c *call) refuseUnpinnedRange(served *object.Record) error {
 	switch {
 	case newest.Previous != 0 && c.Catalog.Bucket(c.bucket).PinnedRanges:
 		return object.Refuse(object.ConditionFailed, "%s has had other versions, and its bucket pins ranges: send If-Match or versionId with this one", c.name)
-	case newest.InRangeWindow(c.Catalog.Now().UnixMilli()):
+	case c.Catalog.IsRecent(newest, newest.RangeWindow()):
 		return object.Refuse(object.ConditionFailed, "%s has just been replaced, so this range may be meant for another version; begin again in 8 s, or send If-Match", c.name)
 	}
 	return nil

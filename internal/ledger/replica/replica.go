@@ -55,6 +55,7 @@ type Replica struct {
 	Write func(chain.Run) error
 
 	clock      clock
+	arrivals   arrivals
 	progress   *progressFile
 	remembered progressRecord // as it was at the start
 	rival      atomic.Pointer[rival]
@@ -91,6 +92,7 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		return nil, errors.Join(err, cat.Close())
 	}
 	r.Write = r.log.Append
+	r.arrivals.note(r.Position())
 	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
 	if err != nil {
@@ -210,6 +212,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 	complete := r.Lease.Proven()
 	r.Catalog.Apply(entries, r.announce)
 	r.hearDate(complete)
+	r.arrivals.note(r.Position())
 	r.Moved.Raise()
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
@@ -244,6 +247,7 @@ func (r *Replica) Adopt(snapshot tables.Manifest) error {
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})
+	r.arrivals.note(position)
 	err := r.log.Restart(position)
 	r.announce(catalog.Change{Reset: true, Roster: true})
 	r.Moved.Raise()

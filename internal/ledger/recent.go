@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// newsTime is how long a record takes, with no fault, from the leader's dating it to any box's having it.
+	newsTime = time.Second
+	// usualDateLag is how far the voters' date, as a box hears it, is behind their clocks. Reading those waits a second for a silent voter.
+	usualDateLag = 2 * time.Second
+	// laterEntryBytes of the log are searched for proof of a commit. That is a few tenths of a second of the busiest ledger.
+	laterEntryBytes = 128 << 10
+)
+
+// IsRecent reports whether a record may have been committed within a period of a few seconds. If the box can't tell, it says so for that long.
+// A record's date is no proof, since a clock may be wrong and a commit may be late. It counts only if the proof is within newsTime of it.
+func (l *Ledger) IsRecent(r object.Record, period time.Duration) bool {
+	byDate := l.Now().Sub(time.UnixMilli(r.PublishedUnixMs))
+	showsOlder := func(proven time.Duration) bool {
+		return proven >= period || byDate >= period && byDate <= proven+newsTime
+	}
+	return !showsOlder(l.Age(r)) && !showsOlder(l.replica.HeldFor(r.Version)) && !showsOlder(l.ageByLaterEntries(r))
+}
+
+// ageByLaterEntries is the least time since a record's commit, for a box that heard of it late.
+func (l *Ledger) ageByLaterEntries(r object.Record) time.Duration {
+	unixMs := r.PublishedUnixMs // all that there is of a record that the box was lent
+	if r.Version <= l.Position() {
+		later, _ := l.replica.Since(r.Version, laterEntryBytes) // a log that has let go of them proves nothing
+		unixMs = catalog.CommittedBy(r.Version, later.Entries)
+	}
+	if unixMs == 0 {
+		return 0
+	}
+	// Just after a start, the newest write can be a whole tick later than the voters' date.
+	earliest := max(l.date().Earliest.UnixMilli(), l.lastWriteUnixMs.Load())
+	return l.nowNear(time.UnixMilli(earliest)).Sub(time.UnixMilli(unixMs))
+}
+
+// noteWrite keeps the newest date that a leader has given a write.
+func (l *Ledger) noteWrite(c Change) {
+	if c.Record.Dating != nil && c.Record.Origin == nil && !c.Released {
+		l.lastWriteUnixMs.Store(c.Record.PublishedUnixMs)
+	}
+}
+
+// nowNear is the box's own clock if that is just ahead of a date that has passed, and otherwise that date.
+func (l *Ledger) nowNear(earliest time.Time) time.Time {
+	own := l.config.Wall()
+	if ahead := own.Sub(earliest); ahead < 0 || ahead > usualDateLag {
+		return earliest
+	}
+	return own
+}
+
+// dated gives a write the leader's date. Its publisher's may be wrong, and is from before any wait for its turn.
+func (l *Ledger) dated(c catalog.Command) catalog.Command {
+	date, isCurrent := l.Date()
+	if c.Record.PublishedUnixMs != 0 && isCurrent {
+		c.Record.PublishedUnixMs = l.nowNear(date).UnixMilli()
+	}
+	return c
+}
