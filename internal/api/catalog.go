@@ -7,11 +7,13 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A Catalog is this box's copy of the ledger, for listings. Only CaughtUp and Fresh may wait on the network.
+// A Catalog is this box's copy of the ledger, for listings. Only what takes a context may wait on the network.
 type Catalog interface {
 	Hosts
 	// CaughtUp refuses while nothing may be answered from the catalogue, not even as stale.
 	CaughtUp(ctx context.Context) error
+	// Regained is the part of CaughtUp that refuses while the catalogue lacks entries that the box once had.
+	Regained(ctx context.Context) error
 	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
 	Now() time.Time
 	// Latest is the latest that the date may be, if this box's own clock is wrong. Otherwise it is Now.
@@ -50,3 +52,11 @@ type Catalog interface {
 
 // ErrUndated refuses a request that is good but for its date, while the box can't tell whether that has passed.
 var ErrUndated = object.Refuse(object.NotNow, "this box is unsure of the date, and the request may be out of date; try again, or try another box")
+
+// AwaitSettings is a door's first step, before it looks at a token or a bucket's settings. After a start or a pause it waits briefly
+// for news. It refuses if the box has lost settings that it once knew, as with an old or empty disk.
+func AwaitSettings(ctx context.Context, catalog Catalog) error {
+	ctx = context.WithoutCancel(ctx) // a client may send a whole write, and leave
+	catalog.Fresh(ctx)
+	return catalog.Regained(ctx)
+}

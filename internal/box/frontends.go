@@ -28,6 +28,7 @@ func (b *box) wireAccess() error {
 		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private },
 		Position:  b.ledger.Position,
 		Fresh:     b.ledger.Fresh,
+		Regained:  b.ledger.Regained,
 		Authority: b.credentials,
 		Clock:     b.ledger,
 		Keyring:   b.keyring,

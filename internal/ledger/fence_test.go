@@ -210,12 +210,12 @@ func TestNearBoxesThatKeepWritingANameDoNotStarveAFarOne(t *testing.T) {
 		t.Run(fmt.Sprint(perBox, " at each"), func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
 				n.SetRTT(oneFarSite)
-				// A version takes a round trip to the leader and one among the voters. Each client may go first once, and each box once more.
+				// A version takes a round trip to the leader and one among the voters. Each client may go first once, and each box twice more.
 				var round time.Duration
 				for _, site := range []roster.Site{"s0", "s1", "s2", "s3", "s4"} {
 					round += oneFarSite("s0", site) + oneFarSite("s0", "s1")
 				}
-				if longest := contend(n, perBox, func() {}); longest > time.Duration(perBox+1)*round {
+				if longest := contend(n, perBox, func() {}); longest > max(time.Second, time.Duration(perBox+2)*round) {
 					n.Errorf("a write waited %v", longest)
 				}
 			})

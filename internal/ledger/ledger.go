@@ -107,7 +107,8 @@ type Ledger struct {
 	ready    atomic.Bool
 	sound    atomic.Bool // CaughtUp has passed
 
-	lastWriteUnixMs atomic.Int64
+	// openedUnixMs is the earliest date that opened can have, going by the newest write.
+	openedUnixMs atomic.Int64
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances

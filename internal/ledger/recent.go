@@ -37,14 +37,14 @@ func (l *Ledger) ageByLaterEntries(r object.Record) time.Duration {
 		return 0
 	}
 	// Just after a start, the newest write can be a whole tick later than the voters' date.
-	earliest := max(l.date().Earliest.UnixMilli(), l.lastWriteUnixMs.Load())
+	earliest := max(l.date().Earliest.UnixMilli(), l.openedUnixMs.Load()+time.Since(l.opened).Milliseconds())
 	return l.nowNear(time.UnixMilli(earliest)).Sub(time.UnixMilli(unixMs))
 }
 
-// noteWrite keeps the newest date that a leader has given a write.
+// noteWrite takes the date that a leader has given a write for one that has passed.
 func (l *Ledger) noteWrite(c Change) {
 	if c.Record.Dating != nil && c.Record.Origin == nil && !c.Released {
-		l.lastWriteUnixMs.Store(c.Record.PublishedUnixMs)
+		l.openedUnixMs.Store(c.Record.PublishedUnixMs - time.Since(l.opened).Milliseconds())
 	}
 }
 

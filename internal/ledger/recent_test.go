@@ -82,18 +82,16 @@ func TestABoxThatRestartsWithAWrongClockJustAfterAnOverwriteRefusesRangesAndNotF
 
 func TestABoxThatHearsLateOfAnOverwriteDatesItByTheWritesThatFollowed(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
+		n.writeAwaited("s0-0", page)
+		time.Sleep(time.Minute + windowMargin)
 		n.kill(readersBox)
 		rec := n.writeAwaited("s0-0", page)
-		committed := time.Now()
+		committed := time.UnixMilli(rec.PublishedUnixMs) // the answer may have waited for the dead box
 		for time.Since(committed) < rangeWindow/2 {
 			n.writeAwaited("s0-0", "app/other")
 			time.Sleep(windowMargin)
 		}
 		n.start(readersBox)
-		for time.Since(committed) < rangeWindow-2*windowMargin {
-			time.Sleep(windowMargin / 2)
-			n.writeAwaited("s0-0", "app/other")
-		}
 		n.expectWindow(rec, committed)
 	})
 }

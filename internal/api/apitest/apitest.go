@@ -28,6 +28,8 @@ type Box struct {
 	BreakAfterBytes int64
 	// Undated is whether the box has yet to hear the date from the voters.
 	Undated bool
+	// Lost, if set, is the refusal of a box that has come back with an old disk.
+	Lost error
 	// Lag is how far Now may be behind.
 	Lag time.Duration
 	// Horizon is what Forgotten gives for every name.
@@ -203,6 +205,9 @@ func (b *Box) Confirm(context.Context, func() bool) error {
 
 // CaughtUp implements api.Catalog.
 func (*Box) CaughtUp(context.Context) error { return nil }
+
+// Regained implements api.Catalog.
+func (b *Box) Regained(context.Context) error { return b.Lost }
 
 // Now implements api.Catalog.
 func (b *Box) Now() time.Time { return time.Now().Add(time.Duration(b.passed.Load())) }

@@ -43,7 +43,9 @@ type Config struct {
 	// Position is the ledger's. It moves with anything that could end a proof, but for the passing of time.
 	Position func() object.Version
 	// Fresh, if set, reports whether the box has lately heard all that was committed.
-	Fresh     func(context.Context) bool
+	Fresh func(context.Context) bool
+	// Regained, if set, refuses while the box lacks settings that it once knew.
+	Regained  func(context.Context) error
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
@@ -184,12 +186,20 @@ type guard struct {
 	isModule func(context.Context, object.Record) (bool, error)
 }
 
-// markIfStale has a client look past the refusal of a box that is out of touch: the bucket may be public by now.
-func (g *guard) markIfStale(ctx context.Context, err error) error {
-	refusal := *object.AsRefusal(err)
-	if refusal.Reason == object.NotNow || g.cfg.Fresh == nil || g.cfg.Fresh(ctx) {
+// reconsider is for a read that has been refused. The bucket may be public by now, or the token new, so a box that has just started
+// first waits for news. If it is still out of touch, it has the client look past its refusal.
+func (g *guard) reconsider(ctx context.Context, name object.Name, p api.Proof) error {
+	isFresh := g.cfg.Fresh == nil || g.cfg.Fresh(ctx)
+	if g.cfg.Regained != nil {
+		if err := g.cfg.Regained(ctx); err != nil {
+			return err
+		}
+	}
+	err := g.Admit(name, p)
+	if err == nil || isFresh || object.AsRefusal(err).Reason == object.NotNow {
 		return err
 	}
+	refusal := *object.AsRefusal(err)
 	refusal.Stale = true
 	return &refusal
 }
@@ -198,13 +208,16 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	var byLink bool
 	var refusal error
 	bucket := q.Name.Bucket()
-	wasPrivate := g.cfg.IsPrivate(bucket)
+	wasAdmitted := false
 	admittedAt := object.Version(0)
-	if wasPrivate {
+	if g.cfg.IsPrivate(bucket) {
 		admittedAt = g.cfg.Position()
 		byLink, refusal = g.admit(q.Name, q.Proof)
-		if refusal != nil {
-			return answer, g.markIfStale(ctx, refusal)
+		wasAdmitted = refusal == nil
+	}
+	if refusal != nil {
+		if err := g.reconsider(ctx, q.Name, q.Proof); err != nil {
+			return answer, err
 		}
 	}
 	answer, err = g.next.Open(ctx, q)
@@ -213,7 +226,7 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.
-	if !wasPrivate || g.cfg.Position() != admittedAt {
+	if !wasAdmitted || g.cfg.Position() != admittedAt {
 		byLink, refusal = g.admit(q.Name, q.Proof)
 	}
 	if refusal == nil && err == nil && byLink {

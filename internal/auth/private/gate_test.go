@@ -218,3 +218,21 @@ func TestARefusalIsMarkedStaleOnlyByABoxThatIsOutOfTouch(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxThatIsCatchingUpRefusesNoReadByASettingThatHasEnded(t *testing.T) {
+	for _, catchesUp := range []bool{true, false} {
+		g, n := newGate()
+		g.cfg.Regained = func(context.Context) error {
+			n.public = catchesUp
+			if catchesUp {
+				return nil
+			}
+			return object.ErrTooFarBehind
+		}
+		_, err := g.Guard(apitest.New(), nil).Open(t.Context(), api.Query{Name: "paid/a"})
+		want := map[bool]object.Reason{true: object.NotFound, false: object.NotNow}[catchesUp]
+		if object.AsRefusal(err).Reason != want {
+			t.Errorf("caught up: %t, and the read got %v", catchesUp, err)
+		}
+	}
+}

@@ -103,6 +103,10 @@ func bucketOf(r *http.Request) string {
 }
 
 func (c *call) serve() (err error) {
+	if err := api.AwaitSettings(c.ctx, c.Catalog); err != nil {
+		reply.CORS(c.w.Header().Set, nil, c.r.Header.Get("Origin"), c.r.Method)
+		return err
+	}
 	rules := c.Catalog.Bucket(bucketOf(c.r)).CORS
 	if c.r.Method == http.MethodOptions {
 		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
@@ -208,9 +212,6 @@ func (c *call) authenticate(public bool) error {
 	}
 	c.signedInHeader = !claim.IsPresigned()
 	c.accessKey = claim.AccessKey
-	if !public {
-		c.Catalog.Fresh(c.ctx) // after a start or a pause, hear of revoked keys first
-	}
 	secretKey, grant, err := c.Keyring.SecretKey(claim.AccessKey)
 	if err != nil {
 		if public && object.AsRefusal(err).Reason == object.Forbidden {

@@ -20,7 +20,7 @@ func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path strin
 		reply.WrongMethod(w, http.MethodPost)
 		return nil
 	}
-	grant, err := fe.authenticate(r.Context(), r)
+	grant, err := fe.authenticate(r)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 		return nil
 	}
 	ctx := context.WithoutCancel(r.Context())
-	grant, err := fe.authenticate(ctx, r)
+	grant, err := fe.authenticate(r)
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	}
 	ctx := context.WithoutCancel(r.Context())
 	kind, bucket, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
-	grant, err := fe.authenticate(ctx, r)
+	grant, err := fe.authenticate(r)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package web
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -77,6 +76,12 @@ func New(cfg Config) *Frontend {
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/")
+	if err := fe.awaitSettings(r, path); err != nil {
+		reply.CORS(w.Header().Set, nil, first(r.Header, "Origin"), r.Method)
+		reply.Problem(w, err)
+		reply.Linger(w, r, err)
+		return
+	}
 	if fe.cfg.Services != nil && (strings.HasPrefix(path, "-/run/") || strings.HasPrefix(path, "-/stderr/")) {
 		fe.cfg.Services.ServeHTTP(w, r)
 		return
@@ -117,6 +122,15 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// awaitSettings holds back all but reads, which may be willing to wait for longer, and begin again if the settings change.
+// The list of boxes needs none, and is how a client finds another.
+func (fe *Frontend) awaitSettings(r *http.Request, path string) error {
+	if isRead(r.Method, path) || path == "-/boxes" {
+		return nil
+	}
+	return api.AwaitSettings(r.Context(), fe.cfg.Catalog)
+}
+
 // tellSite tells a client at a site's host name that its paths are one bucket's keys, unlike those at the boxes' own URLs.
 func (fe *Frontend) tellSite(w http.ResponseWriter, r *http.Request) {
 	if bucket := api.BucketAtHost(fe.cfg.Catalog, r.Host); bucket != "" {
@@ -125,9 +139,8 @@ func (fe *Frontend) tellSite(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// authenticate checks a request's token. After a start or a pause, the box first hears of any that were revoked.
-func (fe *Frontend) authenticate(ctx context.Context, r *http.Request) (access.Grant, error) {
-	fe.cfg.Catalog.Fresh(ctx)
+// authenticate checks a request's token.
+func (fe *Frontend) authenticate(r *http.Request) (access.Grant, error) {
 	return fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
 }
 

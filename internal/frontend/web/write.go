@@ -19,7 +19,7 @@ import (
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
 	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	grant, err := fe.authenticate(ctx, r)
+	grant, err := fe.authenticate(r)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -177,4 +178,27 @@ func TestAReadThatWouldRatherWaitIsHeldWhileNoPullerIsInReach(t *testing.T) {
 			t.Errorf("though the name came in time, it gave %v", err)
 		}
 	})
+}
+
+// A nameNoter is a loner that notes which names are read.
+type nameNoter struct {
+	*loner
+	names []object.Name
+}
+
+func (n *nameNoter) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	n.names = append(n.names, q.Name)
+	return n.loner.Open(ctx, q)
+}
+
+func TestAVersionIsSoughtAmongAQuerysAnswersThoughTheBoxHearsOfTheOriginOnlyAsItReads(t *testing.T) {
+	l, reader := newLoner(t)
+	next := &nameNoter{loner: l}
+	reader.cfg.Next = next
+	l.bucket.Origin = ""
+	l.news = func(l *loner) { l.bucket.Origin = "https://origin.test" }
+	_, _ = reader.Open(t.Context(), api.Query{Name: menu, Version: 7, Asked: api.Spelling{Name: menu, Path: "menu", Query: "day=monday"}})
+	if !slices.ContainsFunc(next.names, object.Name.HasQuery) {
+		t.Errorf("it looked only at %q", next.names)
+	}
 }

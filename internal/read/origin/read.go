@@ -22,9 +22,19 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	return r.open(ctx, q, (*Reader).backs)
 }
 
-// openVersion finds a version among the answers to the read's query, or else among the key's own.
+// openVersion reads a version by its number. A box that was behind catches up only as it reads, and then the query may mean another name.
 func (r *Reader) openVersion(ctx context.Context, q api.Query) (api.Answer, error) {
 	asked := r.questionFor(&q)
+	answer, err := r.openVersionAs(ctx, q, asked)
+	if now := r.questionFor(&q); now != asked {
+		discard(&answer)
+		return r.openVersionAs(ctx, q, now)
+	}
+	return answer, err
+}
+
+// openVersionAs finds a version among the answers to a question, or else among the key's own.
+func (r *Reader) openVersionAs(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
 	if asked.name.HasQuery() && asked.hiddenBy == 0 {
 		answer, err := r.openAs(ctx, q, asked.name)
 		if err == nil || object.AsRefusal(err).Reason != object.NotFound {
