@@ -100,7 +100,8 @@ the box has joined, so the same command always starts it again.`,
 	// Gives a line for each request, where the metrics give only counts. Off, since the file grows outside --disk-mb and has riders'
 	// addresses. Turn it on for an audit, or to trace a complaint. Neither its gain nor its cost was measured:
 	// journal/requests-and-certificates.md.
-	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request, in the Combined Log Format (default none)")
+	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request (default none)")
+	f.StringVar((*string)(&cfg.AccessLogFormat), "access-log-format", "combined", "`format` of those lines: combined, or json, which adds the host, the wait and the source")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// A box that is given none of these only does less, or says what it lacks. One without --tls-cert or --proxy would do more.
 	cli.AllowEmpty(cmd, "s3-listen", "dns-listen", "redirect-listen", "dns-name", "access-log", "advertise", "public-url", "public-ip")

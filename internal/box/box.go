@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"harborline.example/tidewater/internal/api"
@@ -16,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/custody/census"
+	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/tally"
+	"harborline.example/tidewater/internal/observe/usage"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/read/origin"
 	"harborline.example/tidewater/internal/roster"
@@ -54,6 +55,7 @@ type box struct {
 	keeper          *keep.Keeper
 	delivery        *delivery.Delivery
 	repairer        *repair.Repairer
+	drainer         *drain.Drainer
 	volume          *store.Dir
 	census          *census.Census
 	publisher       api.Publisher
@@ -70,9 +72,9 @@ type box struct {
 	requests  requestCounts
 	history   *tally.History
 	overview  *overview.Overview
+	meter     *usage.Meter
+	usage     *usage.Reporter
 	accessLog *accesslog.Log // may be nil
-
-	leaving sync.Mutex // is held to shut or reopen the floor, and keeps a drain from being called off during its last step
 
 	parts   []part
 	closers []io.Closer // closed, last first, once every part has stopped
@@ -141,6 +143,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireMemory,
 		b.wireCustody,
 		b.wireAccess,
+		b.wireUsage,
 		b.wireRecords,
 		b.wireOrigins,
 		b.wireServices,

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/steer"
+	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -38,7 +40,8 @@ type Config struct {
 	// RedirectListen, if set, is where plain HTTP is sent on to HTTPS.
 	RedirectListen string
 	// AccessLog, if set, is a file that gets a line for each request to Listen or S3Listen.
-	AccessLog string
+	AccessLog       string
+	AccessLogFormat accesslog.Format
 
 	// These are needed once, to join.
 	Join, JoinToken string
@@ -74,6 +77,10 @@ func (c Config) check() error {
 		return errors.New("--dns-name needs --dns-listen")
 	case c.RedirectListen != "" && c.TLSCert == "":
 		return errors.New("--redirect-listen sends riders to HTTPS, so it needs --tls-cert")
+	case !slices.Contains([]accesslog.Format{"", accesslog.Combined, accesslog.JSON}, c.AccessLogFormat):
+		return fmt.Errorf("--access-log-format is combined or json, not %q", c.AccessLogFormat)
+	case c.AccessLogFormat == accesslog.JSON && c.AccessLog == "":
+		return errors.New("--access-log-format needs --access-log")
 	case c.WarmPeers < 0:
 		return errors.New("--warm-peers must be positive")
 	case c.IdleAfter <= 0:

@@ -2,6 +2,7 @@ package box
 
 import (
 	"harborline.example/tidewater/internal/custody/census"
+	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
@@ -76,6 +77,15 @@ func (b *box) wireCustody() error {
 	})
 	b.delivery.Attach(b.repairer)
 	b.add("repair", b.repairer.Run)
-	b.add("staying", b.reopenWhenStaying())
+	b.drainer = drain.New(drain.Config{
+		Net:           b.mesh,
+		Ledger:        b.ledger,
+		Floor:         b.floor,
+		Repairer:      b.repairer,
+		Keeper:        b.keeper,
+		Budget:        b.budget,
+		RosterChanged: b.rosterChanges(),
+	})
+	b.add("drain", b.drainer.Run)
 	return nil
 }

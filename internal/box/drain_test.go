@@ -2,29 +2,39 @@ package box
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 func (n *network) drain(box string) response {
 	return n.ask("POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil)
 }
 
-// drainOrdinary drains a box that does not know the root token.
-func (n *network) drainOrdinary(box string) {
+func (n *network) maintainerOf(box string) (token string) {
 	var made struct{ Token string }
 	n.eventually("there is a token for "+box, func() bool {
 		got := n.ask("POST", n.configs["depot-1"].AdminListen+"/v1/tokens", []byte(`{"role": "observer", "box": "`+box+`"}`))
 		return json.Unmarshal(got.body, &made) == nil && made.Token != ""
 	})
+	return made.Token
+}
+
+// drainOrdinary drains a box that does not know the root token, at its own port.
+func (n *network) drainOrdinary(box string) {
+	token := n.maintainerOf(box)
 	n.eventually(box+" has left", func() bool {
-		return n.askWith(made.Token, "POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil).status == http.StatusNoContent
+		return n.askWith(token, "POST", n.configs[box].AdminListen+"/v1/drain/"+box, nil).status == http.StatusNoContent
 	})
 }
 
@@ -92,5 +102,49 @@ func TestABoxDoesNotLeaveWhileAVolumeThatItLacksMayHaveALastCopy(t *testing.T) {
 	})
 	if got.status == http.StatusNoContent {
 		t.Error("it says that it can be switched off")
+	}
+}
+
+func TestATrustedBoxDrainsAnotherAndSaysWhyNotOfOneThatIsUnknownOrSilent(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.join("pier-1", "depot-1", false)
+	n.join("pier-2", "depot-1", false)
+	drains := n.configs["quay-1"].AdminListen + "/v1/drain/"
+	n.eventually("pier-1 tells its progress", func() bool {
+		return bytes.Contains(n.ask("GET", drains+"pier-1", nil).body, []byte(`"draining":false`))
+	})
+	n.eventually("pier-1 has left", func() bool { return n.ask("POST", drains+"pier-1", nil).status == http.StatusNoContent })
+	n.eventually("it is listed", func() bool { return slices.Equal(n.status("quay-1").Unrevoked, []roster.Box{"pier-1"}) })
+	n.stops["pier-1"]()
+	n.stops["pier-2"]()
+	for box, want := range map[string]int{"pier-1": http.StatusNoContent, "pier-2": http.StatusServiceUnavailable, "pier-3": http.StatusNotFound} {
+		if got := n.ask("POST", drains+box, nil); got.status != want {
+			t.Errorf("draining %s gave %d %s", box, got.status, got.body)
+		}
+	}
+}
+
+func TestNoOrdinaryBoxCanOrderAnothersDrain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.join("pier-1", "depot-1", false)
+	n.join("pier-2", "depot-1", false)
+	token := n.maintainerOf("pier-2")
+	n.eventually("pier-1 refuses to pass the order on", func() bool {
+		got := n.askWith(token, "POST", n.configs["pier-1"].AdminListen+"/v1/drain/pier-2", nil)
+		return got.status == http.StatusForbidden && bytes.Contains(got.body, []byte("may drain only itself"))
+	})
+
+	th := steal(n, "pier-1", func(*thief, context.Context, peer.Message) ([]byte, error) { return nil, peer.ErrBusy })
+	for order := range 4 {
+		var err error
+		n.eventually("pier-2 answers the thief", func() bool {
+			_, err = th.ask(t.Context(), "pier-2", peer.KindDrain, wire.Encode(order), patience)
+			return !errors.Is(err, peer.ErrUnreachable)
+		})
+		if err == nil || object.AsRefusal(err).Reason != object.Forbidden {
+			t.Errorf("order %d gave %v", order, err)
+		}
 	}
 }

@@ -16,16 +16,16 @@ type requestCounts struct{ web, s3, admin *tally.Requests }
 func (b *box) wireRecords() (err error) {
 	b.requests = requestCounts{web: tally.NewRequests(b.hasBucket), s3: tally.NewRequests(b.hasBucket), admin: tally.NewRequests(b.hasBucket)}
 	if b.cfg.AccessLog != "" {
-		b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.log)
+		b.accessLog, err = accesslog.Open(b.cfg.AccessLog, b.cfg.AccessLogFormat, b.log)
 		if err != nil {
 			return fmt.Errorf("--access-log: %w", err)
 		}
 		b.add("access log", b.accessLog.Run)
 	}
 	b.ports.admin.Record = exchange.Record{Counts: b.requests.admin}
-	b.ports.web.Record = exchange.Record{Counts: b.requests.web, Log: b.accessLog}
+	b.ports.web.Record = exchange.Record{Counts: b.requests.web, Usage: b.meter, Log: b.accessLog}
 	if b.ports.s3 != nil {
-		b.ports.s3.Record = exchange.Record{Counts: b.requests.s3, Log: b.accessLog}
+		b.ports.s3.Record = exchange.Record{Counts: b.requests.s3, Usage: b.meter, Log: b.accessLog}
 	}
 	return nil
 }

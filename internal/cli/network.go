@@ -162,7 +162,7 @@ func (in *invocation) adminAt(ctx context.Context, base, method, path string, or
 	if result == nil {
 		success = http.StatusNoContent
 	}
-	resp, err := client.Do(http.DefaultClient, req, success)
+	resp, err := client.Do(adminClient, req, success)
 	if err != nil {
 		return err
 	}
@@ -187,15 +187,21 @@ func checkAdminPort(ctx context.Context, base string) error {
 	if err != nil {
 		return fmt.Errorf("an admin URL looks like http://host:port: %w", err)
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := adminClient.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	const healthy = "ok\n"
-	said, err := io.ReadAll(io.LimitReader(resp.Body, int64(len(healthy))+1))
+	const (
+		healthy   = "ok\n"
+		mostBytes = 100
+	)
+	said, err := io.ReadAll(io.LimitReader(resp.Body, mostBytes))
 	if err != nil {
 		return err
+	}
+	if resp.StatusCode == http.StatusBadRequest && bytes.Contains(said, []byte("to an HTTPS server")) {
+		return fmt.Errorf("%s speaks HTTPS, so begin its URL with https://", req.URL.Host)
 	}
 	if resp.StatusCode != http.StatusOK || isObject(resp) || string(said) != healthy {
 		return errNoAdminPort(base)

@@ -17,11 +17,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/observe/diagnosis"
 )
-
-// drainReportEvery is how often drain says how many copies are left.
-const drainReportEvery = 2 * time.Second
 
 const (
 	// revokeTimeout is time to read again a copy of all that a very large box holds.
@@ -82,48 +78,6 @@ func limit[N int | float64](n N) string {
 		return "-"
 	}
 	return fmt.Sprint(n)
-}
-
-func drain(in *invocation) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "drain BOX",
-		Short: "Have a box hand on its floor copies and leave the network",
-		Long:  "Have a box hand on its floor copies and leave the network. --admin-url must be that box's own.\nIf this is interrupted, the box goes on handing on its copies: run it again to finish, or with --cancel.",
-		Args:  arguments(1, 1),
-	}
-	cancel := cmd.Flags().Bool("cancel", false, "call off a drain that has not finished")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		box := args[0]
-		if err := in.aimAt(box); err != nil {
-			return err
-		}
-		path := "/v1/drain/" + url.PathEscape(box)
-		if *cancel {
-			if err := in.admin(cmd.Context(), http.MethodDelete, path, nil, nil); err != nil {
-				return err
-			}
-			return in.say(map[string]string{"staying": box}, "%s stays, and takes floor copies again", box)
-		}
-		done := make(chan error, 1)
-		go func() {
-			done <- in.adminAt(cmd.Context(), in.adminURLs[0], http.MethodPost, path, nil, nil)
-		}()
-		for {
-			select {
-			case err := <-done:
-				if err != nil {
-					return in.advise(err)
-				}
-				return in.say(map[string]string{"drained": box}, "%s holds no floor copy and has left the network; it can be switched off", box)
-			case <-time.After(drainReportEvery):
-				var health diagnosis.Health
-				if in.admin(cmd.Context(), http.MethodGet, "/v1/health", nil, &health) == nil {
-					fmt.Fprintf(in.errOut, "%d floor copies (%s) to go\n", health.FloorCopies, size(health.FloorBytes))
-				}
-			}
-		}
-	}
-	return cmd
 }
 
 func fsck(in *invocation) *cobra.Command {

@@ -29,7 +29,6 @@ const (
 // adminPorts is a network as a backup or a restore reaches it. It keeps to one trusted box for as long as that works.
 type adminPorts struct {
 	*invocation
-	http *http.Client
 	// choosing has one slot, and guards chosen. That is an index into adminURLs, and isGood says that the box there was last seen to work.
 	choosing chan struct{}
 	chosen   int
@@ -38,9 +37,7 @@ type adminPorts struct {
 }
 
 func (in *invocation) newAdminPorts() *adminPorts {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = backup.MaxTransfers
-	return &adminPorts{invocation: in, http: &http.Client{Transport: transport}, choosing: make(chan struct{}, 1)}
+	return &adminPorts{invocation: in, choosing: make(chan struct{}, 1)}
 }
 
 // choose gives the URL of a box that takes the token and has a leader. It looks for retryTime, and then fails for good.
@@ -119,7 +116,7 @@ func (p *adminPorts) request(ctx context.Context, method, path string, body io.R
 	}
 	req.ContentLength = bodyBytes
 	req.Header.Set("Authorization", "Bearer "+p.token)
-	resp, err := client.Do(p.http, req, http.StatusOK, http.StatusNoContent)
+	resp, err := client.Do(adminClient, req, http.StatusOK, http.StatusNoContent)
 	if err == nil {
 		w.body = resp.Body
 		return w, nil

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,10 +11,13 @@ import (
 // errDeparted says that a box was drained or revoked in an earlier run, and so will never be ready.
 var errDeparted = errors.New("the box has left the network")
 
-// hasDeparted asks the other boxes whether one that had joined before this start is still in the roster.
+// hasDeparted asks the trusted boxes whether one that had joined before this start is still in the roster.
 func (n *Net) hasDeparted(ctx context.Context, m *member) bool {
 	type row struct{ Box string }
 	for _, other := range n.local() {
+		if other.Ordinary {
+			continue
+		}
 		var status struct {
 			Fresh        bool
 			Boxes, Asked int
@@ -35,10 +39,10 @@ func (n *Net) forget(m *member) error {
 	return err
 }
 
-func isFresh(body []byte) error {
-	var health struct{ Fresh bool }
-	if err := json.Unmarshal(body, &health); err != nil || health.Fresh {
-		return err
+// isFresh reads a box's metrics, which need no token: an ordinary box would refuse the operator's.
+func isFresh(metrics []byte) error {
+	if bytes.Contains(metrics, []byte("\ntidewater_ledger_fresh 1\n")) {
+		return nil
 	}
 	return errors.New("it has no news from the ledger's leader")
 }

@@ -54,7 +54,7 @@ func (n *Net) launch(ctx context.Context, progress func(ready, total int)) error
 	for i, m := range local {
 		err := n.await(ctx, m, "/readyz", nil)
 		if err == nil && m.returning { // a revoked box is never told, and takes itself for one that is cut off
-			err = n.await(ctx, m, "/v1/health", isFresh)
+			err = n.await(ctx, m, "/metrics", isFresh)
 		}
 		if errors.Is(err, errDeparted) {
 			err = n.forget(m)

@@ -6,9 +6,11 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +67,43 @@ func TestAnOrdinaryBoxIsDrainedWithAMaintainersToken(t *testing.T) {
 	harness.MustRun(t, "drain", leaving.Name, "--admin-url", leaving.AdminURL, "--token", token)
 	harness.Must(t, harness.OnFloor(without(n.Boxes, leaving), saved...))
 	harness.Must(t, harness.Do(http.MethodGet, leaving.AdminURL+"/readyz", nil).Refuses(http.StatusServiceUnavailable))
+}
+
+func TestADrainOrderedAtAnotherBoxShowsProgressAndOutlastsARestartAndDevThenStartsAgain(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2, "--trusted", "1")
+	leaving := n.Box("s1-1")
+	saved := publishSome(n.Boxes[:1], "maps", 30, 200_000)
+	// With these away its copies have nowhere to go, so the drain can't end early.
+	away := []*harness.Box{n.Box("s0-1"), n.Box("s1-0"), n.Box("s2-1")}
+	thaw := harness.Freeze(t, away)
+	ended := make(chan string, 1)
+	go func() {
+		output, _ := exec.CommandContext(t.Context(), harness.Binary(t), "drain", leaving.Name, "--dir", n.Dir).CombinedOutput()
+		ended <- string(output)
+	}()
+	harness.Within(t, harness.RepairedIn, "the drain has begun", func() error {
+		var progress struct{ Draining bool }
+		if err := n.Boxes[0].Admin("/v1/drain/"+leaving.Name, &progress); err != nil || !progress.Draining {
+			return errors.Join(err, errors.New("it is not draining"))
+		}
+		return nil
+	})
+	time.Sleep(5 * time.Second)
+	leaving.Kill()
+	leaving.Start()
+	thaw()
+	if output := <-ended; !strings.Contains(output, "to go") || !strings.Contains(output, "has left") {
+		t.Fatalf("the drain said:\n%s", output)
+	}
+	harness.Must(t, harness.OnFloor(without(n.Boxes, leaving), saved...))
+
+	n.Stop()
+	n.StartAgain()
+	if len(n.Boxes) != 5 {
+		t.Errorf("cluster.json lists %v", n.Boxes)
+	}
+	readEverywhere(t, n.Boxes, saved[0])
 }
 
 func TestADrainWaitsForAnUploadThatIsStillArriving(t *testing.T) {

@@ -40,7 +40,7 @@ func (c *console) handler() http.Handler {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(c.box())
-			if slices.Contains([]string{"/console/picture", "/console/boxes", "/console/names"}, r.In.URL.Path) {
+			if slices.Contains([]string{"/console/picture", "/console/boxes", "/console/names", "/v1/top"}, r.In.URL.Path) {
 				r.Out.Header.Set("Authorization", "Bearer "+c.network.Token())
 			}
 		},

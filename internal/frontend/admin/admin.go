@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
+	"harborline.example/tidewater/internal/observe/usage"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -32,8 +33,9 @@ type Config struct {
 	Keyring *access.Keyring
 	Gate    *private.Gate
 	Ledger  Ledger
-	// Overview asks the other boxes.
+	// Overview and Usage ask the other boxes.
 	Overview *overview.Overview
+	Usage    *usage.Reporter
 	// Certificate is the riders'.
 	Certificate *certificate.Sharer
 	// Ready reports whether the box has caught up and serves.
@@ -44,10 +46,7 @@ type Config struct {
 	Copies func(object.Name) []overview.Copy
 	// Decisions lists this box's recent placement decisions about a name, or about all for "".
 	Decisions func(object.Name) []placement.Decision
-	// Drain hands on this box's floor copies, and then takes it off the roster.
-	Drain func(context.Context) error
-	// Stay calls a drain off.
-	Stay func(context.Context) error
+	Drainer   Drainer
 	// Check re-reads this box's floor copies.
 	Check func(context.Context) (CheckResult, error)
 	// LastCopies counts the versions that would be lost with a box.
@@ -107,6 +106,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("GET /metrics", cfg.Metrics)
 	fe.mux.Handle("GET /v1/health", fe.answer(observe, func(*http.Request) (any, error) { return cfg.Health(), nil }))
 	fe.mux.Handle("GET /v1/status", fe.answer(observe, fe.status))
+	fe.mux.Handle("GET /v1/top", fe.answer(observe, fe.top))
 	fe.mux.Handle("GET /v1/decisions", fe.answer(observe, fe.decisions))
 	fe.mux.Handle("GET /v1/retention", fe.recall(observe, fe.retentionRules))
 	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
@@ -123,8 +123,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("DELETE /v1/invitations/{id}", fe.finalOrder(fe.uninvite))
 	fe.mux.Handle("POST /v1/upgrade/finish", fe.finalOrder(fe.finishUpgrade))
 	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
-	fe.mux.Handle("POST /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
-	fe.mux.Handle("DELETE /v1/drain/{box}", fe.whenFresh(fe.answer(maintain, fe.drain)))
+	fe.routeDrains()
 	fe.mux.Handle("POST /v1/vouch/{box}", fe.answer(administer, fe.vouch))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
 	fe.routeRecovery()

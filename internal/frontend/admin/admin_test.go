@@ -80,7 +80,7 @@ func TestEveryQuestionAndOrderNeedsTheRightToken(t *testing.T) {
 	r := newRig(t)
 	publisher := r.tokenOf(access.Grant{Role: access.Publisher})
 	observer := r.tokenOf(access.Grant{Role: access.Observer, Box: "s9-9"})
-	questions := []string{"GET /copies/b/k", "GET /v1/where/b/k", "GET /v1/decisions", "GET /v1/decisions/b/k", "GET /v1/status", "GET /v1/health", "GET /v1/retention"}
+	questions := []string{"GET /copies/b/k", "GET /v1/where/b/k", "GET /v1/decisions", "GET /v1/decisions/b/k", "GET /v1/status", "GET /v1/top", "GET /v1/health", "GET /v1/retention"}
 	orders := []string{"PUT /v1/retention/b", "GET /v1/tokens", "POST /v1/tokens", "DELETE /v1/tokens/x", "DELETE /v1/boxes/x", "POST /v1/drain/s0-0", "DELETE /v1/drain/s0-0", "POST /v1/fsck", "GET /debug/pprof/heap"}
 	for _, request := range append(questions, orders...) {
 		r.want(401, request, "", "")

@@ -98,8 +98,7 @@ func TestABoxThatHasLostEntriesTakesATokenOnlyToSayWhatIsWrong(t *testing.T) {
 
 func TestABoxThatIsOutOfTouchIsNotDrained(t *testing.T) {
 	r := newRig(t)
-	r.cfg.Drain = func(context.Context) error { return nil }
-	r.cfg.Stay = r.cfg.Drain
+	r.cfg.Drainer = willingDrainer{}
 	token := r.tokenOf(access.Grant{Role: access.Admin})
 	r.want(204, "POST /v1/drain/s0-0", token, "")
 	r.ledger.fresh = false

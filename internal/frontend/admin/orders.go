@@ -160,17 +160,6 @@ func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadlin
 	return object.Refuse(object.ConditionFailed, "%s was not revoked, because it has the last copy of %d versions; %s", box, last, advice)
 }
 
-// drain answers when the box has left. If the operator hangs up first, asking again carries on, and DELETE calls it off.
-func (fe *Frontend) drain(r *http.Request) (any, error) {
-	if meant := roster.Box(r.PathValue("box")); meant != fe.cfg.Self.Box {
-		return nil, object.Refuse(object.Malformed, "this is the admin port of %s; to drain %s, use its own", fe.cfg.Self.Box, meant)
-	}
-	if r.Method == http.MethodDelete {
-		return nil, fe.cfg.Stay(r.Context())
-	}
-	return nil, fe.cfg.Drain(r.Context())
-}
-
 func (fe *Frontend) fsck(r *http.Request) (any, error) {
 	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 	if err != nil {

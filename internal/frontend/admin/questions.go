@@ -30,6 +30,7 @@ type Ledger interface {
 	Fresh(context.Context) bool
 	AwaitFresh(context.Context) bool
 	Await(context.Context, object.Version) error
+	CatchUp(context.Context) error
 	Status() ledger.Status
 	Roster() *roster.Roster
 	Revoked(roster.Box) bool

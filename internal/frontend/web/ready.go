@@ -140,6 +140,7 @@ func (fe *Frontend) sendReady(w http.ResponseWriter, add adder, jar *session.Jar
 	if !ok {
 		return false
 	}
+	answer.Record.Name = ready.name
 	answer.First = bytes.Data
 	answer.FirstRef = bytes.Ref
 	fe.cfg.Tally.Read(&answer, nil, time.Since(began))

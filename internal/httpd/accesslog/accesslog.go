@@ -1,4 +1,4 @@
-// Package accesslog writes a line for each request, in the Combined Log Format. A request never
+// Package accesslog writes a line for each request, in the Combined Log Format or as JSON. A request never
 // waits for the disk: when the disk falls behind, lines are dropped and counted.
 package accesslog
 
@@ -18,15 +18,25 @@ import (
 const (
 	// The file is opened anew for each write, so it can be rotated by renaming it, with no signal.
 	writeEvery = 100 * time.Millisecond
-	// maxPendingBytes lets about 130,000 lines a second through. As much again is held while it is being written.
+	// maxPendingBytes lets about 130,000 lines a second through, or half as many of JSON. As much again is held while it is being written.
 	maxPendingBytes = 2 << 20
 	// usualLineBytes keeps the making of most lines off the heap.
 	usualLineBytes = 512
 )
 
+// A Format is that of a log's lines.
+type Format string
+
+// The empty Format is Combined.
+const (
+	Combined Format = "combined"
+	JSON     Format = "json"
+)
+
 // A Log is one file.
 type Log struct {
 	path    string
+	format  Format
 	log     *slog.Logger
 	dropped atomic.Uint64
 
@@ -35,14 +45,19 @@ type Log struct {
 }
 
 // Open checks that the file can be written.
-func Open(path string, log *slog.Logger) (*Log, error) {
-	l := &Log{path: path, log: log}
+func Open(path string, format Format, log *slog.Logger) (*Log, error) {
+	l := &Log{path: path, format: format, log: log}
 	return l, l.write(nil)
 }
 
 // Add logs a request that has just ended.
 func (l *Log) Add(e Entry) {
-	line := e.appendLine(make([]byte, 0, usualLineBytes), time.Now())
+	line := make([]byte, 0, usualLineBytes)
+	if l.format == JSON {
+		line = e.appendJSON(line, time.Now())
+	} else {
+		line = e.appendLine(line, time.Now())
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.pending)+len(line) > maxPendingBytes {

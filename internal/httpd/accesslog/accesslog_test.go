@@ -2,12 +2,14 @@ package accesslog
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 )
 
 func TestALineIsInTheCombinedFormatAndNoClientCanForgeAnother(t *testing.T) {
@@ -29,7 +31,19 @@ func TestALineIsInTheCombinedFormatAndNoClientCanForgeAnother(t *testing.T) {
 	}
 }
 
-func TestSecretsAreLeftOut(t *testing.T) {
+func TestAJSONLineHasHostWaitAndSourceAndKeepsAClientsTextAsText(t *testing.T) {
+	const agent = "x\",\"status\":500}\n{\x1b[2J\\é"
+	e := Entry{Client: "[::1]:9", Host: "menus.example", Path: "/a b\xff", UserAgent: agent, Status: 200, Source: "site", Wait: 1500 * time.Microsecond}
+	line := e.appendJSON(nil, time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC))
+	var got jsonLine
+	err := json.Unmarshal(line, &got)
+	want := jsonLine{Time: "2001-02-03T04:05:06.000Z", Client: "::1", Host: e.Host, Path: "/a%20b%FF", Status: 200, WaitMs: 1.5, Source: "site", UserAgent: agent}
+	if err != nil || got != want || strings.IndexFunc(string(line), unicode.IsControl) != len(line)-1 {
+		t.Errorf("%s: %v", line, err)
+	}
+}
+
+func TestSecretsAreLeftOutOfTheAccessLog(t *testing.T) {
 	for _, e := range []Entry{
 		{Path: "/paid/a", RawQuery: "tidewater-signature=SECRET&version=3"},
 		{Path: "/paid/a", RawQuery: "X-Amz-Signature=SECRET&SECRET&version=3;sig=SECRET"},
@@ -37,15 +51,17 @@ func TestSecretsAreLeftOut(t *testing.T) {
 		{Referer: "https://me:SECRET@app.example/-/signed/SECRET/paid/a?sig=SECRET#SECRET"},
 		{Referer: "/-/%73igned/SECRET/paid/a"},
 	} {
-		if line := string(e.appendLine(nil, time.Now())); strings.Contains(line, "SECRET") || !strings.Contains(line, "/paid/a") {
-			t.Error(line)
+		for _, line := range []string{string(e.appendLine(nil, time.Now())), string(e.appendJSON(nil, time.Now()))} {
+			if strings.Contains(line, "SECRET") || !strings.Contains(line, "/paid/a") {
+				t.Error(line)
+			}
 		}
 	}
 }
 
 func TestLinesThatTheDiskHasNoTimeForAreDroppedAndCounted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "access.log")
-	l, err := Open(path, slog.New(slog.DiscardHandler))
+	l, err := Open(path, Combined, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

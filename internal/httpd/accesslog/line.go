@@ -24,6 +24,9 @@ type Entry struct {
 	Referer, UserAgent               string
 	Status                           int
 	BodyBytes                        int64
+	// These are only in JSON. Source is the answer's Tidewater-Source, and Wait is until the answer began.
+	Host, Source string
+	Wait         time.Duration
 }
 
 // appendLine adds the entry in the Combined Log Format.
@@ -36,14 +39,20 @@ func (e Entry) appendLine(b []byte, ended time.Time) []byte {
 	b = appendField(append(b, ' '), e.Protocol)
 	b = strconv.AppendInt(append(b, `" `...), int64(e.Status), 10)
 	b = strconv.AppendInt(append(b, ' '), e.BodyBytes, 10)
-	referer := ""
-	if page, err := url.Parse(e.Referer); err == nil {
-		referer = withoutSecrets(*page)
-	}
-	b = appendField(append(b, ` "`...), referer)
+	b = appendField(append(b, ` "`...), e.safeReferer())
 	b = appendField(append(b, `" "`...), e.UserAgent)
 	return append(b, "\"\n"...)
 }
+
+func (e Entry) safeReferer() string {
+	page, err := url.Parse(e.Referer)
+	if err != nil {
+		return ""
+	}
+	return withoutSecrets(*page)
+}
+
+func clip(text string) string { return text[:min(len(text), maxFieldBytes)] }
 
 // withoutSecrets keeps only the parameters that are known to be harmless, since a service may take a secret by any name.
 func withoutSecrets(u url.URL) string {
@@ -69,7 +78,7 @@ func appendField(b []byte, text string) []byte {
 		return append(b, '-')
 	}
 	const hex = "0123456789ABCDEF"
-	for _, c := range []byte(text[:min(len(text), maxFieldBytes)]) {
+	for _, c := range []byte(clip(text)) {
 		if c < ' ' || c > '~' || c == '"' || c == '\\' {
 			b = append(b, '\\', 'x', hex[c>>4], hex[c&0x0f])
 		} else {

@@ -70,8 +70,7 @@ type date struct {
 var lastDate atomic.Pointer[date]
 
 // today is the Date header, which is formatted once a second.
-func today() string {
-	now := time.Now()
+func today(now time.Time) string {
 	last := lastDate.Load()
 	if last == nil || last.unix != now.Unix() {
 		last = &date{unix: now.Unix(), text: now.UTC().Format(http.TimeFormat)}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/usage"
 )
 
 // shortBytes of a body are held back until the handler returns or flushes, so that a short answer has a length and is one send.
@@ -27,6 +28,9 @@ type Response struct {
 	short                        []byte
 	writtenBytes                 int64
 	err                          error
+	// wait is from the request until the head was fixed, and read is what is known so far of the object that it is sent.
+	wait time.Duration
+	read usage.Read
 }
 
 func (w *Response) reset() {
@@ -129,6 +133,7 @@ func (w *Response) BodyBytes() int64 {
 
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() {
+	w.read.Wait = usage.NoWait
 	w.x.conn.Slot.WaitsForBox(false)
 	w.x.dismissAtStop()
 }
@@ -145,8 +150,10 @@ func (w *Response) fix() {
 	}
 	w.isFixed = true
 	w.head.Status = w.Status()
+	now := time.Now()
+	w.wait = w.x.waitUntil(now)
 	if _, isSet := w.header["Date"]; !isSet {
-		w.head.Fields = append(w.head.Fields, Field{Name: "Date", Value: today()})
+		w.head.Fields = append(w.head.Fields, Field{Name: "Date", Value: today(now)})
 	}
 	if len(w.header) > 0 {
 		w.head.addAll(w.header)

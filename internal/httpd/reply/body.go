@@ -6,16 +6,25 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
 )
 
 // StallTimeout is how long a client may take or give no bytes. It outlasts a tunnel,
 // and stops a vanished client from holding a connection, chunks, or staged bytes on three disks.
 const StallTimeout = time.Minute
 
+// A readRecorder is a ResponseWriter that counts reads.
+type readRecorder interface {
+	Serving(object.Name, api.Source)
+}
+
 // Body sends an answer's bytes after its header, and closes the answer. If they can't
 // all be found, it breaks the connection off short of the Content-Length, by panicking
 // as net/http provides for.
 func Body(w http.ResponseWriter, a *api.Answer) {
+	if recorder, ok := w.(readRecorder); ok {
+		recorder.Serving(a.Record.Name, a.Source)
+	}
 	control := http.NewResponseController(w)
 	if a.Rest == nil {
 		_, err := w.Write(a.First)

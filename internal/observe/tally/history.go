@@ -119,7 +119,7 @@ func (s sample) since(then sample) Counters {
 	return c
 }
 
-// A Recorder keeps an hour of a box's counters, so that what went wrong can be seen by someone who came later.
+// A History keeps an hour of a box's counters, so that what went wrong can be seen by someone who came later.
 // It is a ring in memory, sends nothing, and starts empty.
 type History struct {
 	read  func() Counters
@@ -129,7 +129,7 @@ type History struct {
 	samples []sample // the oldest first, and never none
 }
 
-// NewHistory makes a Recorder of counters that start from zero. It needs Run.
+// NewHistory makes a History of counters that start from zero. It needs Run.
 func NewHistory(read func() Counters) *History {
 	now := time.Now()
 	return &History{read: read, began: now, samples: []sample{{at: now}}}

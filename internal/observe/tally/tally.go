@@ -18,6 +18,8 @@ const (
 	firstBound = 250 * time.Microsecond
 	// bounds reaches 16 s, by when every client has given up.
 	bounds = 17
+	// WaitBuckets is how many counts a Histogram has.
+	WaitBuckets = bounds + 1
 )
 
 // A Tally is one box's counts since it started. The zero value is ready, and a nil one counts nothing.
@@ -108,12 +110,20 @@ func (t *Tally) Stats() Stats {
 // A Histogram counts durations.
 type Histogram struct {
 	// Counts[i] were at most Bound(i), and above the bound before. The last has no bound.
-	Counts [bounds + 1]uint64 `json:"counts"`
-	Sum    time.Duration      `json:"sum_ns"`
+	Counts [WaitBuckets]uint64 `json:"counts"`
+	Sum    time.Duration       `json:"sum_ns"`
 }
 
 // Bound is the upper bound of Histogram.Counts[i].
 func Bound(i int) time.Duration { return firstBound << i }
+
+// BucketOf is the index in Histogram.Counts at which a duration is counted.
+func BucketOf(d time.Duration) (i int) {
+	for i < bounds && d > Bound(i) {
+		i++
+	}
+	return i
+}
 
 // Count is how many durations there were.
 func (h Histogram) Count() (n uint64) {
@@ -128,7 +138,7 @@ type Waits []uint64
 
 // Add adds counts to the buckets. They may come from a hostile box, so buckets that no Histogram has are ignored.
 func (w *Waits) Add(counts []uint64) {
-	for bucket, count := range counts[:min(len(counts), bounds+1)] {
+	for bucket, count := range counts[:min(len(counts), WaitBuckets)] {
 		if count == 0 {
 			continue
 		}
@@ -140,14 +150,17 @@ func (w *Waits) Add(counts []uint64) {
 }
 
 // P99 is the bound that 99 in 100 of the waits are within, or zero if there are none.
-func (w Waits) P99() time.Duration {
+func (w Waits) P99() time.Duration { return w.Percentile(99) }
+
+// Percentile is P99 for any share.
+func (w Waits) Percentile(percent uint64) time.Duration {
 	var total, slower uint64
 	for _, count := range w {
 		total += count
 	}
 	for i, count := range slices.Backward(w) {
 		slower += count
-		if slower > total/100 {
+		if slower > total*(100-percent)/100 {
 			return Bound(i)
 		}
 	}
@@ -155,16 +168,12 @@ func (w Waits) P99() time.Duration {
 }
 
 type histogram struct {
-	counts [bounds + 1]atomic.Uint64
+	counts [WaitBuckets]atomic.Uint64
 	sumNs  atomic.Int64
 }
 
 func (h *histogram) observe(d time.Duration) {
-	i := 0
-	for i < bounds && d > Bound(i) {
-		i++
-	}
-	h.counts[i].Add(1)
+	h.counts[BucketOf(d)].Add(1)
 	h.sumNs.Add(int64(d))
 }
 

@@ -118,6 +118,15 @@ const (
 	KindSiteHistory
 )
 
+// A trusted box's order to drain.
+const KindDrain Kind = 244
+
+// What has been read at a box, or at some boxes of its site.
+const (
+	KindBoxUsage Kind = 245 + iota
+	KindSiteUsage
+)
+
 // Steering.
 const KindRiderAddress Kind = 128
 

@@ -138,10 +138,8 @@ func TestABoxIsCheckedAndThenDrained(t *testing.T) {
 	}
 	leaving := rotForFsckToFind(t, n, objects[0])
 
-	if out, err := harness.Run(t, "drain", leaving.Name, "--admin-url", n.Boxes[0].AdminURL, "--token", n.Token); err == nil {
-		t.Fatalf("the wrong box was drained: %s", out)
-	}
-	term.says("has left", "drain", leaving.Name)
+	term.says("has left", "drain", leaving.Name, "--box", n.Boxes[0].Name)
+	n.Boxes[0].AwaitReady() // the box that was asked has stayed
 	leaving.Stop()
 	harness.Must(t, harness.OnFloor(n.Live(), objects[1:]...))
 	harness.Within(t, repairedIn, "the corrupt copy is replaced", func() error { return harness.OnFloor(n.Live(), objects[0]) })

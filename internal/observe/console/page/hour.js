@@ -1,5 +1,6 @@
 // The last hour, a bar for each minute. The boxes remember it, so it is there before anyone looks.
-import {$, figure, html, percent, plural, svg, update, within} from './format.js';
+import {$, figure, percent, plural, update, within} from './format.js';
+import {plot} from './plot.js';
 
 const MINUTES = 60;
 
@@ -11,16 +12,11 @@ const CHARTS = [
 ];
 
 export function showHour(hour) {
-  update($('#hour div'), ...CHARTS.map(({title, colour, value, say}) => {
-    const values = hour.map(value), most = Math.max(0, ...values);
+  update($('#hour div'), ...CHARTS.map(chart => {
     const bars = Array.from({length: MINUTES}, (_, back) => {
-      const x = values[back] ?? 0, left = MINUTES - 1 - back, height = x && Math.max(4, (100 * x) / most);
-      return svg('g', {}, svg('title', {}, `${back + 1} min ago: ${hour[back]?.boxes ? `${say(x)}, from ${plural(hour[back].boxes, 'box', 'boxes')}` : 'no record'}`),
-        svg('rect', {class: 'slot', x: left, width: 0.8, height: 100}), svg('rect', {x: left, width: 0.8, y: 100 - height, height}));
+      const minute = hour[back], x = (minute && chart.value(minute)) ?? 0;
+      return {x, tip: `${back + 1} min ago: ${minute?.boxes ? `${chart.say(x)}, from ${plural(minute.boxes, 'box', 'boxes')}` : 'no record'}`};
     });
-    return html('figure', {class: colour},
-      html('figcaption', {}, title, html('span', {}, !hour.length ? 'no whole minute yet' : most ? `peak ${say(most)}` : 'none')),
-      svg('svg', {viewBox: `0 0 ${MINUTES} 100`, preserveAspectRatio: 'none'}, ...bars),
-      html('p', {}, html('span', {}, '1 h ago'), html('span', {}, 'now')));
+    return plot(chart, bars.reverse(), {from: '1 h ago', empty: hour.length ? 'none' : 'no whole minute yet'});
   }));
 }

@@ -6,29 +6,32 @@ import {Tiles, showSummary} from './tiles.js';
 import {showDecisions, showObject, showSite} from './objects.js';
 import {showBusiest, showFindings, showFleet} from './overview.js';
 import {showHour} from './hour.js';
+import {showTop} from './top.js';
 import {boxTable, siteTable} from './tables.js';
 
 const POLL_MS = 1000, TIMEOUT_MS = 5000, MAX_DECISIONS = 40, FRESH_MS = 20_000;
 // The list of every box is large, and so is asked for less often.
 const ALL_BOXES_MS = 3000;
-const VIEWS = ['overview', 'site', 'sites', 'boxes', 'objects'];
+// Top asks every box, and some are on metered links, so outside dev it is seldom asked again.
+const TOP_MS = 900_000, DEV_TOP_MS = 5000, TOP_TIMEOUT_MS = 60_000, TOP_NAMES = 50;
+const VIEWS = ['overview', 'site', 'sites', 'boxes', 'objects', 'top'];
 
 const map = new SiteMap($('#map'), site => go({...here(), name: watched, site: site === here().site ? '' : site}));
 const trail = new Trail($('#trail canvas')), tiles = new Tiles(), tables = {sites: siteTable($('#sites')), boxes: boxTable($('#boxes'))};
 // dev is what `tidewater dev` says of itself. A box doesn't answer that question, and there are then no controls.
-let picture, dev, watched = '', marked = new Set(), boxes = {rows: [], at: 0}, wake = () => {};
+let picture, dev, watched = '', marked = new Set(), boxes = {rows: [], at: 0}, usage = {}, wake = () => {};
 
-// here is what the address says: the view, a site, a name to watch, and what to search for.
+// here is what the address says: the view, a site, a name to watch, what to search for, and Top's bucket and span.
 function here() {
-  const {view, site = '', name = '', q = ''} = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  return {view: VIEWS.includes(view) ? view : 'overview', site, name, q};
+  const {view, site = '', name = '', q = '', bucket = '', last} = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  return {view: VIEWS.includes(view) ? view : 'overview', site, name, q, bucket, last: last === 'week' ? last : ''};
 }
 const go = place => (location.hash = address(place));
 
-async function ask(path, query = {}, method = 'GET') {
+async function ask(path, query = {}, method = 'GET', timeoutMs = TIMEOUT_MS) {
   const token = sessionStorage.getItem('token');
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
-    method, headers: token ? {Authorization: `Bearer ${token}`} : {}, signal: AbortSignal.timeout(TIMEOUT_MS),
+    method, headers: token ? {Authorization: `Bearer ${token}`} : {}, signal: AbortSignal.timeout(timeoutMs),
   });
   const body = await response.json();
   if (response.status === 401 || response.status === 403) {
@@ -46,12 +49,22 @@ function complain(error) {
   $('#summary').replaceChildren(html('span', {class: 'bad'}, $('#login').open ? '' : `No answer: ${error.message}`));
 }
 
+// askTop is not waited for, since a large network takes seconds to answer.
+function askTop() {
+  const {site, bucket, last} = here(), query = {site, bucket, hours: last ? 168 : 24, names: TOP_NAMES}, key = address(here());
+  if (usage.key === key && (usage.isAwaited || Date.now() - usage.at < (dev ? DEV_TOP_MS : TOP_MS))) return;
+  const asked = (usage = {key, isAwaited: true, report: usage.key === key ? usage.report : undefined});
+  ask('v1/top', query, 'GET', TOP_TIMEOUT_MS).catch(error => ({error: error.message}))
+    .then(report => Object.assign(asked, {report, isAwaited: false, at: Date.now()})).then(show);
+}
+
 async function poll() {
   const {view, site} = here(), name = watched;
   const latest = await ask('console/picture', {name, site});
   if (view === 'site' || (view === 'boxes' && (boxes.site !== site || Date.now() - boxes.at > ALL_BOXES_MS))) {
     boxes = {rows: await ask('console/boxes', {site}), site, at: Date.now()};
   }
+  if (here().view === 'top') askTop();
   if (dev) dev = await ask('dev/state');
   if (name !== watched) return;
   picture = {...latest, site};
@@ -83,6 +96,7 @@ function show() {
     showBusiest(local);
   }
   if (view === 'overview') showFleet(picture);
+  if (view === 'top') showTop(usage.key === address(here()) ? usage.report : undefined, here());
   if (view === 'sites') tables.sites.show(picture.sites, q, picture);
   if (view === 'boxes' || view === 'site') tables.boxes.show(boxes.rows.filter(row => !site || row.site === site), q);
   if (view === 'objects') {
@@ -129,6 +143,10 @@ async function suggest() {
 
 $('#crowd').onclick = () => order('dev/crowd', {name: watched, site: here().site}, dev.crowd ? 'DELETE' : 'PUT');
 $('#cut').onclick = () => order('dev/cut', dev.cut?.length ? {} : {site: cutTarget()}, 'PUT');
+$('#usage-again').onclick = () => {
+  usage = {};
+  wake();
+};
 $('#only').onchange = show;
 $('#search').oninput = search;
 $('#name').oninput = $('#name').onfocus = () => suggest().catch(complain);
