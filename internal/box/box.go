@@ -51,7 +51,6 @@ type box struct {
 	ledger          *ledger.Ledger
 	budget          *store.Budget
 	floor           *store.Floor
-	shelf           *keep.Shelf // is nil on an ordinary box
 	keeper          *keep.Keeper
 	delivery        *delivery.Delivery
 	repairer        *repair.Repairer
@@ -139,9 +138,8 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.claimDataDir,
 		b.rememberProxy,
 		b.wireNetwork,
-		b.wireDelivery,
+		b.wireCopies,
 		b.wireMemory,
-		b.wireCustody,
 		b.wireAccess,
 		b.wireUsage,
 		b.wireRecords,

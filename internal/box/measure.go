@@ -70,6 +70,15 @@ func (b *box) measureCustody(p *metrics.Page) {
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 }
 
+func (b *box) measureKeeper(p *metrics.Page) {
+	kept := b.keeper.Status()
+	p.Gauge("kept_copies", "Copies that this trusted box keeps outside the floor.", float64(kept.Copies))
+	p.Gauge("kept_released", "Files under released/: what a rule released in the last 30 days.", float64(kept.Held))
+	p.Gauge("versions_unkept", "Versions in this trusted box's charge that lack copies on trusted boxes in two sites. Sum it over the boxes.", float64(kept.Unkept))
+	p.Gauge("holders_distrusted", "Boxes that have claimed a floor copy in the last hour, and could not show it to a keeper.", float64(len(kept.Distrusted)))
+	p.Counter("floor_rebuilt_total", "Floor copies made from a kept copy here, because the holders had none or lied.", uint64(kept.Rebuilt))
+}
+
 func (b *box) measureDelivery(p *metrics.Page) {
 	ordered := b.delivery.Engine.Orders.Stats()
 	p.Gauge("orders_standing", "Streams and feeds whose next versions this box takes or sends by standing order.", float64(ordered.Standing))

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/roster"
@@ -185,23 +186,9 @@ func (b *box) wireNetwork() error {
 	return nil
 }
 
-// rosterChanges returns a channel that has a value whenever the roster has changed since it was last read.
-func (b *box) rosterChanges() <-chan struct{} {
-	changed := make(chan struct{}, 1)
-	b.ledger.Watch(func(c ledger.Change) {
-		if c.Roster || c.Reset {
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		}
-	})
-	return changed
-}
-
 // keepSeeds keeps the seeds among the credentials current, for the day when the data is lost.
 func (b *box) keepSeeds(notes identity.Notes) func(context.Context) error {
-	changed := b.rosterChanges()
+	changed := core.RosterChanges(b.ledger)
 	save := func() {
 		next := notes
 		next.Seeds = enrol.Seeds(b.self, b.ledger.Roster())

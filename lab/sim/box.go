@@ -15,15 +15,14 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/custody/keep"
-	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
@@ -115,7 +114,9 @@ func (r *run) alive() bool { return r.net.Context().Err() == nil }
 func (s *sim) start(b *box) {
 	s.bury(b)
 	r := &run{box: b, net: s.world.Add(b.Member), budget: store.NewBudget(b.DiskBytes)}
-	if err := s.wire(r); err != nil {
+	var parts []func(context.Context) error
+	add := func(_ string, part func(context.Context) error) { parts = append(parts, part) }
+	if err := s.wire(r, add); err != nil {
 		s.broken(recovered, "%s can't start: %v", b.Box, err)
 		s.t.FailNow()
 	}
@@ -127,23 +128,17 @@ func (s *sim) start(b *box) {
 		s.tell("%s starts at position %d", b.Box, r.ledger.Position())
 	})
 	defer become(become(b.process))
-	ctx := r.net.Context()
-	r.parts.Go(func() { _ = r.ledger.Run(ctx) })
-	r.parts.Go(func() { _ = r.delivery.Run(ctx) })
-	r.parts.Go(func() { _ = r.repairer.Run(ctx) })
-	r.parts.Go(func() { _ = r.keeper.Run(ctx) })
+	for _, part := range parts {
+		r.parts.Go(func() { _ = part(r.net.Context()) })
+	}
 }
 
-// wire joins the parts as package box does, but for the mesh and the frontends.
-func (s *sim) wire(r *run) error {
+// wire makes a box with no mesh or frontends.
+func (s *sim) wire(r *run, add core.AddPart) (err error) {
 	net := &network{Network: r.net, sim: s, run: r, wired: make(chan struct{})}
 	disk := &medium{Disk: r.disk.Mount(), sim: s, run: r}
 	defer close(net.wired)
 	log := slog.New(slog.NewTextHandler(s.story, &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", r.Box)
-	floor, err := store.OpenFloor(disk, r.budget)
-	if err != nil {
-		return err
-	}
 	noteDir := filepath.Join(r.credentialsDir(), fmt.Sprint("memory-of-boot-", r.boots))
 	if err := os.MkdirAll(noteDir, 0o700); err != nil {
 		return err
@@ -162,41 +157,26 @@ func (s *sim) wire(r *run) error {
 	if err != nil {
 		return err
 	}
-	var shelf *keep.Shelf
-	if r.Trusted {
-		shelf = keep.OpenShelf(disk, r.budget)
-	}
-	r.delivery = delivery.Open(delivery.Config{Net: net, Catalog: r.ledger, Disk: disk, Budget: r.budget, Floor: floor, Kept: shelf, Orders: orders.New(net, r.ledger), IdleAfter: idleAfter})
+	add("ledger", r.ledger.Run)
 	r.ledger.Watch(func(c ledger.Change) {
 		if c.Reset {
 			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
 		}
-		if c.Record.Version == 0 {
-			return
-		}
-		s.locked(func() { s.noteChange(r, c) })
-		if c.Released {
-			r.delivery.Engine.Released(c.Record)
-		} else {
-			r.delivery.Engine.Published(c.Record, c.Previous)
+		if c.Record.Version != 0 {
+			s.locked(func() { s.noteChange(r, c) })
 		}
 	})
-	publish.Receive(net, floor, r.ledger).PassOnTo(r.delivery.Engine.Orders)
-	r.keeper = keep.New(keep.Config{
-		Net: net, Ledger: r.ledger, Floor: floor, Shelf: shelf, Pull: r.delivery.Pull, Log: log,
-		Rebuild:     func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
-		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
-	})
-	r.publisher = r.keeper.Publisher(publish.New(publish.Config{Net: net, Ledger: r.ledger, Orders: r.delivery.Engine.Orders}))
-	r.repairer = repair.New(repair.Config{
-		Net: net, Ledger: r.ledger, Floor: floor, Pull: r.keeper.Pull, Keepers: r.keeper, DemandCopies: r.delivery, Log: log,
-		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
-			s.step(r, stepCounted)
-			r.keeper.Retain(rec, chunk)
-			r.delivery.Engine.Demote(rec, chunk)
-		},
-	})
-	r.delivery.Attach(r.repairer)
+	copies, err := core.Assemble(core.Config{
+		Net: net, Ledger: r.ledger, Disk: disk, Budget: r.budget, IdleAfter: idleAfter, Log: log,
+		Counted: func() { s.step(r, stepCounted) },
+	}, add)
+	if err != nil {
+		return err
+	}
+	r.delivery = copies.Delivery
+	r.keeper = copies.Keeper
+	r.publisher = copies.Publisher
+	r.repairer = copies.Repairer
 	return nil
 }
 

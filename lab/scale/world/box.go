@@ -10,13 +10,10 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/custody/keep"
-	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/placement/orders"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
@@ -133,69 +130,32 @@ func (w *world) seeds(of *box) (seeds []roster.Member) {
 	return seeds
 }
 
-// wireCopies follows wireDelivery and wireCustody in package box.
 func (w *world) wireCopies(b *box, r *run) error {
-	budget := store.NewBlockBudget(b.DiskBytes, store.BlockBytes)
-	floor, err := store.OpenFloor(b.disk, budget)
-	if err != nil {
-		return fmt.Errorf("open %s's floor: %w", b.Box, err)
-	}
-	var shelf *keep.Shelf
-	if b.Trusted {
-		shelf = keep.OpenShelf(b.disk, budget)
-	}
-	r.delivery = delivery.Open(delivery.Config{
-		Net:       r.mesh,
-		Liveness:  &r.liveness,
-		Catalog:   r.ledger,
-		Disk:      b.disk,
-		Budget:    budget,
-		Floor:     floor,
-		Kept:      shelf,
-		IdleAfter: placement.DefaultIdle,
-		Orders:    orders.New(r.mesh, r.ledger),
-	})
 	r.ledger.Watch(func(c ledger.Change) {
 		b.machine.Charge(machine.RecordCost)
-		switch {
-		case c.Reset:
+		if c.Reset {
 			w.snapshots.Add(1)
-		case c.Record.Version == 0:
-		case c.Released:
-			r.delivery.Engine.Released(c.Record)
-		default:
-			r.delivery.Engine.Published(c.Record, c.Previous)
 		}
 	})
-	publish.Receive(r.mesh, floor, r.ledger).PassOnTo(r.delivery.Engine.Orders)
-	keeper := keep.New(keep.Config{
-		Net:         r.mesh,
-		Ledger:      r.ledger,
-		Floor:       floor,
-		Shelf:       shelf,
-		Pull:        r.delivery.Pull,
-		Rebuild:     func(ctx context.Context, rec object.Record) error { return r.repairer.Rebuild(ctx, rec) },
-		IsLettingGo: func(v object.Version) bool { return r.repairer.IsLettingGo(v) },
-		Log:         w.logOf(b),
-	})
-	r.publisher = keeper.Publisher(publish.New(publish.Config{Net: r.mesh, Ledger: r.ledger, Orders: r.delivery.Engine.Orders}))
-	r.repairer = repair.New(repair.Config{
-		Net:     r.mesh,
-		Ledger:  r.ledger,
-		Floor:   floor,
-		Pull:    keeper.Pull,
-		Keepers: keeper,
-		Demote: func(rec object.Record, chunk func(int) ([]byte, error)) {
-			keeper.Retain(rec, chunk)
-			r.delivery.Engine.Demote(rec, chunk)
-		},
-		DemandCopies: r.delivery,
-		Log:          w.logOf(b),
-	})
-	r.delivery.Attach(r.repairer)
-	r.parts = append(r.parts, r.delivery.Run, r.repairer.Run, keeper.Run)
+	copies, err := core.Assemble(core.Config{
+		Net:       r.mesh,
+		Ledger:    r.ledger,
+		Liveness:  &r.liveness,
+		Disk:      b.disk,
+		Budget:    store.NewBlockBudget(b.DiskBytes, store.BlockBytes),
+		IdleAfter: placement.DefaultIdle,
+		Log:       w.logOf(b),
+	}, r.add)
+	if err != nil {
+		return fmt.Errorf("open %s's disk: %w", b.Box, err)
+	}
+	r.delivery = copies.Delivery
+	r.publisher = copies.Publisher
+	r.repairer = copies.Repairer
 	return nil
 }
+
+func (r *run) add(_ string, part func(context.Context) error) { r.parts = append(r.parts, part) }
 
 func (r *run) becomeReady(ctx context.Context) error {
 	for !r.ledger.Ready() {

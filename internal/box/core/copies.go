@@ -1,0 +1,157 @@
+// Package core wires the parts of a box that need no more of a machine than a network and a disk. Package box adds ports,
+// credentials and frontends. The simulators call it too, so they run the box that is shipped.
+package core
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/census"
+	"harborline.example/tidewater/internal/custody/drain"
+	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/custody/repair"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/orders"
+	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/transport/liveness"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// AddPart is given each part that must run with the box, after those that it depends on.
+type AddPart func(name string, run func(context.Context) error)
+
+// Config is what a box's copies stand on.
+type Config struct {
+	Net    peer.Network
+	Ledger *ledger.Ledger
+	// Liveness is the one that Net judges by, if it does.
+	Liveness *liveness.Detector
+	// Notes, if set, is where placement saves what it has learned.
+	Disk, Notes store.Disk
+	Budget      *store.Budget
+	IdleAfter   time.Duration
+	Log         *slog.Logger
+	// Counted, if set, is called when three others have vouched for a floor copy that is about to go.
+	Counted func()
+}
+
+// Copies are the parts that read, place and keep objects' bytes.
+type Copies struct {
+	Floor     *store.Floor
+	Delivery  *delivery.Delivery
+	Keeper    *keep.Keeper
+	Publisher api.Publisher
+	Census    *census.Census
+	Repairer  *repair.Repairer
+	Drainer   *drain.Drainer
+}
+
+// Assemble opens the disk, and wires the read path and custody to it.
+func Assemble(cfg Config, add AddPart) (*Copies, error) {
+	floor, err := store.OpenFloor(cfg.Disk, cfg.Budget)
+	if err != nil {
+		return nil, err
+	}
+	var shelf *keep.Shelf
+	if cfg.Net.Self().Trusted {
+		shelf = keep.OpenShelf(cfg.Disk, cfg.Budget)
+	}
+	c := &Copies{Floor: floor}
+	c.wireDelivery(cfg, shelf)
+	c.wireCustody(cfg, shelf)
+	add("delivery", c.Delivery.Run)
+	add("keeper", c.Keeper.Run)
+	add("repair", c.Repairer.Run)
+	add("drain", c.Drainer.Run)
+	return c, nil
+}
+
+func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
+	c.Delivery = delivery.Open(delivery.Config{
+		Net:       cfg.Net,
+		Liveness:  cfg.Liveness,
+		Catalog:   cfg.Ledger,
+		Disk:      cfg.Disk,
+		Notes:     cfg.Notes,
+		Budget:    cfg.Budget,
+		Floor:     c.Floor,
+		Kept:      shelf,
+		IdleAfter: cfg.IdleAfter,
+		Orders:    orders.New(cfg.Net, cfg.Ledger),
+	})
+	engine := c.Delivery.Engine
+	cfg.Ledger.Watch(func(change ledger.Change) {
+		switch {
+		case change.Successor.Version != 0:
+			engine.Published(change.Successor, change.Previous)
+		case change.Record.Version == 0: // the change is to no object
+		case change.Released:
+			engine.Released(change.Record)
+		case !change.Record.Staged:
+			engine.Published(change.Record, change.Previous)
+		}
+	})
+}
+
+func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
+	engine := c.Delivery.Engine
+	publish.Receive(cfg.Net, c.Floor, cfg.Ledger).PassOnTo(engine.Orders)
+	c.Keeper = keep.New(keep.Config{
+		Net:         cfg.Net,
+		Ledger:      cfg.Ledger,
+		Floor:       c.Floor,
+		Shelf:       shelf,
+		Pull:        c.Delivery.Pull,
+		Rebuild:     func(ctx context.Context, rec object.Record) error { return c.Repairer.Rebuild(ctx, rec) },
+		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
+		Log:         cfg.Log,
+	})
+	c.Publisher = c.Keeper.Publisher(publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders}))
+	c.Census = census.New(census.Config{Net: cfg.Net, Ledger: cfg.Ledger, Floor: c.Floor})
+	c.Repairer = repair.New(repair.Config{
+		Census: c.Census,
+		Net:    cfg.Net,
+		Ledger: cfg.Ledger,
+		Floor:  c.Floor,
+		Pull:   c.Keeper.Pull,
+		Demote: func(rec object.Record, chunk func(index int) ([]byte, error)) {
+			if cfg.Counted != nil {
+				cfg.Counted()
+			}
+			c.Keeper.Retain(rec, chunk)
+			engine.Demote(rec, chunk)
+		},
+		Keepers:      c.Keeper,
+		DemandCopies: c.Delivery,
+		Log:          cfg.Log,
+	})
+	c.Delivery.Attach(c.Repairer)
+	c.Drainer = drain.New(drain.Config{
+		Net:           cfg.Net,
+		Ledger:        cfg.Ledger,
+		Floor:         c.Floor,
+		Repairer:      c.Repairer,
+		Keeper:        c.Keeper,
+		Budget:        cfg.Budget,
+		RosterChanged: RosterChanges(cfg.Ledger),
+	})
+}
+
+// RosterChanges returns a channel that has a value whenever the roster has changed since it was last read.
+func RosterChanges(l *ledger.Ledger) <-chan struct{} {
+	changed := make(chan struct{}, 1)
+	l.Watch(func(c ledger.Change) {
+		if c.Roster || c.Reset {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}
+	})
+	return changed
+}
