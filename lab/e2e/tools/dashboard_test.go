@@ -136,14 +136,19 @@ func TestTheReferenceListsExactlyTheMetricsThatABoxHas(t *testing.T) {
 	box.Publish("menus/north", []byte("pies"))
 	reference, err := os.ReadFile("../../../docs/reference/metrics.md")
 	harness.Must(t, err)
-	names := func(pattern string, text []byte) (found []string) {
-		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
-			found = append(found, string(match[1])+" "+string(match[2]))
+	var exported, listed []string
+	metrics := string(harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body)
+	for _, match := range regexp.MustCompile(`(?m)^# TYPE tidewater_(\w+) (\w+)`).FindAllStringSubmatch(metrics, -1) {
+		exported = append(exported, match[1])
+		if strings.HasSuffix(match[1], "_total") != (match[2] == "counter") {
+			t.Errorf("%s is a %s", match[1], match[2])
 		}
-		return found
 	}
-	exported := names(`(?m)^# TYPE tidewater_(\w+) (\w+)`, harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body)
-	listed := names("(?m)^\\| `(\\w+)[^|]*\\| (\\w+) \\|", reference)
+	for _, firstCell := range regexp.MustCompile(`(?m)^\|[^|]*`).FindAllString(string(reference), -1) {
+		for _, match := range regexp.MustCompile(" `(\\w+)").FindAllStringSubmatch(firstCell, -1) {
+			listed = append(listed, match[1])
+		}
+	}
 	for _, name := range slices.Concat(exported, listed) {
 		if has, says := slices.Contains(exported, name), slices.Contains(listed, name); has != says {
 			t.Errorf("%s: on a box %v, in docs/reference/metrics.md %v", name, has, says)
