@@ -43,7 +43,7 @@ func (s *session) prepareProfiles(ctx context.Context) error {
 	return nil
 }
 
-// takeProfiles saves the chosen boxes' CPU profile from each moment of ProfileAt, and their heap as that ends.
+// takeProfiles saves the chosen boxes' CPU profile and execution trace from each moment of ProfileAt, and their heap as that ends.
 func (s *session) takeProfiles(ctx context.Context) {
 	var taking sync.WaitGroup
 	defer taking.Wait()
@@ -63,10 +63,16 @@ func (s *session) takeProfiles(ctx context.Context) {
 func (s *session) profileBox(ctx context.Context, box string, profiler system.Profiler, at time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, profileLength+profileSlack)
 	defer cancel()
+	var tracing sync.WaitGroup
+	defer tracing.Wait()
+	tracing.Go(func() {
+		trace, err := profiler(ctx, fmt.Sprintf("trace?seconds=%.0f", profileLength.Seconds()))
+		s.saveProfile(at, box+".trace", trace, err)
+	})
 	cpu, err := profiler(ctx, fmt.Sprintf("profile?seconds=%.0f", profileLength.Seconds()))
-	s.saveProfile(at, "cpu-"+box, cpu, err)
+	s.saveProfile(at, "cpu-"+box+".pprof", cpu, err)
 	heap, err := profiler(ctx, "heap")
-	s.saveProfile(at, "heap-"+box, heap, err)
+	s.saveProfile(at, "heap-"+box+".pprof", heap, err)
 }
 
 func (s *session) profilePlayer(ctx context.Context, at time.Duration) {
@@ -76,12 +82,12 @@ func (s *session) profilePlayer(ctx context.Context, at time.Duration) {
 		sleep.For(ctx, profileLength)
 		pprof.StopCPUProfile()
 	}
-	s.saveProfile(at, playerName, cpu.Bytes(), err)
+	s.saveProfile(at, playerName+".pprof", cpu.Bytes(), err)
 }
 
 // saveProfile only mentions a failure, since the box may be dead just then.
 func (s *session) saveProfile(at time.Duration, what string, profile []byte, err error) {
-	name := fmt.Sprintf("%.0fs-%s.pprof", at.Seconds(), what)
+	name := fmt.Sprintf("%.0fs-%s", at.Seconds(), what)
 	if err == nil {
 		err = s.save("profiles", name, profile)
 	}
