@@ -1,6 +1,7 @@
 package links
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
+
+	"harborline.example/tidewater/internal/devnet/prompt"
 )
 
 // shardName is the name under which a program runs itself again as a shard.
@@ -140,6 +143,7 @@ func runShard(in io.Reader, out io.Writer, memoryFD int) error {
 	if err != nil {
 		return err
 	}
+	go prompt.Keep(context.Background(), prompt.Fair, os.Getpid())
 	done := make(chan error, 2)
 	go func() { done <- s.run() }()
 	go func() {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 )
@@ -53,12 +52,12 @@ func Start(ctx context.Context, t Topology) (*Fabric, error) {
 }
 
 func (f *Fabric) start() error {
-	memory, err := os.CreateTemp("", "tidewater-links-")
+	memory, err := sharedMemory()
 	if err != nil {
 		return err
 	}
 	defer memory.Close()
-	if err := errors.Join(os.Remove(memory.Name()), memory.Truncate(int64(clockBytes(f.plan)))); err != nil {
+	if err := memory.Truncate(int64(clockBytes(f.plan))); err != nil {
 		return err
 	}
 	var here []int

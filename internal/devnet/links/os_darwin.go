@@ -65,6 +65,12 @@ func (p *poller) wait(block bool) ([]readiness, error) {
 func readNow(fd int, b []byte) (int, error)  { return unix.Read(fd, b) }
 func writeNow(fd int, b []byte) (int, error) { return unix.Write(fd, b) }
 
-func preferPromptWakeups() {}
+func sharedMemory() (*os.File, error) {
+	file, err := os.CreateTemp("", shardName)
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
 
 func ownBinary() (string, error) { return os.Executable() }

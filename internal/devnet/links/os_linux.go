@@ -1,6 +1,7 @@
 package links
 
 import (
+	"os"
 	"time"
 	"unsafe"
 
@@ -95,14 +96,11 @@ func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
 	return int(n), nil
 }
 
-// preferPromptWakeups asks for short time slices for this thread. From Linux 6.12 that lets
-// it run ahead of busy threads when it wakes, with no more than its fair share of CPU and
-// no privilege. Older kernels ignore it.
-func preferPromptWakeups() {
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-		attr.Runtime = uint64(300 * time.Microsecond)
-		unix.SchedSetAttr(0, attr, 0)
-	}
+// sharedMemory is a file with no disk behind it. The kernel would write a disk's pages back now and then,
+// and a shard's next store to one would wait for the file system.
+func sharedMemory() (*os.File, error) {
+	fd, err := unix.MemfdCreate(shardName, unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(fd), shardName), err
 }
 
 // ownBinary is right even if the file has since been rebuilt or removed.

@@ -2,7 +2,6 @@ package links
 
 import (
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -86,9 +85,8 @@ func monotonicEpoch() time.Time {
 
 func (s *shard) now() instant { return time.Since(s.epoch) }
 
+// run must not be locked to its thread. The runtime preempts it every 10 ms, and it would then sleep until another thread had woken it.
 func (s *shard) run() error {
-	runtime.LockOSThread()
-	preferPromptWakeups()
 	var watchers []watcher
 	var turn []*stream
 	for block := true; ; {
