@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/internal/devnet/prompt"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/lab/bench/catalogue"
 	"harborline.example/tidewater/lab/bench/content"
@@ -23,9 +24,9 @@ const (
 	// floorEvery and useEvery are the least time between two rounds of the disks.
 	floorEvery = 100 * time.Millisecond
 	useEvery   = time.Second
-	// restFactor makes each of the two watchers rest this many times as long as it
-	// worked, so that together they take at most a fifth of a core from the timed run.
-	restFactor = 9
+	// Each of the two watchers rests so many times as long as it worked. Together they take under a sixth of a core from the timed run.
+	floorRest = 9
+	useRest   = 19
 )
 
 // Config is what an Auditor needs.
@@ -75,19 +76,20 @@ func New(config Config) *Auditor {
 // Watch audits the disks gently, one at a time, until ctx ends.
 func (a *Auditor) Watch(ctx context.Context) {
 	var watchers sync.WaitGroup
-	watchers.Go(func() { repeat(ctx, floorEvery, func() { a.scan(1, false) }) })
-	watchers.Go(func() { repeat(ctx, useEvery, func() { a.measure(1, a.Measured) }) })
+	watchers.Go(func() { repeat(ctx, floorEvery, floorRest, func() { a.scan(1, false) }) })
+	watchers.Go(func() { repeat(ctx, useEvery, useRest, func() { a.measure(1, a.Measured) }) })
 	watchers.Wait()
 }
 
-func repeat(ctx context.Context, every time.Duration, work func()) {
+func repeat(ctx context.Context, every time.Duration, restFactor int, work func()) {
+	prompt.Background()
 	for rest := every; ; {
 		if !sleep.For(ctx, rest) {
 			return
 		}
 		began := time.Now()
 		work()
-		rest = max(every, restFactor*time.Since(began))
+		rest = max(every, time.Duration(restFactor)*time.Since(began))
 	}
 }
 
@@ -135,6 +137,12 @@ func (a *Auditor) measure(workers int, record func(history.DiskUse)) {
 }
 
 func (a *Auditor) each(workers int, visit func(*disk)) {
+	if workers == 1 { // a watcher keeps to its own thread
+		for _, d := range a.disks {
+			visit(d)
+		}
+		return
+	}
 	var group errgroup.Group
 	group.SetLimit(workers)
 	for _, d := range a.disks {

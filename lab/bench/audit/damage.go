@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"harborline.example/tidewater/lab/bench/content"
@@ -51,16 +50,16 @@ func (a *Auditor) Corrupt(box string, count int64, random *rand.Rand) error {
 	for _, victim := range victims {
 		if count == 0 {
 			break
-		} else if err := flip(victim.path, random.Int64N(victim.size)); os.IsNotExist(err) {
+		} else if err := flip(victim.path(), random.Int64N(victim.size)); os.IsNotExist(err) {
 			continue // a running box has just dropped it
 		} else if err != nil {
 			return err
 		}
 		count--
 		// The copy is written off without another look: a quick repair must not hide that it happened.
-		if f := d.folders[filepath.Dir(victim.path)]; f != nil {
-			d.forget(f, filepath.Base(victim.path))
-			f.doubtful[filepath.Base(victim.path)] = nil
+		if f := d.folders[victim.dir]; f != nil {
+			d.forget(f, victim.name)
+			f.doubtful[victim.name] = nil
 		}
 	}
 	return nil
@@ -69,7 +68,7 @@ func (a *Auditor) Corrupt(box string, count int64, random *rand.Rand) error {
 // shuffled orders the files that have any bytes by the seed. It sorts by size first, because names differ from run to run.
 func shuffled(files []objectFile, random *rand.Rand) []objectFile {
 	files = slices.DeleteFunc(files, func(f objectFile) bool { return f.size == 0 })
-	slices.SortFunc(files, func(a, b objectFile) int { return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.path, b.path)) })
+	slices.SortFunc(files, func(a, b objectFile) int { return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.path(), b.path())) })
 	random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 	return files
 }

@@ -1,18 +1,23 @@
 package audit
 
 import (
+	"os"
 	"path/filepath"
-	"syscall"
+	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"harborline.example/tidewater/lab/bench/history"
 )
 
 // An objectFile is a file that holds object bytes.
 type objectFile struct {
-	path  string
-	size  int64
-	inode uint64
+	dir, name string
+	size      int64
+	inode     uint64
 }
+
+func (f objectFile) path() string { return f.dir + "/" + f.name }
 
 // otherFiles lists the box's object bytes that are neither floor copies nor kept.
 func (d *disk) otherFiles() []objectFile {
@@ -36,25 +41,28 @@ func (d *disk) floorFiles() []objectFile {
 	return walk(nil, filepath.Join(d.box.DataDir, floorDir))
 }
 
-// walk appends the files under dir. Any that vanish meanwhile are left out.
+// walk appends the files under dir. Any that vanish meanwhile are left out. It looks each up from
+// the open folder, since following the whole path again is most of what a file would cost.
 func walk(files []objectFile, dir string) []objectFile {
-	names, _ := list(dir)
+	folder, err := os.Open(dir)
+	if err != nil {
+		return files
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(-1)
+	files = slices.Grow(files, len(names))
+	from := int(folder.Fd())
 	for _, name := range names {
-		switch f, kind := stat(dir + "/" + name); kind {
-		case syscall.S_IFDIR:
-			files = walk(files, f.path)
-		case syscall.S_IFREG:
-			files = append(files, f)
+		var s unix.Stat_t
+		unix.Fstatat(from, name, &s, unix.AT_SYMLINK_NOFOLLOW)
+		switch s.Mode & unix.S_IFMT {
+		case unix.S_IFDIR:
+			files = walk(files, dir+"/"+name)
+		case unix.S_IFREG:
+			files = append(files, objectFile{dir: dir, name: name, size: s.Size, inode: s.Ino})
 		}
 	}
 	return files
-}
-
-// stat gives a kind of zero if there is no such file.
-func stat(path string) (f objectFile, kind uint32) {
-	var s syscall.Stat_t
-	syscall.Lstat(path, &s)
-	return objectFile{path: path, size: s.Size, inode: s.Ino}, uint32(s.Mode) & syscall.S_IFMT
 }
 
 // measure finds how full the disk is. A walk takes time, and may count both a file and the one
@@ -87,10 +95,12 @@ func (d *disk) measure() history.DiskUse {
 
 func stillThere(files []objectFile, counted map[uint64]bool) (count, bytes int64) {
 	for _, before := range files {
-		if now, kind := stat(before.path); kind != 0 && now.inode == before.inode && !counted[now.inode] {
-			counted[now.inode] = true
+		var now unix.Stat_t
+		err := unix.Lstat(before.path(), &now)
+		if err == nil && now.Ino == before.inode && !counted[now.Ino] {
+			counted[now.Ino] = true
 			count++
-			bytes += min(before.size, now.size)
+			bytes += min(before.size, now.Size)
 		}
 	}
 	return count, bytes
