@@ -126,6 +126,8 @@ type Lab struct {
 	CPUSeconds     float64 `json:"cpu_s"`
 	// MachineBusy is the mean share of all cores in use, by anything.
 	MachineBusy float64 `json:"machine_busy"`
+	// MachineStolen is the part of that which a virtual machine's host gave to others. No program in it can be punctual then.
+	MachineStolen float64 `json:"machine_stolen"`
 }
 
 // AddFindings puts the verdict in the report.

@@ -18,7 +18,7 @@ const (
 // judgeLab decides whether the lab or its machine was the bottleneck.
 func judgeLab(late Times, records []history.Record) Lab {
 	lab := Lab{Late: late, Reasons: []string{}}
-	var allMs, busyMs, saturatedMs float64
+	var allMs, busyMs, stolenMs, saturatedMs float64
 	for _, r := range records {
 		lab.Reasons = append(lab.Reasons, r.Strains...)
 		lab.RelayLateP99Ms = max(lab.RelayLateP99Ms, r.RelayLateP99Ms)
@@ -26,6 +26,7 @@ func judgeLab(late Times, records []history.Record) Lab {
 			ms := s.ToMs - s.FromMs
 			allMs += ms
 			busyMs += ms * s.MachineBusy
+			stolenMs += ms * s.MachineStolen
 			lab.CPUSeconds += s.LabCPUSeconds
 			if s.MachineBusy >= saturated {
 				saturatedMs += ms
@@ -33,6 +34,7 @@ func judgeLab(late Times, records []history.Record) Lab {
 		}
 	}
 	lab.MachineBusy = math.Round(1000*busyMs/max(allMs, 1)) / 1000
+	lab.MachineStolen = math.Round(1000*stolenMs/max(allMs, 1)) / 1000
 	lab.CPUSeconds = math.Round(lab.CPUSeconds*100) / 100
 	if late.P99 != nil && *late.P99 >= mostLateMs {
 		lab.Reasons = append(lab.Reasons, fmt.Sprintf("the player was %.1f ms late at p99", *late.P99))

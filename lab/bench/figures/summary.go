@@ -41,8 +41,8 @@ func (r *Report) Summarise(out io.Writer) {
 	}
 	fmt.Fprintf(out, "System: %.1f s of CPU, %.0f MB in its largest process, and at most %.0f MB that can't be reclaimed\n",
 		t.CPUSeconds, t.PeakRSSMB, t.AnonMB)
-	fmt.Fprintf(out, "Lab: %.1f s of CPU; player late by %s and links by %.2f (p99); machine %.0f%% busy\n",
-		r.Lab.CPUSeconds, show(r.Lab.Late.P99), r.Lab.RelayLateP99Ms, 100*r.Lab.MachineBusy)
+	fmt.Fprintf(out, "Lab: %.1f s of CPU; player late by %s and links by %.2f (p99); machine %.0f%% busy, %.1f%% stolen\n",
+		r.Lab.CPUSeconds, show(r.Lab.Late.P99), r.Lab.RelayLateP99Ms, 100*r.Lab.MachineBusy, 100*r.Lab.MachineStolen)
 	if r.Lab.Bottleneck {
 		fmt.Fprintf(out, "THE LAB WAS A BOTTLENECK, so don't trust the times: %s\n", strings.Join(r.Lab.Reasons, "; "))
 	}

@@ -135,6 +135,8 @@ type Sample struct {
 	// LabCPUSeconds is the lab's own, with its links. MachineBusy is the share of all cores' time that was not idle.
 	LabCPUSeconds float64 `json:"lab_cpu_s"`
 	MachineBusy   float64 `json:"machine_busy"`
+	// MachineStolen is the part of that which a virtual machine's host gave to others.
+	MachineStolen float64 `json:"machine_stolen,omitempty"`
 	// LinksCPUSeconds is the links' part of LabCPUSeconds, and RelayLateP99Ms how late they were.
 	LinksCPUSeconds float64 `json:"links_cpu_s"`
 	RelayLateP99Ms  float64 `json:"relay_late_p99_ms"`

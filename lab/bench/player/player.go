@@ -78,7 +78,6 @@ func (p *Player) Play(ctx context.Context) error {
 
 	workers := newWorkers()
 	defer workers.dismiss()
-	go keepPrompt(ctx)
 	cues, failure := p.readAhead(ctx)
 	phase := p.Workload.FirstPhase()
 	for c := range cues {

@@ -60,6 +60,8 @@ type Options struct {
 	// They also meet there before the preload, and again when their last reads have ended, but no later than MeetWithin after the last event.
 	Meet       string
 	MeetWithin time.Duration
+	// RealTime has the player and the links run ahead of the boxes whenever they wake.
+	RealTime bool
 	// ProfileBoxes are profiled at each moment of ProfileAt.
 	ProfileBoxes []string
 	ProfileAt    []time.Duration
@@ -248,7 +250,7 @@ func (s *session) play(ctx context.Context) error {
 	defer background.Wait()
 	defer cancel()
 
-	countersBefore := s.scrape(ctx, "")
+	countersBefore := s.scrape(ctx, "", 0)
 	m := newMonitor(s)
 	injector := faults.New(faults.Config{Workload: s.workload, System: s.system, Auditor: s.auditor, Clock: s.clock, Seed: s.Seed,
 		Backups: filepath.Join(s.scratch, "backups"), BeforeKill: m.boxes.Save, Record: s.files.faults.Write})
@@ -256,7 +258,7 @@ func (s *session) play(ctx context.Context) error {
 	enterPhase := func(name string) {
 		m.enterPhase(name)
 		if s.spans() { // so that what each box spends can be told phase by phase
-			background.Go(func() { s.scrape(ctx, filepath.Join("metrics", "before-"+url.PathEscape(name))) })
+			background.Go(func() { s.scrape(ctx, filepath.Join("metrics", "before-"+url.PathEscape(name)), gentleScrape) })
 		}
 	}
 	p := player.New(player.Config{Workload: s.workload, Clients: s.clients, Catalogue: s.catalogue, State: s.state, Clock: s.clock,
@@ -287,10 +289,12 @@ func (s *session) play(ctx context.Context) error {
 	background.Go(func() { s.auditor.Watch(watching) })
 	background.Go(func() { s.takeProfiles(watching) })
 	stopMonitor := m.start(ctx, start, p, countersBefore)
+	relax := s.keepPrompt(ctx)
 	allThreads := s.limitThreads()
 	queuedBefore := queueing()
 	err := cmp.Or(p.Play(ctx), injector.Wait())
 	queued := queueing()
+	relax()
 	allThreads()
 	stopMonitor()
 	if err != nil {

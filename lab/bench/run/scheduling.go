@@ -1,10 +1,25 @@
 package run
 
 import (
+	"context"
 	"fmt"
+	"os"
 	runtimemetrics "runtime/metrics"
 	"slices"
+
+	"harborline.example/tidewater/internal/devnet/prompt"
 )
+
+// keepPrompt has the lab's threads run soon after they wake.
+func (s *session) keepPrompt(ctx context.Context) (relax func()) {
+	ctx, relax = context.WithCancel(ctx)
+	if s.RealTime {
+		go prompt.Keep(ctx, prompt.RealTime, append(s.system.Links().PIDs(), os.Getpid())...)
+	} else {
+		go prompt.Keep(ctx, prompt.Fair, os.Getpid())
+	}
+	return relax
+}
 
 // mostQueuedSeconds at the 99th percentile is the limit that the player's lateness has.
 const mostQueuedSeconds = 0.002

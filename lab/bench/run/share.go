@@ -32,7 +32,7 @@ func (s *session) spans() bool { return s.Plan != "" }
 
 // A thread plays about 4,000 reads a second, which is five times what boxesPerThread boxes get at the target's rate.
 const (
-	fewestThreads  = 3
+	fewestThreads  = 4 // two of which the audit may have
 	boxesPerThread = 8
 )
 

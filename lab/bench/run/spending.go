@@ -87,7 +87,7 @@ func (a *accountant) write(ctx context.Context, before metrics) {
 		last[box] = accountOf(0, series)
 	}
 	for uses := range a.steps {
-		answers := a.scrape(ctx, "")
+		answers := a.scrape(ctx, "", gentleScrape)
 		for _, use := range uses {
 			series, answered := answers[use.Box]
 			if answered {

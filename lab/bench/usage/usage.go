@@ -163,7 +163,7 @@ func All() Family {
 }
 
 // Machine is all cores' time since the machine started.
-type Machine struct{ busy, total int64 }
+type Machine struct{ busy, stolen, total int64 }
 
 // ReadMachine reads the Machine now.
 func ReadMachine() (m Machine) {
@@ -179,6 +179,9 @@ func ReadMachine() (m Machine) {
 			break
 		}
 		m.total += number(field)
+		if i == stolen {
+			m.stolen = number(field)
+		}
 		if i != idle && i != ioWait {
 			m.busy += number(field)
 		}
@@ -189,4 +192,9 @@ func ReadMachine() (m Machine) {
 // BusySince is the share of the cores' time since an earlier reading that was not idle.
 func (m Machine) BusySince(earlier Machine) float64 {
 	return float64(m.busy-earlier.busy) / float64(max(1, m.total-earlier.total))
+}
+
+// StolenSince is the share in which a virtual machine's cores had work, and their host ran something else.
+func (m Machine) StolenSince(earlier Machine) float64 {
+	return float64(m.stolen-earlier.stolen) / float64(max(1, m.total-earlier.total))
 }

@@ -2,11 +2,6 @@
 
 package player
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 func nap(d time.Duration) { time.Sleep(d) }
-
-func keepPrompt(context.Context) {}
