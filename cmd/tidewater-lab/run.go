@@ -131,6 +131,9 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.StartFile, "start-file", "", "with --plan: a file to wait for when ready, which gives --start-at")
 	flags.StringVar(&o.Meet, "meet", "", "with --plan: HOST:PORT, on one of the machines, where all agree on the start once they are ready")
 	flags.DurationVar(&o.MeetWithin, "meet-within", 100*time.Second, "with --meet: how long after the last event to keep the boxes up for a machine that is still reading")
+	// Keeps the lab punctual on a crowded machine. Off, since it needs root, and could starve whatever else runs there.
+	// Turn it on for a large run: journal/the-stall-in-a-site.md.
+	flags.BoolVar(&o.RealTime, "real-time", false, "give the player and the links real-time priority, on a machine of 8 cores or more that runs nothing else")
 	flags.StringSliceVar(&o.ProfileBoxes, "profile-boxes", nil, "the boxes to profile; \"player\" is the lab itself")
 	flags.DurationSliceVar(&o.ProfileAt, "profile-at", nil, "when to profile them: the CPU for 10 s, and then the heap")
 	command.MarkFlagsRequiredTogether("profile-boxes", "profile-at")
