@@ -34,12 +34,6 @@ are ready. Started again on the same DIR, the network has its last size and all 
 					return fmt.Errorf("--%s must be more than zero", flag)
 				}
 			}
-			if o.Shape.TrustedSites > 0 && !o.Empty {
-				return errors.New("--trusted-sites needs --empty, because the demo publishes through every box")
-			}
-			if o.Shape.Trusted > 0 && !o.Empty {
-				return errors.New("--trusted needs --empty, because the demo publishes through every box")
-			}
 			o.Binary, err = os.Executable()
 			if err != nil {
 				return err
@@ -56,8 +50,8 @@ are ready. Started again on the same DIR, the network has its last size and all 
 	cmd.PersistentFlags().StringVar(&o.Dir, "dir", defaultDevDir, "the network's `folder`")
 	cmd.Flags().IntVar(&o.Shape.Sites, "sites", 0, fmt.Sprintf("how many sites (default %d)", usual.Sites))
 	cmd.Flags().IntVar(&o.Shape.Boxes, "boxes", 0, fmt.Sprintf("how many boxes in each site (default %d)", usual.Boxes))
-	cmd.Flags().IntVar(&o.Shape.Trusted, "trusted", 0, "with --empty: how many boxes in each site are trusted, and take publishes (default all)")
-	cmd.Flags().IntVar(&o.Shape.TrustedSites, "trusted-sites", 0, "with --empty: how many sites have trusted boxes (default all)")
+	cmd.Flags().IntVar(&o.Shape.Trusted, "trusted", 0, "how many boxes in each site are trusted, and take publishes (default all)")
+	cmd.Flags().IntVar(&o.Shape.TrustedSites, "trusted-sites", 0, "how many sites have trusted boxes (default all)")
 	cmd.Flags().Int64Var(&o.Shape.DiskMB, "disk-mb", 0, fmt.Sprintf("each box's room for objects (default %d)", usual.DiskMB))
 	cmd.Flags().DurationVar(&o.IdleAfter, "idle-after", 0, "the longest that a copy above the floor outlives its last read (default 30s, or with --empty as for serve)")
 	// Gives a network with nothing published. Off, since a newcomer wants something to look at. Turn it on for tests and for your own

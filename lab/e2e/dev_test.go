@@ -45,6 +45,14 @@ func TestDevRunsItsDemoStopsItsBoxesAndCarriesOnFromTheSameDirectory(t *testing.
 	n.Boxes[2].Publish("notes/hello", []byte("Ahoy again"))
 }
 
+func TestDevStartsAgainWithItsDemoOnANetworkWithOrdinaryBoxes(t *testing.T) {
+	t.Parallel()
+	n := harness.StartDev(t, "--sites", "4", "--boxes", "2", "--trusted", "1", "--trusted-sites", "3")
+	n.Stop()
+	n.StartAgain()
+	harness.Must(t, n.Box("s3-1").Get("harborline/index.html").Has(http.StatusOK))
+}
+
 func TestNoProcessOutlivesAKilledDev(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {

@@ -4,6 +4,7 @@ package demo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,8 +31,10 @@ const (
 
 // A Demo publishes and reads at a network's boxes.
 type Demo struct {
-	stops    []string
-	urls     map[string][]string // by site
+	stops []string
+	urls  map[string][]string // by site
+	// trusted has the URLs that take publishes, by site, and all of them under "".
+	trusted  map[string][]string
 	adminURL string
 	token    string
 	client   *http.Client
@@ -39,12 +42,17 @@ type Demo struct {
 
 // New makes a Demo for some boxes. token must allow publishing.
 func New(boxes []devnet.Box, token string) *Demo {
-	d := &Demo{urls: map[string][]string{}, adminURL: boxes[0].AdminURL, token: token, client: &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: crowdReaders, IdleConnTimeout: timeout}}}
+	d := &Demo{urls: map[string][]string{}, trusted: map[string][]string{}, token: token, client: &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: crowdReaders, IdleConnTimeout: timeout}}}
 	for _, b := range boxes {
 		if d.urls[b.Site] == nil && len(d.stops) < maxStops {
 			d.stops = append(d.stops, b.Site)
 		}
 		d.urls[b.Site] = append(d.urls[b.Site], b.URL)
+		if !b.Ordinary {
+			d.trusted[b.Site] = append(d.trusted[b.Site], b.URL)
+			d.trusted[""] = append(d.trusted[""], b.URL)
+			d.adminURL = cmp.Or(d.adminURL, b.AdminURL)
+		}
 	}
 	return d
 }
@@ -136,9 +144,16 @@ func (d *Demo) authorised(header http.Header) http.Header {
 	return header
 }
 
-// do asks one of a site's boxes.
+// do asks one of a site's boxes. A request with the token goes to a trusted one, elsewhere if need be.
 func (d *Demo) do(ctx context.Context, method, site, name string, header http.Header, body []byte) (http.Header, error) {
-	return d.send(ctx, method, pick(d.urls[site])+"/"+name, header, body)
+	urls := d.urls[site]
+	if header.Get("Authorization") != "" {
+		urls = d.trusted[site]
+	}
+	if len(urls) == 0 {
+		urls = d.trusted[""]
+	}
+	return d.send(ctx, method, pick(urls)+"/"+name, header, body)
 }
 
 // send makes a request. A condition that does not hold is no error.

@@ -87,13 +87,13 @@ func (c *console) change(change func()) {
 	change()
 }
 
-// box picks the box to look from: one that is not cut off, so that it is the cut sites that go dark.
+// box picks the box to look from: a trusted one that is not cut off, so that it is the cut sites that go dark.
 func (c *console) box() *url.URL {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	boxes := slices.DeleteFunc(c.network.Boxes(), func(b devnet.Box) bool { return slices.Contains(c.state.Cut, b.Site) })
+	boxes := slices.DeleteFunc(c.network.Boxes(), func(b devnet.Box) bool { return b.Ordinary || slices.Contains(c.state.Cut, b.Site) })
 	if len(boxes) == 0 {
-		boxes = c.network.Boxes()
+		boxes = slices.DeleteFunc(c.network.Boxes(), func(b devnet.Box) bool { return b.Ordinary })
 	}
 	admin, _ := url.Parse(boxes[c.failures%len(boxes)].AdminURL) // devnet made it
 	return admin

@@ -68,6 +68,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func (o Options) host(ctx context.Context, network *devnet.Net, began time.Time) error {
+	o.Empty = o.Empty || !network.CanForm()
 	harborline := demo.New(network.Boxes(), network.Token())
 	console := &console{ctx: ctx, network: network, demo: harborline}
 	if !o.Empty {

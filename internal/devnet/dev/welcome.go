@@ -22,6 +22,7 @@ bytes were: remote, site or box. Read it a few times, and they come closer, if t
 Ask which boxes hold it, and why:
   {tidewater} where notes/hello.txt
   {tidewater} status
+  {tidewater} top
 
 Cut the far site off (it goes on serving what it has), then mend the line:
   {tidewater} dev cut --dir {dir} {site}
