@@ -104,6 +104,42 @@ func TestWhoeverWaitsForAnEntryNeverWaitsForABatch(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOrderedSeriesEndsABatchEarlyAndOnlyWhileItIsOrdered(t *testing.T) {
+	const leaf = "s6-2" // two hops from a voter
+	simulate(t, busyShape(), func(n *network) {
+		defer n.keepBusy()()
+		var polls atomic.Int64
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from == leaf && m.Kind == peer.KindLedgerPoll {
+				polls.Add(1)
+			}
+			return true
+		})
+		follow := func(isOrdered bool) (slowest time.Duration, pollsPerSecond float64) {
+			began := time.Now()
+			polls.Store(0)
+			for range 10 {
+				if isOrdered {
+					// These uploads' ids are random, so each may be of either series.
+					n.at(leaf).ExpediteSeries(object.Series{Path: "feeds/a", Rewrites: true})
+					n.at(leaf).ExpediteSeries(object.Series{Path: object.Name("feeds/a").Folder()})
+				}
+				time.Sleep(370 * time.Millisecond)
+				slowest = max(slowest, n.seen(time.Second, n.publish(n.status().Leader, "feeds/a"), []roster.Box{leaf}))
+			}
+			return slowest, float64(polls.Load()) / time.Since(began).Seconds()
+		}
+		follow(true) // the wish climbs the tree
+		if slowest, rate := follow(true); slowest > 120*time.Millisecond || rate > 8 {
+			n.Errorf("with an order, a record took %v, and the box polled %.1f times a second", slowest, rate)
+		}
+		follow(false)
+		if _, rate := follow(false); rate > 3 {
+			n.Errorf("long after its order, the box polled %.1f times a second", rate)
+		}
+	})
+}
+
 func TestAStoppedRelayCostsABusyLedgerUnderTwoSeconds(t *testing.T) {
 	simulate(t, busyShape(), func(n *network) {
 		n.SetRTT(farApart)

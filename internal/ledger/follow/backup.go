@@ -158,6 +158,9 @@ func (f *Follower) forgetSubscribersLocked() {
 }
 
 func (f *Follower) noteChange(c catalog.Change) {
+	if c.Record.Version != 0 {
+		f.wanted.noteRecord(&c.Record)
+	}
 	if c.Record.Version != 0 || c.Successor.Version != 0 {
 		nudge(f.news)
 	}

@@ -77,6 +77,7 @@ func (f *Follower) scheduleLocked(p *poll) {
 	}
 	p.BatchMs = batchTime.Milliseconds()
 	p.Eager = f.waiters > 0
+	p.Series = f.wanted.current(time.Now())
 	f.batching = p.Hold && !p.Bare && p.BatchMs > 0
 }
 
@@ -96,11 +97,13 @@ func (f *Follower) Expedite() (done func()) {
 	}
 }
 
-// holdPoll returns when a poll is worth answering: at a lease renewal, or once there are entries and their batch has had its time.
+// holdPoll returns when a poll is worth answering: at a lease renewal, or once there are entries and their batch
+// has had its time, or has a record that is wanted.
 func (f *Follower) holdPoll(ctx context.Context, p poll, arrived time.Time) {
 	worthTelling := arrived.Add(replica.RenewEvery/2 - time.Duration(p.AgeMs)*time.Millisecond)
 	renewed := func() bool { return f.replica.Lease.AsOf().After(worthTelling) }
 	hasEntries := func() bool { return !p.Bare && f.replica.Position() > p.Position }
+	f.wanted.add(p.Series)
 	if p.Eager && !hasEntries() {
 		defer f.Expedite()()
 	}
@@ -110,6 +113,10 @@ func (f *Follower) holdPoll(ctx context.Context, p poll, arrived time.Time) {
 	if time.Now().Before(due) && !renewed() {
 		gathering, cancel := context.WithDeadline(ctx, due)
 		defer cancel()
-		_ = f.replica.Lease.Renewed.Until(gathering, renewed)
+		changes := f.replica.Moved
+		if p.Series == (seriesSet{}) { // so no entry is worth waking for
+			changes = &f.replica.Lease.Renewed
+		}
+		_ = changes.Until(gathering, func() bool { return renewed() || f.wanted.hasNews(&p.Series, p.Position) })
 	}
 }

@@ -80,6 +80,7 @@ type Follower struct {
 	contacts    contacts
 	adverts     adverts
 	window      window
+	wanted      wantedSeries
 
 	mu       sync.Mutex
 	upstream []roster.Box

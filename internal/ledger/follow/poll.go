@@ -49,6 +49,8 @@ type poll struct {
 	BatchMs int64 `cbor:"21,keyasint,omitempty"`
 	// Eager says that something waits for an entry, at the asker or below it.
 	Eager bool `cbor:"22,keyasint,omitempty"`
+	// Series are those whose records should not wait for a batch.
+	Series seriesSet `cbor:"23,keyasint,omitzero"`
 	// MaxBytes is about how much the asker's link can carry in time. A box that gives none is sent maxAnswerBytes.
 	MaxBytes uint `cbor:"30,keyasint,omitempty"`
 	// WantDate says that the asker has no current date.

@@ -41,7 +41,7 @@ type Ledger interface {
 	Newest(object.Name) (object.Record, bool)
 	Ticket(lifetime time.Duration) ledger.Ticket
 	ReadIntent([]byte) (_ ledger.Intent, isSigned bool)
-	Expedite() (done func())
+	ExpediteSeries(object.Series)
 }
 
 // A Host is the rest of the box's read path. Only Note is called under the Orders' lock.
@@ -126,7 +126,7 @@ func (o *Orders) nudge() {
 	}
 }
 
-// Run keeps the orders until ctx ends. While there is any, or a parcel, the ledger's news comes at once and not in batches.
+// Run keeps the orders until ctx ends. The ledger's news of their series comes at once, and not in batches.
 func (o *Orders) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -140,7 +140,6 @@ func (o *Orders) Run(ctx context.Context) {
 }
 
 func (o *Orders) runWhileBusy(ctx context.Context, calls *sync.WaitGroup) {
-	defer o.ledger.Expedite()()
 	var due time.Duration
 	for isBusy := true; isBusy && sleep.OrWake(ctx, due-o.now(), o.wake); o.deliver() {
 		if o.now() >= due {
@@ -161,6 +160,7 @@ func (o *Orders) review() (isBusy bool) {
 		o.reviewParcelLocked(p)
 	}
 	for _, r := range o.orders {
+		o.ledger.ExpediteSeries(r.id)
 		o.reviewOrderLocked(r)
 	}
 	return len(o.orders)+len(o.parcels) > 0

@@ -75,7 +75,7 @@ func TestAnUnreadOrderLapsesAndTheNewsGoesBackToBatches(t *testing.T) {
 		root := w.boxes[0]
 		root.stream(5, w.boxes)
 		for _, b := range w.boxes {
-			if locked(b, func() int { return b.eager }) != 1 {
+			if !b.isEager() {
 				t.Errorf("%s has an order, and gets its news in batches", b.name())
 			}
 		}
@@ -83,9 +83,9 @@ func TestAnUnreadOrderLapsesAndTheNewsGoesBackToBatches(t *testing.T) {
 		root.stream(15, nil)
 		into, _ := w.takeCounts()
 		for _, b := range w.boxes {
-			eager := locked(b, func() int { return b.eager })
-			if wasted := into[b.net.Self().Site]; wasted > 4*segmentBytes || eager != 0 || b.orders.Stats().Standing != 0 {
-				t.Errorf("%s: its site took in %d unread bytes, it is eager %d times, and has %+v", b.name(), wasted, eager, b.orders.Stats())
+			eager := b.isEager()
+			if wasted := into[b.net.Self().Site]; wasted > 4*segmentBytes || eager || b.orders.Stats().Standing != 0 {
+				t.Errorf("%s: its site took in %d unread bytes, eager: %v, and it has %+v", b.name(), wasted, eager, b.orders.Stats())
 			}
 		}
 	})

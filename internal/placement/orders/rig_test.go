@@ -48,10 +48,10 @@ type box struct {
 	net     *peertest.Box
 	watcher func(ledger.Change)
 
-	speed     float64
-	eager     int
-	delivered map[object.Version]int64
-	fetched   []object.Version
+	speed       float64
+	expeditedAt time.Time
+	delivered   map[object.Version]int64
+	fetched     []object.Version
 }
 
 func newTown(t *testing.T, sites, boxesPerSite int) *town {
@@ -128,9 +128,10 @@ func (b *box) change(do func()) {
 	do()
 }
 
-func (b *box) Expedite() (done func()) {
-	b.change(func() { b.eager++ })
-	return func() { b.change(func() { b.eager-- }) }
+func (b *box) ExpediteSeries(object.Series) { b.change(func() { b.expeditedAt = time.Now() }) }
+
+func (b *box) isEager() bool {
+	return locked(b, func() bool { return time.Since(b.expeditedAt) < time.Second })
 }
 
 func (b *box) Speed() float64         { return locked(b, func() float64 { return b.speed }) }
