@@ -20,13 +20,17 @@ const (
 	maxBurst = 32
 	// maxListedPerBurst bounds the names that they may have listed.
 	maxListedPerBurst = 256
+	// A box that has guessed nothing for guessMemory is only learning, which can wait. It gathers reads for learningTime, and so seldom wakes.
+	guessMemory  = 10 * time.Second
+	learningTime = 8 * placement.BurstTime
 )
 
 // A burst is the names that have just been read. It is guarded by the engine's lock.
 type burst struct {
 	reads []nameRead
-	// over rings placement.BurstTime after the first.
-	over *time.Timer
+	// over rings when length has passed since the first.
+	over   *time.Timer
+	length time.Duration
 }
 
 type nameRead struct {
@@ -34,7 +38,7 @@ type nameRead struct {
 	byClient bool
 }
 
-func newBurst() burst { return burst{over: time.NewTimer(math.MaxInt64)} }
+func newBurst() burst { return burst{over: time.NewTimer(math.MaxInt64), length: placement.BurstTime} }
 
 func (b *burst) add(name object.Name, r placement.Reading) {
 	if len(b.reads) == maxBurst || r.Piece.Index != 0 || r.Start == 0 || r.ByNeighbour {
@@ -42,7 +46,7 @@ func (b *burst) add(name object.Name, r placement.Reading) {
 	}
 	b.reads = append(b.reads, nameRead{name: name, byClient: r.ByClient})
 	if len(b.reads) == 1 {
-		b.over.Reset(placement.BurstTime)
+		b.over.Reset(b.length)
 	}
 }
 
@@ -51,6 +55,7 @@ func (e *Engine) followNames(ctx context.Context) {
 	steps := placement.NewSteps()
 	var listing *placement.Listing
 	mates := -1
+	guessedAt := e.now()
 	for {
 		select {
 		case <-e.burst.over.C:
@@ -60,11 +65,17 @@ func (e *Engine) followNames(ctx context.Context) {
 		e.mu.Lock()
 		reads := e.burst.reads
 		e.burst.reads = nil
+		e.burst.length = placement.BurstTime
+		if e.now()-guessedAt >= guessMemory {
+			e.burst.length = learningTime
+		}
 		e.mu.Unlock()
 		if e.Overloaded() {
 			continue
 		}
-		e.guess(steps, reads)
+		if e.guess(steps, reads) {
+			guessedAt = e.now()
+		}
 		if now := len(e.Catalog.Roster().In(e.self.Site)); now != mates { // so it leads other names
 			listing = placement.NewListing(e.Catalog.Names)
 			mates = now
@@ -100,8 +111,8 @@ type guess struct {
 	Strength float32
 }
 
-// guess tells the leads of the names that this box's clients are likely to read next.
-func (e *Engine) guess(steps *placement.Steps, reads []nameRead) {
+// guess tells the leads of the names that this box's clients are likely to read next, and reports whether there were any.
+func (e *Engine) guess(steps *placement.Steps, reads []nameRead) bool {
 	var names []object.Name
 	for _, read := range reads {
 		if read.byClient {
@@ -123,6 +134,7 @@ func (e *Engine) guess(steps *placement.Steps, reads []nameRead) {
 		body, _ := binary.Append(nil, binary.BigEndian, guesses) // they have a fixed size
 		e.Net.Send(lead, peer.Message{Kind: peer.KindGuesses, Body: body})
 	}
+	return len(byLead) > 0
 }
 
 func (e *Engine) serveGuesses(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {

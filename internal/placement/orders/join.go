@@ -216,7 +216,7 @@ func (s *search) settle(path []roster.Box) {
 		r.callAt = now + min(renewEvery, reviewEvery<<r.failures)
 		r.failures = min(r.failures+1, maxFailures)
 	} else {
-		r.callAt = now + renewEvery
+		r.callAt = (now + renewEvery).Truncate(renewEvery) // so a box's renewals share their packets and wake-ups
 		r.failures = 0
 	}
 	if s.orders[r.id] == nil { // it lapsed meanwhile
