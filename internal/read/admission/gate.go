@@ -19,6 +19,8 @@ import (
 const (
 	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on its way.
 	targetLag = 100 * time.Millisecond
+	// In a lasting overload, a read that has lain for over tooLate is refused.
+	tooLate = 2 * targetLag
 	// It is a flood when requests that lay in their sockets for longer than that outnumber prompt ones by floodReads,
 	// which is over half a second of a busy box's reads.
 	floodReads = 64
@@ -89,7 +91,10 @@ type Gate struct {
 
 	stalled    bool      // the last lag was at least shortWait
 	rationedAt time.Time // when rationing was last needed
-	lateTurns  int       // how many requests in a row have waited for a pause to be taken up
+	lateTurns  int       // how many requests in a row have been taken up too late
+	// lateLead is how many more reads were too late than were not, since the last Adjust. keptUpAt is when most last were not.
+	lateLead int
+	keptUpAt time.Time
 }
 
 type waiter struct {
@@ -154,7 +159,7 @@ func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
 	switch {
 	case g.limit == 0:
 		return nil
-	case g.isShutLocked() || g.Shedding() && unread > 2*targetLag:
+	case g.isShutLocked() || g.Shedding() && unread > tooLate:
 		return g.shedLocked(bytes)
 	case g.inside < g.limit:
 		return nil
@@ -250,6 +255,11 @@ func (g *Gate) noteLocked(unread time.Duration) {
 			g.lastFull = time.Now()
 			g.limited.Store(true)
 		}
+	}
+	if unread > tooLate {
+		g.lateLead++
+	} else {
+		g.lateLead--
 	}
 	// The sockets are a queue too. If it stands while few wait at the gate, the box is losing before reads even get here.
 	if !g.Shedding() && g.limit > 0 && unread > pause {

@@ -12,8 +12,8 @@ import (
 const (
 	// intakePlaces requests may be in the scheduler's queue before they have been looked at.
 	intakePlaces = 16
-	// Once their queue is a pause long, refusing is not going to clear it, and in order every read would be too late to serve.
-	// So for each turnsPerPass from the queue, one request that has just come goes ahead of it.
+	// Refusing has failed to clear their queue, and in order every read would be too late to serve.
+	// So for each turnsPerPass that were, one request that has just come goes ahead of it.
 	turnsPerPass = 4
 )
 
@@ -48,7 +48,7 @@ func (g *Gate) TakeUp() (waited time.Duration) {
 }
 
 func (g *Gate) countTurnLocked(waited time.Duration) {
-	if waited < pause {
+	if waited <= tooLate {
 		g.lateTurns = 0
 		return
 	}
@@ -58,11 +58,13 @@ func (g *Gate) countTurnLocked(waited time.Duration) {
 	}
 }
 
-// rationLocked begins the rationing when the lag has twice running been longer than a read may wait, and ends it when nobody has queued so long for a while.
+// rationLocked begins the rationing when the lag has twice running been longer than a read may wait, or reads stay late.
+// It ends it when nobody has queued so long for a while.
 func (g *Gate) rationLocked(lag time.Duration) {
 	again := g.stalled
 	g.stalled = lag >= shortWait
-	if g.stalled && again {
+	staysLate := g.staysLateLocked()
+	if g.stalled && again || staysLate {
 		g.rationedAt = time.Now()
 	}
 	if g.intake == nil {
@@ -73,4 +75,14 @@ func (g *Gate) rationLocked(lag time.Duration) {
 	if !g.rationing.Load() {
 		g.lateTurns = 0
 	}
+}
+
+// staysLateLocked reports whether most reads have been too late for a whole calmSpell. The lag need not show that, since they queue in the kernel.
+func (g *Gate) staysLateLocked() bool {
+	lead := g.lateLead
+	g.lateLead = 0
+	if lead < 0 || !g.Shedding() {
+		g.keptUpAt = time.Now()
+	}
+	return lead > 0 && g.Clock.Since(g.keptUpAt) >= calmSpell
 }

@@ -107,7 +107,7 @@ func standingQueue(wait time.Duration) *Gate {
 }
 
 func TestAShareOfNewRequestsPassesAQueueThatRefusingDoesNotClear(t *testing.T) {
-	for wait, wantPasses := range map[time.Duration]int{shortWait: 0, 2 * pause: 1} {
+	for wait, wantPasses := range map[time.Duration]int{tooLate: 0, shortWait: 1, 2 * pause: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			g := standingQueue(wait)
 			time.AfterFunc(time.Minute, func() { <-g.intake })
@@ -134,4 +134,29 @@ func TestReadsThatPassTheQueueHaveAllTheGatesPlaces(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestReadsThatStayTooLateAreRationedThoughNothingLags(t *testing.T) {
+	for unread, wantsRationing := range map[time.Duration]bool{tooLate: false, 2 * tooLate: true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &Gate{Clock: new(stoppedClock)}
+			screen := func(unread time.Duration) {
+				g.Screen(context.WithValue(t.Context(), Unread{}, unread), 1<<20)
+			}
+			g.Adjust(0)
+			for range 2 * floodReads {
+				screen(2 * pause)
+			}
+			for began := time.Now(); time.Since(began) <= calmSpell; time.Sleep(targetLag) {
+				if g.rationing.Load() {
+					t.Fatalf("rationing began after only %v", time.Since(began))
+				}
+				screen(unread)
+				g.Adjust(0)
+			}
+			if g.rationing.Load() != wantsRationing {
+				t.Errorf("reads lay for %v, and rationing is %v", unread, !wantsRationing)
+			}
+		})
+	}
 }
