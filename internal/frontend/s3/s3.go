@@ -134,6 +134,9 @@ func (c *call) serve() (err error) {
 	if err := c.authenticate(op.public()); err != nil {
 		return err
 	}
+	if op.isRead() && c.grant.ID != "" {
+		reply.Signed(c.w)
+	}
 	if err := c.takeHeadersFromQuery(op); err != nil {
 		return err
 	}
@@ -156,8 +159,7 @@ func (c *call) serve() (err error) {
 }
 
 // enter refuses a key that may not publish to the bucket, and admits a write that brings no bytes.
-// One that does is admitted as it opens them, when their length is known. A read has no share of the port,
-// so it is not kept from eviction: a key's unread answers could then take all of it.
+// One that does is admitted as it opens them, when their length is known.
 func (c *call) enter(op operation) error {
 	if err := c.grant.MayPublish(c.bucket); err != nil {
 		return err

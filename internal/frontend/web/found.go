@@ -80,6 +80,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		}
 	}
 	if answer.Private {
+		reply.Signed(w)
 		fe.passLinkOn(w, a, rec)
 	}
 	// A private answer may have been earned by a cookie, which a page that finds it in a cache need not have.

@@ -47,6 +47,8 @@ type Limiter struct {
 	open            atomic.Int64              // len(slots), for those who can't wait for the lock
 	evicted         atomic.Uint64
 	served, refused atomic.Uint64
+	// These are the parts of open and held that have a signed read.
+	signedOpen, signedHeld atomic.Int64
 
 	mu    sync.Mutex
 	slots map[*Slot]struct{}
@@ -144,7 +146,7 @@ func (c *Limiter) worstLocked(now time.Duration) (victim *Slot) {
 		behind, held, vouched := s.standing(now)
 		waste := behind.Seconds()
 		switch {
-		case vouched:
+		case vouched || s.isKeptAsSigned():
 			continue
 		case behind > grace:
 			waste *= float64(held)
@@ -186,6 +188,7 @@ func (c *Limiter) removeLocked(s *Slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.holdLocked(-s.held)
+	s.signLocked(-s.signed)
 	s.gone = true
 }
 

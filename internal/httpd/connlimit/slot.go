@@ -31,10 +31,10 @@ type Slot struct {
 	// excusedUntil is how long the wait is the box's doing, and not the client's.
 	excusedUntil time.Duration
 	// paced is how long it has waited for turns since it last finished a request.
-	paced             time.Duration
-	held              int64
-	requests, vouched int // in progress
-	served, gone      bool
+	paced                     time.Duration
+	held                      int64
+	requests, vouched, signed int // in progress
+	served, gone              bool
 	// clientWaits counts those who wait for the client to send or to take. activeAt is when that or requests last changed.
 	clientWaits int
 	activeAt    time.Duration
@@ -63,6 +63,9 @@ func (s *Slot) Hold(bytes int) {
 func (s *Slot) holdLocked(bytes int64) int64 {
 	s.limiter.bySize[sizeOf(s.held)].Add(-s.held)
 	s.held += bytes
+	if s.signed > 0 {
+		s.limiter.signedHeld.Add(bytes)
+	}
 	s.limiter.bySize[sizeOf(s.held)].Add(s.held)
 	return s.limiter.held.Add(bytes)
 }

@@ -52,8 +52,8 @@ type Exchange struct {
 	fence                 object.Version
 	isMultiplexed, isRead bool
 	// isDirect is set if a Reader has the request.
-	isDirect      bool
-	held, vouched atomic.Int64
+	isDirect, isSigned bool
+	held, vouched      atomic.Int64
 
 	watch
 }
@@ -116,6 +116,9 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	isWhole = x.handle() && x.parts.response.finish()
 	x.conn.Slot.Hold(-int(x.held.Swap(0)))
 	x.Unvouch()
+	if x.isSigned {
+		x.conn.Slot.Sign(-1)
+	}
 	x.conn.Slot.End()
 	return isWhole
 }

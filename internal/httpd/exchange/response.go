@@ -141,6 +141,14 @@ func (w *Response) Speculative() {
 // ForfeitGrace is for reply.Speculative too.
 func (w *Response) ForfeitGrace() { w.x.conn.Slot.ForfeitGrace() }
 
+// Signed is for reply.Signed.
+func (w *Response) Signed() {
+	if !w.x.isSigned {
+		w.x.isSigned = true
+		w.x.conn.Slot.Sign(1)
+	}
+}
+
 // Processing implements api.Interim.
 func (w *Response) Processing() { w.WriteHeader(http.StatusProcessing) }
 
