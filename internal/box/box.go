@@ -120,6 +120,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 	if err := b.ports.open(ctx, cfg); err != nil {
 		return err
 	}
+	b.ports.closeToRiders()
 	if err := b.identify(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -153,6 +154,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 			return err
 		}
 	}
+	b.addAt(roles, "riders' ports", b.openToRiders)
 	b.addAt(roles, "readiness", b.takeRoles)
 	return b.runParts(ctx)
 }

@@ -1,7 +1,6 @@
 package box
 
 import (
-	"context"
 	"net/http"
 	"path/filepath"
 
@@ -69,7 +68,7 @@ func (b *box) wireFrontends() error {
 		Metrics:     metrics.Handler(b.measure),
 		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	})
-	b.add("admin frontend", func(ctx context.Context) error { return b.ports.admin.Serve(ctx, operators) })
+	b.add("admin frontend", b.ports.serveOnceOpen(b.ports.admin, operators))
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	order := writes.New(b.ledger)
 	b.add("connections' fences", server.NewFences(b.ledger, b.ports.web, b.ports.s3).Run)
@@ -119,5 +118,5 @@ func (b *box) wireFrontends() error {
 }
 
 func (b *box) serve(name string, port *server.Server, frontend http.Handler) {
-	b.addAt(doors, name, func(ctx context.Context) error { return port.Serve(ctx, frontend) })
+	b.addAt(doors, name, b.ports.serveOnceOpen(port, frontend))
 }

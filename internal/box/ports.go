@@ -26,6 +26,7 @@ type ports struct {
 	redirect       *server.Server     // may be nil
 	dns            *steer.DNSPort     // may be nil
 	certificates   *certificate.Store // nil for plain HTTP
+	opened         chan struct{}      // is closed once riders are let in
 }
 
 func (p *ports) open(ctx context.Context, cfg Config) (err error) {

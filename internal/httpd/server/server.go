@@ -39,6 +39,7 @@ type Server struct {
 	Record exchange.Record
 
 	listener *fencedListener
+	addr     net.Addr
 	// fences is nil if the port takes no writes.
 	fences    *Fences
 	secure    *tls.Config
@@ -53,9 +54,7 @@ type Server struct {
 
 // Listen takes the port. Connections wait until Serve. secure may be nil, for plain HTTP.
 func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
-	config := listenConfig()
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", addr)
+	listener, err := listenTCP(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +64,8 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 		secure.GetConfigForClient = withoutLateTickets(secure)
 	}
 	return &Server{
-		listener:  &fencedListener{TCPListener: listener.(*net.TCPListener)},
+		listener:  &fencedListener{TCPListener: listener},
+		addr:      listener.Addr(),
 		secure:    secure,
 		log:       log,
 		limiter:   connlimit.New(limits),
@@ -88,7 +88,7 @@ func withoutLateTickets(usual *tls.Config) func(*tls.ClientHelloInfo) (*tls.Conf
 }
 
 // Addr is the address that the server listens on.
-func (s *Server) Addr() net.Addr { return s.listener.Addr() }
+func (s *Server) Addr() net.Addr { return s.addr }
 
 // Limiter is the port's connections.
 func (s *Server) Limiter() *connlimit.Limiter { return s.limiter }
