@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (
-	// stallTime is how long a committed parcel may go without a part before it is fetched instead. It allows for
-	// another stream's segment ahead of it on a thin link.
+	// stallTime is how long a committed parcel may go without a part before it is fetched for readers to come. It allows for
+	// another stream's segment ahead of it on a thin link. A reader who is waiting has package fetch watch the Feeder.
 	stallTime = 400 * time.Millisecond
 	// joinGrace is how long after a parent took an order it isn't blamed for a version, which may have left before.
 	joinGrace = time.Second
@@ -80,7 +81,7 @@ func (o *Orders) deliverParcel(p *parcel) {
 		p.undelivered = p.undelivered[1:]
 		data := p.chunks[index]
 		o.mu.Unlock()
-		o.host.Deliver(p.rec, index, data, p.label.Hashes) // neither changes once both are set
+		o.host.Deliver(p.from, p.rec, index, data, p.label.Hashes) // none changes once all are set
 		o.mu.Lock()
 	}
 	if p.missing > 0 || p.chunks == nil {
@@ -130,18 +131,25 @@ func (o *Orders) blameParentLocked(r *order) {
 	o.callSoonLocked(r)
 }
 
-// IsComing reports whether a committed version's chunks are here or arriving, so that to fetch them would bring them twice.
-func (o *Orders) IsComing(rec *object.Record) bool {
+// Feeder is the box from which a committed version's chunks are arriving, or "" if they are not.
+// It is this box if all are here, and have only to be delivered.
+func (o *Orders) Feeder(rec *object.Record) roster.Box {
 	if o == nil {
-		return false
+		return ""
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.parcels[rec.Upload] == nil {
-		return false
+		return ""
 	}
 	p := o.committedLocked(*rec) // a reader may see the record before this box's watchers are told
-	return p != nil && p.chunks != nil && !p.isSettled
+	if p == nil || p.chunks == nil || p.isSettled {
+		return ""
+	}
+	if p.missing == 0 {
+		return o.self.Box
+	}
+	return p.from
 }
 
 // Chunk gives what has arrived for a committed version: its hashes, and one of its chunks or else nil.

@@ -47,7 +47,7 @@ type Ledger interface {
 // A Host is the rest of the box's read path. Only Note is called under the Orders' lock.
 type Host interface {
 	// Deliver takes a chunk that matches a committed record.
-	Deliver(rec object.Record, chunk int, data []byte, hashes object.ChunkHashes)
+	Deliver(from roster.Box, rec object.Record, chunk int, data []byte, hashes object.ChunkHashes)
 	// Fetch gets an ordered version that was not sent. It doesn't wait.
 	Fetch(object.Version)
 	// Speed is the uplink's, in bytes a second.

@@ -62,7 +62,7 @@ func TestNothingIsDeliveredWithoutACommittedRecordOfTheSameRoot(t *testing.T) {
 		time.Sleep(time.Second)
 		for _, b := range w.boxes {
 			newest := locked(b, func() object.Version { return slices.Max(slices.Collect(maps.Keys(b.delivered))) })
-			if newest != last.Version || b.orders.IsComing(&other) {
+			if newest != last.Version || b.orders.Feeder(&other) != "" {
 				t.Errorf("%s took the bytes for version %d's", b.name(), other.Version)
 			}
 		}

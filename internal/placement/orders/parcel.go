@@ -32,6 +32,8 @@ type parcel struct {
 	// label is nil if the record came first, and no part has yet.
 	label        *label
 	encodedLabel []byte
+	// from is the box that sent the label.
+	from roster.Box
 	// to are the boxes that its chunks are passed on to.
 	to []roster.Box
 	// chunks has nil for each of the missing ones, and is itself nil when the parcel has no room, or needs none.
@@ -128,20 +130,21 @@ func (o *Orders) open(from roster.Member, p part) {
 	var told []roster.Box
 	if held := o.parcelLocked(draft); held != nil && held.label == nil && held.rec.Matches(l.Hashes) {
 		held.label = l
+		held.from = from.Box
 		held.encodedLabel = p.Label
 		held.chunks = make([][]byte, draft.Chunks())
 		held.missing = len(held.chunks)
 		held.moved = o.now()
 		o.parcelBytes += held.rec.Size
-		held.to, told = o.routeLocked(r, draft, l.Saved)
+		held.to = o.routeLocked(r, draft, l.Saved)
 		if draft.Size > urgentBytes { // or the bytes themselves come as soon
-			told = append(told, held.to...)
+			told = held.to
 		}
 	}
 	o.mu.Unlock()
 	o.send(part{Upload: p.Upload, Label: p.Label}, told...)
 	if rec, _ := o.ledger.Newest(draft.Name); rec.Upload == draft.Upload {
-		o.IsComing(&rec)
+		o.Feeder(&rec)
 	}
 }
 
@@ -154,17 +157,14 @@ func (o *Orders) takesFromLocked(from roster.Member, r *order, l *label) bool {
 	return isMate || from.Box == r.parent() || from.Box == r.asking
 }
 
-// routeLocked lists the boxes to which a parcel's chunks go from here, and the children that get them from a holder in their own site.
-func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site) (to, supplied []roster.Box) {
+// routeLocked lists the boxes to which a parcel's chunks go from here. Not among them are children that have a holder in their own site.
+func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site) (to []roster.Box) {
 	if r == nil {
-		return nil, nil
+		return nil
 	}
 	for _, c := range r.children {
-		switch {
-		case o.net.Link(c.Box).Suspect:
-		case c.Site != o.self.Site && slices.Contains(saved, c.Site):
-			supplied = append(supplied, c.Box)
-		default:
+		isSupplied := c.Site != o.self.Site && slices.Contains(saved, c.Site)
+		if !isSupplied && !o.net.Link(c.Box).Suspect {
 			to = append(to, c.Box)
 		}
 	}
@@ -175,7 +175,7 @@ func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site)
 			to = append(to, lead)
 		}
 	}
-	return to, supplied
+	return to
 }
 
 // parcelLocked finds an upload's parcel, or begins one. It returns nil if there are too many.

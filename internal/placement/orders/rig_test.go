@@ -137,7 +137,7 @@ func (b *box) isEager() bool {
 func (b *box) Speed() float64         { return locked(b, func() float64 { return b.speed }) }
 func (b *box) Fetch(v object.Version) { b.change(func() { b.fetched = append(b.fetched, v) }) }
 
-func (b *box) Deliver(rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
+func (b *box) Deliver(_ roster.Box, rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
 	if rec.Version == 0 || !rec.Matches(hashes) || !hashes.Verify(chunk, data) {
 		b.t.Errorf("%s was given chunk %d of %s, which no committed record vouches for", b.name(), chunk, rec.Name)
 	}

@@ -3,15 +3,16 @@ package delivery
 import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // An ordersHost implements orders.Host.
 type ordersHost struct{ *Delivery }
 
 // Deliver keeps a chunk before it wakes its readers, so that nobody finds it neither here nor on its way.
-func (h ordersHost) Deliver(rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
+func (h ordersHost) Deliver(from roster.Box, rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
 	h.Engine.KeepOrdered(rec, chunk, data, hashes)
-	h.Fetcher.Ordered(rec.Version, chunk, data)
+	h.Fetcher.Ordered(from, rec.Version, chunk, data, hashes)
 }
 
 func (h ordersHost) Fetch(v object.Version) {

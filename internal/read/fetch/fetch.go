@@ -136,11 +136,11 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	event(now)
 	effects := f.machine.Flush(now)
 	for _, ask := range effects.Asks {
-		if ask.To.Box == f.self.Box {
-			go f.askOrder(ask.Version, ask.Chunk)
-			continue
+		if ask.To.Role == machine.Feeder {
+			go f.askFeeder(ask)
+		} else {
+			f.askLocked(ask)
 		}
-		f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
 	}
 	f.requests.send(f.Net)
 	for _, r := range effects.Results {
@@ -180,6 +180,11 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 			f.alarm.Set(f.wake - now)
 		}
 	}
+}
+
+// askLocked adds a request to those that leave at the end of the step.
+func (f *Fetcher) askLocked(ask machine.Ask) {
+	f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
 }
 
 func (f *Fetcher) tick() {
@@ -253,12 +258,13 @@ func (v view) Arriving(box roster.Box) time.Duration { return v.machineTime(v.Ne
 // machineTime is a moment as the machine counts it. The zero time is zero.
 func (f *Fetcher) machineTime(t time.Time) time.Duration { return max(0, t.Sub(f.born)) }
 
-// Sources has the site's floor holders before its leads. A site with a floor copy needs no lead.
+// Sources has the site's floor holders first, then any Feeder, then its leads. A site with a floor copy needs neither.
 func (v view) Sources(rec object.Record, chunk int) []machine.Source {
 	if keeper, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
 		return v.describe(nil, []roster.Box{keeper}, machine.Holder)
 	}
-	sources := v.describe(v.orderSource(&rec), v.Locator.Holders(rec), machine.Holder)
+	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
+	sources = v.withFeeder(sources, &rec)
 	for _, m := range v.Scent.Leads(rec.Name, rec.PieceOf(chunk).Index) {
 		sources = v.describe(sources, []roster.Box{m.Box}, machine.Lead)
 	}

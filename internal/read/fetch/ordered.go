@@ -1,55 +1,55 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/fetch/machine"
+	"harborline.example/tidewater/internal/roster"
 )
 
-// A standing order may still be bringing a version when its first reader comes. To the machine, the order is then one
-// more source, under this box's own name. So it is waited for, hedged and verified like any other.
+// A standing order may still be bringing a version when its first reader comes. To the machine, the box that is sending it
+// is then one more source, a machine.Feeder. So it is timed, probed, hedged and given up like any other.
 
-// orderWait is how long an order is expected to take over the rest of a version, on a thin link.
-const orderWait = 200 * time.Millisecond
-
-// orderSource is the first source to try, if there is one.
-func (f *Fetcher) orderSource(rec *object.Record) []machine.Source {
-	sources := make([]machine.Source, 0, 8)
-	if f.Orders.IsComing(rec) {
-		sources = append(sources, machine.Source{Box: f.self.Box, Site: f.self.Site, Role: machine.Referred, Mate: true, RTT: orderWait})
+// withFeeder adds a version's Feeder, if it has one, to its holders. A site-mate that holds all of it comes first, unless this box does.
+func (f *Fetcher) withFeeder(holders []machine.Source, rec *object.Record) []machine.Source {
+	feeder := f.Orders.Feeder(rec)
+	if feeder == f.self.Box {
+		return slices.Insert(holders, 0, machine.Source{Box: feeder, Site: f.self.Site, Role: machine.Feeder})
 	}
-	return sources
+	return f.describe(holders, []roster.Box{feeder}, machine.Feeder)
 }
 
-// askOrder answers the machine's request of an order. A chunk that has yet to come will be brought by Ordered.
-func (f *Fetcher) askOrder(v object.Version, chunk int) {
-	rec, _ := f.Catalog.Lookup(v)
-	hashes, data := f.Orders.Chunk(&rec, chunk)
-	if chunk == machine.ChunkHashes {
+// askFeeder carries out the machine's request of a Feeder. The chunk may be here already, and one that is not will be brought by Ordered.
+func (f *Fetcher) askFeeder(ask machine.Ask) {
+	rec, _ := f.Catalog.Lookup(ask.Version)
+	hashes, data := f.Orders.Chunk(&rec, ask.Chunk)
+	if ask.Chunk == machine.ChunkHashes {
 		data = hashes
 	}
-	if data != nil {
-		f.Ordered(v, chunk, data)
-	} else if !f.Orders.IsComing(&rec) {
-		f.step(func(time.Duration) { f.machine.Refused(f.self.Box, v, chunk, machine.Absent, nil) })
+	switch {
+	case data != nil:
+		f.Ordered(ask.To.Box, ask.Version, ask.Chunk, data, hashes)
+	case ask.To.Mate:
+		ask.To.Role = machine.Lead
+		f.step(func(time.Duration) { f.askLocked(ask) })
+	case f.Orders.Feeder(&rec) == "":
+		f.step(func(time.Duration) { f.machine.Unfed(ask.Version) })
 	}
 }
 
 // Ordered gives a chunk that an order has brought to whoever is waiting for it.
-func (f *Fetcher) Ordered(v object.Version, chunk int, data []byte) {
-	if f.fetching(v, chunk) {
-		c := machine.Chunk{From: f.self.Box, Version: v, Chunk: chunk, Data: data, Hash: object.Sum(data), Fetched: true}
-		f.step(func(now time.Duration) { f.machine.Arrived(c, now) })
-	}
+func (f *Fetcher) Ordered(from roster.Box, v object.Version, chunk int, data []byte, hashes object.ChunkHashes) {
+	sender, _ := f.Catalog.Roster().Lookup(from)
+	source := machine.Source{Box: from, Mate: sender.Site == f.self.Site}
+	f.step(func(now time.Duration) { f.machine.Fed(source, v, chunk, data, hashes, now) })
 }
 
 // FetchUnsent gets a version that an order has failed to bring. It doesn't wait.
 func (f *Fetcher) FetchUnsent(rec object.Record) {
 	f.step(func(now time.Duration) {
-		for chunk := range rec.Chunks() {
-			f.machine.Refused(f.self.Box, rec.Version, chunk, machine.Absent, nil)
-		}
+		f.machine.Unfed(rec.Version)
 		for piece := range rec.Pieces() {
 			f.prefetchLocked(rec, piece, object.ChunksIn(rec.PieceSpan(piece).Length), machine.Soon, func(object.ChunkSet) {}, now)
 		}

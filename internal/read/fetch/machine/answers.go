@@ -66,7 +66,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		m.flow.arrived(a, now)
 	}
 	if a.open {
-		if !a.Mate {
+		if a.usesUplink() {
 			m.uplink.arrived(a.flight, now-a.sent-a.Setup, now)
 		}
 		m.close(j, a)
@@ -88,6 +88,37 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		}
 	}
 	m.verify(j, c)
+}
+
+// Fed takes a chunk that a standing order has brought from a box. It ends the chunk's job, whoever has been asked for it.
+// If it crossed the uplink, it also shows that the link is moving, so that the chunks behind it are not asked for twice.
+func (m *Machine) Fed(from Source, v object.Version, chunk int, data []byte, hashes object.ChunkHashes, now time.Duration) {
+	delete(m.ignoredBy, from.Box)
+	m.senders[from.Box] = now
+	if !from.Mate {
+		m.flow.last = now
+	}
+	if j := m.job(v, ChunkHashes); j != nil && j.valid(Chunk{Data: hashes}) {
+		m.finish(j, Chunk{Data: hashes}, false)
+	}
+	if j := m.job(v, chunk); j != nil && j.hashes != nil && j.valid(Chunk{Data: data, Hash: object.Sum(data)}) {
+		m.finish(j, Chunk{Data: data, Fetched: true}, false)
+	}
+}
+
+// Unfed takes word that no more of a version is coming by order.
+func (m *Machine) Unfed(v object.Version) {
+	if m.versions[v] == nil {
+		return
+	}
+	for _, j := range m.versions[v].jobs {
+		for i := range j.attempts {
+			if a := &j.attempts[i]; a.open && a.Role == Feeder && !a.Mate {
+				m.close(j, a)
+				m.queue(j)
+			}
+		}
+	}
 }
 
 // noteBacklog goes by the first request to the sender, since one that waits in a long queue is given up and made again.
@@ -116,7 +147,7 @@ func (j *job) valid(c Chunk) bool {
 	return j.hashes.Is(j.chunk, c.Hash)
 }
 
-// verify is the only way to a Result with bytes.
+// verify ends a job if a source's bytes are valid, and otherwise has another asked.
 func (m *Machine) verify(j *job, c Chunk) {
 	from := j.attemptAt(c.From)
 	j.early = nil
@@ -135,6 +166,11 @@ func (m *Machine) verify(j *job, c Chunk) {
 		m.Stats.RemoteChunks++
 		m.Stats.RemoteBytes += int64(len(c.Data))
 	}
+	m.finish(j, c, !from.Mate)
+}
+
+// finish is the only way to a Result with bytes. They must be valid.
+func (m *Machine) finish(j *job, c Chunk, crossedUplink bool) {
 	for _, w := range j.waiters {
 		m.out.Results = append(m.out.Results, Result{
 			Waiter:  w.who,
@@ -142,7 +178,7 @@ func (m *Machine) verify(j *job, c Chunk) {
 			Chunk:   j.chunk,
 			Data:    c.Data,
 			Ref:     c.Ref,
-			Remote:  c.Fetched || !from.Mate,
+			Remote:  c.Fetched || crossedUplink,
 		})
 	}
 	if j.chunk == ChunkHashes {
@@ -154,7 +190,7 @@ func (m *Machine) verify(j *job, c Chunk) {
 		Data:        c.Data,
 		Ref:         c.Ref,
 		ChunkHashes: j.hashes,
-		Uplink:      !from.Mate,
+		Uplink:      crossedUplink,
 	})
 	m.end(j)
 }
@@ -229,7 +265,7 @@ func (m *Machine) strand(j *job, now time.Duration) {
 // failedBy lists the boxes that seem to be running and have not sent a job's chunk, though they never said that they lack it, or a search found them.
 func (m *Machine) failedBy(j *job) (boxes []roster.Box) {
 	for _, a := range j.attempts {
-		isExcused := a.Role == Lead || a.refused && !j.found || m.view.Contact(a.Box).Suspect
+		isExcused := a.Role == Lead || a.Role == Feeder || a.refused && !j.found || m.view.Contact(a.Box).Suspect
 		if !isExcused && !slices.Contains(boxes, a.Box) {
 			boxes = append(boxes, a.Box)
 		}

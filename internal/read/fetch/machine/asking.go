@@ -67,7 +67,7 @@ func (j *job) asking() bool {
 }
 
 func (m *Machine) close(j *job, a *attempt) {
-	if a.open && !a.Mate {
+	if a.open && a.usesUplink() {
 		m.uplink.ended(a.flight)
 	}
 	a.open = false
@@ -105,7 +105,7 @@ func (m *Machine) launch(now time.Duration) {
 	for len(m.ready) > 0 {
 		j := m.ready[0]
 		m.ready = m.ready[1:]
-		if from, ok := c.choose(j); ok && !from.Mate && j.priority != Start && len(j.waiters) > 0 {
+		if from, ok := c.choose(j); ok && from.usesUplink() && j.priority != Start && len(j.waiters) > 0 {
 			j.turn = now + j.priority.patience()
 			at, _ := slices.BinarySearchFunc(m.held, j.turn+1, func(other *job, turn time.Duration) int { return int(other.turn - turn) })
 			m.held = slices.Insert(m.held, at, j)
@@ -143,7 +143,7 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 	}
 }
 
-// choose finds the source to try next: the first site-mate that isn't slow, or else whichever box should answer soonest.
+// choose finds the source to try next: the first site-mate or Feeder that isn't slow, or else whichever box should answer soonest.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
 	if piece := j.rec.PieceOf(j.near); piece != c.piece {
 		c.piece = piece
@@ -160,7 +160,7 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 				continue
 			}
 			isLastResort := contact.Slow || c.ignores(s.Box)
-			if s.Mate && !isLastResort {
+			if !s.usesUplink() && !isLastResort {
 				return s, true
 			}
 			wait := s.Setup + c.uplink.expect(s, j.bytes(), c.now)
@@ -216,18 +216,23 @@ func (c *chooser) isMute(box roster.Box) bool {
 }
 
 // tried reports whether a source need not be asked again. One that referred this box elsewhere may be asked once more,
-// with the role NoReferral, which forbids another referral.
+// with the role NoReferral, which forbids another referral. A Feeder in another site has not been asked at all.
 func (j *job) tried(s Source) bool {
 	return slices.ContainsFunc(j.attempts, func(a attempt) bool {
-		return a.Box == s.Box && (s.Role != NoReferral || a.Role == NoReferral || a.open)
+		mayRepeat := !a.open && a.Role != s.Role && (s.Role == NoReferral || a.Role == Feeder && !a.Mate)
+		return a.Box == s.Box && !mayRepeat
 	})
 }
 
 func (c *chooser) ask(j *job, from Source) {
 	a := attempt{Source: from, sent: c.now, renewed: c.now, open: true}
 	expected := from.RTT
-	if from.Role == Lead {
+	if from.fetchesForUs() {
 		expected += slack // it may be fetching, and a probe costs more than the rare wait for one that has stopped
+	} else if from.Role == Feeder {
+		// Its chunks come in order, and no later than they would if all were asked for now.
+		expected = c.uplink.expect(from, (j.near+1)*object.ChunkBytes, c.now)
+		c.hedges = max(0, c.hedges-hedgeShare)
 	} else if !from.Mate {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
@@ -313,7 +318,7 @@ func (c *chooser) overdue(j *job, i int) {
 		return
 	}
 	a.due = c.now + min(max(slack, waited/2), renewAfter)
-	if a.Role == Lead && len(j.waiters) > 0 && c.now-a.renewed >= renewAfter {
+	if a.fetchesForUs() && len(j.waiters) > 0 && c.now-a.renewed >= renewAfter {
 		a.renewed = c.now
 		c.send(j, a.Source)
 	}

@@ -85,7 +85,7 @@ func (c *chooser) release() {
 		c.dropLostRelays(j, c.now)
 		from, ok := c.choose(j)
 		ok = ok && len(j.waiters) > 0
-		if ok && !from.Mate && !c.hasRoom(j, from, queue) {
+		if ok && from.usesUplink() && !c.hasRoom(j, from, queue) {
 			return
 		}
 		c.held = c.held[1:]

@@ -55,6 +55,9 @@ const (
 	NoReferral             // send it if you have it
 	Referred               // send it as soon as it reaches you
 	Lead                   // fetch it for the site if you lack it
+	// Feeder is a box that is sending it already, by a standing order. One in another site is sent no request. A site-mate is
+	// asked as a Lead is, so that it knows that a reader is waiting, and watches its own source.
+	Feeder
 )
 
 // A Source is a box that may have a chunk.
@@ -69,6 +72,12 @@ type Source struct {
 	// RTT is the round trip, and Setup any time that it would take to connect.
 	RTT, Setup time.Duration
 }
+
+// fetchesForUs reports whether a source is a site-mate that gets a chunk from elsewhere, and hedges that by itself.
+func (s Source) fetchesForUs() bool { return s.Role == Lead || s.Role == Feeder && s.Mate }
+
+// usesUplink reports whether asking a source adds to what crosses the uplink.
+func (s Source) usesUplink() bool { return !s.Mate && s.Role != Feeder }
 
 // A Contact is what the transport knows of a box.
 type Contact struct {

@@ -82,7 +82,7 @@ func (s *script) after(d time.Duration) *script {
 func (s *script) effects() (lines []string) {
 	e := s.Flush(s.now)
 	for _, a := range e.Asks {
-		lines = append(lines, fmt.Sprintf("ask %s for %d%s", a.To.Box, a.Chunk, [...]string{"", " and insist", " when it comes", ""}[a.To.Role]))
+		lines = append(lines, fmt.Sprintf("ask %s for %d%s", a.To.Box, a.Chunk, [...]string{"", " and insist", " when it comes", "", " by order"}[a.To.Role]))
 	}
 	for _, r := range e.Results {
 		if r.Err != nil {

@@ -194,7 +194,7 @@ func (c *chooser) queued(j *job, a *attempt) bool {
 	if !a.Mate {
 		return c.queuedSince(a.sent, a.RTT, c.now)
 	}
-	return a.Role == Lead && (c.now-a.sent < leadWait || c.isHeldByLead(j, a) || c.queuedSince(a.sent, 0, c.now))
+	return a.fetchesForUs() && (c.now-a.sent < leadWait || c.isHeldByLead(j, a) || c.queuedSince(a.sent, 0, c.now))
 }
 
 // isHeldByLead reports whether a lead seems to be holding a request back, until the uplink has room: it is sending other chunks.
