@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/server"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A client that is refused a connection goes to a site-mate at once, but one that is accepted waits until the box has caught up.
@@ -36,10 +38,8 @@ func (p *ports) closeToRiders() {
 
 // openToRiders is the part that undoes closeToRiders.
 func (b *box) openToRiders(ctx context.Context) error {
-	for began := time.Now(); !b.ledger.Ready() && b.hasFitMate() && time.Since(began) < longestClosed; {
-		if !sleep.For(ctx, openingPoll) {
-			return nil
-		}
+	if !awaitOpening(ctx, b.ledger, b.mesh) {
+		return nil
 	}
 	for _, port := range b.ports.forRiders() {
 		if err := port.Reopen(); err != nil {
@@ -50,15 +50,33 @@ func (b *box) openToRiders(ctx context.Context) error {
 	return nil
 }
 
-// hasFitMate reports whether some site-mate is not known to be down, slow or starting. It has that one probed, to find out.
-func (b *box) hasFitMate() bool {
-	for _, mate := range b.ledger.Roster().In(b.self.Site) {
-		if mate.Box != b.self.Box && !b.mesh.Link(mate.Box).Unfit() {
-			if !b.mesh.Link(mate.Box).Warm {
-				b.mesh.Probe(mate.Box)
-			}
-			return true
+// A startingLedger is what awaitOpening needs of the ledger.
+type startingLedger interface {
+	Ready() bool
+	Roster() *roster.Roster
+}
+
+// awaitOpening returns when riders should be let in, or false if ctx ends first.
+func awaitOpening(ctx context.Context, l startingLedger, net peer.Network) bool {
+	for began := time.Now(); !l.Ready() && hasFitMate(l.Roster(), net) && time.Since(began) < longestClosed; {
+		if !sleep.For(ctx, openingPoll) {
+			return false
 		}
+	}
+	return true
+}
+
+// hasFitMate reports whether some site-mate is not known to be down, slow or starting. It has that one probed, to find out.
+func hasFitMate(members *roster.Roster, net peer.Network) bool {
+	for _, mate := range members.In(net.Self().Site) {
+		link := net.Link(mate.Box)
+		if mate.Box == net.Self().Box || link.Unfit() {
+			continue
+		}
+		if !link.Warm {
+			net.Probe(mate.Box)
+		}
+		return true
 	}
 	return false
 }
