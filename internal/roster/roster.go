@@ -24,6 +24,8 @@ type Member struct {
 	DiskBytes int64 `cbor:"5,keyasint,omitempty"`
 	// Draining boxes are handing on their floor copies, and take no new ones.
 	Draining bool `cbor:"6,keyasint,omitempty"`
+	// Metered is its site's Venue's. A Roster sets it, and it is never sent, so no box can claim it.
+	Metered bool `cbor:"-" json:"-"`
 	// Key is the fingerprint of the box's public key. It keeps a name from being enrolled twice.
 	Key [16]byte `cbor:"7,keyasint,omitzero"`
 	// Reach is empty if every box can dial Addr.
@@ -38,11 +40,14 @@ type Roster struct {
 	index   map[Box]int
 	sites   []Site
 	bySite  map[Site][]Member
+
+	venues    map[Site]Venue
+	unmetered []Member
 }
 
 // New makes a Roster of members.
 func New(members []Member) *Roster {
-	return fromSorted(slices.SortedFunc(slices.Values(members), inOrder))
+	return fromSorted(slices.SortedFunc(slices.Values(members), inOrder), nil)
 }
 
 // Replace makes another Roster, without some boxes and then with others.
@@ -63,13 +68,15 @@ func (r *Roster) Replace(without []Box, with []Member) *Roster {
 			members = append(members, m)
 		}
 	}
-	return fromSorted(append(members, with...))
+	return fromSorted(append(members, with...), r.venues)
 }
 
 func inOrder(a, b Member) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Box, b.Box)) }
 
-func fromSorted(members []Member) *Roster {
+func fromSorted(members []Member, venues map[Site]Venue) *Roster {
 	r := &Roster{members: members, index: make(map[Box]int, len(members)), bySite: map[Site][]Member{}}
+	r.venues = venues
+	r.unmetered = markMetered(members, venues)
 	first := 0
 	for i, m := range members {
 		r.index[m.Box] = i

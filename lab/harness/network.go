@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/devnet/links"
 	"harborline.example/tidewater/internal/devnet/process"
 )
 
@@ -34,6 +35,8 @@ type Network struct {
 	argv []string
 	// stopOnPackets stands in for stopping Dev, of which there is none on packet links.
 	stopOnPackets func()
+	// links is set on packet links.
+	links links.Controls
 }
 
 // Start runs an empty network until the end of the test.

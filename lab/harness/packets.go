@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -28,6 +29,12 @@ var packetLinks struct {
 	natShare float64
 }
 
+// MainOnPackets is Main for tests that mean nothing on the stream relay. The flags are defaults, such as -nat=0.5.
+func MainOnPackets(m *testing.M, flags ...string) {
+	os.Args = slices.Concat(os.Args[:1], []string{"-packets=" + string(packets.Stock)}, flags, os.Args[1:])
+	Main(m)
+}
+
 // chooseLinks reads the flags. If they ask for packet links, it runs the tests in namespaces of their own, and does not return.
 func chooseLinks() {
 	// Puts real TCP, with loss and jitter, under every scenario; that once showed an order being refused. Off, since it needs network
@@ -43,7 +50,7 @@ func chooseLinks() {
 	if err := packets.CheckNAT(packetLinks.natShare, packetLinks.tcp); err != nil {
 		log.Fatal(err)
 	}
-	if packetLinks.tcp == "" || packets.Isolated() {
+	if packetLinks.tcp == "" || packets.Isolated() || testing.Short() {
 		return
 	}
 	status, err := packets.Isolate(context.Background(), os.Args[1:]...)
@@ -97,6 +104,7 @@ func (n *Network) startOnPackets(flags []string) {
 		return err
 	})
 	<-started
+	n.links = hosts
 	n.t.Cleanup(func() {
 		// A starved machine lengthens every round trip long before a test notices a stall of its own.
 		late := hosts.Lateness()
@@ -123,6 +131,12 @@ func makeRoomForNAT(shape *dev.Shape, share float64) (behindNAT []string) {
 		shape.TrustedSites = min(routed, cmp.Or(shape.TrustedSites, routed))
 	}
 	return behindNAT
+}
+
+// UplinkBytes is how many bytes the packet links have carried into and out of a site, headers included.
+func (n *Network) UplinkBytes(site string) int64 {
+	counts := n.links.Counts()
+	return counts.In[site] + counts.Out[site]
 }
 
 // OnMachine calls do where the box runs, so that the sockets which it opens have the box's address and uplink.

@@ -134,7 +134,7 @@ type membership struct {
 // hasKeepersOf reports whether two rosters give each version the same keepers, with the same need of them.
 func (m *membership) hasKeepersOf(other *membership) bool {
 	isSame := func(a, b roster.Member) bool {
-		return a.Box == b.Box && a.Site == b.Site && a.Draining == b.Draining && a.DiskBytes == b.DiskBytes
+		return a.Box == b.Box && a.Site == b.Site && a.Draining == b.Draining && a.Metered == b.Metered && a.DiskBytes == b.DiskBytes
 	}
 	return m.hasOrdinary() == other.hasOrdinary() && slices.EqualFunc(m.keepers, other.keepers, isSame)
 }

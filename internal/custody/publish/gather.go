@@ -106,11 +106,13 @@ func (u *upload) markLate(waiting map[roster.Member]*attempt, steps *race) (news
 func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attempt, bytes int64) []roster.Member {
 	hoped := slices.Clone(have)
 	lateSites := map[roster.Site]bool{}
+	maySpareMetered := false // which is worth the wait for a late box, until that fails
 	for m, a := range waiting {
 		if !a.late {
 			hoped = append(hoped, m)
 		} else {
 			lateSites[m.Site] = true
+			maySpareMetered = maySpareMetered || !m.Metered
 		}
 	}
 	refusals := 0
@@ -142,7 +144,8 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 		Candidate: func(m roster.Member) custody.Candidate {
 			p := u.candidate(m)
 			present, isEnrolled := members.Lookup(m.Box) // the family may be a little older
-			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining
+			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining || present.Metered && maySpareMetered
+			p.Slow = p.Slow || m.Site != u.cfg.Net.Self().Site && custody.IsTooThin(members.Venue(m.Site), bytes)
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box
 			}

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
@@ -105,7 +106,7 @@ func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t t
 		t := t.given(len(from))
 		_, isCovered := parcels[rec.Version]
 		if !isCovered && len(from) > 0 {
-			parcels = rp.askForBundle(ctx, from[0], records[i:], t)
+			parcels = rp.askForBundle(ctx, peer.SlowLast(rp.cfg.Net, from)[0], records[i:], t)
 		}
 		p := parcels[rec.Version]
 		if len(from) > 0 {

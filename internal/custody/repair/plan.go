@@ -97,6 +97,9 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 		}
 	}
 	if len(moves) == 0 {
+		moves = layout.Shed(sets)
+	}
+	if len(moves) == 0 {
 		moves = p.balance(layout, sets)
 	}
 	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
@@ -158,7 +161,7 @@ func (p *planner) toFitBoxes(ctx context.Context, plan []object.Assignment) []ob
 func (p *planner) noteDisks() {
 	var total int64
 	for _, m := range p.cfg.Ledger.Roster().Members() {
-		if !m.Draining {
+		if !m.Draining && !m.Metered {
 			total += m.DiskBytes
 		}
 	}

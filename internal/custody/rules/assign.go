@@ -47,7 +47,10 @@ func FillOf(sets []object.Copyset) map[roster.Box]int64 {
 // Sample picks up to n boxes, spread evenly over the roster and so over its sites. Every box gets the same for the same key,
 // at a cost that does not depend on the size of the roster.
 func Sample(r *roster.Roster, key uint64, n int) []roster.Member {
-	all := r.Members()
+	return sampleOf(r.Members(), key, n)
+}
+
+func sampleOf(all []roster.Member, key uint64, n int) []roster.Member {
 	sample := make([]roster.Member, min(n, len(all)))
 	for i := range sample {
 		first := int(roster.Score("sample", key) % uint64(len(all)))
@@ -162,9 +165,17 @@ func (l Layout) preferredFormer(set object.Copyset) []roster.Member {
 }
 
 // candidates are those former holders and a sample of all boxes, as far as they may take the copyset.
+// They include metered boxes only if there is no other.
 func (l Layout) candidates(set object.Copyset, staying []roster.Member) []roster.Member {
-	all := append(l.preferredFormer(set), Sample(l.Roster, uint64(set.ID), sampledBoxes)...)
-	return slices.DeleteFunc(all, func(m roster.Member) bool { return !l.mayTake(m, set, staying) })
+	among := func(members []roster.Member) []roster.Member {
+		all := append(l.preferredFormer(set), sampleOf(members, uint64(set.ID), sampledBoxes)...)
+		return slices.DeleteFunc(all, func(m roster.Member) bool { return !l.mayTake(m, set, staying) })
+	}
+	unmetered := slices.DeleteFunc(among(l.Roster.Unmetered()), isMetered)
+	if len(unmetered) > 0 {
+		return unmetered
+	}
+	return among(l.Roster.Members())
 }
 
 // standIn prefers a former holder, which may still have the copies, and then the emptiest disk.
@@ -228,7 +239,7 @@ func Move(set object.Copyset, v object.Version, from roster.Box, to roster.Membe
 	place := slices.Index(set.Holders, from)
 	giver, _ := r.Lookup(from)
 	needsRover := !to.Trusted && !giver.Trusted // a trusted giver keeps to the rule by itself
-	if place < 0 || to.Draining || needsRover && from != object.Rover(set.Holders) {
+	if place < 0 || to.Draining || to.Metered || needsRover && from != object.Rover(set.Holders) {
 		return a, false
 	}
 	holders := slices.Clone(set.Holders)

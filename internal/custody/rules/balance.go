@@ -112,6 +112,6 @@ func (l Layout) takers(set object.Copyset, giver roster.Member, f *Family) []ros
 	}
 	ceiling := Ceiling(l.Fill[giver.Box], capacity(giver))
 	return slices.DeleteFunc(f.Recipients(giver.Box, staying), func(m roster.Member) bool {
-		return !l.mayTake(m, set, staying) || l.Fill[m.Box]+set.Bytes > m.DiskBytes/100*int64(f.CeilingAt(m, giver, ceiling))
+		return m.Metered && !giver.Metered || !l.mayTake(m, set, staying) || l.Fill[m.Box]+set.Bytes > m.DiskBytes/100*int64(f.CeilingAt(m, giver, ceiling))
 	})
 }

@@ -111,7 +111,7 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 		for i, m := range c.copyset {
 			p := n.Candidate(m)
 			c.loads[i] = f.load(n, m, p)
-			c.slow[i] = p.Slow
+			c.slow[i] = p.Slow && !m.Metered // if one of the family is metered, all are, and all seem slow
 			c.tight = c.tight || m.DiskBytes != 0 && p.FloorBytes+n.Bytes > m.DiskBytes/2
 			if p.RuledOut || p.Suspect || !n.fits(m, p) {
 				usable = false
@@ -155,19 +155,22 @@ func (f *Family) complete(n Need) []roster.Member {
 	}
 	var options []option
 	available := slices.Clone(n.Have) // the holders and the options, which must be able to make a floor
-	for m := range f.shuffled(n.Seed) {
-		tooSmall := m.DiskBytes != 0 && m.DiskBytes < n.Bytes
-		if tooSmall || !helps(n.Have, m) {
-			continue
-		}
-		candidate := n.Candidate(m)
-		if candidate.RuledOut {
-			continue
-		}
-		options = append(options, option{Member: m, Candidate: candidate})
-		available = append(available, m)
-		if len(options) >= drawnBoxes && Whole(available) {
-			break
+	for _, members := range [][]roster.Member{f.members, f.reserves} {
+		enough := len(options) + drawnBoxes
+		for m := range shuffled(members, n.Seed) {
+			tooSmall := m.DiskBytes != 0 && m.DiskBytes < n.Bytes
+			if tooSmall || !helps(n.Have, m) {
+				continue
+			}
+			candidate := n.Candidate(m)
+			if candidate.RuledOut {
+				continue
+			}
+			options = append(options, option{Member: m, Candidate: candidate})
+			available = append(available, m)
+			if len(options) >= enough && Whole(available) {
+				break
+			}
 		}
 	}
 	holders := slices.Clone(n.Have)
@@ -180,6 +183,7 @@ func (f *Family) complete(n Need) []roster.Member {
 			return cmp.Or(
 				before(!a.Suspect, !b.Suspect),
 				before(n.fits(a.Member, a.Candidate), n.fits(b.Member, b.Candidate)),
+				before(!a.Metered, !b.Metered),
 				before(!a.Slow, !b.Slow),
 				before(f.admits(holders, a.Member), f.admits(holders, b.Member)),
 				cmp.Compare(f.load(n, a.Member, a.Candidate), f.load(n, b.Member, b.Candidate)),
@@ -190,7 +194,7 @@ func (f *Family) complete(n Need) []roster.Member {
 }
 
 // shuffled yields every member once, in an order that the seed decides, and takes time only for those that it yields.
-func (f *Family) shuffled(seed uint64) iter.Seq[roster.Member] {
+func shuffled(members []roster.Member, seed uint64) iter.Seq[roster.Member] {
 	return func(yield func(roster.Member) bool) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		moved := map[int]int{} // Fisher and Yates's swaps, without the array
@@ -200,9 +204,9 @@ func (f *Family) shuffled(seed uint64) iter.Seq[roster.Member] {
 			}
 			return place
 		}
-		for left := len(f.members); left > 0; left-- {
+		for left := len(members); left > 0; left-- {
 			place := random.IntN(left)
-			if !yield(f.members[at(place)]) {
+			if !yield(members[at(place)]) {
 				return
 			}
 			moved[place] = at(left - 1)

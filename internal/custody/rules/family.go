@@ -14,8 +14,9 @@ type Copyset = [FloorBoxes]roster.Member
 // A Family is the limited set of copysets from which first holders are drawn.
 // Every box works out the same one from the roster, and a box that joins or leaves changes only a few copysets.
 type Family struct {
-	members  []roster.Member
-	copysets []Copyset
+	// members share the floor. The reserves, which are metered, take only what those can't.
+	members, reserves []roster.Member
+	copysets          []Copyset
 	// largestFirst has the members by their capacity.
 	largestFirst     []roster.Member
 	roomForPublishes int64
@@ -31,9 +32,13 @@ func NewFamily(r *roster.Roster) *Family {
 	if !Whole(f.members) {
 		return f
 	}
-	f.division = divide(f.members)
 	f.largestFirst = slices.SortedFunc(slices.Values(f.members), func(a, b roster.Member) int { return cmp.Compare(capacity(b), capacity(a)) })
 	f.roomForPublishes = roomForPublishes(f.largestFirst)
+	f.setMeteredAside()
+	f.division = divide(f.members)
+	if slices.ContainsFunc(f.members, func(m roster.Member) bool { return m.Metered != f.members[0].Metered }) {
+		return f // each floor needs a metered box, and is chosen one box at a time so as to have no more
+	}
 	type point struct {
 		at  uint64
 		box int
@@ -58,6 +63,15 @@ func NewFamily(r *roster.Roster) *Family {
 		}
 	}
 	return f
+}
+
+// setMeteredAside makes reserves of the metered members, if the rest can make a floor.
+func (f *Family) setMeteredAside() {
+	unmetered := slices.DeleteFunc(slices.Clone(f.members), isMetered)
+	if Whole(unmetered) && len(unmetered) < len(f.members) {
+		f.reserves = slices.DeleteFunc(f.members, func(m roster.Member) bool { return !m.Metered })
+		f.members = unmetered
+	}
 }
 
 // Copysets lists the family. One that should hold more is listed more than once. Do not modify it.

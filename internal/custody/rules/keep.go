@@ -41,9 +41,10 @@ func IsExposed(rec object.Record, r *roster.Roster) bool {
 }
 
 // RankKeepers puts keepers in a version's own order, the same on every box. A larger disk comes first more often, so that all fill alike.
+// Metered ones come last.
 func RankKeepers(keepers []roster.Member, v object.Version) []roster.Member {
 	return slices.SortedFunc(slices.Values(keepers), func(a, b roster.Member) int {
-		return cmp.Compare(diskScore(b, uint64(v)), diskScore(a, uint64(v)))
+		return cmp.Or(before(!a.Metered, !b.Metered), cmp.Compare(diskScore(b, uint64(v)), diskScore(a, uint64(v))))
 	})
 }
 

@@ -112,6 +112,8 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
 	fe.mux.Handle("GET /v1/buckets", fe.recall(observe, fe.buckets))
 	fe.mux.Handle("PATCH /v1/buckets/{bucket}", fe.order(fe.configure))
+	fe.mux.Handle("GET /v1/sites", fe.recall(observe, fe.sites))
+	fe.mux.Handle("PATCH /v1/sites/{site}", fe.order(fe.changeSite))
 	fe.mux.Handle("GET /v1/certificate", fe.recall(observe, fe.certificates))
 	fe.mux.Handle("PUT /v1/certificate", fe.order(fe.replaceCertificate))
 	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))

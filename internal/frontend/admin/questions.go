@@ -47,6 +47,7 @@ type Ledger interface {
 	Revoke(context.Context, roster.Box) error
 	RevokeIf(ctx context.Context, box roster.Box, check func() error) error
 	Uninvite(ctx context.Context, id string) error
+	ChangeVenue(context.Context, roster.Site, roster.VenueChange) (roster.Venue, error)
 	AllowDisk(ctx context.Context, box roster.Box, bytes int64) error
 }
 

@@ -34,8 +34,8 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				s.apply(commands[i])
 				c.cutter.follow(e, edit, &s.Summary)
 			}
-			if len(s.enrolled) > 0 {
-				c.members.Store(s.members.with(s.enrolled))
+			if len(s.enrolled) > 0 || s.venuesChanged {
+				c.members.Store(s.membersAfter())
 				s.changes = append(s.changes, Change{Roster: true})
 			}
 			c.buckets.Store(s.buckets)
@@ -75,8 +75,9 @@ type step struct {
 	members  *membership // before the first of the entries
 	changes  []Change
 	// lacksTags is set once the settings are known to have no version's tags.
-	lacksTags bool
-	enrolled  []enrolment // those that have changed, in order
+	lacksTags     bool
+	enrolled      []enrolment // those that have changed, in order
+	venuesChanged bool
 }
 
 // applyOnce carries out a request, unless it has expired or is a repeat. Refusals are remembered too: a repeat of

@@ -162,7 +162,7 @@ func (c *Catalog) loadMembers(v *tables.View) {
 		}
 		return true
 	})
-	c.members.Store(&membership{roster.New(members), gone})
+	c.members.Store(&membership{roster: roster.New(members).WithVenues(readVenues(v)), gone: gone})
 }
 
 // Close closes the file without flushing. From then on the catalogue is at position

@@ -101,6 +101,7 @@ func (s *step) sweepSoon(bucket string) {
 // noteSetting follows any change of a setting.
 func (s *step) noteSetting(key string) {
 	s.lacksTags = false
+	s.venuesChanged = s.venuesChanged || strings.HasPrefix(key, VenuePrefix)
 	if bucket, isRule := strings.CutPrefix(key, RetentionPrefix); isRule {
 		s.sweepSoon(bucket)
 	}

@@ -102,7 +102,7 @@ func (f *Follower) followHints(ctx context.Context) {
 func (f *Follower) backupParents() (best []roster.Box) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, box := range f.upstream {
+	for _, box := range peer.SlowLast(f.net, f.upstream) {
 		if f.parent == "" || len(best) == backupParentCount {
 			break
 		}

@@ -102,7 +102,7 @@ func (t Topology) tiered(voters []roster.Box) []roster.Site {
 		sites = slices.DeleteFunc(sites, func(s roster.Site) bool { return s == m.Site })
 	}
 	slices.SortFunc(sites, func(a, b roster.Site) int { return cmp.Compare(roster.Score(a, 0), roster.Score(b, 0)) })
-	return sites
+	return t.meteredLast(sites)
 }
 
 // tierAbove returns the tier above the one that has sites[place], which must not be the top.

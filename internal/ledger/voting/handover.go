@@ -86,7 +86,8 @@ func (n *node) fitHeirs() []catalog.Seat {
 	var heirs []catalog.Seat
 	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
 		isReady := !seat.Learner && time.Since(n.heard[seat.ID]) < heirSilence && matched[seat.ID]+nearlyCaughtUp >= committed
-		if seat.ID != n.disk.id && isReady && !n.voter.Net.Link(seat.Box).Unfit() {
+		member, _ := n.voter.Replica.Catalog.Roster().Lookup(seat.Box) // its site-mates don't find a metered box slow
+		if seat.ID != n.disk.id && isReady && !member.Metered && !n.voter.Net.Link(seat.Box).Unfit() {
 			heirs = append(heirs, seat)
 		}
 	}

@@ -27,6 +27,9 @@ func (e *Engine) Released(rec object.Record) { e.tell(change{rec: rec, released:
 func (e *Engine) apply(c change) {
 	var wanted []placement.Prefetch
 	consider := func(p object.Piece) {
+		if !e.mayGuess() {
+			return
+		}
 		if prefetch, ok := e.table.Prefetch(p); ok {
 			wanted = append(wanted, prefetch)
 		}

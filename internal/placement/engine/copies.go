@@ -112,7 +112,7 @@ func (e *Engine) review(reads int) (quiet bool) {
 			reminders = append(reminders, c)
 		}
 	}
-	e.quiet = e.quiet || reads == 0 && !e.table.Pending()
+	e.quiet = e.quiet || reads == 0 && !(e.table.Pending() && e.mayGuess())
 	if reads > 0 {
 		e.Scent.Account(e.table.Account())
 	}

@@ -203,7 +203,7 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 
 // Read counts a read of a piece. It implements fetch.Placement.
 func (e *Engine) Read(rec object.Record, r placement.Reading) {
-	if r.ByClient {
+	if r.ByClient && e.mayGuess() {
 		e.Orders.Read(&rec)
 	}
 	now := e.now()
@@ -218,7 +218,7 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 		e.latest.add(rec.Version, now)
 	}
 	if r.ByClient && r.Piece.Index == 0 {
-		if rate := e.table.Claim(rec.Version, now); rate > 0 {
+		if rate := e.table.Claim(rec.Version, now); rate > 0 && e.mayGuess() {
 			e.claim(claim{rec.Version, rate})
 		}
 	}

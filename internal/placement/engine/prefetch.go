@@ -65,7 +65,7 @@ func (e *Engine) guessed(rec object.Record, start object.Span, hint placement.Hi
 
 // fill begins the best candidates that there is room for.
 func (e *Engine) fill() {
-	for e.filling.Load() < maxFillingBytes && !e.Overloaded() {
+	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.mayGuess() {
 		if _, busy := e.fetcher.Uplink(); busy {
 			return
 		}

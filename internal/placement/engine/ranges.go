@@ -11,7 +11,7 @@ func (e *Engine) Ranged(rec object.Record, span object.Span) (wanted []placement
 	if placement.Travels(rec, span) {
 		e.handover.Read(placement.Range{Version: rec.Version, Span: span})
 	}
-	if span.End() == rec.Size || e.Cache.OnFloor(rec) || e.Overloaded() {
+	if span.End() == rec.Size || e.Cache.OnFloor(rec) || e.Overloaded() || !e.mayGuess() {
 		return nil
 	}
 	e.mu.Lock()

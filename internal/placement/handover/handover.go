@@ -142,7 +142,9 @@ func (h *Handover) readHere(r placement.Range, now time.Duration) {
 		h.tellLeads(note{Range: prediction.Range, chance: prediction.Chance})
 	}
 	for _, site := range h.trains.Audience(h.nearestSites) {
-		h.post(h.lead(site, gatewayKey), note{Range: r, site: h.self.Site})
+		if h.Catalog.Roster().IsFreeBetween(h.self.Site, site) {
+			h.post(h.lead(site, gatewayKey), note{Range: r, site: h.self.Site})
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *Scent) speakLocked(members *roster.Roster, news message) {
 		audience[n.Site] = near
 	}
 	for site, body := range audience {
-		if to, ok := s.lead(members.In(site), 0); ok {
+		if to, ok := s.lead(members.In(site), 0); ok && members.IsFreeBetween(s.self.Site, site) {
 			s.send(to.Box, body)
 		}
 	}

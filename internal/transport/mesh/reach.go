@@ -49,6 +49,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 		link.Slow = l.slow()
 		link.Aside = link.Warm && l.current.theirs.aside
 	}
+	m.spareIfMeteredLocked(box, &link)
 	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
 	return link
 }
