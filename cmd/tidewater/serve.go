@@ -79,6 +79,7 @@ the box has joined, so the same command always starts it again.`,
 	// resolver sends it queries. Turn it on where riders' browsers must outlive a box: journal/steering.md.
 	f.StringVar(&cfg.DNSListen, "dns-listen", "", "`address` at which to answer DNS queries for the riders' host names (default none)")
 	f.StringSliceVar(&cfg.DNSNames, "dns-name", nil, "host `names` to answer for, besides the buckets' own; a box's --public-url may be under one")
+	f.StringSliceVar(&cfg.DNSServers, "dns-ns", nil, "the name `servers` to which those are delegated, each NAME or NAME=ADDRESS (default this box, as ns.ZONE)")
 	f.StringVar(&cfg.Join, "join", "", "peer `address` of any box in the network to join")
 	f.StringVar(&cfg.JoinToken, "join-token", "", "`token` from \"tidewater invite\" (or set TIDEWATER_JOIN_TOKEN)")
 	f.StringVar((*string)(&cfg.Name), "name", "", "this box's `name`, unique in the network")
@@ -104,7 +105,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar((*string)(&cfg.AccessLogFormat), "access-log-format", "combined", "`format` of those lines: combined, or json, which adds the host, the wait and the source")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// A box that is given none of these only does less, or says what it lacks. One without --tls-cert or --proxy would do more.
-	cli.AllowEmpty(cmd, "s3-listen", "dns-listen", "redirect-listen", "dns-name", "access-log", "advertise", "public-url", "public-ip")
+	cli.AllowEmpty(cmd, "s3-listen", "dns-listen", "redirect-listen", "dns-name", "dns-ns", "access-log", "advertise", "public-url", "public-ip")
 	cli.AllowEmpty(cmd, "join", "join-token", "name", "site")
 	return cmd
 }

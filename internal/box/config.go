@@ -31,6 +31,8 @@ type Config struct {
 	// DNSListen, if set, is where the box answers for DNSNames, and for the buckets' host names.
 	DNSListen string
 	DNSNames  []string
+	// DNSServers are those to which the names are delegated, each NAME or NAME=ADDRESS.
+	DNSServers []string
 	// Proxy, if set, is a SOCKS5 proxy through which other boxes are dialled.
 	Proxy string
 	// WarmPeers is how many other boxes to keep a connection to. Zero means the default.
@@ -73,8 +75,8 @@ func (c Config) check() error {
 		return fmt.Errorf("--public-url looks like https://host:port, and %q does not", c.PublicURL)
 	case len(c.PublicIPs) > steer.MaxIPs:
 		return fmt.Errorf("--public-ip takes at most %d addresses", steer.MaxIPs)
-	case len(c.DNSNames) > 0 && c.DNSListen == "":
-		return errors.New("--dns-name needs --dns-listen")
+	case c.checkDNS() != nil:
+		return c.checkDNS()
 	case c.RedirectListen != "" && c.TLSCert == "":
 		return errors.New("--redirect-listen sends riders to HTTPS, so it needs --tls-cert")
 	case !slices.Contains([]accesslog.Format{"", accesslog.Combined, accesslog.JSON}, c.AccessLogFormat):

@@ -3,10 +3,11 @@ package box
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -18,28 +19,57 @@ func (b *box) wireSteering() error {
 	b.directory = steer.New(steer.Config{
 		Net:     b.mesh,
 		Roster:  b.ledger.Roster,
-		Address: b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr),
+		Address: b.riderAddress,
 		Ready:   func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() },
 	})
 	if b.ports.dns == nil {
 		return nil
 	}
-	responder := steer.Responder{Boxes: b.directory.Boxes, Named: b.directory.Named}
+	servers, err := steer.ParseNameServers(b.cfg.DNSServers, b.cfg.DNSNames)
+	if err != nil {
+		return err
+	}
+	listening, _ := netip.ParseAddrPort(b.cfg.DNSListen) // not valid if it is every interface's
+	responder := steer.Responder{Directory: b.directory, BucketHosts: b.bucketHosts, NameServers: servers, Listening: listening.Addr()}
 	for _, name := range b.cfg.DNSNames {
 		responder.Domains = append(responder.Domains, object.CanonicalHost(name))
 	}
-	responder.Serves = func(host string) bool {
-		_, isSite := b.ledger.BucketAt(host)
-		return isSite || slices.Contains(responder.Domains, host)
+	responder.IsBucket = func(host string) bool {
+		_, isBucket := b.ledger.BucketAt(host)
+		return isBucket
 	}
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil
 }
 
+func (b *box) bucketHosts() (hosts []string) {
+	for _, bucket := range b.ledger.Buckets() {
+		hosts = append(hosts, bucket.Hosts...)
+	}
+	return hosts
+}
+
+func (c Config) checkDNS() error {
+	if len(c.DNSNames) > 0 && c.DNSListen == "" {
+		return errors.New("--dns-name needs --dns-listen")
+	}
+	if len(c.DNSServers) > 0 && c.DNSListen == "" {
+		return errors.New("--dns-ns needs --dns-listen")
+	}
+	if _, err := steer.ParseNameServers(c.DNSServers, c.DNSNames); err != nil {
+		return fmt.Errorf("--dns-ns: %w", err)
+	}
+	return nil
+}
+
+// riderAddress is where riders reach this box now.
+func (b *box) riderAddress() steer.Address {
+	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr)
+}
+
 // ridersPort is the port of the box's URL, or "" for its scheme's usual one.
 func (b *box) ridersPort() string {
-	address := b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr)
-	u, err := url.Parse(address.URL)
+	u, err := url.Parse(b.riderAddress().URL)
 	if err != nil {
 		return ""
 	}

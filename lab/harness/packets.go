@@ -147,6 +147,19 @@ func (b *Box) OnMachine(do func() error) error {
 	return b.within(do)
 }
 
+// StartBeside runs a program on the box's machine, until the end of the test.
+func (b *Box) StartBeside(argv ...string) {
+	b.t.Helper()
+	p, err := b.host.Start(argv, nil, filepath.Join(b.t.TempDir(), "log"))
+	Must(b.t, err)
+	b.t.Cleanup(func() {
+		if !p.Alive() {
+			b.t.Errorf("%s stopped: %s", argv[0], p.LastWords())
+		}
+		p.Kill()
+	})
+}
+
 // LinksAreSlow reports whether the links lose packets under stock TCP, which then can't move tens of megabytes in seconds.
 func LinksAreSlow() bool { return packetLinks.tcp == packets.Stock && packetLinks.lossPct > 0 }
 

@@ -33,12 +33,15 @@ func (a Address) check() error {
 		return fmt.Errorf("%d addresses are over the limit of %d", len(a.IPs), MaxIPs)
 	}
 	for _, ip := range a.IPs {
-		if !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() {
+		if !isHosts(ip) {
 			return fmt.Errorf("%v is no host's address", ip)
 		}
 	}
 	return nil
 }
+
+// isHosts reports whether an address could be one machine's.
+func isHosts(ip netip.Addr) bool { return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() }
 
 // host is that of the URL, in canonical form.
 func (a Address) host() string {

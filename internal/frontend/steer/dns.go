@@ -1,103 +1,172 @@
 package steer
 
 import (
-	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
-	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (
 	// ttlS and maxAge together are how long a resolver may go on giving out a dead box.
 	ttlS = 1
-	// maxRecords fit the smallest datagram, so no answer is truncated or is much use for amplifying a flood.
+	// maxRecords fit the smallest datagram, so no rider's answer is truncated or is much use for amplifying a flood.
 	maxRecords = 8
-	// maxDNSConnections is for a venue's few resolvers, which seldom need TCP.
-	maxDNSConnections = 64
 )
 
-// A Responder answers for the riders' host names with the addresses of ready boxes. It resolves nothing else.
+// A Responder is the authoritative server of the riders' host names, which lead to ready boxes. It resolves nothing else.
+// Its names are in lower case, without the final dot.
 type Responder struct {
-	// Boxes lists ready boxes, nearest site first.
-	Boxes func() []Box
-	// Serves reports whether a name, in lower case and without the final dot, is one of the riders'.
-	Serves func(host string) bool
-	// Domains are spelt likewise. A name under one of them is a single box's, which Named finds.
+	Directory *Directory
+	// Domains lead to any box. A name under one of them may be a single box's.
 	Domains []string
-	Named   func(host string) (Box, bool)
+	// IsBucket reports whether a name is a bucket's, and BucketHosts lists all such names.
+	IsBucket    func(host string) bool
+	BucketHosts func() []string
+	// NameServers may be empty. Each zone's one server is then this box, at Listening, or else at its riders' addresses.
+	NameServers []NameServer
+	Listening   netip.Addr
 }
 
-// ServeDNS is given only queries with exactly one question.
-func (r Responder) ServeDNS(w dns.ResponseWriter, query *dns.Msg) { w.WriteMsg(r.answer(query)) }
-
-func (r Responder) answer(query *dns.Msg) *dns.Msg {
+func (r Responder) answer(query *dns.Msg, resolver netip.Addr) *dns.Msg {
 	m := new(dns.Msg).SetReply(query)
 	m.Compress = true
-	if query.IsEdns0() != nil {
-		m.SetEdns0(dns.MinMsgSize, false)
-	}
-	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 {
-		return m.SetRcode(query, dns.RcodeNotImplemented)
-	}
-	q := query.Question[0]
-	if q.Qclass != dns.ClassINET {
-		return m.SetRcode(query, dns.RcodeRefused)
-	}
-	ips, code := r.resolve(object.CanonicalHost(q.Name))
-	if code != dns.RcodeSuccess {
-		return m.SetRcode(query, code)
-	}
-	m.Authoritative = true
-	rand.Shuffle(len(ips), func(i, j int) { ips[i], ips[j] = ips[j], ips[i] })
-	header := dns.RR_Header{Name: q.Name, Rrtype: q.Qtype, Class: dns.ClassINET, Ttl: ttlS}
-	for _, ip := range ips {
-		if q.Qtype == dns.TypeA && ip.Is4() {
-			m.Answer = append(m.Answer, &dns.A{Hdr: header, A: ip.AsSlice()})
-		} else if q.Qtype == dns.TypeAAAA && ip.Is6() {
-			m.Answer = append(m.Answer, &dns.AAAA{Hdr: header, AAAA: ip.AsSlice()})
+	edns, code := readExtension(query)
+	scopeBits := 0
+	switch {
+	case code != dns.RcodeSuccess:
+		m.Rcode = code
+	case query.Opcode != dns.OpcodeQuery:
+		m.Rcode = dns.RcodeNotImplemented
+	case len(query.Question) != 1:
+		m.Rcode = dns.RcodeFormatError
+	default:
+		isTailored := r.resolve(m, r.Directory.riderBehind(resolver, edns.subnet))
+		if isTailored {
+			scopeBits = edns.scopeIn(r.Directory.atlas())
 		}
 	}
-	m.Answer = m.Answer[:min(len(m.Answer), maxRecords)]
+	edns.answerIn(m, scopeBits)
 	return m
 }
 
-func (r Responder) resolve(host string) (ips []netip.Addr, code int) {
-	isUnder := func(domain string) bool { return strings.HasSuffix(host, "."+domain) }
-	switch {
-	case r.Serves(host):
-		ips = nearestIPs(r.Boxes())
-		if len(ips) == 0 {
-			// Not an empty answer, which the resolver would believe: it should ask another box.
-			return nil, dns.RcodeServerFailure
-		}
-		return ips, dns.RcodeSuccess
-	case slices.ContainsFunc(r.Domains, isUnder):
-		box, ready := r.Named(host)
-		if !ready {
-			// A client that is failing over has other boxes to try, and must not wait while its resolver asks around.
-			// With no SOA record beside it, this answer is not to be cached (RFC 2308, section 5).
-			return nil, dns.RcodeNameError
-		}
-		return oneOfEachFamily(box.IPs), dns.RcodeSuccess
+// resolve answers the question in m, and reports whether a rider elsewhere might have had another answer.
+func (r Responder) resolve(m *dns.Msg, asker rider) (isTailored bool) {
+	q := m.Question[0]
+	host := object.CanonicalHost(q.Name)
+	zone, found := r.zoneOf(host)
+	if !found || q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
+		m.Rcode = dns.RcodeRefused
+		return false
 	}
-	return nil, dns.RcodeRefused
+	m.Authoritative = true
+	switch {
+	case q.Qtype == dns.TypeA || q.Qtype == dns.TypeAAAA || q.Qtype == dns.TypeANY:
+		r.addAddresses(m, host, zone, asker)
+		return m.Rcode == dns.RcodeSuccess
+	case q.Qtype == dns.TypeSOA && host == zone:
+		m.Answer = []dns.RR{r.soa(zone, serversTTLS)}
+	case q.Qtype == dns.TypeNS && host == zone:
+		r.addServers(m, zone)
+	default:
+		r.deny(m, host, zone, ttlS)
+	}
+	return false
 }
 
-// nearestIPs lists addresses of the first site that has any.
-func nearestIPs(boxes []Box) (ips []netip.Addr) {
+func (r Responder) addAddresses(m *dns.Msg, host, zone string, asker rider) {
+	q := m.Question[0]
+	ips, ttl := r.addressesOf(host, zone, asker)
+	rand.Shuffle(len(ips), func(i, j int) { ips[i], ips[j] = ips[j], ips[i] })
+	if q.Qtype == dns.TypeANY { // one type is enough (RFC 8482)
+		q.Qtype = dns.TypeAAAA
+		if slices.ContainsFunc(ips, netip.Addr.Is4) {
+			q.Qtype = dns.TypeA
+		}
+	}
+	m.Answer = addressRecords(q.Name, q.Qtype, ips, ttl)
+	switch {
+	case len(m.Answer) > 0:
+	case len(ips) > 0:
+		r.deny(m, host, zone, ttlS)
+	case r.leadsToAnyBox(host) && len(r.Directory.Boxes()) == 0:
+		// Not an empty answer, which the resolver would believe: it should ask another box.
+		m.Rcode = dns.RcodeServerFailure
+		m.Authoritative = false
+	default:
+		// A resolver would repeat this to all of its clients, whatever the scope (RFC 7871, section 7.4), and others may reach the box.
+		r.deny(m, host, zone, 0)
+	}
+}
+
+func (r Responder) leadsToAnyBox(host string) bool {
+	return slices.Contains(r.Domains, host) || r.IsBucket(host)
+}
+
+func (r Responder) addressesOf(host, zone string, asker rider) (ips []netip.Addr, ttl uint32) {
+	server := slices.IndexFunc(r.NameServers, func(s NameServer) bool { return s.Host == host && len(s.IPs) > 0 })
+	if server >= 0 {
+		return slices.Clone(r.NameServers[server].IPs), serversTTLS
+	}
+	if r.leadsToAnyBox(host) {
+		return nearestIPs(r.Directory.boxesFor(asker), asker), ttlS
+	}
+	box, isReady := r.boxNamed(host, zone)
+	if !isReady && len(r.NameServers) == 0 && host == r.serversOf(zone)[0].Host {
+		box = r.Directory.self()
+		if isHosts(r.Listening) && asker.reaches(box, r.Listening) {
+			box.IPs = []netip.Addr{r.Listening}
+		}
+	}
+	return oneOfEachFamily(asker.addressesOf(box)), ttlS
+}
+
+// boxNamed finds the ready box that has a name. None may have one in a bucket's own zone.
+func (r Responder) boxNamed(host, zone string) (Box, bool) {
+	if !slices.Contains(r.Domains, zone) {
+		return Box{}, false
+	}
+	return r.Directory.Named(host)
+}
+
+// deny says that a name has no record of the type that was asked for, or doesn't exist.
+func (r Responder) deny(m *dns.Msg, host, zone string, ttl uint32) {
+	if !r.exists(host, zone) {
+		// That includes a box that isn't ready. A client that is failing over has others to try, and must not wait
+		// while its resolver asks around. The box may be ready in a moment, so this is not to be cached.
+		m.Rcode = dns.RcodeNameError
+		ttl = 0
+	}
+	m.Ns = []dns.RR{r.soa(zone, ttl)}
+}
+
+// exists reports whether there are records at a name or under it. A resolver may ask for each label in turn, and
+// stop at the first that doesn't exist (RFC 8020). Far boxes' names are not known here, so any site's name is allowed for.
+func (r Responder) exists(host, zone string) bool {
+	isBelow := func(name string) bool { return isWithin(name, host) }
+	if r.leadsToAnyBox(host) || slices.ContainsFunc(r.serversOf(zone), func(s NameServer) bool { return isBelow(s.Host) }) {
+		return true
+	}
+	label, _, _ := strings.Cut(host, ".")
+	_, isBox := r.Directory.cfg.Roster().Lookup(roster.Box(label))
+	isSite := len(r.Directory.cfg.Roster().In(roster.Site(label))) > 0
+	_, isReady := r.boxNamed(host, zone)
+	return isReady || isSite && !isBox || slices.ContainsFunc(slices.Concat(r.Domains, r.BucketHosts()), isBelow) ||
+		slices.ContainsFunc(r.Directory.Boxes(), func(b Box) bool { return b.hostName != host && isBelow(b.hostName) })
+}
+
+// nearestIPs lists addresses of the first site that has any which a rider reaches.
+func nearestIPs(boxes []Box, r rider) (ips []netip.Addr) {
 	for i, b := range boxes {
 		if len(ips) > 0 && b.Site != boxes[i-1].Site {
 			break
 		}
-		ips = append(ips, oneOfEachFamily(b.IPs)...)
+		ips = append(ips, oneOfEachFamily(r.addressesOf(b))...)
 	}
 	slices.SortFunc(ips, netip.Addr.Compare)
 	return slices.Compact(ips)
@@ -112,43 +181,4 @@ func oneOfEachFamily(ips []netip.Addr) (drawn []netip.Addr) {
 		}
 	}
 	return drawn
-}
-
-// A DNSPort is one address, listened on by both UDP and TCP.
-type DNSPort struct {
-	udp net.PacketConn
-	tcp net.Listener
-}
-
-// ListenDNS takes the port. Queries wait there until Serve.
-func ListenDNS(addr string) (*DNSPort, error) {
-	udp, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		return nil, err
-	}
-	tcp, err := net.Listen("tcp", udp.LocalAddr().String())
-	if err != nil {
-		udp.Close()
-		return nil, err
-	}
-	return &DNSPort{udp, netutil.LimitListener(tcp, maxDNSConnections)}, nil
-}
-
-// Serve answers queries until ctx ends.
-func (p *DNSPort) Serve(ctx context.Context, r Responder) error {
-	servers, serving := errgroup.WithContext(ctx)
-	context.AfterFunc(serving, p.Close)
-	servers.Go((&dns.Server{PacketConn: p.udp, Handler: r}).ActivateAndServe)
-	servers.Go((&dns.Server{Listener: p.tcp, Handler: r}).ActivateAndServe)
-	err := servers.Wait()
-	if ctx.Err() == nil {
-		return err
-	}
-	return nil
-}
-
-// Close gives up the port.
-func (p *DNSPort) Close() {
-	p.udp.Close()
-	p.tcp.Close()
 }

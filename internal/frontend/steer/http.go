@@ -3,6 +3,7 @@ package steer
 import (
 	"encoding/json"
 	"net/http"
+	"net/netip"
 
 	"harborline.example/tidewater/internal/httpd/reply"
 )
@@ -15,5 +16,13 @@ func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	json.NewEncoder(w).Encode(map[string][]Box{"boxes": d.Boxes()})
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	asker := d.riderAt(only(from.Addr()))
+	usable := []Box{}
+	for _, b := range d.boxesFor(asker) {
+		if asker.canUse(b) {
+			usable = append(usable, b)
+		}
+	}
+	json.NewEncoder(w).Encode(map[string][]Box{"boxes": usable})
 }

@@ -22,7 +22,7 @@ func TestANameUnderTheDomainLeadsToTheOneBoxThatHasIt(t *testing.T) {
 			d = New(Config{
 				Net:     w.Add(roster.Member{Box: roster.Box(name), Site: "quay"}),
 				Roster:  w.Roster,
-				Address: Address{URL: "https://" + label + ".edge.example", IPs: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, 0, ip})}},
+				Address: always(Address{URL: "https://" + label + ".edge.example", IPs: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, 0, ip})}}),
 				Ready:   func() bool { return ready },
 			})
 		}
@@ -43,9 +43,9 @@ func TestANameUnderTheDomainLeadsToTheOneBoxThatHasIt(t *testing.T) {
 		add("thief", "starting", 101, true)
 		add("answerer", "pier", 102, true)
 
-		r := Responder{Boxes: d.Boxes, Serves: func(string) bool { return false }, Domains: []string{"edge.example"}, Named: d.Named}
+		r := responderOf(d)
 		for name, want := range want {
-			m := r.answer(new(dns.Msg).SetQuestion(name, dns.TypeA))
+			m := r.answer(new(dns.Msg).SetQuestion(name, dns.TypeA), netip.MustParseAddr("10.0.2.200"))
 			got := dns.RcodeToString[m.Rcode]
 			if len(m.Answer) == 1 {
 				got = m.Answer[0].(*dns.A).A.String()
@@ -64,7 +64,7 @@ func TestTheBoxesOwnTheirNamesAndNoDomainAboveThem(t *testing.T) {
 		d := New(Config{
 			Net:     w.Add(roster.Member{Box: "quay-1", Site: "quay"}),
 			Roster:  w.Roster,
-			Address: Address{URL: "https://quay-1.edge.harbor.example"},
+			Address: always(Address{URL: "https://quay-1.edge.harbor.example"}),
 			Ready:   func() bool { return true },
 		})
 		for host, want := range map[string]bool{

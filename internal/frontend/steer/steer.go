@@ -39,36 +39,62 @@ type Box struct {
 	Name roster.Box  `json:"name"`
 	Site roster.Site `json:"site"`
 	Address
+	// hostName is the Address's, and isHidden says that the box is behind NAT.
+	hostName string
+	isHidden bool
+}
+
+func boxAt(m roster.Member, a Address) Box {
+	return Box{Name: m.Box, Site: m.Site, Address: a, hostName: a.host(), isHidden: m.Hidden()}
 }
 
 // Config is what one box knows for itself.
 type Config struct {
 	Net     peer.Network
 	Roster  func() *roster.Roster
-	Address Address
+	Address func() Address
 	Ready   func() bool
 }
 
 // A Directory knows which boxes nearby are ready.
 type Directory struct {
-	cfg     Config
-	looking singleflight.Group
-	asking  singleflight.Group // by box
+	cfg         Config
+	looking     singleflight.Group
+	asking      singleflight.Group // by box
+	askingSites singleflight.Group
 
 	mu    sync.Mutex
 	boxes []Box     // never modified
 	asked time.Time // when the look that found them began
+
+	otherSites map[roster.Site]siteList
+	lastAtlas  *atlas
 }
 
 // New makes a Directory, and registers its handler.
 func New(cfg Config) *Directory {
-	cfg.Net.Handle(peer.KindRiderAddress, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
+	d := &Directory{cfg: cfg, otherSites: map[roster.Site]siteList{}}
+	cfg.Net.Handle(peer.KindRiderAddress, func(_ context.Context, _ roster.Member, m peer.Message) ([]byte, error) {
+		if string(m.Body) == wholeSite {
+			return d.describeSite()
+		}
 		if !cfg.Ready() {
 			return nil, object.Refuse(object.NotNow, "this box is not ready")
 		}
-		return cbor.Marshal(cfg.Address)
+		return cbor.Marshal(cfg.Address())
 	})
-	return &Directory{cfg: cfg}
+	return d
+}
+
+// self is this box, whether or not it is ready.
+func (d *Directory) self() Box { return boxAt(d.selfInRoster(), d.cfg.Address()) }
+
+func (d *Directory) selfInRoster() roster.Member {
+	listed, isListed := d.cfg.Roster().Lookup(d.cfg.Net.Self().Box)
+	if !isListed {
+		return d.cfg.Net.Self()
+	}
+	return listed
 }
 
 // Boxes lists ready boxes: this site's, and then the nearest sites'. The caller must not modify the list.
@@ -91,7 +117,7 @@ func (d *Directory) Boxes() []Box {
 
 // Owns reports whether a host name is that of a listed box.
 func (d *Directory) Owns(host string) bool {
-	return slices.ContainsFunc(d.Boxes(), func(b Box) bool { return b.host() == host })
+	return slices.ContainsFunc(d.Boxes(), func(b Box) bool { return b.hostName == host })
 }
 
 // Named finds the ready box whose URL has a host name. If the name's first label is a box's name, then only that box
@@ -100,7 +126,7 @@ func (d *Directory) Named(host string) (Box, bool) {
 	label, _, _ := strings.Cut(host, ".")
 	owner, isOwned := d.cfg.Roster().Lookup(roster.Box(label))
 	for _, b := range d.Boxes() {
-		if b.host() == host && (!isOwned || b.Name == owner.Box) {
+		if b.hostName == host && (!isOwned || b.Name == owner.Box) {
 			return b, true
 		}
 	}
@@ -113,11 +139,14 @@ func (d *Directory) Named(host string) (Box, bool) {
 		defer cancel()
 		return d.ask(ctx, owner.Box)
 	})
-	b := Box{Name: owner.Box, Site: owner.Site, Address: answer.(Address)}
+	b := boxAt(owner, answer.(Address))
 	if err == nil {
 		d.addSiteMate(b)
 	}
-	return b, err == nil && b.host() == host
+	if err != nil || b.hostName != host {
+		return Box{}, false
+	}
+	return b, true
 }
 
 // addSiteMate lists a box of this site that has become ready since the last look. Whoever has its name must find it in the list too.
@@ -152,7 +181,7 @@ func (d *Directory) look() (any, error) {
 		asking.Go(func() {
 			address, err := d.ask(ctx, m.Box)
 			if err == nil {
-				boxes[i] = Box{Name: m.Box, Site: m.Site, Address: address}
+				boxes[i] = boxAt(m, address)
 			}
 		})
 	}
@@ -182,7 +211,7 @@ func (d *Directory) ask(ctx context.Context, box roster.Box) (Address, error) {
 
 // choose picks the boxes to ask, nearest first.
 func (d *Directory) choose() []roster.Member {
-	self := d.cfg.Net.Self()
+	self := d.selfInRoster()
 	var others []roster.Member
 	for _, n := range d.cfg.Net.Neighbours() {
 		if len(others) == maxOthers {
@@ -194,10 +223,12 @@ func (d *Directory) choose() []roster.Member {
 }
 
 // sample takes only boxes that are connected, and neither suspected nor slow, so a look neither dials nor waits for the known dead.
+// A box behind another site's NAT is of no use to riders here.
 func (d *Directory) sample(site roster.Site, most int) []roster.Member {
 	members := slices.DeleteFunc(slices.Clone(d.cfg.Roster().In(site)), func(m roster.Member) bool {
 		link := d.cfg.Net.Link(m.Box)
-		return m.Box == d.cfg.Net.Self().Box || !link.Warm || link.Unfit()
+		isShutIn := m.Site != d.cfg.Net.Self().Site && m.Hidden()
+		return m.Box == d.cfg.Net.Self().Box || isShutIn || !link.Warm || link.Unfit()
 	})
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members[:min(len(members), most)]

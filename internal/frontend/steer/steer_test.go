@@ -36,7 +36,7 @@ func town(t *testing.T, quayBoxes int, unready ...roster.Box) (*peertest.World, 
 			name := roster.Box(fmt.Sprint(site, i))
 			directories[name] = New(Config{
 				Net: w.Add(roster.Member{Box: name, Site: site}), Roster: w.Roster,
-				Address: Address{"http://" + string(name), []netip.Addr{netip.AddrFrom4([4]byte{10, 0, byte(s), byte(i)})}},
+				Address: always(Address{URL: "http://" + string(name), IPs: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, byte(s), byte(i)})}}),
 				Ready:   func() bool { return !slices.Contains(unready, name) },
 			})
 		}
@@ -52,7 +52,7 @@ func lists(t *testing.T, d *Directory, want ...roster.Box) {
 }
 
 func resolve(d *Directory) *dns.Msg {
-	return Responder{Boxes: d.Boxes, Serves: func(string) bool { return true }}.answer(new(dns.Msg).SetQuestion("edge.example.", dns.TypeA))
+	return responderOf(d).answer(new(dns.Msg).SetQuestion("edge.example.", dns.TypeA), netip.MustParseAddr("10.0.2.200"))
 }
 
 func TestOnlyReadyBoxesAreListedNearestFirst(t *testing.T) {

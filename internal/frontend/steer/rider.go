@@ -1,0 +1,77 @@
+package steer
+
+import (
+	"net/netip"
+	"slices"
+
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A rider is what a caller's address says of where it is.
+type rider struct {
+	// site is empty if it is in none.
+	site roster.Site
+	// isOnPrivateNetwork says that it came without crossing the Internet, so it reaches the private addresses that this box does.
+	isOnPrivateNetwork bool
+}
+
+// isPrivate reports whether an address can't be reached from the Internet.
+func isPrivate(ip netip.Addr) bool {
+	carriersNAT := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10) // RFC 6598
+	return !ip.IsGlobalUnicast() || ip.IsPrivate() || carriersNAT.Contains(ip.Unmap())
+}
+
+// only is the range that has one address.
+func only(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.Unmap(), ip.Unmap().BitLen()) }
+
+// riderAt places a caller. One with a private address that no site claims is taken for one of this box's own site.
+func (d *Directory) riderAt(from netip.Prefix) rider {
+	r := rider{site: d.atlas().claimOn(from).site, isOnPrivateNetwork: isPrivate(from.Addr())}
+	if r.isOnPrivateNetwork && (r.site == "" || d.selfInRoster().Hidden()) { // behind NAT, another site's claim is to other machines
+		r.site = d.cfg.Net.Self().Site
+	}
+	return r
+}
+
+// riderBehind places the client of a resolver that has named its subnet. A private subnet
+// says nothing unless a site claims it, and nothing if it is from behind a venue's NAT.
+func (d *Directory) riderBehind(resolver netip.Addr, subnet netip.Prefix) rider {
+	a := d.atlas()
+	saysNothing := isPrivate(subnet.Addr()) && (a.claimOn(subnet).site == "" || a.claimOn(only(resolver)).ground == observed)
+	if subnet.Bits() <= 0 || saysNothing {
+		return d.riderAt(only(resolver))
+	}
+	return d.riderAt(subnet)
+}
+
+// reaches reports whether the rider could connect to one of a box's addresses.
+func (r rider) reaches(b Box, ip netip.Addr) bool {
+	return b.Site == r.site || !isPrivate(ip) || r.isOnPrivateNetwork && !b.isHidden
+}
+
+// addressesOf lists those of a box's addresses that the rider reaches.
+func (r rider) addressesOf(b Box) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(b.IPs), func(ip netip.Addr) bool { return !r.reaches(b, ip) })
+}
+
+// canUse reports whether a box's URL would lead the rider there. Where a name leads is not known,
+// so that is doubted only for a box behind NAT.
+func (r rider) canUse(b Box) bool {
+	ip, err := netip.ParseAddr(b.hostName)
+	if err == nil {
+		return r.reaches(b, ip)
+	}
+	return b.Site == r.site || !b.isHidden || len(r.addressesOf(b)) > 0
+}
+
+// boxesFor lists ready boxes: those of a rider's site, then this site's, and then the nearest sites'. The caller must not modify the list.
+func (d *Directory) boxesFor(r rider) []Box {
+	if r.site == d.cfg.Net.Self().Site || len(d.cfg.Roster().In(r.site)) == 0 {
+		return d.Boxes()
+	}
+	theirs := d.boxesOfOther(r.site)
+	if len(theirs) == 0 {
+		return d.Boxes()
+	}
+	return slices.Concat(theirs, slices.DeleteFunc(slices.Clone(d.Boxes()), func(b Box) bool { return b.Site == r.site }))
+}
