@@ -42,6 +42,8 @@ type carrier struct {
 }
 
 func (c *carrier) run() {
+	allowThreads(+1)
+	defer allowThreads(-1)
 	for !c.closed.Load() {
 		began := c.now()
 		c.collect()
