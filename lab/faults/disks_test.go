@@ -27,6 +27,10 @@ func (tr *trial) recovered(what string) {
 	tr.publish(pick(tr.random, tr.Boxes), "after/"+what, 100)
 }
 
+func trustedAmong(boxes []*harness.Box) []*harness.Box {
+	return slices.DeleteFunc(slices.Clone(boxes), func(b *harness.Box) bool { return b.Ordinary })
+}
+
 // age keeps every disk as it is now, and lets the network go on for a while.
 func (tr *trial) age() {
 	for _, b := range tr.Boxes {
@@ -63,7 +67,7 @@ func TestEmptyAndOldDisksComeBack(t *testing.T) {
 
 // Just before, two voters are cut off. So the newest records are on a bare majority, which the old disk then leaves.
 func TestAllVotersRestartAtOnceAndOneHasAnOldDisk(t *testing.T) {
-	tr := begin(t, 5, 2)
+	tr := begin(t, harness.SitesWithRouted(t, 5), 2)
 	tr.load()
 	for round := range 4 {
 		tr.age()
@@ -141,7 +145,7 @@ func TestDisksComeBackAfterTheLogHasForgottenThem(t *testing.T) {
 	tr.wipe(empty)
 	var filling sync.WaitGroup
 	for range fillers {
-		b := pick(tr.random, tr.running())
+		b := pick(tr.random, trustedAmong(tr.running()))
 		filling.Go(func() {
 			for range deletionsEach {
 				b.Delete("filler/" + strings.Repeat("x", 1000))

@@ -371,7 +371,7 @@ func TestNewsCrossesTheSmallSideOfACut(t *testing.T) {
 	for round := range 6 {
 		voters := tr.voters()
 		elsewhere := tr.Where(func(b *harness.Box) bool { return b.Site != voters[0].Site })
-		publisher := pick(tr.random, elsewhere)
+		publisher := pick(tr.random, trustedAmong(elsewhere))
 		late := tr.Site(pick(tr.random, without(elsewhere, tr.Site(publisher.Site)...)).Site)
 		switch round % 3 {
 		case 0:

@@ -79,6 +79,7 @@ func newTrial(t *testing.T, sites, boxes int, flags ...string) *trial {
 	name.Write([]byte(t.Name()))
 	tr := &trial{t: t, seed: *seed ^ name.Sum64(), bodies: map[string][]body{}, down: map[*harness.Box]string{}, backups: map[*harness.Box]string{}}
 	tr.Network = harness.Start(t, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
+	tr.record.Routed = tr.Routed
 	tr.began = time.Now()
 	tr.random = rand.New(rand.NewPCG(tr.seed, 0))
 	tr.audit = newAudit(tr)

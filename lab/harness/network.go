@@ -28,6 +28,8 @@ type Network struct {
 	Boxes []*Box `json:"boxes"`
 
 	Dir string `json:"-"`
+	// Routed, if some sites are behind NAT, names the boxes of the others.
+	Routed []string `json:"-"`
 	// Dev is the process of `tidewater dev` itself.
 	Dev *process.Process `json:"-"`
 

@@ -114,6 +114,9 @@ func (n *Network) startOnPackets(flags []string) {
 	for _, b := range n.Boxes {
 		b.t = n.t
 		b.Token = n.Token
+		if len(behindNAT) > 0 && !hosts.BehindNAT(b.Name) {
+			n.Routed = append(n.Routed, b.Name)
+		}
 		b.host = func() error { return hosts.Enter(b.Name) }
 		b.within = func(do func() error) error { return hosts.Within(b.Name, do) }
 	}
@@ -131,6 +134,14 @@ func makeRoomForNAT(shape *dev.Shape, share float64) (behindNAT []string) {
 		shape.TrustedSites = min(routed, cmp.Or(shape.TrustedSites, routed))
 	}
 	return behindNAT
+}
+
+// SitesWithRouted is how many sites to start, so that so many are not put behind NAT. At most half of them will be.
+func SitesWithRouted(t testing.TB, routed int) int {
+	if packetLinks.natShare > 0.5 {
+		t.Skipf("it needs trusted boxes in %d sites", routed)
+	}
+	return int(math.Round(float64(routed) / (1 - packetLinks.natShare)))
 }
 
 // UplinkBytes is how many bytes the packet links have carried into and out of a site, headers included.

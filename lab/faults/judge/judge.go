@@ -135,7 +135,7 @@ func (j *judge) obstacles(a, b string, during Span) (found []Span) {
 			found = append(found, o.Span)
 		}
 	}
-	return found
+	return append(found, j.obstaclesToMeeting(a, b, during)...)
 }
 
 func (j *judge) reaches(a, b string, during Span) bool { return j.obstacles(a, b, during) == nil }

@@ -31,6 +31,8 @@ type Record struct {
 	Holdings []Holding
 	// Changes are in the order in which they happened, across all the disks.
 	Changes []Change
+	// Routed, if some sites are behind NAT, has the boxes of the others.
+	Routed []string `json:",omitempty"`
 	// End is when the disks were last looked at.
 	End   time.Duration
 	Theft Theft `json:",omitzero"`
