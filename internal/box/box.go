@@ -46,6 +46,7 @@ type box struct {
 	// isCopiedFounder is the Copied of their notes.
 	isCopiedFounder bool
 	self            roster.Member
+	whereabouts     whereabouts
 	mesh            *mesh.Mesh
 	liveness        liveness.Detector
 	ledger          *ledger.Ledger

@@ -96,7 +96,7 @@ func TestABoxThatCannotStartSaysWhatToDo(t *testing.T) {
 	for advice, spoil := range map[string]func(*Config){
 		"tidewater init":      func(c *Config) { c.CredentialsDir = t.TempDir() },
 		"must lie outside":    func(c *Config) { c.DataDir = filepath.Dir(c.CredentialsDir) },
-		"give --advertise":    func(c *Config) { c.PeerListen = ":0" },
+		"give --advertise":    func(c *Config) { c.Advertise = "0.0.0.0:7400" },
 		"can't change":        func(c *Config) { c.Name = "depot-2" },
 		"must be a HOST:PORT": func(c *Config) { c.Join = "depot.example" },
 		"go together":         func(c *Config) { c.TLSKey = "key.pem" },

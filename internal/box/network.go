@@ -51,7 +51,7 @@ func (b *box) identify(ctx context.Context) (err error) {
 	}
 	b.self.Box = cmp.Or(b.self.Box, cfg.Name)
 	b.self.Site = cmp.Or(b.self.Site, cfg.Site)
-	b.self.Addr = cmp.Or(cfg.Advertise, notes.Advertise, b.ports.peer.Addr().String())
+	b.self.Addr = cmp.Or(b.findAddress(cmp.Or(cfg.Advertise, notes.Advertise), notes.Seeds), b.ports.peer.Addr().String())
 	b.self.DiskBytes = cfg.DiskBytes
 	b.log = b.log.With("box", b.self.Box)
 
@@ -144,7 +144,7 @@ func (b *box) wireNetwork() error {
 		Guest:    enroller.Receive,
 		Liveness: &b.liveness,
 	})
-	moves = moved.New(b.mesh, func() *roster.Roster { return b.ledger.Roster() })
+	moves = moved.New(b.mesh, b.whereabouts.addr, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
 	b.ledger, err = b.openLedger(ledger.Config{
@@ -158,6 +158,8 @@ func (b *box) wireNetwork() error {
 		Recovered: recovered,
 		NoteDir:   b.noteDir(),
 		Self:      b.self,
+		Addr:      b.whereabouts.addr,
+		SeenAt:    b.mesh.SeenAt,
 		Seeds:     notes.Seeds,
 		Log:       b.log,
 
@@ -181,6 +183,7 @@ func (b *box) wireNetwork() error {
 	b.add("mesh", b.mesh.Run)
 	b.add("ledger", b.ledger.Run)
 	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
+	b.trackAddress(notes.Seeds)
 	b.add("moves", moves.Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil

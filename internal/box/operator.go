@@ -92,6 +92,8 @@ func (b *box) health() diagnosis.Health {
 		Bare:          kept.Bare,
 		Distrusted:    kept.Distrusted,
 		HeldBack:      b.mesh.Stats().HeldBack,
+		Undialable:    b.whereabouts.status().Undialable,
+		Homes:         b.whereabouts.status().Homes,
 		DiskFault:     b.describeDiskFault(),
 		FloorCopies:   floor.Copies,
 		Orphans:       floor.Orphans,

@@ -27,6 +27,7 @@ func (b *box) takeRoles(ctx context.Context) error {
 	if b.mesh.Settle(ctx) != nil {
 		return nil
 	}
+	b.whereabouts.tracker.Settle(ctx)
 	b.mesh.StandAside(false)
 	b.ready.Store(true)
 	b.log.Info("ready", "after", time.Since(began).Round(time.Millisecond), "boxes", len(b.ledger.Roster().Members()), "position", b.ledger.Position())

@@ -60,7 +60,7 @@ func steal(n *network, name string, answer func(*thief, context.Context, peer.Me
 		Roster: func() *roster.Roster { return nobody }, Revoked: func(roster.Box) bool { return false },
 	})
 	for kind := int(peer.KindRenew); kind < 256; kind++ {
-		ownMeshHasIt := slices.Contains([]peer.Kind{peer.KindForward, peer.KindRoundTrips, peer.KindSitesHeard}, peer.Kind(kind))
+		ownMeshHasIt := slices.Contains([]peer.Kind{peer.KindForward, peer.KindRoundTrips, peer.KindSitesHeard, peer.KindIntroduce, peer.KindSummon, peer.KindVisit, peer.KindDialMe}, peer.Kind(kind))
 		if !ownMeshHasIt {
 			th.Handle(peer.Kind(kind), func(ctx context.Context, _ roster.Member, m peer.Message) ([]byte, error) { return answer(th, ctx, m) })
 		}

@@ -36,7 +36,7 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 	if !leading || !l.allowances.spend(from.Box, time.Now()) {
 		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
 	}
-	return catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: c.Member}, nil
+	return catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: l.vouchFor(c.Member)}, nil
 }
 
 // ticksAheadFor is how long a box's requests may last.

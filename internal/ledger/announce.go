@@ -36,7 +36,7 @@ func (l *Ledger) stayAnnounced(ctx context.Context) {
 		believed, _ := l.Roster().Lookup(self.Box)
 		isWrong := func() bool {
 			listed, isMember := l.Roster().Lookup(self.Box)
-			return isMember && (listed.Addr != self.Addr || listed.DiskBytes != believed.DiskBytes)
+			return isMember && (listed.Addr != l.self().Addr || listed.DiskBytes != believed.DiskBytes)
 		}
 		isDue := func() bool { return replaced.Load() || corrections < maxCorrections && isWrong() }
 		if l.replica.Reorganised.Until(ctx, isDue) != nil || ctx.Err() != nil {
@@ -50,8 +50,8 @@ func (l *Ledger) stayAnnounced(ctx context.Context) {
 
 // announce puts this box in the roster, with its present address and disk.
 func (l *Ledger) announce(ctx context.Context) {
-	self := l.config.Self
 	for l.replica.Moved.Until(ctx, func() bool { return l.replica.Lease.Within(replica.LeaseTime) }) == nil {
+		self := l.self()
 		listed, _ := l.Roster().Lookup(self.Box)
 		self.Draining = listed.Draining
 		if self == listed {
@@ -73,5 +73,5 @@ func (l *Ledger) announce(ctx context.Context) {
 
 // announceOnce makes a new entry at every call, even if it changes nothing. So it serves a voter as its barrier.
 func (l *Ledger) announceOnce(ctx context.Context) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.config.Self})
+	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.self()})
 }

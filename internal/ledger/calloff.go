@@ -86,7 +86,7 @@ func (l *Ledger) callOffOf(request catalog.Command) catalog.Command {
 	if l.config.Self.Trusted {
 		return request.CalledOff()
 	}
-	return catalog.Command{Op: catalog.OpAnnounce, ID: request.ID, Until: request.Until, Member: l.config.Self}
+	return catalog.Command{Op: catalog.OpAnnounce, ID: request.ID, Until: request.Until, Member: l.self()}
 }
 
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,

@@ -77,6 +77,10 @@ type Config struct {
 	NoteDir string
 	// Self is this box as the roster should have it. Run sees to that.
 	Self roster.Member
+	// Addr, if set, gives the box's present address, which overrules Self's.
+	Addr func() string
+	// SeenAt, if set, gives the IP address that another box's connection comes from, or "".
+	SeenAt func(roster.Box) string
 	// Seeds are boxes to follow until the roster is known.
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.

@@ -39,11 +39,19 @@ func (p PackedReach) Unpack() Reach {
 	for i := range fields {
 		fields[i], rest, _ = strings.Cut(rest, " ")
 	}
-	return Reach{Hidden: fields[0] == hiddenWord, Local: fields[1], Observed: fields[2], Homes: [2]Box{Box(fields[3]), Box(fields[4])}}
+	return Reach{Hidden: strings.HasPrefix(fields[0], hiddenWord), Local: fields[1], Observed: fields[2], Homes: [2]Box{Box(fields[3]), Box(fields[4])}}
+}
+
+// OnlyLocal leaves out all that only other sites need.
+func (p PackedReach) OnlyLocal() PackedReach {
+	if p == "" {
+		return p
+	}
+	return Reach{Local: p.Unpack().Local}.Pack()
 }
 
 // Hidden reports whether the box takes no connection from outside its site.
-func (m Member) Hidden() bool { return m.Reach != "" && m.Reach.Unpack().Hidden }
+func (m Member) Hidden() bool { return strings.HasPrefix(string(m.Reach), hiddenWord) }
 
 // PublicIP is the address by which other sites know the box: the one that it was observed at if it is hidden, and otherwise that of Addr.
 // It is not valid if that is unknown, or is a host name. On a private routed network it is a private address.

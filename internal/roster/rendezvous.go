@@ -21,7 +21,10 @@ func Score[Name ~string](name Name, key uint64) uint64 {
 }
 
 // Pick returns the n members with the highest Score for key, best first.
-func Pick(members []Member, key uint64, n int) []Member {
+func Pick(members []Member, key uint64, n int) []Member { return pickAmong(members, nil, key, n) }
+
+// pickAmong is Pick among the members that are eligible, or all if that is nil.
+func pickAmong(members []Member, eligible func(Member) bool, key uint64, n int) []Member {
 	best := make([]Member, 0, n+1)
 	scores := make([]uint64, 0, n+1)
 	for _, m := range members {
@@ -30,7 +33,7 @@ func Pick(members []Member, key uint64, n int) []Member {
 		for at > 0 && scores[at-1] < score {
 			at--
 		}
-		if at < n {
+		if at < n && (eligible == nil || eligible(m)) {
 			best = slices.Insert(best, at, m)
 			scores = slices.Insert(scores, at, score)
 			best = best[:min(n, len(best))]

@@ -18,7 +18,7 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "observe/diagnosis", "frontend/web/site", "object", "roster"}
 	allowed := map[string][]string{
 		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
-		"math": nil, "math/bits": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
+		"math": nil, "math/bits": nil, "net/netip": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
 		"golang.org/x/mod/semver": nil,
 		"lukechampine.com/blake3": nil,
 		"fmt":                     {"Errorf", "Sprint", "Sprintf"},

@@ -69,6 +69,9 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 	if h.BelievedBytes > 0 {
 		note(unbelieved, 0, "", "It is given floor copies as if it had %d MB.", h.BelievedBytes/1e6)
 	}
+	if h.Undialable {
+		found(inboundSymptom(b))
+	}
 	if h.HeldBack != "" {
 		note(heldBack, 0, "", "It says: %.*s.", longestQuote, h.HeldBack)
 	}
@@ -163,6 +166,16 @@ func wordingOf(k kind) wording {
 			many:   "claim more disk than they were allowed",
 			advice: "If you gave it that disk, run: tidewater allow. If not, it may have been stolen.",
 		},
+		undialable: {
+			one:    "can't be dialled from other sites",
+			many:   "can't be dialled from other sites",
+			advice: "Open or forward its peer port, and give that address to --advertise.",
+		},
+		relayed: {
+			one:    "takes no inbound connections, as behind NAT, and is reached by a relay",
+			many:   "take no inbound connections, as behind NAT, and are reached by a relay",
+			advice: "Nothing is needed. Reads between two such sites are quicker if one forwards a port to a box.",
+		},
 		heldBack: {
 			one:    "is slowed by its host's TCP settings",
 			many:   "are slowed by their hosts' TCP settings",
@@ -181,7 +194,7 @@ func (d *diagnosing) findBoxFaults(noLeaderInReach bool) {
 				d.blame(b, k, s.label)
 			})
 		} else if d.Diagnosis.Boxes[b.Name].Rank == silent.rank() { // and not merely in a site that is cut off
-			s := symptom{Box: b, detail: "Others in its site do."}
+			s := symptom{Box: b, detail: silenceDetail(b)}
 			if slices.Contains(d.Voters, b.Name) {
 				s.detail += " It is a voter."
 				s.size = 1

@@ -76,6 +76,7 @@ const (
 	silent
 	lost
 	tooFewVoters
+	undialable
 	lying
 	belowFloor
 	unconfirmed
@@ -93,14 +94,15 @@ const (
 	draining
 	unbelieved
 	adopted
+	relayed
 	heldBack
 	kinds
 )
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "held-back",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
 	}[k]
 }
 
@@ -162,7 +164,7 @@ func (d *diagnosing) report(k kind, f Finding) {
 // blame marks a box, and its site too if something is broken.
 func (d *diagnosing) blame(b Box, k kind, label string) {
 	state := State{Label: label, Severity: k.severity(), Rank: k.rank()}
-	if state.Rank > d.Diagnosis.Boxes[b.Name].Rank && k != heldBack { // that is usually the whole fleet, and would hide "ok"
+	if state.Rank > d.Diagnosis.Boxes[b.Name].Rank && k < relayed { // those are often the whole fleet, and would hide "ok"
 		d.Diagnosis.Boxes[b.Name] = state
 	}
 	if k != cutOff {

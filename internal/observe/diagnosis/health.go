@@ -26,6 +26,9 @@ type Health struct {
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
 	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
+	// Undialable is whether other sites can't dial it, and Homes are the boxes through which they now reach it instead.
+	Undialable bool         `cbor:"135,keyasint,omitempty" json:"undialable,omitempty"`
+	Homes      []roster.Box `cbor:"136,keyasint,omitempty" json:"homes,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
@@ -66,6 +69,8 @@ type Box struct {
 	Site     roster.Site `json:"site"`
 	Trusted  bool        `json:"trusted"`
 	Draining bool        `json:"draining,omitempty"`
+	// Hidden is whether the roster says that it takes no inbound connections.
+	Hidden bool `json:"hidden,omitempty"`
 	// Health is nil if it did not answer, or is Unasked.
 	Health  *Health `json:"health"`
 	Unasked bool    `json:"unasked,omitempty"`
@@ -73,7 +78,7 @@ type Box struct {
 
 // BoxOf is a member with its answer, if it gave one.
 func BoxOf(m roster.Member, h *Health) Box {
-	return Box{Name: m.Box, Site: m.Site, Trusted: m.Trusted, Draining: m.Draining, Health: h}
+	return Box{Name: m.Box, Site: m.Site, Trusted: m.Trusted, Draining: m.Draining, Hidden: m.Hidden(), Health: h}
 }
 
 func (b Box) silent() bool { return b.Health == nil && !b.Unasked }

@@ -285,8 +285,13 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 		if !ok && !s.Mate {
 			s.RTT = peer.UnmeasuredRTT
 		}
-		if link := f.Net.Link(box); !link.Warm && !link.Shared {
+		link := f.Net.Link(box)
+		s.RTT += link.Detour
+		if !link.Warm && !link.Shared {
 			s.Setup = handshakeTrips * s.RTT
+			if m.Hidden() && !s.Mate {
+				s.Setup *= 2 // its home is dialled first
+			}
 		}
 		sources = append(sources, s)
 	}

@@ -67,11 +67,13 @@ func Seeds(self roster.Member, members *roster.Roster) []roster.Member {
 	for _, m := range members.Members() {
 		m.DiskBytes = 0
 		m.Draining = false
+		isHidden := m.Hidden()
+		m.Reach = m.Reach.OnlyLocal()
 		switch {
 		case m.Box == self.Box:
 		case m.Site == self.Site:
 			mates = append(mates, m)
-		case !m.Trusted:
+		case !m.Trusted && !isHidden:
 			rest = append(rest, m)
 		}
 		if m.Trusted && m.Box != self.Box {

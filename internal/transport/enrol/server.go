@@ -122,6 +122,7 @@ func (d *Server) vet(app application, challenge []byte) (roster.Member, error) {
 	m.Trusted = invitation.Trusted
 	m.Key = identity.Fingerprint(app.Key)
 	m.Draining = false
+	m.Reach = ""
 	m.DiskBytes = max(m.DiskBytes, 0)
 	was, known := d.Register.Roster().Lookup(m.Box)
 	switch {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"time"
 
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/mesh/splice"
 )
 
 const (
@@ -31,8 +34,11 @@ type pendingConns struct {
 	giveWay             chan struct{}
 }
 
+func newPendingConns() pendingConns {
+	return pendingConns{handshaking: make(chan struct{}, maxHandshakes), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
+}
+
 func (m *Mesh) accept() {
-	in := pendingConns{handshaking: make(chan struct{}, maxHandshakes), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
 	for m.life.Err() == nil {
 		socket, err := m.cfg.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -43,13 +49,16 @@ func (m *Mesh) accept() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		in.enter()
-		m.workers.Go(func() {
-			if err := m.greet(in, socket); err != nil {
-				socket.Close()
-				m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "err", err)
-			}
-		})
+		m.pending.enter()
+		m.workers.Go(func() { m.receive(socket, "") })
+	}
+}
+
+// receive takes a socket whose other end is to begin a handshake. summonedTo is the box that this one dialled for it, if it did.
+func (m *Mesh) receive(socket net.Conn, summonedTo roster.Box) {
+	if err := m.greet(socket, summonedTo); err != nil {
+		socket.Close()
+		m.cfg.Log.Debug("turned a connection away", "from", socket.RemoteAddr(), "err", err)
 	}
 }
 
@@ -65,8 +74,8 @@ func (in pendingConns) enter() {
 	in.handshaking <- struct{}{}
 }
 
-// handshake gives back the place that enter took.
-func (in pendingConns) handshake(ctx context.Context, conn *tls.Conn) error {
+// handshake gives back the place that enter took. If the stranger brings a ticket in place of a handshake, it returns that.
+func (in pendingConns) handshake(ctx context.Context, stranger *rationed, conn *tls.Conn) (*splice.Ticket, error) {
 	defer func() { <-in.handshaking }()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -77,46 +86,93 @@ func (in pendingConns) handshake(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 		}
 	}).Stop()
-	return conn.HandshakeContext(ctx)
+	stop := context.AfterFunc(ctx, func() { stranger.Close() })
+	ticket, err := stranger.readTicket()
+	stop()
+	if ticket != nil || err != nil {
+		return ticket, err
+	}
+	return nil, conn.HandshakeContext(ctx)
 }
 
 // A rationed connection gives only so many bytes, until that is lifted.
 type rationed struct {
-	net.Conn
+	*mux.Wire
 	leftBytes int
 	lifted    bool
+	unread    []byte // was taken by readTicket, and is no ticket's
+}
+
+// readTicket returns nil if the connection begins with anything else.
+func (r *rationed) readTicket() (*splice.Ticket, error) {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(r, first); err != nil || first[0] != splice.Marker {
+		r.unread = first
+		return nil, err
+	}
+	var ticket splice.Ticket
+	_, err := io.ReadFull(r.Wire.Conn, ticket[:]) // the Wire would take it for a TLS record
+	return &ticket, err
 }
 
 func (r *rationed) Read(p []byte) (int, error) {
 	if r.lifted {
-		return r.Conn.Read(p)
+		return r.Wire.Read(p)
+	}
+	if len(r.unread) > 0 {
+		n := copy(p, r.unread)
+		r.unread = r.unread[n:]
+		return n, nil
 	}
 	if r.leftBytes == 0 {
 		return 0, errors.New("its handshake is too long")
 	}
-	n, err := r.Conn.Read(p[:min(len(p), r.leftBytes)])
+	n, err := r.Wire.Read(p[:min(len(p), r.leftBytes)])
 	r.leftBytes -= n
 	return n, err
 }
 
-func (m *Mesh) greet(in pendingConns, socket net.Conn) error {
+func (m *Mesh) greet(socket net.Conn, summonedTo roster.Box) error {
 	wire := mux.NewWire(socket)
-	stranger := &rationed{Conn: wire, leftBytes: maxHandshakeBytes}
+	stranger := &rationed{Wire: wire, leftBytes: maxHandshakeBytes}
 	conn := tls.Server(stranger, m.serverTLS)
-	if err := in.handshake(m.life, conn); err != nil {
+	ticket, err := m.pending.handshake(m.life, stranger, conn)
+	if err != nil {
 		return err
+	}
+	if ticket != nil {
+		if !m.reservations.Deliver(*ticket, socket) {
+			return errors.New("nobody is waiting for its ticket")
+		}
+		return nil
 	}
 	stranger.lifted = true
 	state := conn.ConnectionState()
-	if state.NegotiatedProtocol != JoinProtocol {
-		member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
-		if err == nil && state.NegotiatedProtocol == laneProtocol {
-			return m.acceptLane(wire, &secured{conn, member})
-		} else if err == nil {
-			m.adopt(wire, &secured{conn, member}, false)
-		}
+	if state.NegotiatedProtocol == JoinProtocol {
+		return m.receiveGuest(socket, conn)
+	}
+	member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
+	if err != nil {
 		return err
 	}
+	stream := &secured{Conn: conn, peer: member}
+	if summonedTo == "" {
+		m.noteArrival(member.Site)
+	} else if summonedTo != member.Box {
+		stream.passage = passage{home: summonedTo, spliced: true}
+	}
+	switch state.NegotiatedProtocol {
+	case laneProtocol:
+		return m.acceptLane(wire, stream)
+	case probeProtocol:
+		return socket.Close()
+	}
+	m.adopt(wire, stream, false)
+	return nil
+}
+
+func (m *Mesh) receiveGuest(socket net.Conn, conn *tls.Conn) error {
+	in := m.pending
 	select {
 	case in.guests <- struct{}{}:
 		defer func() { <-in.guests }()

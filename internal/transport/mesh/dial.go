@@ -1,11 +1,11 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -79,6 +79,9 @@ func (m *Mesh) attemptLocked(l *link, d *dial) {
 				m.unansweredLocked(l)
 			}
 			m.failedLocked(l, began, err)
+			if errors.Is(err, errAbsent) {
+				m.noteAbsenceLocked(l, began)
+			}
 		}
 		if d.ended != nil {
 			d.ended(!failed)
@@ -125,25 +128,21 @@ func (m *Mesh) connect(ctx context.Context, box roster.Box) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	wire, stream, err := m.handshake(ctx, box, m.protocols()...)
-	if err == nil {
-		m.adopt(wire, stream, true)
-	}
-	return err
+	return m.race(ctx, m.routes(box), func(r route) error {
+		wire, stream, err := m.handshake(ctx, box, r, m.protocols()...)
+		if err == nil {
+			m.adopt(wire, stream, true)
+		}
+		return err
+	})
 }
 
 // handshake dials a box, and makes sure that it is that box.
-func (m *Mesh) handshake(ctx context.Context, box roster.Box, protocols ...string) (*mux.Wire, *secured, error) {
+func (m *Mesh) handshake(ctx context.Context, box roster.Box, r route, protocols ...string) (*mux.Wire, *secured, error) {
 	if m.cfg.Revoked(box) {
 		return nil, nil, errors.New("it has been revoked")
 	}
-	addr := m.address(box)
-	if addr == "" {
-		return nil, nil, errNoAddress
-	}
-	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := m.cfg.Dial(connecting, addr)
+	socket, how, err := m.openRoute(ctx, box, r)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -153,23 +152,8 @@ func (m *Mesh) handshake(ctx context.Context, box roster.Box, protocols ...strin
 	stream, err := m.secureOutbound(m.life, wire, box, protocols...)
 	if err != nil {
 		socket.Close()
-		return nil, nil, fmt.Errorf("at %s: %w", addr, explain(err))
+		return nil, nil, fmt.Errorf("at %s: %w", cmp.Or(r.addr, string(r.home)), explain(err))
 	}
+	stream.passage = how
 	return wire, stream, nil
-}
-
-func (m *Mesh) address(box roster.Box) string {
-	if member, ok := m.cfg.Roster().Lookup(box); ok {
-		addrs := []string{member.Addr}
-		if m.cfg.Elsewhere != nil {
-			addrs = append(addrs, m.cfg.Elsewhere(box)...)
-		}
-		return addrs[rand.IntN(len(addrs))] // a dial that fails is soon followed by another
-	}
-	for _, seed := range m.cfg.Seeds {
-		if seed.Box == box {
-			return seed.Addr
-		}
-	}
-	return ""
 }

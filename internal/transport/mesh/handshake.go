@@ -21,6 +21,8 @@ const (
 	formerProtocol = "tidewater/2"
 	// laneProtocol adds a lane to a connection that is open already.
 	laneProtocol = "tidewater-lane/2"
+	// probeProtocol only shows that a box can be dialled.
+	probeProtocol = "tidewater-probe/1"
 	// JoinProtocol is for a box that has no certificate yet.
 	JoinProtocol = "tidewater-join/1"
 )
@@ -36,6 +38,7 @@ var errRejected = fmt.Errorf("%w: it rejects this box's certificate, as revoked,
 type secured struct {
 	*tls.Conn
 	peer roster.Member
+	passage
 }
 
 // protocols lists those that a new connection may speak, best first.
@@ -65,7 +68,7 @@ func (m *Mesh) ShutOutOlderBuilds() {
 func (m *Mesh) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         append(m.protocols(), laneProtocol),
+		NextProtos:         append(m.protocols(), laneProtocol, probeProtocol),
 		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,

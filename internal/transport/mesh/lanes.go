@@ -42,7 +42,11 @@ func connectionID(conn *tls.Conn) string {
 }
 
 // Narrow opens more lanes: about as many again, once those that it last asked for have had their chance.
+// A spliced connection has none: its home could drop all that a lane carried, and no ping would show it.
 func (c *connection) Narrow(lossy bool) {
+	if c.spliced {
+		return
+	}
 	m := c.mesh
 	n := &c.lanes
 	per := freePerLane
@@ -64,7 +68,7 @@ func (c *connection) Narrow(lossy bool) {
 
 func (c *connection) runLane() {
 	m := c.mesh
-	wire, stream, err := m.handshake(m.life, c.peer.Box, laneProtocol)
+	wire, stream, err := m.handshake(m.life, c.peer.Box, m.directRoute(c.peer.Box), laneProtocol)
 	if err == nil {
 		// Nothing is sent by the lane until the other box has agreed to read it.
 		stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
@@ -121,7 +125,7 @@ func (m *Mesh) admitLane(stream *secured, id string) *connection {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.links[stream.peer.Box]
-	if l == nil {
+	if l == nil || stream.spliced {
 		return nil
 	}
 	i := slices.IndexFunc(l.connections, func(c *connection) bool { return c.id == id })

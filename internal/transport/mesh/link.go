@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,16 @@ type link struct {
 	askedAt time.Time
 	held    held // notices that wait for the dial
 
+	// isHome is whether the box is a home of this one. wardUntil is zero unless this one is a home of that.
+	isHome    bool
+	wardUntil time.Time
+	// shunned is the home whose connection to the box last stalled, or broke while it was young.
+	shunned   roster.Box
+	shunnedAt time.Time
+	// A shorter path to the box was last sought at reroutedAt, when the roster had reroutedFor.
+	reroutedFor roster.PackedReach
+	reroutedAt  time.Time
+
 	planned   bool      // kept warm, needed or not
 	dialing   *dial     // nil unless one is under way
 	nextDial  time.Time // the earliest for a dial that nobody is waiting on
@@ -72,6 +83,11 @@ type connection struct {
 	outbound bool
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
+
+	passage
+	remote net.Addr
+	// splicedRTT is the least round trip of a spliced connection, whose path is its own and not its site's.
+	splicedRTT atomic.Int64
 
 	olderWire *mux.Wire // nil unless it speaks formerProtocol
 
@@ -114,6 +130,9 @@ func (c *connection) call(ctx context.Context, msg peer.Message) (peer.Reply, er
 
 func (c *connection) Measured(rtt time.Duration) {
 	c.trip.sample(rtt)
+	if least := time.Duration(c.splicedRTT.Load()); c.spliced && (least == 0 || rtt < least) {
+		c.splicedRTT.Store(int64(rtt))
+	}
 	path := c.path()
 	c.mesh.cfg.Liveness.Answered(path, rtt)
 	c.link.alive.Answered(rtt - path.RTT)
@@ -125,7 +144,7 @@ func (c *connection) Measured(rtt time.Duration) {
 }
 
 func (c *connection) path() liveness.Path {
-	return liveness.Path{Far: c.isFar(), RTT: c.trip.estimate()}
+	return liveness.Path{Far: c.isFar(), RTT: max(c.trip.estimate(), time.Duration(c.splicedRTT.Load()))}
 }
 
 func (c *connection) Sending(kind peer.Kind, bytes int) {
@@ -223,6 +242,8 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	now := time.Now()
 	l := m.linkLocked(stream.peer.Box)
 	c := &connection{mesh: m, link: l, peer: stream.peer, trip: m.trips.of(stream.peer.Site), outbound: outbound, opened: now}
+	c.passage = stream.passage
+	c.remote = wire.RemoteAddr()
 	if isOlderBuild {
 		c.olderWire = wire
 	}
@@ -236,7 +257,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 	}
 	m.workers.Go(func() { m.ended(c, c.Run()) })
 	// In TLS 1.3 a client finishes before the server has judged its certificate. The pong says that it has.
-	if outbound || c.trip.estimate() == 0 {
+	if outbound || c.spliced || c.trip.estimate() == 0 {
 		c.Ping()
 	}
 	c.site.Hear(now)
@@ -312,6 +333,9 @@ func (m *Mesh) ended(c *connection, why error) {
 	if c.answered.Load() {
 		l.failures = 0
 		l.rejected = false
+	}
+	if time.Since(c.opened) < interestSpan {
+		l.shun(c.home)
 	}
 	m.failedLocked(l, time.Now(), explain(why))
 }

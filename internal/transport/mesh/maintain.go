@@ -42,7 +42,9 @@ const (
 	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
 	inUseSpan   = 2 * time.Second
 	inUseFactor = 4
-	settlePoll  = 50 * time.Millisecond
+	// A spliced connection is pinged at each tick for spliceTimingSpan, to learn its own round trip.
+	spliceTimingSpan = 4 * tick
+	settlePoll       = 50 * time.Millisecond
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -73,7 +75,7 @@ func (m *Mesh) maintain(now time.Time) {
 		if c == nil || c.watch.unanswered > 0 {
 			continue
 		}
-		if c.trip.due(now) {
+		if c.trip.due(now) || c.spliced && now.Sub(c.opened) < spliceTimingSpan {
 			c.Ping()
 		} else if c.peer.Site == m.cfg.Self.Site && now.Sub(l.alive.Heard()) >= mateSilence {
 			quietMates = append(quietMates, l)
@@ -98,6 +100,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 		m.watchLocked(c)
 	}
 	m.wakeLocked(l)
+	m.expireWardLocked(l, now)
 	if c := l.current; c != nil {
 		if c.watch.unanswered == 0 && c.answered.Load() {
 			l.failures = 0
@@ -105,6 +108,9 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 		}
 		if c.isFar() && c.theirs.aside {
 			m.bypassLocked(c.peer.Site)
+		}
+		if c.spliced {
+			m.reviewSpliceLocked(c, now)
 		}
 		return
 	}
@@ -114,7 +120,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	if l.alive.Suspect() && now.Sub(l.alive.SilentSince()) >= suspicionLife {
 		l.forgive()
 	}
-	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 && l.load.Idle() {
+	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 && l.load.Idle() && !l.isWard() {
 		delete(m.links, l.box)
 	}
 }
@@ -144,6 +150,7 @@ func (m *Mesh) watchLocked(c *connection) {
 		c.link.alive.TimeSilence(m.cfg.Liveness, c.path())
 	}
 	if w.unanswered == replaceTicks && !retired {
+		c.link.shun(c.home)
 		m.unansweredLocked(c.link)
 	}
 	if w.unanswered >= deadTicks || retired && w.unanswered >= deadRetiredTicks {
@@ -161,6 +168,7 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
 		return
 	}
+	m.followMovesLocked(members, now)
 	m.roster = members
 	m.plannedTrips = trips
 	m.plannedAt = now
@@ -169,7 +177,7 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	for _, box := range plan(m.cfg.Self, members, trips.neighbours, m.cfg.WarmBoxes) {
 		warm[box] = !m.cfg.Revoked(box)
 		// A box that was crowded gets one more try: it may have shed this one only because neither had planned for the other yet.
-		if l := m.linkLocked(box); !l.planned && (l.nextDial.IsZero() && !dialsFirst(m.cfg.Self.Box, box) || l.crowded(now)) {
+		if l := m.linkLocked(box); !l.planned && (l.nextDial.IsZero() && !m.dialsFirstLocked(box) || l.crowded(now)) {
 			l.nextDial = now.Add(patience)
 		}
 	}
@@ -181,15 +189,18 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 // makeRoomLocked retires the least recently used connections that are outside the plan. Those in use are spared, up to a point:
 // when more boxes than there is room for keep calling one, as publishers do the leader, every call would be a handshake.
 func (m *Mesh) makeRoomLocked() {
-	for m.open > maxConnections(m.cfg.WarmBoxes) {
+	for m.open > maxConnections(m.cfg.WarmBoxes)+m.hosting.wards {
 		var oldest *link
 		for _, l := range m.links {
-			if l.current != nil && !l.planned && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
+			if l.current != nil && !l.planned && !l.isHome && !l.isWard() && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
 				oldest = l
 			}
 		}
-		c := oldest.current // there is one, because a plan is smaller than maxConnections
-		if time.Since(oldest.used.Load()) < inUseSpan && m.open <= inUseFactor*maxConnections(m.cfg.WarmBoxes) {
+		if oldest == nil {
+			return
+		}
+		c := oldest.current
+		if time.Since(oldest.used.Load()) < inUseSpan && m.open <= inUseFactor*maxConnections(m.cfg.WarmBoxes)+m.hosting.wards {
 			return
 		}
 		m.detachLocked(c)

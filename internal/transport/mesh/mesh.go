@@ -5,7 +5,8 @@
 // needed (plan.go) and keeps them without chatter (maintain.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
 // them (relay.go). It keeps the one record of which boxes and sites can be reached (reach.go),
-// and which boxes are slow (outliers.go, standing.go). Package mux is what happens on one connection.
+// and which boxes are slow (outliers.go, standing.go). A box behind NAT is reached through its homes (route.go, hidden.go, home.go).
+// Package mux is what happens on one connection.
 package mesh
 
 import (
@@ -29,7 +30,9 @@ import (
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
+	"harborline.example/tidewater/internal/transport/mesh/splice"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // Config is what a Mesh needs. The functions must be fast, and are not called before Run.
@@ -73,6 +76,9 @@ type Mesh struct {
 	trips        roundTrips
 	running      chan struct{} // closed by Run
 	olderShutOut atomic.Bool   // set under mu
+	hidden       atomic.Bool   // this box takes no connection from other sites
+	pending      pendingConns
+	reservations splice.Reservations
 	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.
 	life    context.Context
 	stop    context.CancelFunc
@@ -102,6 +108,11 @@ type Mesh struct {
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.
 	lanesOut, lanesIn int
+	hosting           hosting
+	// arrivals are from two different sites, the later first.
+	arrivals [2]arrival
+	// absentUntil says when next to probe each site in which a box was lost to its homes.
+	absentUntil map[roster.Site]time.Time
 	// tcp is what the latest connection to a far box was given.
 	tcp socket.Settings
 	// What the plan was made from, and when.
@@ -129,6 +140,10 @@ func New(cfg Config) *Mesh {
 		opening:   map[roster.Site]*link{},
 		upkeep:    upkeep{credit: maxRedials},
 		survey:    newSurvey(),
+		pending:   newPendingConns(),
+		hosting:   hosting{splicesOf: map[roster.Box]int{}},
+
+		absentUntil: map[roster.Site]time.Time{},
 	}
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()
@@ -139,6 +154,10 @@ func New(cfg Config) *Mesh {
 	m.Handle(peer.KindRoundTrips, m.takeReport)
 	m.Handle(peer.KindSitesHeard, m.tellSitesHeard)
 	m.Handle(peer.KindForward, m.relayCall)
+	wire.Handle(m, peer.KindIntroduce, m.answerIntroduction)
+	wire.Handle(m, peer.KindSummon, m.answerSummons)
+	wire.Handle(m, peer.KindVisit, m.answerVisit)
+	wire.Handle(m, peer.KindDialMe, m.answerDialMe)
 	return m
 }
 

@@ -32,9 +32,13 @@ func nearSites(warmBoxes int) int { return (warmBoxes + nearOneIn - 1) / nearOne
 //  3. the far sites for which it is its site's gateway, so that some site-mate has each one warm, unmeasured ones last;
 //  4. the rest of those that are measured, layer by layer, nearest first.
 //
-// In a network that fits the plan, every box is connected to every other.
+// In a network that fits the plan, every box is connected to every other. A hidden box plans no more spliced connections than the homes have room for.
 func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) []roster.Box {
-	if all := members.Members(); len(all) <= warmBoxes+1 {
+	splices := warmBoxes
+	if listed, _ := members.Lookup(self.Box); listed.Hidden() {
+		splices = min(splices, plannedSplices(members))
+	}
+	if all := members.Members(); len(all) <= splices+1 {
 		var boxes []roster.Box
 		for _, m := range all {
 			if m.Box != self.Box {
@@ -46,6 +50,15 @@ func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbou
 	boxes := plannedMates(self, members, warmBoxes)
 	candidates := rankFarBoxes(self, members, neighbours, nearSites(warmBoxes))
 	room := max(warmBoxes-len(boxes), nearSites(warmBoxes))
+	if splices < warmBoxes {
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
+			other, _ := members.Lookup(c.box)
+			if other.Hidden() {
+				splices--
+			}
+			return other.Hidden() && splices < 0
+		})
+	}
 	for _, c := range candidates[:min(len(candidates), room)] {
 		boxes = append(boxes, c.box)
 	}
@@ -163,6 +176,16 @@ func partner(self roster.Member, members *roster.Roster, site roster.Site) roste
 // indexInSite is a box's index among its site's, or 0 if the roster doesn't list it yet.
 func indexInSite(mates []roster.Member, box roster.Box) int {
 	return max(0, slices.IndexFunc(mates, func(m roster.Member) bool { return m.Box == box }))
+}
+
+// dialsFirstLocked leaves it to the hidden box of a pair, which needs no home's help.
+func (m *Mesh) dialsFirstLocked(box roster.Box) bool {
+	self, _ := m.roster.Lookup(m.cfg.Self.Box)
+	other, _ := m.roster.Lookup(box)
+	if self.Hidden() != other.Hidden() {
+		return self.Hidden()
+	}
+	return dialsFirst(m.cfg.Self.Box, box)
 }
 
 // dialsFirst picks one box of each pair, so that they seldom dial each other at once.

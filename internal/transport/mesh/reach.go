@@ -48,6 +48,10 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 		link.Service = l.alive.Service()
 		link.Slow = l.slow()
 		link.Aside = link.Warm && l.current.theirs.aside
+		if link.Warm && l.current.spliced {
+			direct, _ := m.RTT(l.current.peer.Site)
+			link.Detour = max(0, time.Duration(l.current.splicedRTT.Load())-direct)
+		}
 	}
 	m.spareIfMeteredLocked(box, &link)
 	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
@@ -261,7 +265,10 @@ func (m *Mesh) nextTrustedLocked() (next *link) {
 func (m *Mesh) seekLocked(l *link, now time.Time) {
 	if l.current != nil && !l.current.stalled() {
 		l.current.Ping()
-	} else if l.nextDial.Sub(now) <= maxBackoff || l.crowded(now) { // otherwise it has refused this box
+		return
+	}
+	hasRefused := l.nextDial.Sub(now) > maxBackoff && !l.crowded(now)
+	if !hasRefused && !now.Before(m.absentUntil[m.siteOfLocked(l.box)]) {
 		m.dialLocked(l)
 	}
 }

@@ -24,6 +24,9 @@ type Stats struct {
 	Handshakes, Relayed int64
 	// Dials counts this box's attempts to connect.
 	Dials int64
+	// Wards counts the hidden boxes whose home this is, and Splices the connections that it carries for others, which have moved SplicedBytes.
+	Wards, Splices int
+	SplicedBytes   int64
 	// Sent has a row for each kind of message that this box has sent or answered.
 	Sent []Sent
 }
@@ -39,6 +42,7 @@ type Sent struct {
 
 type traffic struct {
 	panics, dials, handshakes, relayed atomic.Int64
+	splicedBytes                       atomic.Int64
 	site, remote                       [256]struct{ messages, bytes atomic.Int64 }
 }
 
@@ -67,6 +71,9 @@ func (m *Mesh) Stats() Stats {
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	stats.Wards = m.hosting.wards
+	stats.Splices = m.hosting.splices
+	stats.SplicedBytes = m.traffic.splicedBytes.Load()
 	stats.Warm = m.open
 	stats.FoundSlow = m.outvoted
 	stats.Lanes = m.lanesOut

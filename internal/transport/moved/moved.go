@@ -41,15 +41,16 @@ type hint struct {
 // Hints is what one box has heard of others' moves.
 type Hints struct {
 	net    peer.Network
+	addr   func() string
 	roster func() *roster.Roster
 
 	mu    sync.Mutex
 	byBox map[roster.Box]map[roster.Box]hint // and then by teller
 }
 
-// New registers the handler. The network's Self must have the box's present address.
-func New(net peer.Network, members func() *roster.Roster) *Hints {
-	h := &Hints{net: net, roster: members, byBox: map[roster.Box]map[roster.Box]hint{}}
+// New registers the handler. addr gives the box's present address.
+func New(net peer.Network, addr func() string, members func() *roster.Roster) *Hints {
+	h := &Hints{net: net, addr: addr, roster: members, byBox: map[roster.Box]map[roster.Box]hint{}}
 	wire.Handle(net, peer.KindMoved, func(_ context.Context, from roster.Member, addr string) (map[roster.Box]string, error) {
 		if !from.Trusted {
 			return nil, object.Refuse(object.Forbidden, "an ordinary box's move can wait for the ledger")
@@ -64,7 +65,7 @@ func New(net peer.Network, members func() *roster.Roster) *Hints {
 func (h *Hints) Run(ctx context.Context) error {
 	self := h.net.Self()
 	for round := uint64(0); self.Trusted && sleep.For(ctx, roundTime); round++ {
-		if listed, known := h.roster().Lookup(self.Box); known && listed.Addr != self.Addr {
+		if listed, known := h.roster().Lookup(self.Box); known && listed.Addr != h.addr() {
 			h.tell(ctx, round%rounds)
 		}
 	}
@@ -81,7 +82,7 @@ func (h *Hints) tell(ctx context.Context, round uint64) {
 	var wg sync.WaitGroup
 	for _, hub := range slices.Concat(roster.Pick(trusted, round, hubsPerRound), roster.Pick(others, round, hubsPerRound)) {
 		wg.Go(func() {
-			moved, _ := wire.Ask[map[roster.Box]string](ctx, h.net, hub.Box, peer.KindMoved, peer.Urgent, self.Addr)
+			moved, _ := wire.Ask[map[roster.Box]string](ctx, h.net, hub.Box, peer.KindMoved, peer.Urgent, h.addr())
 			for box, addr := range moved {
 				h.note(hub.Box, box, addr)
 			}

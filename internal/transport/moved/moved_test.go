@@ -35,7 +35,7 @@ func TestBoxesThatHaveMovedMeetAmongManyThoughHalfOfThemLie(t *testing.T) {
 				})
 				continue
 			}
-			hints := New(box, func() *roster.Roster { return listed })
+			hints := New(box, func() string { return box.Self().Addr }, func() *roster.Roster { return listed })
 			go hints.Run(box.Context())
 			if m.Trusted {
 				movers = append(movers, hints)

@@ -1,0 +1,26 @@
+package diagnosis
+
+import (
+	"fmt"
+)
+
+// inboundSymptom says what follows for a box that other sites can't dial.
+func inboundSymptom(b Box) (kind, symptom) {
+	homes := b.Health.Homes
+	switch {
+	case b.Trusted:
+		return undialable, symptom{Box: b, label: "can't be dialled", detail: "It is trusted, and so must take inbound connections."}
+	case len(homes) == 0:
+		return undialable, symptom{Box: b, label: "no way in", detail: "It takes no inbound connections, as behind NAT, and no box is acting as its home."}
+	}
+	const mostNamed = 2
+	return relayed, symptom{Box: b, detail: fmt.Sprintf("It is reached through its homes: %.*s.", longestQuote, List(homes, mostNamed))}
+}
+
+// silenceDetail describes a box that doesn't answer, though its site does.
+func silenceDetail(b Box) string {
+	if b.Hidden {
+		return "Others in its site do. It takes no inbound connections, and is not connected to its homes."
+	}
+	return "Others in its site do."
+}

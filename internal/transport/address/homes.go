@@ -1,0 +1,138 @@
+package address
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+const (
+	// A home is visited in every other round. That keeps the NAT's mapping, and shows a change of public address.
+	visitEvery   = 3 * roundTime / 2
+	visitTimeout = 2 * time.Second
+	// A listed home is replaced once it has been lost for lostAfter. Spares stand in until then.
+	lostAfter = time.Minute
+	// A box reviews its choice of homes after leastReviewPause, and up to reviewPausePerBox more for each hidden box.
+	// So however many lose a home at once, new ones cost the ledger about one entry a second.
+	leastReviewPause  = 4 * time.Second
+	reviewPausePerBox = 2 * time.Second
+)
+
+// homes is what a box knows of its own.
+type homes struct {
+	// chosen are for the roster, and connected are those that now serve, spares included. connected is replaced, never modified.
+	chosen    [2]roster.Box
+	connected []roster.Box
+	visits    map[roster.Box]visit
+	// seenAt is the latest news of this box's public address.
+	seenAt   string
+	reviewAt time.Time
+}
+
+// A visit is the last one to a box.
+type visit struct {
+	at time.Time
+	// lostAt is when the box last began to fail or refuse. It is zero if it has since answered.
+	lostAt time.Time
+	seenAt string
+}
+
+// tendHomes keeps a hidden box connected to its first two homes that answer.
+func (t *Tracker) tendHomes(ctx context.Context) {
+	h := &t.homes
+	if !t.isHidden() {
+		t.Net.Hide(false, nil)
+		h.chosen = [2]roster.Box{}
+		h.reviewAt = time.Time{}
+		if t.Place.Local != "" { // a port forward may stop working with no change on this host
+			t.visitInTurn(ctx, peer.Passing, 1)
+		}
+		return
+	}
+	if current, _ := t.Register.Listable(); current && t.verdict.reached && !time.Now().Before(h.reviewAt) {
+		t.review(ctx)
+	}
+	tried, connected := t.visitInTurn(ctx, peer.Staying, len(h.chosen))
+	h.connected = connected
+	t.Net.Hide(true, tried) // the mesh dials the lost ones again, at its own pace
+}
+
+// visitInTurn goes down the list of this box's homes until so many have answered.
+func (t *Tracker) visitInTurn(ctx context.Context, purpose peer.Visit, wanted int) (tried, answered []roster.Box) {
+	h := &t.homes
+	for _, home := range t.Register.Roster().Homes(t.self.Box, h.chosen) {
+		if len(answered) == wanted {
+			break
+		}
+		if purpose == peer.Passing && home.Site == t.self.Site {
+			continue
+		}
+		tried = append(tried, home.Box)
+		link := t.Net.Link(home.Box)
+		last := h.visits[home.Box]
+		switch {
+		case link.Suspect:
+			t.noteVisit(home.Box, "", false)
+		case !link.Warm || !last.lostAt.IsZero() || time.Since(last.at) >= visitEvery:
+			t.visit(ctx, home.Box, purpose)
+		}
+		if h.visits[home.Box].lostAt.IsZero() {
+			answered = append(answered, home.Box)
+		}
+	}
+	maps.DeleteFunc(h.visits, func(box roster.Box, _ visit) bool { return !slices.Contains(tried, box) })
+	return tried, answered
+}
+
+func (t *Tracker) visit(ctx context.Context, box roster.Box, purpose peer.Visit) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
+	defer cancel()
+	seenAt, err := wire.Ask[string](ctx, t.Net, box, peer.KindVisit, peer.Urgent, purpose)
+	t.noteVisit(box, seenAt, err == nil)
+	return err == nil
+}
+
+func (t *Tracker) noteVisit(box roster.Box, seenAt string, answered bool) {
+	h := &t.homes
+	v := h.visits[box]
+	v.at = time.Now()
+	if answered {
+		v.lostAt = time.Time{}
+	} else if v.lostAt.IsZero() {
+		v.lostAt = v.at
+	}
+	// Homes may differ for good, as where a site has two uplinks. Only a change in what one says is news.
+	if ip, err := netip.ParseAddr(seenAt); err == nil && ip.Zone() == "" && seenAt != v.seenAt {
+		if h.seenAt != "" && h.seenAt != seenAt {
+			t.Log.Info("other sites see this box at a new address", "from", h.seenAt, "to", seenAt, "says", box)
+			t.moved()
+		}
+		v.seenAt = seenAt
+		h.seenAt = seenAt
+	}
+	h.visits[box] = v
+}
+
+// review chooses homes again, if those that are listed are lost, or far.
+func (t *Tracker) review(ctx context.Context) {
+	h := &t.homes
+	members := t.Register.Roster()
+	hidden, _ := members.CountHidden()
+	h.reviewAt = time.Now().Add(leastReviewPause + rand.N(time.Duration(hidden+1)*reviewPausePerBox))
+	var present []roster.Box
+	for _, box := range h.chosen {
+		if v, visited := h.visits[box]; visited && (v.lostAt.IsZero() || time.Since(v.lostAt) < lostAfter) {
+			present = append(present, box)
+		}
+	}
+	fit := func(box roster.Box) bool { return !t.Net.Link(box).Suspect }
+	accepts := func(box roster.Box) bool { return slices.Contains(present, box) || t.visit(ctx, box, peer.Choosing) }
+	h.chosen = choose(candidates(t.self.Box, members, present, t.Net.RTT, fit), accepts)
+}
