@@ -25,6 +25,8 @@ const (
 	keptMates    = 5
 	keptOthers   = 3
 	maxListBytes = 64 << 10
+	// headerNearer is on a list that begins with the reader's own site, from a box in another.
+	headerNearer = "Tidewater-Nearer"
 )
 
 // boxes are those that a Client may use. Each is known by one pointer.
@@ -67,6 +69,12 @@ func (b *boxes) forReads() (order []*url.URL) {
 		}
 	}
 	return order
+}
+
+func (b *boxes) firstForReads() *url.URL {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return cmp.Or(b.preferred, b.given[0])
 }
 
 // forToken leaves out the discovered boxes. Any box can name any URL, so none of those is shown the token.
@@ -201,7 +209,7 @@ func (b *boxes) claimDiscovery() bool {
 type listedBox struct{ Site, URL string }
 
 // learn takes a list from a box. It shuffles each site, so that a dead box's readers spread over the rest.
-func (b *boxes) learn(from *url.URL, list []listedBox) {
+func (b *boxes) learn(from *url.URL, list []listedBox, isFromAfar bool) {
 	rank := map[string]int{}
 	for i, box := range slices.Backward(list) {
 		rank[box.Site] = i
@@ -234,6 +242,9 @@ func (b *boxes) learn(from *url.URL, list []listedBox) {
 	}
 	if !slices.Contains(b.mates, b.preferred) {
 		b.preferred = from
+		if isFromAfar && len(b.mates) > 0 {
+			b.preferred = b.mates[0]
+		}
 	}
 }
 
@@ -295,7 +306,7 @@ func (c *Client) discoverAt(ctx context.Context, box *url.URL, _ func()) error {
 	if json.NewDecoder(io.LimitReader(resp.Body, maxListBytes)).Decode(&answer) != nil || len(answer.Boxes) == 0 {
 		return fmt.Errorf("%s names no box that is ready", box)
 	}
-	c.boxes.learn(box, answer.Boxes)
+	c.boxes.learn(box, answer.Boxes, resp.Header.Get(headerNearer) != "")
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 type town struct {
 	listed []string // URLs
 	dead   []string
+	nearer string
 	tokens []string // the boxes that were shown one
 }
 
@@ -32,7 +33,7 @@ func (tn *town) RoundTrip(r *http.Request) (*http.Response, error) {
 		body, _ = json.Marshal(map[string]any{"boxes": list})
 	}
 	return &http.Response{
-		StatusCode: http.StatusOK, Header: http.Header{headerVersion: {"1"}},
+		StatusCode: http.StatusOK, Header: http.Header{headerVersion: {"1"}, headerNearer: {tn.nearer}},
 		ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(string(body))),
 	}, nil
 }
@@ -74,6 +75,21 @@ func TestAReaderLeavesADeadSiteAndComesBack(t *testing.T) {
 	c.Discover(t.Context())
 	if answeredBy(t, c) != "quay0" {
 		t.Errorf("with the site back, %q answered", answeredBy(t, c))
+	}
+}
+
+func TestAReaderMovesToItsOwnVenueWhenAFarBoxNamesThat(t *testing.T) {
+	tn := &town{listed: []string{"http://hub0"}}
+	c := tn.rider(t)
+	tn.listed = []string{"http://quay0", "http://hub0"}
+	tn.nearer = "quay"
+	c.Discover(t.Context())
+	if box := answeredBy(t, c); box != "quay0" {
+		t.Errorf("in the venue, %q answered", box)
+	}
+	tn.dead = []string{"quay0"}
+	if box := answeredBy(t, c); box != "hub0" {
+		t.Errorf("out of the venue's reach, %q answered", box)
 	}
 }
 

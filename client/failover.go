@@ -79,12 +79,15 @@ func (c *Client) goRound(ctx context.Context, order func() []*url.URL, patience 
 			}
 		}
 		var stale error
+		preferred := c.boxes.firstForReads()
 		boxes = order()
 		for _, box := range boxes {
 			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, patience<<round, try)
 			wasSilent[box] = errors.Is(err, errSilent)
 			if err == nil || final(err) {
-				c.boxes.prefer(box)
+				if box != preferred { // or it would undo a discovery that has ended meanwhile
+					c.boxes.prefer(box)
+				}
 				return err
 			}
 			if ctx.Err() != nil {

@@ -78,7 +78,8 @@ export class Tidewater {
         if (!mates) continue;
         this.#mates = mates.slice(0, KEPT_MATES);
         this.#others = others.flat().slice(0, KEPT_OTHERS);
-        if (!this.#mates.includes(this.#favoured)) this.#favoured = box;
+        const nearest = response.headers.has("Tidewater-Nearer") ? mates[0] : box;
+        if (!this.#mates.includes(this.#favoured)) this.#favoured = nearest;
         return true;
       } catch {
         // The next box may know.
@@ -160,6 +161,7 @@ export class Tidewater {
     for (let round = 0; round < ROUNDS; round++) {
       if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
       let staleRefusal; // stands only if the round ends with nothing better
+      const favoured = this.#favoured;
       for (const box of this.#inOrder()) {
         signal?.throwIfAborted();
         let judge;
@@ -170,7 +172,7 @@ export class Tidewater {
           judge = () => this.#judge(nameOf(answer, box, name), version, answer);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
-          this.#favoured = box;
+          if (box !== favoured) this.#favoured = box; // or it would undo a discovery that has ended meanwhile
           return { result, identity: identityOf(answer, box, name) };
         } catch (error) {
           if (isFinal(error)) throw error;

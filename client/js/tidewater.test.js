@@ -123,6 +123,21 @@ test("a dead box's readers spread over its site, and leave it only when all of i
   assert.equal((await tidewater.get("b/k")).text(), "quay0");
 });
 
+test("a reader moves to its own venue when a far box names that, though a read there ends later", async (t) => {
+  let tidewater;
+  t.mock.method(globalThis, "fetch", async (url) => {
+    const { host, pathname } = new URL(url);
+    if (pathname === "/-/boxes") {
+      return Response.json({ boxes: [{ site: "quay", url: "https://quay0" }] }, { headers: { "Tidewater-Nearer": "quay" } });
+    }
+    await tidewater.discover();
+    return new Response(host, { headers: { "Tidewater-Version": "1" } });
+  });
+  tidewater = new Tidewater(["https://hub0"]);
+  assert.equal((await tidewater.get("b/k")).text(), "hub0");
+  assert.equal((await tidewater.get("b/k")).text(), "quay0");
+});
+
 test("a stale deletion stands only if no box knows better", async (t) => {
   const cutOff = await box(t, refuse(404, { "Tidewater-Version": 5, "Tidewater-Stale": 1 }));
   const other = await box(t, refuse(503), serve(6));

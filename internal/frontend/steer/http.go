@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidewater/internal/httpd/reply"
 )
 
+// headerNearer names the caller's own site, if that heads the list and is not this box's. A client then moves there.
+const headerNearer = "Tidewater-Nearer"
+
 // ServeHTTP answers /-/boxes. It needs no token: riders are who it is for.
 func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -23,6 +26,9 @@ func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if asker.canUse(b) {
 			usable = append(usable, b)
 		}
+	}
+	if len(usable) > 0 && usable[0].Site == asker.site && asker.site != d.cfg.Net.Self().Site {
+		w.Header().Set(headerNearer, string(asker.site))
 	}
 	json.NewEncoder(w).Encode(map[string][]Box{"boxes": usable})
 }

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http/httptest"
 	"net/netip"
@@ -76,6 +77,9 @@ func sitesListed(t *testing.T, d *Directory, caller string) string {
 	var sites []string
 	for _, b := range list.Boxes {
 		sites = append(sites, string(b.Site))
+	}
+	if nearer := recorder.Header().Get(headerNearer); d.cfg.Net.Self().Site == "hub" && cmp.Or(nearer, "hub") != sites[0] {
+		t.Errorf("%s was told that %q is nearer, and given %v", caller, nearer, sites)
 	}
 	return strings.Join(sites, " ")
 }
