@@ -34,6 +34,8 @@ type homes struct {
 	// seenAt is the latest news of this box's public address.
 	seenAt   string
 	reviewAt time.Time
+	// cutOffAt is when this box last had no news from the ledger. A home's silence until then is not held against it.
+	cutOffAt time.Time
 }
 
 // A visit is the last one to a box.
@@ -56,7 +58,9 @@ func (t *Tracker) tendHomes(ctx context.Context) {
 		}
 		return
 	}
-	if current, _ := t.Register.Listable(); current && t.verdict.reached && !time.Now().Before(h.reviewAt) {
+	if current, _ := t.Register.Listable(); !current {
+		h.cutOffAt = time.Now()
+	} else if t.verdict.reached && !time.Now().Before(h.reviewAt) {
 		t.review(ctx)
 	}
 	tried, connected := t.visitInTurn(ctx, peer.Staying, len(h.chosen))
@@ -128,7 +132,9 @@ func (t *Tracker) review(ctx context.Context) {
 	h.reviewAt = time.Now().Add(leastReviewPause + rand.N(time.Duration(hidden+1)*reviewPausePerBox))
 	var present []roster.Box
 	for _, box := range h.chosen {
-		if v, visited := h.visits[box]; visited && (v.lostAt.IsZero() || time.Since(v.lostAt) < lostAfter) {
+		lostAt := h.visits[box].lostAt
+		isLost := !lostAt.IsZero() && min(time.Since(lostAt), time.Since(h.cutOffAt)) >= lostAfter
+		if box != "" && !isLost {
 			present = append(present, box)
 		}
 	}

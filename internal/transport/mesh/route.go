@@ -65,10 +65,12 @@ func (m *Mesh) routesByHomes(box roster.Box, homes []roster.Member) (routes []ro
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	var last []route
+	allLost := true
 	for _, home := range homes {
-		r := route{home: home.Box, headStart: homeHeadStart}
-		if m.suspectLocked(home.Box) {
-			r.headStart = 0
+		r := route{home: home.Box}
+		if !m.suspectLocked(home.Box) {
+			r.headStart = homeHeadStart
+			allLost = false
 		}
 		if l := m.links[box]; l != nil && l.shuns(home.Box) {
 			last = append(last, r)
@@ -76,7 +78,23 @@ func (m *Mesh) routesByHomes(box roster.Box, homes []roster.Member) (routes []ro
 			routes = append(routes, r)
 		}
 	}
+	if allLost {
+		routes = append(routes, m.routesByAnyoneLocked()...)
+	}
 	return append(routes, last...)
+}
+
+// routesByAnyoneLocked is for a cut that hides all of a box's homes. On the small side of one, any other box may be connected to it.
+func (m *Mesh) routesByAnyoneLocked() (routes []route) {
+	for box := range m.links {
+		if m.roster == nil || len(routes) == keptHomes {
+			break
+		}
+		if member, listed := m.roster.Lookup(box); listed && !member.Hidden() && m.usableLocked(box) != nil {
+			routes = append(routes, route{home: box, headStart: homeHeadStart})
+		}
+	}
+	return routes
 }
 
 func (l *link) shuns(home roster.Box) bool {

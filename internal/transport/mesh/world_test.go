@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
+	"harborline.example/tidewater/internal/transport/mesh/splice"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -39,6 +40,9 @@ type world struct {
 	paced     bool         // as by BBR
 	written   atomic.Int64 // between sites
 	dials     atomic.Int64
+	// natted has the public IP address of each site that takes no connection from another. dropped counts the dials that it has lost.
+	natted  sync.Map
+	dropped atomic.Int64
 
 	mu      sync.Mutex
 	dialled []*pipe
@@ -60,6 +64,8 @@ type host struct {
 	siteCut atomic.Bool
 	// While passive is set, the host can be dialled, but its own dials hang.
 	passive atomic.Bool
+	// While swallows is set, the host drops all that it should carry as a home.
+	swallows atomic.Bool
 }
 
 func parted(a, b *host) bool {
@@ -179,6 +185,10 @@ func (w *world) dial(ctx context.Context, from *host, addr string) (net.Conn, er
 	if parted(from, to) || from.passive.Load() {
 		arrived = nil
 	}
+	if _, natted := w.natted.Load(to.member.Site); natted && from.member.Site != to.member.Site {
+		w.dropped.Add(1)
+		arrived = nil
+	}
 	select {
 	case <-arrived:
 	case <-ctx.Done():
@@ -229,6 +239,8 @@ type pipe struct {
 	closed   chan struct{}
 	close    sync.Once
 	dead     atomic.Bool
+	// ticketed is whether the other end began with a ticket.
+	written, ticketed atomic.Bool
 
 	mu       sync.Mutex
 	packets  []packet
@@ -247,13 +259,24 @@ func newSocket(w *world, h *host, delay time.Duration) *pipe {
 	return &pipe{world: w, host: h, delay: delay, changed: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
-func (s *pipe) RemoteAddr() net.Addr { return nil }
+func (s *pipe) RemoteAddr() net.Addr {
+	if ip, natted := s.world.natted.Load(s.other.host.member.Site); natted {
+		return &net.TCPAddr{IP: net.ParseIP(ip.(string))}
+	}
+	return nil
+}
 
 func (s *pipe) Write(p []byte) (int, error) {
 	if s.host.member.Site != s.other.host.member.Site {
 		s.world.written.Add(int64(len(p)))
 	}
-	s.send(slices.Clone(p))
+	if len(p) > 0 && p[0] == splice.Marker && !s.written.Load() {
+		s.other.ticketed.Store(true)
+	}
+	s.written.Store(true)
+	if !s.ticketed.Load() || !s.host.swallows.Load() {
+		s.send(slices.Clone(p))
+	}
 	return len(p), nil
 }
 
