@@ -64,7 +64,7 @@ func (c Config) checkDNS() error {
 
 // riderAddress is where riders reach this box now.
 func (b *box) riderAddress() steer.Address {
-	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.self.Addr)
+	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.whereabouts.status().InSite())
 }
 
 // ridersPort is the port of the box's URL, or "" for its scheme's usual one.

@@ -54,6 +54,7 @@ func (l *Ledger) announce(ctx context.Context) {
 		self := l.self()
 		listed, _ := l.Roster().Lookup(self.Box)
 		self.Draining = listed.Draining
+		self.Metered = listed.Metered
 		if self == listed {
 			return
 		}

@@ -10,7 +10,7 @@ const (
 )
 
 // CanBeHome reports whether a box may be asked to carry others' connections. A trusted box always may, so that there is one.
-func (m Member) CanBeHome() bool { return !m.Hidden() }
+func (m Member) CanBeHome() bool { return !m.Hidden() && (m.Trusted || !m.Metered) }
 
 // CountHidden counts the hidden boxes, and those that can be their homes.
 func (r *Roster) CountHidden() (hidden, homes int) {
