@@ -19,8 +19,9 @@ import (
 
 const (
 	// giveUp is how long a reader waits in all, and boxesTried how many of its site's boxes it asks, one after another.
-	giveUp     = 30 * time.Second
-	boxesTried = 3
+	giveUp         = 30 * time.Second
+	boxesTried     = 3
+	usualPublishes = 2
 	// probesPerPublish boxes, with readers or without, are asked for each version as it falls due.
 	probesPerPublish = 2
 	// afterOverload is what a box has to answer the patient reads that it had shed. One whose time ends sooner can't be saved.
@@ -195,7 +196,7 @@ func matches(answer api.Answer, want []byte) (bool, error) {
 	return false, nil
 }
 
-// keepPublishing makes new versions of popular objects and of others, through each trusted box in turn.
+// keepPublishing makes new versions of popular objects and of others, through the busiest trusted box or each in turn.
 func (w *world) keepPublishing(random *rand.Rand) {
 	for turn := 0; w.Publishes > 0; turn++ {
 		time.Sleep(time.Duration(random.ExpFloat64() / w.Publishes * float64(time.Second)))
@@ -207,7 +208,11 @@ func (w *world) keepPublishing(random *rand.Rand) {
 		for range probesPerPublish {
 			probed = append(probed, w.boxes[random.IntN(len(w.boxes))])
 		}
-		go w.publish(w.trusted[turn%len(w.trusted)], o, w.pool.draw(random), probed)
+		through := w.trusted[turn%len(w.trusted)]
+		if w.Busiest > 0 && random.Float64() < w.Busiest {
+			through = w.trusted[0]
+		}
+		go w.publish(through, o, w.pool.draw(random), probed)
 	}
 }
 
@@ -217,10 +222,12 @@ func (w *world) save(through *box, o *named, c content) bool {
 	if r == nil {
 		return false
 	}
+	began := time.Now()
+	period := w.tally.beginPublish()
 	leave := through.machine.Enter()
 	rec, err := r.publisher.Publish(r.ctx, api.Upload{Name: o.name, Size: c.size, ContentType: c.label(), Body: bytes.NewReader(w.pool.at(c))})
 	leave()
-	w.tally.published(err)
+	w.tally.endPublish(period, time.Since(began), err)
 	if err == nil {
 		w.promises.acknowledged(o, rec)
 	}

@@ -28,7 +28,8 @@ const (
 	// resultsLife is how long the ledger remembers what became of a write. Each box would forget a whole catalogue's separately.
 	resultsLife = 70 * time.Second
 	// fastCores makes the founding quick, since nothing is measured then.
-	fastCores = 100
+	fastCores  = 100
+	mostVoters = 5
 )
 
 // found makes a network that has been running for a while and is now switched off. The trusted boxes really
@@ -47,7 +48,7 @@ func (w *world) found() error {
 		leave()
 	}
 	founder := w.trusted[0].run.Load()
-	seated := w.await(time.Minute, func() bool { return len(founder.ledger.Status().Voters) == len(w.trusted) })
+	seated := w.await(time.Minute, func() bool { return len(founder.ledger.Status().Voters) == min(len(w.trusted), mostVoters) })
 	if !seated {
 		return fmt.Errorf("after a minute the only voters are %v", founder.ledger.Status().Voters)
 	}

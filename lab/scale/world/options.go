@@ -12,6 +12,7 @@ import (
 type Options struct {
 	Scenario string
 	Boxes    int
+	Trusted  int
 	Seed     uint64
 	Fault    time.Duration
 	After    time.Duration
@@ -19,6 +20,8 @@ type Options struct {
 
 	ObjectsPerBox int
 	Publishes     float64
+	Busiest       float64
+	Changes       float64
 	ReadersOneIn  int
 	Reads         float64
 	Flood         float64
@@ -40,6 +43,7 @@ func Flags(f *flag.FlagSet) *Options {
 	o := new(Options)
 	f.StringVar(&o.Scenario, "scenario", "cut", fmt.Sprint("one of ", slices.Sorted(maps.Keys(scenarios()))))
 	f.IntVar(&o.Boxes, "boxes", 500, "how many boxes")
+	f.IntVar(&o.Trusted, "trusted", 0, "how many of them are trusted, and take publishes (default: 5, or the scenario's own)")
 	f.Uint64Var(&o.Seed, "seed", 1, "draws the town, the objects and the requests, but not the order in which goroutines run")
 	f.DurationVar(&o.Fault, "fault", 0, "how long the fault lasts (default: the scenario's own)")
 	f.DurationVar(&o.After, "after", 0, "how long to go on after it (default: the scenario's own)")
@@ -47,7 +51,9 @@ func Flags(f *flag.FlagSet) *Options {
 	// is longer. Turn it on to try snapshots: journal/simulating-at-size.md.
 	f.BoolVar(&o.ShortLog, "short-log", false, "keep under two minutes of the ledger's log, so that a longer cut ends in snapshots")
 	f.IntVar(&o.ObjectsPerBox, "objects", 10, "objects in the catalogue for each box; the target has 50")
-	f.Float64Var(&o.Publishes, "publishes", 2, "publishes a second; the target has 50")
+	f.Float64Var(&o.Publishes, "publishes", 0, "publishes a second (default: 2, or the scenario's own)")
+	f.Float64Var(&o.Busiest, "busiest", 0, "the `share` of them that go through one box (default: the scenario's own)")
+	f.Float64Var(&o.Changes, "changes", 0, "changes to the roster in a second (default: the scenario's own)")
 	f.IntVar(&o.ReadersOneIn, "readers", 8, "one box in so many has readers")
 	f.Float64Var(&o.Reads, "reads", 10, "reads a second at each such box, half of them for cold objects")
 	f.Float64Var(&o.Flood, "flood", 0, "what that rises to in an overload (default: the scenario's own)")

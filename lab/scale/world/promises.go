@@ -127,6 +127,15 @@ func (p *promises) copyRemoved(b *box, path string) {
 	}
 }
 
+// diskLost forgets a box's floor copies. That is no box's fault.
+func (p *promises) diskLost(b *box) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for upload, holders := range p.holders {
+		p.holders[upload] = slices.DeleteFunc(holders, func(holder *box) bool { return holder == b })
+	}
+}
+
 func isFloor(holders []*box) bool {
 	return len(holders) >= floorCopies && slices.ContainsFunc(holders, func(b *box) bool { return b.site != holders[0].site })
 }
@@ -214,6 +223,24 @@ func (p *promises) checkPositions(boxes []*box) (behind int) {
 		}
 	}
 	return behind
+}
+
+// longestLag is the longest that any box has now been in reach without hearing of a version that was acknowledged.
+func (p *promises) longestLag(boxes []*box) (longest time.Duration) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, b := range boxes {
+		r := b.run.Load()
+		since, inReach := p.inReachSince[b]
+		if r == nil || !inReach {
+			continue
+		}
+		position := r.ledger.Position()
+		for i := len(p.positions) - 1; i >= 0 && p.positions[i].version > position; i-- {
+			longest = max(longest, min(time.Since(p.positions[i].at), time.Since(since)))
+		}
+	}
+	return longest
 }
 
 // floors counts the versions that have fewer than three copies in reach, and the copies that have been made since their publishes.

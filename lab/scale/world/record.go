@@ -99,6 +99,7 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	for second := time.Second; second <= period; second += time.Second {
 		time.Sleep(time.Until(began.Add(second)))
 		p.Behind = w.promises.checkPositions(w.boxes)
+		p.LagMs = max(p.LagMs, w.promises.longestLag(w.boxes).Milliseconds())
 	}
 	r.latest = r.readAll()
 	watched := r.groups[struckReading]
@@ -112,8 +113,8 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	p.Unready = len(w.boxes) - w.countReady()
 	p.ShortFloors, p.CopiesMade = w.promises.floors()
 	w.tally.describe(outcomes, &p, false)
-	progress("%.0f s, %s: p99 %d ms, %d failed; %.0f messages and %.1f dials a second; %d behind, %d short, broken: %v",
-		p.AtS, phase, p.P99Ms, p.Failed, p.Watched.Messages, p.Watched.Dials, p.Behind, p.ShortFloors, w.promises.tally())
+	progress("%.0f s, %s: p99 %d ms, %d failed; publishes p99 %d ms, %d failed, lag %d ms; %.0f messages and %.1f dials a second; %d behind, %d short, broken: %v",
+		p.AtS, phase, p.P99Ms, p.Failed, p.PublishP99Ms, p.PublishesFailed, p.LagMs, p.Watched.Messages, p.Watched.Dials, p.Behind, p.ShortFloors, w.promises.tally())
 	r.figures.Periods = append(r.figures.Periods, p)
 	r.outcomes = append(r.outcomes, outcomes)
 }
@@ -129,6 +130,7 @@ func (r *recorder) finish() Figures {
 	}
 	f.Options = w.Options
 	f.Snapshots = w.snapshots.Load()
+	f.RosterChanges = w.rosterChanges.Load()
 	f.judgeRecovery(w.scenario)
 	w.tally.mu.Lock()
 	f.Failures = maps.Clone(w.tally.reasons)

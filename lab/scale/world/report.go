@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -20,6 +21,9 @@ const (
 	// usualSlack is how far above the calm p99 a period's may be, and still be usual. A small sample's p99 wanders by a third.
 	usualSlack = 1.5
 	kindsShown = 6
+	// Outside a fault, inTimeShare of the publishes must be acknowledged within acknowledgedIn.
+	inTimeShare    = 0.99
+	acknowledgedIn = time.Second
 )
 
 // Figures are all that a run measured.
@@ -30,7 +34,7 @@ type Figures struct {
 	// UsualP99Ms is the calm p99. It was back for good RecoveredS after the fault's end, and had to be by RecoveryLimitS.
 	UsualP99Ms                 int64
 	RecoveredS, RecoveryLimitS float64
-	Snapshots                  int64
+	Snapshots, RosterChanges   int64
 	Failures                   map[string]int
 	Violations                 map[promise]int
 	Examples                   []string
@@ -43,7 +47,11 @@ type Period struct {
 	// Reads began in the period. The waits and Failed are of those that were Live.
 	Reads, Live, Failed int
 	P50Ms, P99Ms        int64
-	PublishesFailed     int
+	// Publishes began in it too. Their waits are of those that were acknowledged.
+	Publishes, PublishesInTime, PublishesFailed int
+	PublishP50Ms, PublishP99Ms                  int64
+	// LagMs is the age of the oldest acknowledgement that a box had yet to hear of, though it was in reach for all that time.
+	LagMs int64
 	// Watched is the mean work of the reading boxes that the fault strikes. Mean and Most are of all boxes.
 	Watched, Mean, Most Work
 	// At its end, so many boxes were not ready, or were over 10 s behind with the ledger.
@@ -83,7 +91,21 @@ func (f *Figures) verdict() error {
 	if f.RecoveredS > f.RecoveryLimitS {
 		return fmt.Errorf("the usual p99 took %.0f s to come back, and may take %.0f", f.RecoveredS, f.RecoveryLimitS)
 	}
+	if inTime, all := f.calmPublishes(); float64(inTime) < inTimeShare*float64(all) {
+		return fmt.Errorf("outside the fault, only %d of %d publishes were acknowledged in %v", inTime, all, acknowledgedIn)
+	}
 	return nil
+}
+
+// calmPublishes counts the publishes that began before the fault, or after the time allowed for recovery.
+func (f *Figures) calmPublishes() (inTime, all int) {
+	for _, p := range f.Periods {
+		if p.Phase == phaseCalm || p.AtS >= f.Options.Fault.Seconds()+f.RecoveryLimitS {
+			inTime += p.PublishesInTime
+			all += p.Publishes
+		}
+	}
+	return inTime, all
 }
 
 func (f *Figures) save(path string) error {
@@ -102,9 +124,11 @@ func (f *Figures) print(out io.Writer) {
 	f.printPhases(out)
 	f.printKinds(out)
 	fmt.Fprintf(out, "\nThe usual p99 of %d ms was back %.0f s after the fault's end. %d snapshots were taken.\n", f.UsualP99Ms, f.RecoveredS, f.Snapshots)
+	inTime, all := f.calmPublishes()
+	fmt.Fprintf(out, "Outside the fault, %d of %d publishes were acknowledged in %v. The roster changed %d times.\n", inTime, all, acknowledgedIn, f.RosterChanges)
 	reasons := slices.SortedFunc(maps.Keys(f.Failures), func(a, b string) int { return cmp.Compare(f.Failures[b], f.Failures[a]) })
 	for _, reason := range reasons[:min(len(reasons), examplesKept)] {
-		fmt.Fprintf(out, "%d live reads failed: %s\n", f.Failures[reason], reason)
+		fmt.Fprintf(out, "%d %s\n", f.Failures[reason], reason)
 	}
 	for _, example := range f.Examples {
 		fmt.Fprintln(out, "BROKEN", example)
@@ -116,15 +140,16 @@ func newTable(out io.Writer) *tabwriter.Writer {
 }
 
 func (f *Figures) printPeriods(out io.Writer) {
-	fmt.Fprintln(out, "\nEvery 5 s: live reads | each second, at a reading box that is struck | at any box, mean and most | at the end")
+	fmt.Fprintln(out, "\nEvery 5 s: live reads | each second, at a reading box that is struck | at any box, mean and most | at the end | publishes")
 	table := newTable(out)
 	defer table.Flush()
-	fmt.Fprintln(table, "s\t\treads\tlive\tfailed\tp50\tp99\t|\tmsgs\tdials\tshakes\tCPU ms\t|\tmsgs\t\tdials\t\tCPU ms\t\t|\tunready\tbehind\tshort\tcopied\tputs failed\t")
+	fmt.Fprintln(table, "s\t\treads\tlive\tfailed\tp50\tp99\t|\tmsgs\tdials\tshakes\tCPU ms\t|\tmsgs\t\tdials\t\tCPU ms\t\t|\tunready\tbehind\tshort\tcopied\t|\tputs\tfailed\tp50\tp99\tlag\t")
 	for _, p := range f.Periods {
 		fmt.Fprintf(table, "%.0f\t%s\t%d\t%d\t%d\t%d\t%d\t|\t", p.AtS, p.Phase, p.Reads, p.Live, p.Failed, p.P50Ms, p.P99Ms)
 		fmt.Fprintf(table, "%.0f\t%.1f\t%.1f\t%.1f\t|\t", p.Watched.Messages, p.Watched.Dials, p.Watched.Handshakes, p.Watched.CPUMs)
 		fmt.Fprintf(table, "%.0f\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\t|\t", p.Mean.Messages, p.Most.Messages, p.Mean.Dials, p.Most.Dials, p.Mean.CPUMs, p.Most.CPUMs)
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t\n", p.Unready, p.Behind, p.ShortFloors, p.CopiesMade, p.PublishesFailed)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t|\t", p.Unready, p.Behind, p.ShortFloors, p.CopiesMade)
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t\n", p.Publishes, p.PublishesFailed, p.PublishP50Ms, p.PublishP99Ms, p.LagMs)
 	}
 }
 

@@ -17,8 +17,9 @@ type scenario struct {
 	fault, after time.Duration
 	// recovery is how soon after the fault's end the usual p99 must be back.
 	recovery time.Duration
-	// cores and flood are the defaults of their options.
-	cores, flood float64
+	// These are the defaults of their options.
+	cores, flood, publishes, busiest, changes float64
+	trustedOneIn                              int
 	// coldCaches leaves out the reads before the fault. The usual p99 is then the one at the end of the run.
 	coldCaches bool
 	// hasStream adds a live stream, which is watched wherever there are readers.
@@ -64,6 +65,19 @@ func scenarios() map[string]scenario {
 			victims:   (*world).someBoxes,
 			begin:     (*world).cutPower,
 			end:       (*world).restart,
+		},
+		// The run of docs/SCALE.md, with its publishes and faults, but a sample of its reads.
+		"target": {
+			fault:        targetFault,
+			after:        25 * time.Second,
+			recovery:     10 * time.Second,
+			publishes:    50,
+			busiest:      0.5,
+			changes:      1,
+			trustedOneIn: 100,
+			victims:      (*world).doomedOrCutOff,
+			begin:        (*world).beginTargetFaults,
+			end:          (*world).endTargetFaults,
 		},
 		"restart": {
 			fault:    5 * time.Second,

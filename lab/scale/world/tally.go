@@ -10,7 +10,7 @@ import (
 type tally struct {
 	mu      sync.Mutex
 	current *outcomes
-	// reasons counts why live reads failed.
+	// reasons counts why live reads and publishes failed.
 	reasons map[string]int
 }
 
@@ -19,9 +19,11 @@ type outcomes struct {
 	reads int
 	ended int
 	// liveWaits has a wait for each live read. One that failed waited for ever.
-	liveWaits       []time.Duration
-	liveFailed      int
-	publishesFailed int
+	liveWaits  []time.Duration
+	liveFailed int
+	// publishWaits has a wait for each of the publishes that was acknowledged.
+	publishWaits               []time.Duration
+	publishes, publishesFailed int
 }
 
 // nextPeriod begins a period, and returns the place where its outcomes will gather.
@@ -57,17 +59,27 @@ func (t *tally) end(of *outcomes, wait time.Duration, live bool, err error) {
 	if err != nil {
 		wait = giveUp
 		of.liveFailed++
-		t.reasons[withoutNumbers(err.Error())]++
+		t.reasons["live reads failed: "+withoutNumbers(err.Error())]++
 	}
 	of.liveWaits = append(of.liveWaits, wait)
 }
 
-func (t *tally) published(err error) {
+func (t *tally) beginPublish() *outcomes {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.currentLocked().publishes++
+	return t.current
+}
+
+func (t *tally) endPublish(of *outcomes, wait time.Duration, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err != nil {
-		t.currentLocked().publishesFailed++
+		of.publishesFailed++
+		t.reasons["publishes failed: "+withoutNumbers(err.Error())]++
+		return
 	}
+	of.publishWaits = append(of.publishWaits, wait)
 }
 
 // describe fills in what is known so far of a period's reads. With final, those that have not ended count as slow live ones.
@@ -83,6 +95,13 @@ func (t *tally) describe(of *outcomes, p *Period, final bool) {
 	p.Live = len(waits)
 	p.Failed = of.liveFailed
 	p.PublishesFailed = of.publishesFailed
+	p.Publishes = of.publishes
+	slices.Sort(of.publishWaits)
+	p.PublishesInTime, _ = slices.BinarySearch(of.publishWaits, acknowledgedIn+1)
+	if n := len(of.publishWaits); n > 0 {
+		p.PublishP50Ms = of.publishWaits[n/2].Milliseconds()
+		p.PublishP99Ms = of.publishWaits[n*99/100].Milliseconds()
+	}
 	if len(waits) > 0 {
 		p.P50Ms = waits[len(waits)/2].Milliseconds()
 		p.P99Ms = waits[len(waits)*99/100].Milliseconds()

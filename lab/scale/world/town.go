@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	trustedBoxes = 5
+	fewestTrusted = 5
 	// A disk has room for floorShares of a box's part of the floor, and for demandShare of the catalogue. That makes the
 	// target's 2% among 4,000 boxes, and a smaller network's reads miss about as often.
 	floorShares = 4
@@ -46,7 +46,8 @@ func (w *world) layOut() error {
 		return fmt.Errorf("generate the town: %w", err)
 	}
 	cutOff := sitesCutOff(town)
-	diskObjects := floorShares*floorCopies*float64(w.ObjectsPerBox) + demandShare*float64(len(w.objects))
+	publishedPerBox := w.Publishes * (warmup + calm + w.Fault + w.After).Seconds() / float64(w.Boxes)
+	diskObjects := floorShares*floorCopies*max(float64(w.ObjectsPerBox), publishedPerBox) + demandShare*float64(len(w.objects))
 	net := network.New(roundTrips(town))
 	for _, s := range town.Sites {
 		here := &site{Site: net.AddSite(s.UplinkMbit / w.Narrower), inNeighbourhood: slices.Contains(cutOff, s.Name)}
@@ -97,7 +98,7 @@ func roundTrips(town *workload.Workload) [][]time.Duration {
 func (w *world) chooseTrusted() {
 	sites := slices.DeleteFunc(slices.Clone(w.sites), func(s *site) bool { return s.inNeighbourhood })
 	slices.SortStableFunc(sites, func(a, b *site) int { return cmp.Compare(len(b.boxes), len(a.boxes)) })
-	for _, s := range sites[:min(len(sites), trustedBoxes)] {
+	for _, s := range sites[:min(len(sites), w.Trusted)] {
 		s.boxes[0].Trusted = true
 		w.trusted = append(w.trusted, s.boxes[0])
 	}

@@ -3,7 +3,7 @@
 //	town, found       the sites and boxes, and the catalogue that they start with
 //	box, disk         one box, wired as package box wires it but for the frontends
 //	objects, clients  what is published and read
-//	scenarios         what goes wrong
+//	scenarios, target what goes wrong
 //	promises          what must hold meanwhile
 //	tally, work       the readers' waits, and each box's work
 //	record            takes those every 5 s
@@ -55,11 +55,12 @@ type world struct {
 	objects []*named
 	pool    pool
 
-	contents  contents
-	promises  *promises
-	tally     tally
-	load      atomic.Pointer[load]
-	snapshots atomic.Int64
+	contents      contents
+	promises      *promises
+	tally         tally
+	load          atomic.Pointer[load]
+	snapshots     atomic.Int64
+	rosterChanges atomic.Int64
 }
 
 // Run plays a scenario, prints its figures and ends the process, which fails if a promise was broken or the waits were slow to recover.
@@ -72,6 +73,10 @@ func Run(o Options) error {
 	o.After = cmp.Or(o.After, s.after)
 	o.Cores = cmp.Or(o.Cores, s.cores, boxCores)
 	o.Flood = cmp.Or(o.Flood, s.flood)
+	o.Publishes = cmp.Or(o.Publishes, s.publishes, usualPublishes)
+	o.Busiest = cmp.Or(o.Busiest, s.busiest)
+	o.Changes = cmp.Or(o.Changes, s.changes)
+	o.Trusted = cmp.Or(o.Trusted, max(fewestTrusted, o.Boxes/cmp.Or(s.trustedOneIn, o.Boxes)))
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mostThreads))
 	debug.SetGCPercent(heapGrowthPercent)
 	debug.SetMemoryLimit(int64(o.MemoryGB * 1e9))
@@ -127,6 +132,7 @@ func (w *world) play() Figures {
 		}
 	}
 	go w.keepPublishing(w.random(5))
+	go w.keepChangingRoster(w.random(9))
 	if w.scenario.hasStream {
 		go w.keepStreaming(w.random(8))
 	}
