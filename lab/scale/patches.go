@@ -17,6 +17,8 @@ var (
 	tlsSource string
 	//go:embed patches/roster.go.txt
 	rosterSource string
+	//go:embed patches/packs.go.txt
+	packsSource string
 )
 
 func allPatches(shortLog bool) ([]overlay.Patch, error) {
@@ -86,9 +88,10 @@ func standInTLS() []overlay.Patch {
 	}
 }
 
-// sharedStorage lets boxes share the roster for as long as theirs are the same, and shrinks what each keeps in memory of
-// the catalogue. No power is cut and nothing rots, so nothing is synced, or checked at a start.
+// sharedStorage lets boxes share the roster and the catalogue's pages wherever theirs are the same, and shrinks what each keeps
+// in memory of the catalogue. No power is cut and nothing rots, so nothing is synced, or checked at a start.
 func sharedStorage() []overlay.Patch {
+	const packs = "$INTERNAL/ledger/tables/packs/"
 	return []overlay.Patch{
 		{File: "$INTERNAL/ledger/tables/segment/segment.go", Old: "cachedBlocks = 1024", New: "cachedBlocks = 64"},
 		{File: "$INTERNAL/ledger/catalog/cache.go", Old: "cacheSets = 16384", New: "cacheSets = 4096"},
@@ -96,6 +99,11 @@ func sharedStorage() []overlay.Patch {
 		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "cutBytes = 40 << 20", New: "cutBytes = 1 << 20"},
 		{File: "$INTERNAL/roster/simulated.go", New: rosterSource},
 		{File: "$INTERNAL/roster/roster.go", Old: "func fromSorted(", New: "func simFromSorted("},
+		{File: packs + "simulated.go", New: packsSource},
+		{File: packs + "packs.go", Old: "type Folder struct {", New: "type Folder struct { simPack pack"},
+		{File: packs + "packs.go", Old: "func (f *Folder) appendLocked(", New: "func (f *Folder) realAppendLocked("},
+		{File: packs + "load.go", Old: "func (f *Folder) loadLocked(", New: "func (f *Folder) realLoadLocked("},
+		{File: packs + "packs.go", Old: "pagecache.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))", New: "simRead(page, part, offset); _ = pagecache.ReadAt"},
 		{File: "$GOROOT/src/os/file_posix.go", Old: "if e := f.pfd.Fsync(); e != nil {", New: "if e := error(nil); e != nil {"},
 	}
 }

@@ -39,6 +39,7 @@ type box struct {
 	disk        *disk
 	dir         string
 	credentials *identity.Credentials
+	seeds       []roster.Member
 	hasReaders  bool
 
 	// run is nil while the box is down.
@@ -68,11 +69,11 @@ type run struct {
 	ready atomic.Bool
 }
 
-// start runs a whole box.
-func (w *world) start(b *box) {
+// start runs a whole box, which may found the network.
+func (w *world) start(b *box, found bool) {
 	defer b.machine.Enter()()
 	r := w.newRun(b)
-	w.must(w.wireNetwork(b, r, false))
+	w.must(w.wireNetwork(b, r, found))
 	w.must(w.wireCopies(b, r))
 	r.parts = append(r.parts, r.becomeReady)
 	w.launch(b, r)
@@ -92,7 +93,7 @@ func (w *world) wireNetwork(b *box, r *run, found bool) (err error) {
 		Self:        b.Member,
 		Listener:    r.process,
 		Dial:        r.process.Dial,
-		Seeds:       w.seeds(b),
+		Seeds:       b.seeds,
 		Log:         log,
 		Roster:      func() *roster.Roster { return r.ledger.Roster() },
 		Revoked:     func(box roster.Box) bool { return r.ledger.Revoked(box) },
@@ -106,7 +107,7 @@ func (w *world) wireNetwork(b *box, r *run, found bool) (err error) {
 		Signer: b.credentials,
 		Found:  found,
 		Self:   b.Member,
-		Seeds:  w.seeds(b),
+		Seeds:  b.seeds,
 		Log:    log,
 	})
 	if err != nil {
@@ -119,15 +120,6 @@ func (w *world) wireNetwork(b *box, r *run, found bool) (err error) {
 func (r *run) date() time.Time {
 	date, _ := r.ledger.Date()
 	return date
-}
-
-func (w *world) seeds(of *box) (seeds []roster.Member) {
-	for _, b := range w.trusted {
-		if b != of {
-			seeds = append(seeds, b.Member)
-		}
-	}
-	return seeds
 }
 
 func (w *world) wireCopies(b *box, r *run) error {
@@ -157,13 +149,16 @@ func (w *world) wireCopies(b *box, r *run) error {
 
 func (r *run) add(_ string, part func(context.Context) error) { r.parts = append(r.parts, part) }
 
+// becomeReady follows takeRoles in package box.
 func (r *run) becomeReady(ctx context.Context) error {
+	r.mesh.StandAside(true)
 	for !r.ledger.Ready() {
 		if !sleep.For(ctx, readyPoll) {
 			return nil
 		}
 	}
 	err := r.mesh.Settle(ctx)
+	r.mesh.StandAside(err != nil)
 	r.ready.Store(err == nil)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
@@ -35,10 +37,7 @@ const (
 // found makes a network that has been running for a while and is now switched off. The trusted boxes really
 // run a ledger and fill it. Every other box is then given a copy of the catalogue, and its floor copies.
 func (w *world) found() error {
-	err := w.issueCredentials()
-	if err != nil {
-		return err
-	}
+	w.giveSeeds()
 	for i, b := range w.trusted {
 		b.machine.SetCores(fastCores)
 		leave := b.machine.Enter()
@@ -52,13 +51,27 @@ func (w *world) found() error {
 	if !seated {
 		return fmt.Errorf("after a minute the only voters are %v", founder.ledger.Status().Voters)
 	}
-	err = w.fillLedger(founder)
+	err := w.fillLedger(founder)
 	if err != nil {
 		return fmt.Errorf("fill the ledger: %w", err)
 	}
 	time.Sleep(resultsLife)
 	w.kill(w.trusted)
 	return w.shareCatalogue()
+}
+
+func (w *world) giveSeeds() {
+	var members []roster.Member
+	for _, b := range w.boxes {
+		members = append(members, b.Member)
+	}
+	all := roster.New(members)
+	for _, b := range w.boxes {
+		b.seeds = enrol.Seeds(b.Member, all)
+	}
+	for _, b := range w.trusted[1:] {
+		b.seeds = slices.Insert(b.seeds, 0, w.trusted[0].Member)
+	}
 }
 
 func (w *world) issueCredentials() error {
@@ -150,7 +163,7 @@ func draftOf(name object.Name, content content, pool pool, holders []roster.Memb
 	return draft
 }
 
-// shareCatalogue gives every box the founder's catalogue. Its files are never modified, so they are linked and not copied.
+// shareCatalogue gives every box the founder's catalogue. Its root is never modified, so it is linked and not copied.
 func (w *world) shareCatalogue() error {
 	founder := w.trusted[0]
 	r, err := replica.Open(founder.ledgerDir(), replica.Progress{}, nil, slog.New(slog.DiscardHandler))
@@ -169,10 +182,5 @@ func (w *world) shareCatalogue() error {
 
 func linkCatalogue(from, to string) error {
 	_ = tables.Remove(to) // only a trusted box has one
-	packs, err := os.ReadDir(tables.PacksOf(from))
-	err = errors.Join(err, os.MkdirAll(tables.PacksOf(to), 0o700), os.Link(from, to))
-	for _, pack := range packs {
-		err = errors.Join(err, os.Link(filepath.Join(tables.PacksOf(from), pack.Name()), filepath.Join(tables.PacksOf(to), pack.Name())))
-	}
-	return err
+	return errors.Join(os.MkdirAll(filepath.Dir(to), 0o700), os.Link(from, to))
 }

@@ -14,6 +14,7 @@ type Options struct {
 	Boxes    int
 	Trusted  int
 	Seed     uint64
+	Grow     time.Duration
 	Fault    time.Duration
 	After    time.Duration
 	ShortLog bool
@@ -45,6 +46,9 @@ func Flags(f *flag.FlagSet) *Options {
 	f.IntVar(&o.Boxes, "boxes", 500, "how many boxes")
 	f.IntVar(&o.Trusted, "trusted", 0, "how many of them are trusted, and take publishes (default: 5, or the scenario's own)")
 	f.Uint64Var(&o.Seed, "seed", 1, "draws the town, the objects and the requests, but not the order in which goroutines run")
+	// Shows what joining and a bulk load cost. Off, since every box then applies every record, which takes far longer than the scenario.
+	// Turn it on with few objects: journal/simulating-at-size.md.
+	f.DurationVar(&o.Grow, "grow", 0, "have the boxes join over this time, and then publish the objects, in place of starting with both")
 	f.DurationVar(&o.Fault, "fault", 0, "how long the fault lasts (default: the scenario's own)")
 	f.DurationVar(&o.After, "after", 0, "how long to go on after it (default: the scenario's own)")
 	// Lets a cut of 150 s stand in for one of 25 minutes, which would take two hours or more among 4,000 boxes. Off, since a real log

@@ -8,6 +8,8 @@ import (
 
 // The parts of a run.
 const (
+	phaseJoining   = "joining"
+	phaseLoading   = "loading"
 	phaseCalm      = "calm"
 	phaseFault     = "fault"
 	phaseJustAfter = "10 s after"
@@ -42,7 +44,6 @@ func newRecorder(w *world, victims []*box) *recorder {
 		name := groupNameOf(b, len(victims) < len(w.boxes) && slices.Contains(victims, b))
 		r.groups[name] = append(r.groups[name], b)
 	}
-	r.latest = r.readAll()
 	return r
 }
 
@@ -70,12 +71,18 @@ func (r *recorder) readAll() map[*box]reading {
 
 // record lets one phase pass. It begins with act, if there is one.
 func (r *recorder) record(name string, length time.Duration, act func()) {
-	if length <= 0 {
+	end := time.Now().Add(length)
+	r.recordUntil(name, act, func() bool { return !time.Now().Before(end) })
+}
+
+func (r *recorder) recordUntil(name string, act func(), isOver func() bool) {
+	if isOver() {
 		return
 	}
 	began := time.Now()
+	r.latest = r.readAll()
 	before := r.latest
-	for end := began.Add(length); time.Now().Before(end); act = nil {
+	for ; !isOver(); act = nil {
 		r.recordPeriod(name, act)
 	}
 	phase := Phase{Name: name}

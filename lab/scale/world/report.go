@@ -67,7 +67,7 @@ type Phase struct {
 }
 
 func (f *Figures) judgeRecovery(s scenario) {
-	usual := f.Periods[:calm/period]
+	usual := f.Periods[f.firstOf(phaseCalm):][:calm/period]
 	if s.coldCaches {
 		usual = f.Periods[len(f.Periods)-len(usual):]
 	}
@@ -76,12 +76,16 @@ func (f *Figures) judgeRecovery(s scenario) {
 	}
 	f.UsualP99Ms /= int64(len(usual))
 	f.RecoveryLimitS = s.recovery.Seconds()
-	ended := f.Periods[slices.IndexFunc(f.Periods, func(p Period) bool { return p.Phase == phaseJustAfter })].AtS
-	for _, p := range f.Periods {
-		if p.AtS >= ended && float64(p.P99Ms) > usualSlack*float64(f.UsualP99Ms) {
-			f.RecoveredS = p.AtS + period.Seconds() - ended
+	after := f.Periods[f.firstOf(phaseJustAfter):]
+	for _, p := range after {
+		if float64(p.P99Ms) > usualSlack*float64(f.UsualP99Ms) {
+			f.RecoveredS = p.AtS + period.Seconds() - after[0].AtS
 		}
 	}
+}
+
+func (f *Figures) firstOf(phase string) int {
+	return slices.IndexFunc(f.Periods, func(p Period) bool { return p.Phase == phase })
 }
 
 func (f *Figures) verdict() error {
@@ -100,7 +104,7 @@ func (f *Figures) verdict() error {
 // calmPublishes counts the publishes that began before the fault, or after the time allowed for recovery.
 func (f *Figures) calmPublishes() (inTime, all int) {
 	for _, p := range f.Periods {
-		if p.Phase == phaseCalm || p.AtS >= f.Options.Fault.Seconds()+f.RecoveryLimitS {
+		if p.Phase == phaseCalm || p.Phase == phaseLater && p.AtS >= f.Options.Fault.Seconds()+f.RecoveryLimitS {
 			inTime += p.PublishesInTime
 			all += p.Publishes
 		}

@@ -165,7 +165,7 @@ func (w *world) restart(boxes []*box) {
 	for _, b := range boxes {
 		time.AfterFunc(time.Duration(random.Int64N(int64(time.Second))), func() {
 			b.host.SetDead(false)
-			w.start(b)
+			w.start(b, false)
 			w.promises.setInReach([]*box{b}, true)
 		})
 	}

@@ -1,6 +1,6 @@
 // Package world is a town of simulated boxes, with its readers and publishers, and the faults that befall it.
 //
-//	town, found       the sites and boxes, and the catalogue that they start with
+//	town, found, grow the sites and boxes, and the catalogue that they start with
 //	box, disk         one box, wired as package box wires it but for the frontends
 //	objects, clients  what is published and read
 //	scenarios, target what goes wrong
@@ -113,14 +113,20 @@ func Run(o Options) error {
 func (w *world) play() Figures {
 	w.began = time.Now()
 	w.must(w.layOut())
-	w.must(w.found())
-	progress("founded")
-	w.switchOn()
-
+	w.must(w.issueCredentials())
 	victims := w.boxes
 	if w.scenario.victims != nil {
 		victims = w.scenario.victims(w)
 	}
+	r := newRecorder(w, victims)
+	if w.Grow > 0 {
+		w.grow(r)
+	} else {
+		w.must(w.found())
+		progress("founded")
+		w.switchOn()
+	}
+
 	w.load.Store(new(load))
 	if !w.scenario.coldCaches {
 		w.usualLoad(nil)
@@ -138,7 +144,6 @@ func (w *world) play() Figures {
 	}
 	time.Sleep(warmup)
 
-	r := newRecorder(w, victims)
 	w.began = time.Now().Add(calm) // times are counted from the fault
 	r.record(phaseCalm, calm, nil)
 	r.record(phaseFault, w.Fault, func() { w.scenario.begin(w, victims) })
