@@ -84,7 +84,13 @@ func (m *Mesh) crossingLocked(site roster.Site, key uint64) (slow *connection) {
 }
 
 // bypassLocked opens another way to a site, if the only boxes there that this one is connected to stand aside.
+//
+// When many boxes start together they all do, until their connections have settled. So one that stands aside itself seeks no
+// way, and none tries a third box: otherwise each would dial every other, and none would ever settle.
 func (m *Mesh) bypassLocked(site roster.Site) {
+	if m.isAsideLocked() || len(m.crossings[site]) > 1 {
+		return
+	}
 	hasWay := slices.ContainsFunc(m.crossings[site], func(c *connection) bool { return !c.theirs.aside })
 	isOpening := m.opening[site] != nil && m.opening[site].dialing != nil
 	theirs := m.roster.In(site)
