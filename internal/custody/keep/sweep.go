@@ -2,7 +2,6 @@ package keep
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -75,20 +74,29 @@ func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 // followCopysets looks at the versions of each large copyset that has new holders, at a sweep's pace.
 func (k *Keeper) followCopysets(ctx context.Context) {
 	for k.awaitActive(ctx) {
-		for id := range k.reassigned.Range {
-			k.reassigned.Delete(id)
-			for files := range slices.Chunk(k.cfg.Ledger.Contents(id.(object.CopysetID)), sweepPage) {
-				var page []object.Record
-				for _, file := range files {
-					if rec, found := k.cfg.Ledger.Lookup(file.Version); found {
-						k.auditIfDistrusted(rec)
-						page = append(page, rec)
-					}
-				}
-				k.examine(ctx, page, nil)
-				if !sleep.For(ctx, sweepRest) {
-					return
-				}
+		var page []object.Record // of many copysets, since each page is a question to every keeper
+		for rec := range k.takeReassigned {
+			k.auditIfDistrusted(rec)
+			page = append(page, rec)
+			if len(page) < sweepPage {
+				continue
+			}
+			k.examine(ctx, page, nil)
+			page = nil
+			if !sleep.For(ctx, sweepRest) {
+				return
+			}
+		}
+		k.examine(ctx, page, nil)
+	}
+}
+
+func (k *Keeper) takeReassigned(yield func(object.Record) bool) {
+	for id := range k.reassigned.Range {
+		k.reassigned.Delete(id)
+		for _, file := range k.cfg.Ledger.Contents(id.(object.CopysetID)) {
+			if rec, found := k.cfg.Ledger.Lookup(file.Version); found && !yield(rec) {
+				return
 			}
 		}
 	}

@@ -219,7 +219,7 @@ type job struct {
 func (k *Keeper) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
 	candidates := slices.DeleteFunc(k.inReach(), func(m roster.Member) bool { return m.Draining })
 	isInCharge := func(rec object.Record) bool {
-		isFirst := len(candidates) > 0 && custody.RankKeepers(candidates, rec.Version)[0].Box == k.self.Box
+		isFirst := custody.RanksFirst(k.self.Box, candidates, rec.Version)
 		return isFirst && k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster())
 	}
 	records = slices.DeleteFunc(records, func(rec object.Record) bool {

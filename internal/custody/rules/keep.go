@@ -43,9 +43,17 @@ func IsExposed(rec object.Record, r *roster.Roster) bool {
 // RankKeepers puts keepers in a version's own order, the same on every box. A larger disk comes first more often, so that all fill alike.
 // Metered ones come last.
 func RankKeepers(keepers []roster.Member, v object.Version) []roster.Member {
-	return slices.SortedFunc(slices.Values(keepers), func(a, b roster.Member) int {
-		return cmp.Or(before(!a.Metered, !b.Metered), cmp.Compare(diskScore(b, uint64(v)), diskScore(a, uint64(v))))
-	})
+	return slices.SortedFunc(slices.Values(keepers), func(a, b roster.Member) int { return compareKeepers(a, b, v) })
+}
+
+func compareKeepers(a, b roster.Member, v object.Version) int {
+	return cmp.Or(before(!a.Metered, !b.Metered), cmp.Compare(diskScore(b, uint64(v)), diskScore(a, uint64(v))))
+}
+
+// RanksFirst reports whether a box would head RankKeepers. Every keeper asks that of every version, and most find out in a step or two.
+func RanksFirst(box roster.Box, keepers []roster.Member, v object.Version) bool {
+	place := slices.IndexFunc(keepers, func(m roster.Member) bool { return m.Box == box })
+	return place >= 0 && !slices.ContainsFunc(keepers, func(m roster.Member) bool { return compareKeepers(m, keepers[place], v) < 0 })
 }
 
 // Counted picks, from trusted boxes that have a version, the first of each site, until there are KeptSites. It passes over those that are leaving.
