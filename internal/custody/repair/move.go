@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -23,6 +24,8 @@ const (
 type moveRequest struct {
 	Version object.Version `cbor:"1,keyasint"`
 	To      roster.Box     `cbor:"2,keyasint"`
+	// Seen, if given, is the ChangedAt of the version's copyset. It keeps a relay from having the move made again later.
+	Seen object.Version `cbor:"157,keyasint,omitempty"`
 }
 
 // HandOn moves this box's floor copy to another box. The ledger names that box, it fetches a copy, and when the name has had
@@ -40,7 +43,11 @@ func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box
 	if !isWhole || !rp.cfg.Ledger.HasLeader() {
 		return object.Refuse(object.NotNow, "version %d can't move while its floor is short, or the ledger has no leader to record it", rec.Version)
 	}
-	_, err := call[nothing](ctx, rp, rp.cfg.Ledger.Leader(), peer.KindMove, moveRequest{Version: rec.Version, To: to}, askTimeout)
+	said, err := rp.askHealth(ctx, to)
+	if err != nil || said.IsUnfit || said.SpareBytes < rec.Size {
+		return errNoRoomToMove(rec.Version, to)
+	}
+	err = rp.writeToLeader(ctx, peer.KindMove, moveRequest{Version: rec.Version, To: to, Seen: set.ChangedAt}, askTimeout)
 	if err != nil {
 		return err
 	}
@@ -63,14 +70,41 @@ func (rp *Repairer) recordMove(ctx context.Context, from roster.Box, request mov
 	rec, _, _ := rp.lookup(request.Version)
 	to, _ := members.Lookup(request.To)
 	a, isAllowed := custody.Move(rp.copyset(rec.Copyset), rec.Version, from, to, members)
-	if !isAllowed || rp.cfg.Keepers.Distrusts(to.Box) {
+	isOutdated := request.Seen != 0 && request.Seen != a.Seen
+	if !isAllowed || isOutdated || rp.cfg.Keepers.Distrusts(to.Box) {
 		return nothing{}, object.Refuse(object.NotNow, "%s may not hand its copy of version %d to %s", from, request.Version, request.To)
 	}
-	said, err := rp.askHealth(ctx, to.Box)
-	if err != nil || said.IsUnfit || said.SpareBytes < rec.Size {
-		return nothing{}, object.Refuse(object.NoRoom, "%s is out of reach, or has no room to spare for version %d", to.Box, rec.Version)
+	// An honest sender has asked the box itself. The leader goes by the catalogue, and so dials nobody.
+	if rp.isOutOfReach(to.Box) || !rp.fills.reserve(rp.cfg.Ledger, to, rec.Size) {
+		return nothing{}, errNoRoomToMove(rec.Version, to.Box)
 	}
 	return nothing{}, rp.cfg.Ledger.ChangeCustody(ctx, object.CustodyChange{Assignments: []object.Assignment{a}})
+}
+
+func errNoRoomToMove(v object.Version, to roster.Box) error {
+	return object.Refuse(object.NoRoom, "%s is out of reach, or has no room to spare for version %d", to, v)
+}
+
+// fills has each box's floor as the catalogue lately had it, with the moves to it since. The zero value is ready.
+type fills struct {
+	mu    sync.Mutex
+	bytes map[roster.Box]int64
+	read  time.Time
+}
+
+// reserve reports whether a box has room to spare for a move, and if so counts it.
+func (f *fills) reserve(l Ledger, to roster.Member, bytes int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.read) > planInterval {
+		f.bytes = custody.FillOf(l.Copysets())
+		f.read = time.Now()
+	}
+	if to.DiskBytes != 0 && f.bytes[to.Box]+bytes > to.DiskBytes/100*migrationFillPercent {
+		return false
+	}
+	f.bytes[to.Box] += bytes
+	return true
 }
 
 func (rp *Repairer) allowRequest(box roster.Box) bool {

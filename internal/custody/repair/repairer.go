@@ -50,6 +50,8 @@ type Ledger interface {
 	SilentBoxes() []roster.Box
 	ChangeCustody(context.Context, object.CustodyChange) error
 	AnnounceCopies([]object.CopysetID)
+	SignLetter(text []byte) []byte
+	IsLetterFrom(box roster.Box, text, signature []byte) bool
 }
 
 // Config is what a Repairer is made of.
@@ -116,6 +118,7 @@ type Repairer struct {
 	resignations   map[part]object.Version
 	recordedSilent map[roster.Box]bool
 	requestsPaidAt map[roster.Box]time.Time
+	fills          fills
 }
 
 // New makes a Repairer. Call it before the network and the ledger run.
@@ -168,7 +171,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindCustodyProbe, rp.answerProbe)
 	handle(rp, peer.KindSecondProbe, rp.giveSecondOpinion)
 	handle(rp, peer.KindCustodyReport, rp.takeReport)
-	handle(rp, peer.KindSilenceHint, rp.takeHint)
+	handle(rp, peer.KindLetter, rp.openLetter)
 	handle(rp, peer.KindMove, rp.recordMove)
 	handle(rp, peer.KindStandIn, rp.standIn)
 	cfg.Ledger.Watch(rp.observe)

@@ -21,6 +21,9 @@ const repeatReportAfter = 10 * time.Second
 // It counts that much of the grace as gone, and times the rest by its own probes.
 const reportAfter = 15 * time.Second
 
+// dialAfter is how long a box has had things to report when it dials the leader, in case a relay is dropping its letters.
+const dialAfter = 2*custody.ShortestGrace - reportAfter
+
 // A report is a KindCustodyReport request: what a box would have the leader know. The leader takes its word only about itself.
 type report struct {
 	// Silent are the holders that it can't hear, each with a copyset that the two share.
@@ -44,6 +47,7 @@ func (rp *Repairer) reportToLeader(ctx context.Context) {
 	var last report
 	var lastLeader roster.Box
 	var sent, recruited time.Time
+	settled := time.Now() // when there was last nothing to report
 	for sleep.Tick(ctx, watchTick) {
 		if !rp.hasCopysets() {
 			continue
@@ -56,14 +60,18 @@ func (rp *Repairer) reportToLeader(ctx context.Context) {
 			continue
 		}
 		r := rp.report()
+		if r.size() == 0 {
+			settled = time.Now()
+		}
 		leader := rp.cfg.Ledger.Leader()
 		if r.size() == 0 || r.equals(last) && leader == lastLeader && time.Since(sent) < repeatReportAfter {
 			continue
 		}
-		if r.size() == len(r.Silent) && !rp.isAnyOverdue(r.Silent) {
-			rp.cfg.Net.Send(leader, rp.message(peer.KindSilenceHint, r.Silent))
+		// Either is repeated if it fails.
+		if time.Since(settled) < dialAfter {
+			_ = rp.writeToLeader(ctx, peer.KindCustodyReport, r, probeTimeout)
 		} else {
-			_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout) // it will be repeated
+			_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout)
 		}
 		last = r
 		lastLeader = leader
@@ -130,26 +138,6 @@ func (rp *Repairer) takeResignations(from roster.Box, copysets map[object.Copyse
 			wake(rp.planWake)
 		}
 	}
-}
-
-// isAnyOverdue reports whether the leader should have recorded a silence by now. If so, a relay may be dropping the hints.
-func (rp *Repairer) isAnyOverdue(silent map[roster.Box]object.CopysetID) bool {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	for box := range silent {
-		if rp.coHolderLocked(box).silence > 2*custody.ShortestGrace {
-			return true
-		}
-	}
-	return false
-}
-
-// takeHint takes a KindSilenceHint notice, which is a report's Silent alone. It may be relayed, so that not every co-holder of a dead box dials the leader.
-func (rp *Repairer) takeHint(_ context.Context, from roster.Box, silent map[roster.Box]object.CopysetID) (nothing, error) {
-	if rp.leads() && len(silent) <= maxCopysetsListed {
-		rp.lookIntoSilent(from, silent)
-	}
-	return nothing{}, nil
 }
 
 func (rp *Repairer) lookIntoSilent(from roster.Box, silent map[roster.Box]object.CopysetID) {

@@ -14,10 +14,10 @@ import (
 )
 
 // relayable reports whether other boxes may carry a kind of message. Its sender could then be anyone,
-// so it must need no right, and its answer must be either checked against a hash or only a hint.
+// so it must be signed or need no right, and its answer must be either checked against a hash or only a hint.
 func relayable(kind peer.Kind) bool {
 	switch kind {
-	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover, peer.KindSilenceHint:
+	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover, peer.KindLetter:
 		return true
 	}
 	return false

@@ -295,10 +295,10 @@ func TestARelayedAnswerIsNotHeardFromItsBox(t *testing.T) {
 	})
 }
 
-func TestNothingOfCustodysIsRelayedButTheHintThatHasTheLeaderProbeABox(t *testing.T) {
+func TestNothingOfCustodysIsRelayedUnlessItIsSigned(t *testing.T) {
 	for number := range 256 {
 		kind := peer.Kind(number)
-		if kind.Part() == "custody" && relayable(kind) && kind != peer.KindSilenceHint {
+		if kind.Part() == "custody" && relayable(kind) && kind != peer.KindLetter {
 			t.Errorf("messages of kind %d may be relayed", kind)
 		}
 	}

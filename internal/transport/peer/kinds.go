@@ -72,7 +72,7 @@ const (
 	KindBundle
 	KindVouch
 	KindStandIn
-	KindSilenceHint
+	KindLetter
 )
 
 // Reads and placement.
@@ -159,7 +159,7 @@ func (k Kind) Part() string {
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
-	case k >= KindCustodyProbe && k <= KindSilenceHint:
+	case k >= KindCustodyProbe && k <= KindLetter:
 		return "custody"
 	case k == KindForward:
 		return "relayed"

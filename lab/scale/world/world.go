@@ -40,7 +40,7 @@ const (
 	// heapGrowthPercent makes collections rare, since each goes through half a million stacks.
 	heapGrowthPercent = 150
 	// mostThreads is as many as one step of simulated time can keep busy.
-	mostThreads = 8
+	mostThreads = 12
 )
 
 type world struct {

@@ -1,0 +1,117 @@
+package repair_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const firstLeader = roster.Box("s0-0")
+
+// publishFarFromLeader makes a version that the leader does not hold, and then leaves no box connected to any other.
+func publishFarFromLeader(n *custodytest.Network) object.Record {
+	for {
+		if rec := n.Publish(1, 2000)[0]; !slices.Contains(rec.Holders, firstLeader) {
+			n.SetCold(true)
+			return rec
+		}
+	}
+}
+
+func TestABoxThatIsNotConnectedToTheLeaderMovesACopyByLettersAlone(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishFarFromLeader(n)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			return m.Kind != peer.KindMove && m.Kind != peer.KindCustodyReport
+		})
+		from := rec.Holders[2]
+		to := without(n.Names(rec.Holders...), firstLeader)[0]
+		if err := n.Box(from).Repairer.HandOn(t.Context(), rec, to); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(deadline)
+		if names := n.Log.Names(rec); slices.Contains(names, from) || !slices.Contains(names, to) {
+			t.Errorf("after a move from %s to %s, the record names %v", from, to, names)
+		}
+	})
+}
+
+func TestARelayCanNeitherPutAnotherNameToALetterNorUseItTwice(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishFarFromLeader(n)
+		from := rec.Holders[2]
+		to := without(n.Names(rec.Holders...), firstLeader)[0]
+		var letter peer.Message
+		var first sync.Once
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLetter {
+				first.Do(func() { letter = m })
+			}
+			return m.Kind != peer.KindLetter
+		})
+		if n.Box(from).Repairer.HandOn(t.Context(), rec, to) == nil {
+			t.Fatal("the copy moved, though its letter was withheld")
+		}
+		n.SetFilter(nil)
+		post := func(as roster.Box) {
+			_, _ = n.Box(as).Net.Call(t.Context(), firstLeader, letter) // the record shows what came of it
+			time.Sleep(deadline)
+		}
+		post(rec.Holders[1])
+		if slices.Contains(n.Log.Names(rec), to) {
+			t.Fatal("one holder's letter moved another's copy")
+		}
+		post(from)
+		if err := n.Box(to).Repairer.HandOn(t.Context(), rec, from); err != nil {
+			t.Fatalf("the copy did not move and come back: %v", err)
+		}
+		time.Sleep(deadline)
+		post(from)
+		if slices.Contains(n.Log.Names(rec), to) {
+			t.Error("an old letter moved the copy again")
+		}
+	})
+}
+
+func TestABoxWhoseLettersAreDroppedDialsTheLeader(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishFarFromLeader(n)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLetter })
+		from := rec.Holders[2]
+		if err := n.AskToMove(rec, from, without(n.Names(rec.Holders...), firstLeader)[0]); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(deadline)
+		if names := n.Log.Names(rec); slices.Contains(names, from) {
+			t.Errorf("%s has not been heard to say that it has let go: the record names %v", from, names)
+		}
+	})
+}
+
+func TestAHolderThatAsksOnlyTheLeaderCannotFillAnotherBoxWithMoves(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		const (
+			small = roster.Box("s3-0")
+			bytes = 100 << 10
+		)
+		n.Crash(small)
+		records := n.Publish(20, bytes)
+		n.Resize(small, 10*bytes)
+		time.Sleep(5 * time.Second)
+		moved := 0
+		for _, rec := range records {
+			if n.AskToMove(rec, "s1-0", small) == nil {
+				moved++
+			}
+		}
+		if moved != 9 {
+			t.Errorf("%d copies were moved to a disk of which nine fill 90%%", moved)
+		}
+	})
+}
