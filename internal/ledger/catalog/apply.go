@@ -78,6 +78,7 @@ type step struct {
 	lacksTags     bool
 	enrolled      []enrolment // those that have changed, in order
 	venuesChanged bool
+	usage         usageRow // the one that was last read or written
 }
 
 // applyOnce carries out a request, unless it has expired or is a repeat. Refusals are remembered too: a repeat of
@@ -85,8 +86,12 @@ type step struct {
 func (s *step) applyOnce(c Command) {
 	key := resultKey(c.Until, c.Request())
 	expired := c.Until < s.Tick
-	if !expired && s.Get(results, key) == nil && s.passFence(&c) {
-		result := s.request(c)
+	if expired || s.Get(results, key) != nil {
+		return
+	}
+	newest := replacedBy(&s.View, &c)
+	if s.passFence(&c, newest) {
+		result := s.request(c, newest)
 		result.Position = s.Mark.Position
 		s.Put(results, key, encodeRow(result))
 	}
@@ -136,14 +141,13 @@ func (s *step) advanceTime(t Time) {
 	s.dateRecovery(t.UnixMs)
 }
 
-// request carries out a box's request, the first time that it is seen.
-func (s *step) request(c Command) Result {
+// request carries out a box's request, the first time that it is seen. newest is what replacedBy gave.
+func (s *step) request(c Command, newest object.Record) Result {
 	if s.isAdopted(c) || s.alarm() != "" && c.ChangesVersions() {
 		return Result{Refused: object.NotNow}
 	}
 	switch c.Op {
 	case OpPublish:
-		newest, _ := before(&s.View, c.Record.Name, anyVersion)
 		if !c.Condition.Holds(newest) {
 			return Result{Refused: cmp.Or(c.Veto, object.ConditionFailed)}
 		}

@@ -42,13 +42,21 @@ func (c Command) orderKey() string {
 // WouldTurnBack reports whether a request that has no Result would be turned back now.
 func (c *Catalog) WouldTurnBack(request Command) (isTurnedBack bool) {
 	c.store.View(func(v *tables.View) {
-		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !fenceAdmits(v, c.Bucket(request.Key), request)
+		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !fenceAdmits(v, c.Bucket(request.Key), request, replacedBy(v, &request))
 	})
 	return isTurnedBack
 }
 
+// replacedBy finds the newest record of a publish's name. That is the dearest search of all, so its fence and its condition share it.
+func replacedBy(v *tables.View, c *Command) (newest object.Record) {
+	if c.Op == OpPublish {
+		newest, _ = before(v, c.Record.Name, anyVersion)
+	}
+	return newest
+}
+
 // fenceAdmits tests a request's Fence. bucket is the one that its Key names.
-func fenceAdmits(v *tables.View, bucket object.Bucket, c Command) bool {
+func fenceAdmits(v *tables.View, bucket object.Bucket, c Command, replaced object.Record) bool {
 	if c.Fence == nil {
 		return true
 	}
@@ -58,7 +66,7 @@ func fenceAdmits(v *tables.View, bucket object.Bucket, c Command) bool {
 	}
 	switch {
 	case c.Op == OpPublish:
-		return !isOvertaken(c.Record)
+		return c.Fence.Admits(replaced)
 	case c.isRelease():
 		return bucket.Release <= c.Fence.Position && !slices.ContainsFunc(filesOf(v, c.Key, c.Files), isOvertaken)
 	}
@@ -67,11 +75,11 @@ func fenceAdmits(v *tables.View, bucket object.Bucket, c Command) bool {
 }
 
 // passFence reports whether a request may be carried out. If it may, it leaves the mark by which later ones are tested.
-func (s *step) passFence(c *Command) bool {
+func (s *step) passFence(c *Command, replaced object.Record) bool {
 	if s.Format < Format4 || c.Fence == nil {
 		return true
 	}
-	if !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c) {
+	if !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c, replaced) {
 		return false
 	}
 	if c.Op != OpPublish && !c.isRelease() {

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A quota is tested at the publish's own place in the log, so no number of rival publishers can overshoot it.
@@ -43,6 +42,29 @@ type Usage struct {
 func (c *Catalog) Usage(bucket string) (u Usage) {
 	c.store.View(func(v *tables.View) { u, _ = get[Usage](v, usages, bucket) })
 	return u
+}
+
+// A usageRow is a bucket's Usage, decoded. A publish reads it four times, and the next is likely to be in the same bucket.
+type usageRow struct {
+	bucket string
+	Usage
+	exists bool
+}
+
+func (s *step) usageOf(bucket string) (_ Usage, exists bool) {
+	if s.usage.bucket != bucket {
+		s.usage.bucket = bucket
+		s.usage.Usage, s.usage.exists = get[Usage](&s.View, usages, bucket)
+	}
+	return s.usage.Usage, s.usage.exists
+}
+
+func (s *step) setUsage(bucket string, u Usage, exists bool) {
+	if !exists {
+		u = Usage{}
+	}
+	s.usage = usageRow{bucket: bucket, Usage: u, exists: exists}
+	s.setRow(usages, bucket, encodeRow(u), exists)
 }
 
 // cost is what a record counts for. A publisher's compressed variants are counted apart, so that it can work out what fits.
@@ -92,7 +114,7 @@ func (s *step) count(r object.Record, sign int64) {
 		return
 	}
 	bucket := r.Name.Bucket()
-	u, _ := get[Usage](&s.View, usages, bucket)
+	u, _ := s.usageOf(bucket)
 	u.Bytes += sign * cost(r)
 	if r.Upload.IsEncoded() && r.Origin == nil {
 		u.VariantBytes = max(0, u.VariantBytes+sign*r.Size)
@@ -101,14 +123,14 @@ func (s *step) count(r object.Record, sign int64) {
 		u.countPulled(&r, sign)
 		s.setRow(pulled, pulledKey(r.Name, r.Version), []byte(present), sign > 0)
 	}
-	s.setRow(usages, bucket, wire.Encode(u), u.Bytes > 0 || u.VariantBytes > 0)
+	s.setUsage(bucket, u, u.Bytes > 0 || u.VariantBytes > 0)
 }
 
 // countLinks changes a bucket's count of links. Their files keep its row in being.
 func (s *step) countLinks(bucket string, by int64) {
-	if u, used := get[Usage](&s.View, usages, bucket); used {
+	if u, used := s.usageOf(bucket); used {
 		u.Links = max(0, u.Links+by)
-		s.Put(usages, bucket, encodeRow(u))
+		s.setUsage(bucket, u, true)
 	}
 }
 
@@ -133,7 +155,7 @@ func (s *step) admit(c Command) object.Reason {
 	}
 	bucket := c.Record.Name.Bucket()
 	room := s.quotaOf(bucket, c) - cost(c.Record)
-	u, _ := get[Usage](&s.View, usages, bucket)
+	u, _ := s.usageOf(bucket)
 	kept := u.Bytes
 	if s.mayEvict(bucket) {
 		kept -= u.PulledBytes
@@ -162,11 +184,11 @@ func (s *step) makeWay(bucket string, quotaBytes int64) {
 	if len(victims) == 0 {
 		return
 	}
-	u, _ := get[Usage](&s.View, usages, bucket)
+	u, _ := s.usageOf(bucket)
 	for i := range victims {
 		u.noteEvicted(&victims[i])
 	}
-	s.Put(usages, bucket, encodeRow(u))
+	s.setUsage(bucket, u, true)
 	// A search steps over every deleted row that follows its key and is not yet flushed. In order of name, none of ours does.
 	slices.SortStableFunc(victims, byName)
 	for _, r := range victims {
