@@ -4,6 +4,7 @@ package memtable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -16,7 +17,9 @@ const (
 
 // A Table is some rows. The zero value has none. The keys and values that it returns never change.
 type Table struct {
-	leaves      []*leaf // none is empty
+	leaves []*leaf // none is empty
+	// heads has the start of each leaf's low. They lie together, so a search for a leaf seldom leaves the processor's caches.
+	heads       []head
 	rows, bytes int
 }
 
@@ -26,6 +29,15 @@ type leaf struct {
 	low  []byte
 	data []byte
 	rows []row // in the order of their keys
+}
+
+// A head is a key's first bytes, padded with zeros. If two differ, their keys are in the same order as they are.
+type head [3]uint64
+
+func headOf(key []byte) head {
+	var padded [24]byte
+	copy(padded[:], key)
+	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:])}
 }
 
 // A row is three offsets in a leaf's data.
@@ -76,7 +88,15 @@ func (t *Table) find(key []byte) (number, at int, found bool) {
 	if len(t.leaves) == 0 {
 		return 0, 0, false
 	}
-	number = sort.Search(len(t.leaves)-1, func(i int) bool { return bytes.Compare(t.leaves[i+1].low, key) > 0 })
+	sought := headOf(key)
+	number = sort.Search(len(t.leaves)-1, func(i int) bool {
+		for place, word := range &t.heads[i+1] {
+			if word != sought[place] {
+				return word > sought[place]
+			}
+		}
+		return bytes.Compare(t.leaves[i+1].low, key) > 0
+	})
 	l := t.leaves[number]
 	at, found = sort.Find(len(l.rows), func(i int) int { return bytes.Compare(key, l.key(i)) })
 	return number, at, found
@@ -95,6 +115,7 @@ func (t *Table) Get(key []byte) (value []byte, found bool) {
 func (t *Table) Set(key, value []byte) {
 	if len(t.leaves) == 0 {
 		t.leaves = []*leaf{{}}
+		t.heads = []head{{}}
 	}
 	size := len(key) + len(value)
 	number, at, found := t.find(key)
@@ -122,6 +143,7 @@ func (t *Table) makeRoom(number, size int) {
 	}
 	t.leaves[number] = l.copyOf(l.low, l.rows[:half], 0)
 	t.leaves = slices.Insert(t.leaves, number+1, l.copyOf(bytes.Clone(l.key(half)), l.rows[half:], slackBytes))
+	t.heads = slices.Insert(t.heads, number+1, headOf(l.key(half)))
 }
 
 // Remove takes a row out, if it is there.
@@ -136,6 +158,7 @@ func (t *Table) Remove(key []byte) {
 	l.rows = slices.Delete(l.rows, at, at+1)
 	if len(l.rows) == 0 {
 		t.leaves = slices.Delete(t.leaves, number, number+1)
+		t.heads = slices.Delete(t.heads, number, number+1)
 	} else if cap(l.data) > slackBytes && liveBytes(l.rows) < cap(l.data)/4 {
 		t.leaves[number] = l.copyOf(l.low, l.rows, 0)
 	}
@@ -143,7 +166,7 @@ func (t *Table) Remove(key []byte) {
 
 // Clone gives a table that later changes to this one leave alone.
 func (t *Table) Clone() Table {
-	clone := Table{rows: t.rows, bytes: t.bytes}
+	clone := Table{heads: slices.Clone(t.heads), rows: t.rows, bytes: t.bytes}
 	for _, l := range t.leaves {
 		clone.leaves = append(clone.leaves, &leaf{low: l.low, data: slices.Clip(l.data), rows: slices.Clone(l.rows)})
 	}
