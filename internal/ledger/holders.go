@@ -36,6 +36,9 @@ func (l *Ledger) HasLeader() bool { return l.replica.Lease.Within(replica.LeaseT
 // Leader is the box that was last recorded as leading.
 func (l *Ledger) Leader() roster.Box { return l.catalog.Summary().VoterSet.Leader }
 
+// HasCopysets is false until an upgrade has put every version in a copyset.
+func (l *Ledger) HasCopysets() bool { return l.catalog.Summary().HasCopysets() }
+
 // Copyset is the catalogue's.
 func (l *Ledger) Copyset(id object.CopysetID) (object.Copyset, bool) { return l.catalog.Copyset(id) }
 

@@ -162,6 +162,8 @@ func (v *view) ChangeCustody(ctx context.Context, change object.CustodyChange) e
 
 func (v *view) Format() catalog.Format { return catalog.Format4 }
 
+func (v *view) HasCopysets() bool { return true }
+
 func (v *view) Copyset(id object.CopysetID) (object.Copyset, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

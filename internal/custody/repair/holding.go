@@ -7,7 +7,6 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -46,7 +45,7 @@ func (rp *Repairer) isNamedIn(set object.Copyset) bool {
 	return rp.isHolderOf(set) || slices.Contains(set.Former, rp.self.Box)
 }
 
-func (rp *Repairer) hasCopysets() bool { return rp.cfg.Ledger.Format() >= catalog.Format4 }
+func (rp *Repairer) hasCopysets() bool { return rp.cfg.Ledger.HasCopysets() }
 
 // copyset reads one from the catalogue. Until an upgrade has finished there are none, and number zero stands for all that names this box.
 // So the box mends and scrubs its own copies meanwhile, but nothing moves.

@@ -14,7 +14,6 @@ import (
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -43,7 +42,7 @@ type Ledger interface {
 	FloorHolders(object.Record) []roster.Box
 	HasLeader() bool
 	Leader() roster.Box
-	Format() catalog.Format
+	HasCopysets() bool
 	Copyset(object.CopysetID) (object.Copyset, bool)
 	Copysets() []object.Copyset
 	Contents(object.CopysetID) []object.FloorFile

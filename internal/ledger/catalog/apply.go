@@ -108,7 +108,7 @@ func (s *step) apply(c Command) {
 		before := s.Format
 		s.Format = max(s.Format, c.Format)
 		if before < Format4 && s.Format >= Format4 {
-			s.groupIntoCopysets()
+			s.beginCopysets()
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)

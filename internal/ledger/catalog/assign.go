@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 )
 
 // This file puts versions in copysets, and changes those as entries say. It chooses no box.
@@ -177,27 +176,6 @@ func (s *step) noteRenamed(r object.Record) {
 func (s *step) forgetAllRecords() {
 	s.newest.clear()
 	s.versions.clear()
-}
-
-// groupIntoCopysets puts every record from before Format4 in a copyset. Its three oldest names are the holders, and any others former ones.
-func (s *step) groupIntoCopysets() {
-	var versions []object.Version
-	s.Ascend(records, "", func(key string, _ []byte) bool {
-		versions = append(versions, object.Version(binary.BigEndian.Uint64([]byte(key))))
-		return true
-	})
-	for _, v := range versions {
-		r := s.recordRow(v)
-		if r.HasFile() {
-			r.Holders = slices.DeleteFunc(r.Holders, func(box roster.Box) bool { return s.enrolmentOf(box).Removed })
-			r.NamedAt = 0
-			s.putRecordRow(s.joinCopyset(r))
-		}
-	}
-	if len(versions) > 0 {
-		s.forgetAllRecords()
-		s.changes = append(s.changes, Change{Reset: true})
-	}
 }
 
 func (s *step) recordRow(v object.Version) object.Record {

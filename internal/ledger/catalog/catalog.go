@@ -67,6 +67,8 @@ type Summary struct {
 	Verdicts   int    `cbor:"77,keyasint,omitempty"`
 	// Upgraded says that the network ran before Format4, and so may have files with no intent.
 	Upgraded bool `cbor:"78,keyasint,omitempty"`
+	// Ungrouped, unless zero, is the version from which records of before Format4 have yet to be put in copysets.
+	Ungrouped object.Version `cbor:"158,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

@@ -124,12 +124,12 @@ func (c *Catalog) NeedsSweep() (needs bool) {
 	c.store.View(func(v *tables.View) {
 		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, c.summary.Load().Time.ElapsedMs) != ""
 	})
-	return needs
+	return needs || c.summary.Load().Ungrouped != 0
 }
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.
 func (s *step) sweep() {
-	if s.Format < Format4 || s.backfill() || s.releasesHeld() {
+	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.releasesHeld() {
 		return
 	}
 	firstChange := len(s.changes)
