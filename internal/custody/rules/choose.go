@@ -16,6 +16,12 @@ const (
 	// Among more than warmBoxes, most holders would need a handshake. So a publisher keeps to workingCopysets at a time.
 	warmBoxes       = 64
 	workingCopysets = 8
+	// Each of those is the best of workingChoices. They take equal turns, since new versions are the ones that most sites fetch.
+	workingChoices = 4
+	// A box is neither short nor overloaded by what it takes while it is in a working copyset: workingBytes, or workingShare of a small disk.
+	// Otherwise each publish would make another choice the best, and need its handshakes.
+	workingBytes = 4 << 20
+	workingShare = 1.0 / 32
 	// drawnBoxes is how many compete to stand in for a holder. That is asked most often when the publisher is overloaded,
 	// so it must cost no more than the first choice did, however large the network.
 	drawnBoxes = FloorBoxes * drawnCopysets
@@ -60,14 +66,13 @@ func (f *Family) Choose(n Need) (chosen []roster.Member) {
 		return f.complete(n)
 	}
 	if n.Rotation != 0 && len(f.members) > warmBoxes {
-		count := workingCopysets
-		if n.Cost != nil { // the cheapest wins every time, so more choice takes no more handshakes
-			count = drawnCopysets
+		for turn := uint64(0); chosen == nil && turn < workingCopysets; turn++ {
+			working := n.Rotation + (n.Seed+turn)%workingCopysets
+			chosen = f.draw(n, working*workingChoices, workingChoices, workingBytes)
 		}
-		chosen = f.draw(n, n.Rotation, count)
 	}
 	if chosen == nil {
-		chosen = f.draw(n, roster.Score("draw", n.Seed), min(drawnCopysets, 2*len(f.copysets)))
+		chosen = f.draw(n, roster.Score("draw", n.Seed), min(drawnCopysets, 2*len(f.copysets)), 0)
 	}
 	if chosen == nil {
 		chosen = f.complete(n)
@@ -91,8 +96,8 @@ func (n Need) distance(copyset *Copyset) (sum int) {
 
 // draw is consistent hashing with bounded loads. It takes the first copyset that is as good as any, avoiding boxes that the
 // version would overload and seeking those that are short. Among equals it prefers the least distance.
-// It draws count copysets, from the place first in an endless random sequence of them.
-func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
+// It draws count copysets, from the place first in an endless random sequence of them. Differences of up to slackBytes are passed over.
+func (f *Family) draw(n Need, first uint64, count int, slackBytes float64) []roster.Member {
 	if len(f.copysets) == 0 {
 		return nil
 	}
@@ -105,8 +110,7 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 	var drawn []candidate
 	var bytes, parts float64
 	for turn := range uint64(count) {
-		place := first + (n.Seed+turn)%uint64(count) // so that equals take turns
-		c := candidate{copyset: &f.copysets[roster.Score("copyset", place)%uint64(len(f.copysets))]}
+		c := candidate{copyset: &f.copysets[roster.Score("copyset", first+turn)%uint64(len(f.copysets))]}
 		usable := true
 		for i, m := range c.copyset {
 			p := n.Candidate(m)
@@ -133,10 +137,12 @@ func (f *Family) draw(n Need, first uint64, count int) []roster.Member {
 	usual := bytes / parts
 	cost := func(c candidate) (sum float64) {
 		for i, load := range c.loads {
-			sum += math.Dim(load, (1+leeway)*usual)
+			m := c.copyset[i]
+			slack := max(leeway*usual, min(slackBytes, workingShare*float64(capacity(m)))/f.parts[m.Box])
+			sum += math.Dim(load, usual+slack)
 			if c.slow[i] {
 				sum += slowPrice * usual
-			} else if load < (1-leeway)*usual {
+			} else if load < usual-slack {
 				sum -= leeway * usual // the same however far short, so that all such boxes take turns
 			}
 		}
