@@ -189,7 +189,7 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 // makeRoomLocked retires the least recently used connections that are outside the plan. Those in use are spared, up to a point:
 // when more boxes than there is room for keep calling one, as publishers do the leader, every call would be a handshake.
 func (m *Mesh) makeRoomLocked() {
-	for m.open > maxConnections(m.cfg.WarmBoxes)+m.hosting.wards {
+	for m.open > maxConnections(m.cfg.WarmBoxes)+m.hosting.wards+m.trustedRoom() {
 		var oldest *link
 		for _, l := range m.links {
 			if l.current != nil && !l.planned && !l.isHome && !l.isWard() && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
