@@ -52,7 +52,11 @@ func TestABusyPublishersNewVersionsAreSpreadOverManyBoxesAndNeedFewHandshakes(t 
 			if isLoaded {
 				l.load()
 			}
-			const rotations, publishesPerRotation, idleAfter = 100, 64, 100
+			const (
+				rotations            = 100
+				publishesPerRotation = 64
+				idleAfter            = 100 // publishes, after which a connection has been closed
+			)
 			busiest := 0
 			handshakes := 0
 			lastUsed := map[roster.Box]int{}
