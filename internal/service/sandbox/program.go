@@ -173,9 +173,9 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 func (p *Program) acquire(ctx context.Context) (*worker, error) {
 	mu := &p.sandbox.mu
 	mu.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		w := p.idle[last]
-		p.idle = p.idle[:last]
+	if best := p.bestIdleLocked(); best >= 0 {
+		w := p.idle[best]
+		p.idle = slices.Delete(p.idle, best, best+1)
 		mu.Unlock()
 		return w, nil
 	}

@@ -2,7 +2,7 @@
 //
 // A guest never runs in the box's own process. There it could not be preempted: one
 // recursion without a loop would stop the garbage collector, and every read with it.
-// A worker has a low priority and one call at a time, so killing it harms nobody else.
+// A worker has one call at a time, so killing it harms nobody else.
 package sandbox
 
 import (
@@ -41,6 +41,7 @@ type Sandbox struct {
 	home       durable.Home // of dir
 	maxWorkers int
 	compiles   chan struct{}
+	allowance  allowance
 	// life ends at Stop, under mu. starts is the workers that are starting, and so may write below dir.
 	life   context.Context
 	end    context.CancelFunc
@@ -65,6 +66,7 @@ func New(command []string, dir string) *Sandbox {
 		home:       durable.HomeOf(dir),
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
+		allowance:  allowance{cores: runtime.NumCPU()},
 		programs:   map[*Program]bool{},
 		loads:      map[string]int{},
 		loadEnded:  make(chan struct{}),
@@ -101,7 +103,7 @@ func NoService(reason string) error {
 
 // load starts a worker for a module.
 func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Done, error) {
-	w, err := startWorker(s.command)
+	w, err := startWorker(s.command, &s.allowance)
 	if err != nil {
 		return nil, guest.Done{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// niceness gives the box about nine times a worker's share of a contended core.
-	niceness = 10
 	// The engine bounds linear memory, but not tables, stacks or its own compiler,
 	// so a busy worker's resident size is watched too.
 	maxRunResidentBytes  = guest.MaxMemoryBytes + 256<<20
@@ -35,9 +34,13 @@ type worker struct {
 	orders    guest.Sender
 	reports   guest.Receiver
 	idleSince time.Time
+	allowance *allowance
+	// charged is the CPU time that it has paid for.
+	charged   atomic.Int64
+	isLowered atomic.Bool
 }
 
-func startWorker(command []string) (*worker, error) {
+func startWorker(command []string, allowed *allowance) (*worker, error) {
 	process := exec.Command(command[0], command[1:]...)
 	process.Env = []string{}
 	process.Dir = "/"
@@ -54,13 +57,12 @@ func startWorker(command []string) (*worker, error) {
 	if err := process.Start(); err != nil {
 		return nil, fmt.Errorf("starting a worker: %w", err)
 	}
-	w := &worker{process: process, orders: guest.Sender{To: in}, reports: guest.NewReceiver(out, guest.MaxReportBytes)}
-	// Niceness belongs to threads. Naming the process group reaches all of them.
-	if err := syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, niceness); err != nil && !errors.Is(err, os.ErrPermission) {
-		w.stop()
-		return nil, fmt.Errorf("lowering a worker's priority: %w", err)
-	}
-	return w, nil
+	return &worker{
+		process:   process,
+		orders:    guest.Sender{To: in},
+		reports:   guest.NewReceiver(out, guest.MaxReportBytes),
+		allowance: allowed,
+	}, nil
 }
 
 // stop ends the process and waits for it. Neither step's error leaves anything to do.
@@ -77,6 +79,7 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 	cancelKill := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
 	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
 	defer watch.Stop()
+	defer w.charge()
 
 	err = w.orders.Send(order)
 	if errors.Is(err, syscall.EPIPE) {
@@ -112,6 +115,7 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 
 func (w *worker) watch(ctx context.Context, maxResidentBytes int64, cancel context.CancelCauseFunc) {
 	for w.residentBytes() <= maxResidentBytes {
+		w.charge()
 		if !sleep.For(ctx, watchEvery) {
 			return
 		}

@@ -1,0 +1,41 @@
+package sandbox
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/service/guest"
+)
+
+func TestWorkersMayUseAQuarterOfTheCoresAtTheBoxsPriority(t *testing.T) {
+	for perSecond, wantSeconds := range map[time.Duration]int{500 * time.Millisecond: 100, 2 * time.Second: 1} {
+		a := allowance{cores: 2}
+		seconds := 0
+		for now := time.Now(); seconds < 100 && a.spend(perSecond, now); now = now.Add(time.Second) {
+			seconds++
+		}
+		if seconds != wantSeconds {
+			t.Errorf("%v of CPU a second was allowed for %d s, want %d", perSecond, seconds, wantSeconds)
+		}
+	}
+}
+
+func TestAWorkerThatSpinsIsLoweredInTheMiddleOfItsOrder(t *testing.T) {
+	w, err := startWorker([]string{"/bin/sh", "-c", "while :; do :; done"}, &allowance{cores: 1, earnedBy: time.Now().Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go w.exchange(ctx, guest.Order{}, maxRunResidentBytes, nil)
+	for ; ctx.Err() == nil; time.Sleep(watchEvery) {
+		priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, w.process.Process.Pid)
+		if err == nil && 20-priority >= niceness {
+			return
+		}
+	}
+	t.Error("it kept the box's priority")
+}
