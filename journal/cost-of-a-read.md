@@ -63,7 +63,7 @@ The rest were over HTTP/2 on a busy machine, as the median of eleven short pairs
 | **ready answers**, in the runs of the first table, over nginx without and with | HTTP/1.1 0.64, 0.84; HTTP/2 0.74, 0.84; with 8 streams 1.46, 1.75 | Kept. |
 | huge pages for the cache, while it fills | the mix 0.92 | Kept. An idle box has 3 MB more. |
 | two threads for three | 1 KB 0.97; with 8 streams 0.99; a visit 0.94 | Not changed. |
-| [a lone read's turn timed at 50 ms, not 2](cost-of-a-read-lone-turn.patch) | at 100 reads a second 0.85 | Not kept: a request behind a read that is stuck on the disk would wait that long. |
+| a lone read's turn timed at 50 ms, not 2 | at 100 reads a second 0.85 | Kept later, at 25 ms. A request behind a read that is stuck on the disk waits that long. |
 | the catalogue's cached blocks read by raw calls | the monitor thread from 14% of a quiet box's profile to 5%, with the row above | Kept. |
 
 ## Decisions

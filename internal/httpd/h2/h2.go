@@ -40,14 +40,21 @@ const (
 
 // A Server serves one port's HTTP/2 connections.
 type Server struct {
-	port      *exchange.Port
-	slowTurns *sleep.Queue
-	stacks    *stack.Pool
+	port                 *exchange.Port
+	slowTurns, loneTurns *sleep.Queue
+	stacks               *stack.Pool
+	began                time.Time
 }
 
 // NewServer makes a Server whose handlers run on a pool of goroutines.
 func NewServer(port *exchange.Port, stacks *stack.Pool) *Server {
-	return &Server{port: port, stacks: stacks, slowTurns: sleep.NewQueue(maxTurn)}
+	return &Server{
+		port:      port,
+		stacks:    stacks,
+		slowTurns: sleep.NewQueue(maxTurn),
+		loneTurns: sleep.NewQueue(maxLoneTurn),
+		began:     time.Now(),
+	}
 }
 
 type conn struct {

@@ -14,7 +14,9 @@ const (
 	// Each time that they do, up to helpers more reads get goroutines of their own.
 	maxTurn = 2 * time.Millisecond
 	helpers = 8
-	// After restTime, a goroutine whose stack has grown gives the connection to a fresh one.
+	// maxLoneTurn is maxTurn for a read that has none behind it. A quiet box would otherwise wake once more for each read.
+	maxLoneTurn = 25 * time.Millisecond
+	// After one or two restTimes, a goroutine whose stack has grown gives the connection to a fresh one.
 	restTime = 250 * time.Millisecond
 	// While maxStuck answers can't send their first byte, making more would only fill memory. One more is begun in each
 	// stuckTime even so, since a client may leave some answers unread and still want another.
@@ -69,11 +71,12 @@ func (c *conn) rest() {
 	c.stacks.Go(c.read)
 }
 
-// setRest says whether a wait for the client ends after restTime.
+// setRest says whether a wait for the client ends when a rest is due.
 func (c *conn) setRest(isDue bool) {
 	var deadline time.Time
 	if isDue {
-		deadline = time.Now().Add(restTime)
+		// All connections rest at the same moments, so a quiet box wakes once for them.
+		deadline = c.began.Add(time.Since(c.began).Truncate(restTime) + 2*restTime)
 	}
 	_ = c.wire.Socket.SetReadDeadline(deadline) // if the socket is closed, the next read says so
 }
@@ -116,7 +119,7 @@ func (c *conn) answerReady() bool {
 		s := c.takeReadyLocked()
 		c.inline = s
 		if c.slowTurn == nil {
-			c.slowTurn = c.slowTurns.AfterFunc(c.endSlowTurn)
+			c.slowTurn = c.turnTimerLocked().AfterFunc(c.endSlowTurn)
 		}
 		s.runLocked()
 		if c.inline != s {
@@ -165,6 +168,13 @@ func (c *conn) spawnReadyLocked(most int) {
 			c.stacks.Go(c.takeReadyLocked().run)
 		}
 	}
+}
+
+func (c *conn) turnTimerLocked() *sleep.Queue {
+	if len(c.ready) == 0 && c.handlers == 1 {
+		return c.loneTurns
+	}
+	return c.slowTurns
 }
 
 func (c *conn) endSlowTurn() {
