@@ -54,6 +54,8 @@ func startWorker(command []string, allowed *allowance) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
+	widen(in)
+	widen(out)
 	if err := process.Start(); err != nil {
 		return nil, fmt.Errorf("starting a worker: %w", err)
 	}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sandbox
+
+import "io"
+
+func widen(io.Closer) {}
