@@ -98,6 +98,7 @@ func (x *Exchange) Close() {
 // Serve has the frontend answer the request, and reports whether the whole answer was sent. rationed is from Port.TakeUp.
 func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	r := x.Request
+	r.indexFields()
 	x.isMultiplexed = r.Major > 1
 	x.isRead = r.IsRead()
 	reader := x.port.reader

@@ -30,6 +30,8 @@ type Request struct {
 	// Body is nil if there is none. ContentLength is -1 if it is unknown.
 	Body          io.Reader
 	ContentLength int64
+	// absent has the nameBit of names that no field has. It is zero until the Fields are final.
+	absent uint64
 }
 
 // SetLine sets the method and the target, and reports whether that is well formed.
@@ -58,8 +60,28 @@ func (r *Request) SetLine(method, target string) bool {
 // IsRead reports whether the request is a GET or HEAD with no body.
 func (r *Request) IsRead() bool { return r.Body == nil && (r.Head || r.Method == http.MethodGet) }
 
+// nameBit is one of 64, by a name's length and its first letter in either case.
+func nameBit(name string) uint64 {
+	if name == "" {
+		return 1
+	}
+	return 1 << ((5*uint(len(name)) + uint(name[0]%32)) % 64)
+}
+
+// indexFields spares a search for most of the headers that a read asks about, which are seldom sent.
+func (r *Request) indexFields() {
+	var present uint64
+	for i := range r.Fields {
+		present |= nameBit(r.Fields[i].Name)
+	}
+	r.absent = ^present
+}
+
 // First is the first line of a header.
 func (r *Request) First(name string) string {
+	if r.absent&nameBit(name) != 0 {
+		return ""
+	}
 	for i := range r.Fields {
 		if r.Fields[i].Is(name) {
 			return r.Fields[i].Value
@@ -70,6 +92,9 @@ func (r *Request) First(name string) string {
 
 // Joined is all the lines of a header, with a separator between them.
 func (r *Request) Joined(name, separator string) string {
+	if r.absent&nameBit(name) != 0 {
+		return ""
+	}
 	for i := range r.Fields {
 		if r.Fields[i].Is(name) {
 			return join(r.Fields[i:], name, separator)

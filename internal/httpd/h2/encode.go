@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"unicode"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -21,6 +20,7 @@ const (
 	frameHeadBytes = 9
 	// These are from RFC 7541.
 	staticEntries   = 61
+	statusOKPlace   = 8
 	indexedField    = 0x80
 	emptyTable      = 0x20
 	namePrefixMax   = 1<<4 - 1
@@ -108,7 +108,11 @@ func (c *conn) appendHeadLocked(id uint32, head *exchange.Head, endsStream bool)
 
 func appendBlock(b []byte, head *exchange.Head) []byte {
 	var digits [20]byte
-	b = appendField(b, ":status", strconv.AppendInt(digits[:0], int64(head.Status), 10))
+	if head.Status == http.StatusOK {
+		b = append(b, indexedField|statusOKPlace)
+	} else {
+		b = appendField(b, ":status", strconv.AppendInt(digits[:0], int64(head.Status), 10))
+	}
 	for _, f := range head.Fields {
 		b = appendField(b, f.Name, f.Value)
 	}
@@ -124,7 +128,10 @@ func appendField[Text string | []byte](b []byte, name string, value Text) []byte
 	if place == 0 {
 		b = appendNumber(b, stringPrefixMax, len(name))
 		for _, letter := range []byte(name) {
-			b = append(b, byte(unicode.ToLower(rune(letter))))
+			if 'A' <= letter && letter <= 'Z' {
+				letter += 'a' - 'A'
+			}
+			b = append(b, letter)
 		}
 	}
 	b = appendNumber(b, stringPrefixMax, len(value))
