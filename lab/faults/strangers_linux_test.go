@@ -138,7 +138,7 @@ func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
 		t.Fatalf("the box took over %d MB", maxPeakMB)
 	}
 	if !served {
-		t.Skip("known bug: h2-unread-on-a-starved-box: riders time out")
+		t.Error("riders timed out")
 	}
 }
 

@@ -3,6 +3,7 @@ package h2
 import (
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	helpers = 8
 	// maxLoneTurn is maxTurn for a read that has none behind it. A quiet box would otherwise wake once more for each read.
 	maxLoneTurn = 25 * time.Millisecond
+	// answersPerRound keeps a rider with one read from waiting behind hundreds from each of the others.
+	answersPerRound = 16
 	// After one or two restTimes, a goroutine whose stack has grown gives the connection to a fresh one.
 	restTime = 250 * time.Millisecond
 	// While maxStuck answers can't send their first byte, making more would only fill memory. One more is begun in each
@@ -87,7 +90,7 @@ func (c *conn) wakeReader() { _ = c.wire.Socket.SetReadDeadline(time.Unix(1, 0))
 // Read is the framer's source. In the middle of a frame the reading can't change hands, so whatever is ready goes ahead without it.
 func (c *conn) Read(p []byte) (int, error) {
 	for {
-		n := c.wire.ReadBuffered(p)
+		n := c.wire.ReadArrived(p)
 		if n > 0 {
 			return n, nil
 		}
@@ -115,7 +118,7 @@ func (c *conn) answerReady() bool {
 	if c.port.IsStopping() {
 		c.leaveLocked()
 	}
-	for c.hasTurnLocked() && c.paceLocked() && len(c.ready) > 0 {
+	for answered := 1; c.hasTurnLocked() && c.paceLocked() && len(c.ready) > 0; answered++ {
 		s := c.takeReadyLocked()
 		c.inline = s
 		if c.slowTurn == nil {
@@ -127,6 +130,9 @@ func (c *conn) answerReady() bool {
 			return false
 		}
 		c.inline = nil
+		if answered%answersPerRound == 0 && len(c.ready) > 0 {
+			c.yieldLocked()
+		}
 	}
 	c.stopTurnLocked()
 	c.flushLocked()
@@ -134,6 +140,15 @@ func (c *conn) answerReady() bool {
 		c.readable = c.lastOpened
 	}
 	return true
+}
+
+// yieldLocked lets the other connections have their turns.
+func (c *conn) yieldLocked() {
+	c.stopTurnLocked()
+	c.flushLocked()
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	runtime.Gosched()
 }
 
 func (c *conn) hasTurnLocked() bool {
