@@ -7,7 +7,8 @@ import (
 )
 
 func TestStalledSignedReadsKeepHalfOfAPortAgainstStrangersAndNoMore(t *testing.T) {
-	const room, each = 10, 1000
+	const room = 10
+	const each = 1000
 	for name, limits := range map[string]Limits{
 		"its connections": {Connections: room, Bytes: 1 << 30},
 		"its memory":      {Connections: 1 << 20, Bytes: room * each},

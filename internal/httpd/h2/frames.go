@@ -51,6 +51,7 @@ func (c *conn) parseFrame() (http2.Frame, error) {
 	case !c.isGreeted && head.Type != http2.FrameSettings:
 		return nil, errProtocol
 	}
+	c.isInBurst = head.Type == http2.FrameHeaders
 	grown := int(head.Length) - max(c.largestFrame, usualFrameBytes)
 	if grown > 0 {
 		c.largestFrame = int(head.Length)

@@ -69,6 +69,8 @@ type conn struct {
 	isGreeted bool
 	// isRestDue is set if restTime has passed in the middle of a frame.
 	isRestDue bool
+	// isInBurst is set while the latest frame is a header, which more may follow.
+	isInBurst bool
 	// largestFrame is the size of the framer's buffer, and splitBytes the most that the decoder's can be.
 	largestFrame, splitBytes int
 	// unreturnedBytes have been taken from the window that the client's streams share.

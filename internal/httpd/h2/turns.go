@@ -90,7 +90,10 @@ func (c *conn) wakeReader() { _ = c.wire.Socket.SetReadDeadline(time.Unix(1, 0))
 // Read is the framer's source. In the middle of a frame the reading can't change hands, so whatever is ready goes ahead without it.
 func (c *conn) Read(p []byte) (int, error) {
 	for {
-		n := c.wire.ReadArrived(p)
+		n := c.wire.ReadBuffered(p)
+		if n == 0 && c.isInBurst {
+			n = c.wire.ReadArrived(p)
+		}
 		if n > 0 {
 			return n, nil
 		}

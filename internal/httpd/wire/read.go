@@ -71,9 +71,14 @@ func (c *Conn) Await() error { return c.look(toClient) }
 // HasBuffered reports whether a TLS connection can give a byte without asking the kernel.
 func (c *Conn) HasBuffered() bool { return c.look(toBuffer) == nil }
 
-// ReadArrived is Read, of only the bytes that a TLS connection can give without waiting.
-func (c *Conn) ReadArrived(p []byte) int {
-	c.reach = toKernel
+// ReadBuffered is Read, of only such bytes.
+func (c *Conn) ReadBuffered(p []byte) int { return c.readWithin(toBuffer, p) }
+
+// ReadArrived also takes those that the kernel has.
+func (c *Conn) ReadArrived(p []byte) int { return c.readWithin(toKernel, p) }
+
+func (c *Conn) readWithin(how reach, p []byte) int {
+	c.reach = how
 	n, _ := c.Read(p) // an error will come again
 	c.reach = toClient
 	return n
