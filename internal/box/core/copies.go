@@ -106,7 +106,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Ledger:      cfg.Ledger,
 		Floor:       c.Floor,
 		Shelf:       shelf,
-		Pull:        c.Delivery.Pull,
+		Pull:        c.Delivery.PullToKeep,
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return c.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
 		Log:         cfg.Log,

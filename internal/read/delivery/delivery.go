@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/keep"
@@ -57,6 +58,8 @@ type Delivery struct {
 	Fetcher *fetch.Fetcher
 	Locator *locate.Locator
 	Engine  *engine.Engine
+	// KeptRemoteBytes have been fetched from other sites to make kept copies.
+	KeptRemoteBytes atomic.Uint64
 
 	scent *scent.Scent
 }
@@ -112,7 +115,15 @@ func (d *Delivery) Run(ctx context.Context) error {
 
 // Pull writes all of a version to w, from the nearest copies, for custody. It gives way to reads.
 func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
-	return d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
+	_, err := d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
+	return err
+}
+
+// PullToKeep is Pull for a keeper, and adds to KeptRemoteBytes.
+func (d *Delivery) PullToKeep(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
+	remoteBytes, err := d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
+	d.KeptRemoteBytes.Add(uint64(remoteBytes))
+	return err
 }
 
 // Begun lists the versions whose starts are in demand copies here. With Whole, it implements repair.DemandCopies.

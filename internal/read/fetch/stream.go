@@ -55,6 +55,8 @@ type stream struct {
 	ready                   chan struct{} // signals that the next chunk's slot has been filled
 	// remoteUntil is the chunk until which the stream counts as coming from other sites.
 	remoteUntil int
+	// remoteBytes have come from them.
+	remoteBytes int64
 	// lent is the chunk that Next last yielded, which lasts until the next call.
 	lent buffer.Bytes
 
@@ -118,7 +120,7 @@ func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool)
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
 // A copy with a deadline ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
 // It waits out a loss of every copy for as long as it has taken so far, which is what starting again would cost.
-func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
+func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) (remoteBytes int64, _ error) {
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
 	s.hasDeadline = hasDeadline
 	s.from = f.describe(nil, from, machine.Holder)
@@ -129,11 +131,11 @@ func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box
 			_, err = w.Write(data)
 		}
 		if err != nil {
-			return err
+			return s.remoteBytes, err
 		}
 	}
 	s.lent.Release()
-	return nil
+	return s.remoteBytes, nil
 }
 
 func (f *Fetcher) newStream(ctx context.Context, rec object.Record, span object.Span, client bool) *stream {
@@ -191,6 +193,7 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 		source := api.FromSite
 		if got.Remote {
 			source = api.FromRemote
+			s.remoteBytes += int64(len(got.Data))
 			s.remoteUntil = s.next + readAheadChunks
 		}
 		data := buffer.Bytes{Data: got.Data, Ref: got.Ref}
