@@ -19,7 +19,7 @@ import (
 
 func newPlanCommand() *cobra.Command {
 	var hostsFile, out string
-	var firstPort int
+	var on span.Hosts
 	command := &cobra.Command{
 		Use:   "plan WORKLOAD_DIR --hosts FILE --out DIR",
 		Short: "Divide a workload's boxes among several machines",
@@ -37,7 +37,8 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			busiest, err := span.WritePlan(out, w, recipe.Sample, strings.Fields(string(hosts)), firstPort)
+			on.Names = strings.Fields(string(hosts))
+			busiest, err := span.WritePlan(out, w, recipe.Sample, on)
 			if err != nil {
 				return err
 			}
@@ -47,7 +48,8 @@ func newPlanCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&hostsFile, "hosts", "", "a file with each machine's name or address on a line")
 	command.Flags().StringVar(&out, "out", "", "the folder for the plan")
-	command.Flags().IntVar(&firstPort, "first-port", 5000, "the boxes take up to 5,000 ports from here up")
+	command.Flags().Float64Var(&on.DiskGB, "disk-gb", 0, "the most that the disks of one machine's boxes may add up to (default: no limit)")
+	command.Flags().IntVar(&on.FirstPort, "first-port", 5000, "the boxes take up to 5,000 ports from here up")
 	command.MarkFlagRequired("hosts")
 	command.MarkFlagRequired("out")
 	return command

@@ -18,11 +18,11 @@ func (h hand) with(other hand) hand {
 	return hand{slices.Concat(h.boxes, other.boxes), h.load.plus(other.load)}
 }
 
-// deal gives each host about as much load, at its peak, as the next.
+// deal gives each host about as much load, at its peak, as the next, and no more than mostBoxes. Together they must have room for all.
 //
 // If the workload kills a host's share of the boxes at one instant, or more, those boxes
 // get hosts to themselves, so that it is whole machines that fail.
-func deal(sites []workload.Site, x expectation, hosts int) []hand {
+func deal(sites []workload.Site, x expectation, hosts, mostBoxes int) []hand {
 	var failing, others []hand
 	for _, site := range sites {
 		var down, up hand
@@ -42,21 +42,21 @@ func deal(sites []workload.Site, x expectation, hosts int) []hand {
 	all := down.with(up)
 	share := max(float64(len(down.boxes))/float64(len(all.boxes)), down.load.peak()/all.load.peak())
 	apart := int(math.Ceil(share * float64(hosts)))
-	if len(down.boxes) < max(2, len(all.boxes)/hosts) || apart >= hosts || apart > len(down.boxes) {
+	if len(down.boxes) < max(2, len(all.boxes)/hosts) || apart >= hosts || len(up.boxes) > (hosts-apart)*mostBoxes || apart > len(down.boxes) {
 		for i := range others {
 			others[i] = others[i].with(failing[i])
 		}
-		return level(others, x, hosts)
+		return level(others, x, hosts, mostBoxes)
 	}
-	hands := level(others, x, hosts-apart)
+	hands := level(others, x, hosts-apart, mostBoxes)
 	// A failing host is busiest when all its boxes start, so making room for a heal on one would only crowd another.
 	x.heals = nil
-	return append(hands, level(failing, x, apart)...)
+	return append(hands, level(failing, x, apart, mostBoxes)...)
 }
 
 // level deals out sites, the heaviest first, each to the host whose peak would then be lowest. It
-// splits only a site that is more than a host's share, since a split site's uplink is divided too.
-func level(sites []hand, x expectation, hosts int) []hand {
+// splits only a site that is more than a host's share, or fits on none, since a split site's uplink is divided too.
+func level(sites []hand, x expectation, hosts, mostBoxes int) []hand {
 	share := join(sites).load.peak() / float64(hosts)
 	var pieces []hand
 	for _, site := range sites {
@@ -83,17 +83,32 @@ func level(sites []hand, x expectation, hosts int) []hand {
 	slices.SortStableFunc(pieces, func(a, b hand) int { return cmp.Compare(b.load.peak(), a.load.peak()) })
 	hands := make([]hand, hosts)
 	for _, piece := range pieces {
-		best := 0
-		lowest := math.Inf(1)
-		for i, h := range hands {
-			if peak := h.load.plus(piece.load).peak(); peak < lowest {
-				best = i
-				lowest = peak
-			}
+		best, fits := lightestWith(piece, hands, mostBoxes)
+		for !fits {
+			room := mostBoxes - len(hands[best].boxes)
+			hands[best] = hands[best].with(x.handOf(piece.boxes[:room]))
+			piece = x.handOf(piece.boxes[room:])
+			best, fits = lightestWith(piece, hands, mostBoxes)
 		}
 		hands[best] = hands[best].with(piece)
 	}
 	return hands
+}
+
+// lightestWith finds the hand whose peak would be lowest with a piece. If it fits in none, it finds the one with the fewest boxes.
+func lightestWith(piece hand, hands []hand, mostBoxes int) (best int, fits bool) {
+	lowest := math.Inf(1)
+	for i, h := range hands {
+		peak := h.load.plus(piece.load).peak()
+		if len(h.boxes)+len(piece.boxes) <= mostBoxes && peak < lowest {
+			best = i
+			lowest = peak
+			fits = true
+		} else if !fits && len(h.boxes) < len(hands[best].boxes) {
+			best = i
+		}
+	}
+	return best, fits
 }
 
 func join(hands []hand) (all hand) {

@@ -42,7 +42,7 @@ func town(t *testing.T, hubRate int, faults ...workload.Event) ([]workload.Site,
 
 func TestABusySiteIsSpreadOutAndQuietOnesStayWhole(t *testing.T) {
 	sites, x := town(t, 500)
-	hands := deal(sites, x, 10)
+	hands := deal(sites, x, 10, 1000)
 	if busiest := unevenness(hands); busiest > 1.25 {
 		t.Errorf("the busiest host has %.2f times the mean load", busiest)
 	}
@@ -79,7 +79,7 @@ func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
 	}
 	sites, x := town(t, 50, kills...)
 	failing := 0
-	for _, h := range deal(sites, x, 10) {
+	for _, h := range deal(sites, x, 10, 1000) {
 		spared := slices.DeleteFunc(slices.Clone(h.boxes), func(box string) bool { return slices.Contains(x.outage, box) })
 		if len(spared) == 0 {
 			failing++
@@ -95,11 +95,39 @@ func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
 func TestASiteThatIsCutOffStaysWholeAndHasRoomToCatchUp(t *testing.T) {
 	cut := workload.Event{Op: workload.Cut, Arg: "station3+station4"}
 	sites, x := town(t, 50, cut, workload.Event{Op: workload.Heal})
-	for _, h := range deal(sites, x, 10) {
+	for _, h := range deal(sites, x, 10, 1000) {
 		for _, site := range cut.Sites() {
 			if slices.Contains(h.boxes, site+"-0") && (len(h.boxes) > 8 || !slices.Contains(h.boxes, site+"-3")) {
 				t.Errorf("%s-0 is on a host with %v, want all of its site, and 8 boxes at most where the mean is 12", site, h.boxes)
 			}
 		}
+	}
+}
+
+func TestNoHostIsDealtMoreBoxesThanItsDiskHolds(t *testing.T) {
+	sites := []workload.Site{{Name: "busy", Boxes: 2, DiskMB: 1000}, {Name: "a", Boxes: 5, DiskMB: 1000}, {Name: "b", Boxes: 5, DiskMB: 1000}}
+	x := expectation{loads: map[string]load{}}
+	for _, site := range sites {
+		for _, box := range site.BoxNames() {
+			x.loads[box] = load{100 / float64(site.Boxes)}
+		}
+	}
+	on := Hosts{Names: []string{"x", "y", "z"}, DiskGB: 4.5}
+	most, err := on.mostBoxes(sites)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hands := deal(sites, x, len(on.Names), most)
+	for _, h := range hands {
+		if len(h.boxes) != 4 {
+			t.Errorf("a host with room for four has %v", h.boxes)
+		}
+	}
+	if dealt := slices.Compact(slices.Sorted(slices.Values(join(hands).boxes))); len(dealt) != 12 {
+		t.Errorf("only %v were dealt", dealt)
+	}
+	on.DiskGB = 3.9
+	if _, err := on.mostBoxes(sites); err == nil {
+		t.Error("twelve boxes were to fit in the room of nine")
 	}
 }

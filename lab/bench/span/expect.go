@@ -64,6 +64,14 @@ func (x expectation) withHeals(h hand) hand {
 	return h.with(hand{load: extra})
 }
 
+// handOf is some boxes with their load, heals included.
+func (x expectation) handOf(boxes []string) (h hand) {
+	for _, box := range boxes {
+		h = h.with(hand{[]string{box}, x.loads[box]})
+	}
+	return x.withHeals(h)
+}
+
 // expect reads through the events, of which each stands for sample.
 // A request at a box that is down goes to the next that runs, as a client's would.
 func expect(w *workload.Workload, sample int) (expectation, error) {

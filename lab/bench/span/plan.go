@@ -31,17 +31,48 @@ const (
 // so a plan for up to this many boxes can be tried with every host on one machine.
 const boxesPerPortRange = 1000
 
+// Hosts are the machines of a plan.
+type Hosts struct {
+	Names     []string
+	FirstPort int
+	// DiskGB, unless zero, is the room that each has for its boxes' object bytes.
+	DiskGB float64
+}
+
+// mostBoxes is how many each host has room for, if all have the largest disk.
+func (h Hosts) mostBoxes(sites []workload.Site) (int, error) {
+	boxes := 0
+	largestMB := 0.0
+	for _, site := range sites {
+		boxes += site.Boxes
+		largestMB = max(largestMB, site.DiskMB)
+	}
+	if h.DiskGB == 0 {
+		return boxes, nil
+	}
+	most := int(min(float64(boxes), 1000*h.DiskGB/largestMB))
+	if most*len(h.Names) < boxes {
+		return 0, fmt.Errorf("%d hosts of %g GB have no room for %d boxes of %g MB", len(h.Names), h.DiskGB, boxes, largestMB)
+	}
+	return most, nil
+}
+
 // WritePlan deals the workload's boxes out to the hosts, and makes the network's credentials.
 // It returns the busiest host's expected load, as a multiple of the mean. The workload has one read in sample.
-func WritePlan(dir string, w *workload.Workload, sample int, hosts []string, firstPort int) (busiest float64, err error) {
+func WritePlan(dir string, w *workload.Workload, sample int, on Hosts) (busiest float64, err error) {
+	hosts := on.Names
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return 0, errors.New("a plan needs one or more hosts, all different")
+	}
+	mostBoxes, err := on.mostBoxes(w.Sites)
+	if err != nil {
+		return 0, err
 	}
 	expected, err := expect(w, sample)
 	if err != nil {
 		return 0, err
 	}
-	hands := deal(w.Sites, expected, len(hosts))
+	hands := deal(w.Sites, expected, len(hosts), mostBoxes)
 	rows := [][]string{strings.Split(inventoryHeader, ",")}
 	places := map[string]devnet.Place{}
 	hostOf := map[string]string{}
@@ -50,7 +81,7 @@ func WritePlan(dir string, w *workload.Workload, sample int, hosts []string, fir
 			return 0, fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
 		}
 		for _, box := range hand.boxes {
-			places[box] = devnet.Place{Host: hosts[i], Port: firstPort + len(places)%boxesPerPortRange*devnet.PortsPerBox}
+			places[box] = devnet.Place{Host: hosts[i], Port: on.FirstPort + len(places)%boxesPerPortRange*devnet.PortsPerBox}
 			hostOf[box] = hosts[i]
 			rows = append(rows, []string{box, hosts[i], strconv.Itoa(places[box].Port)})
 		}
