@@ -74,6 +74,8 @@ type Thief struct {
 	// Says is its state for every copy, and Verifies whether it claims to have re-read them.
 	Says     custody.CopyState
 	Verifies bool
+	// Lacks is how many copies it says, for ever, that it has yet to fetch.
+	Lacks map[object.CopysetID]int
 	// It takes so long over each question, and over each copy that it says that it has made.
 	Question, Copy time.Duration
 }
@@ -106,7 +108,7 @@ func (n *Network) Steal(name roster.Box, thief Thief) {
 		return fields{1: versions}, nil
 	})
 	wire.Handle(net, peer.KindCustodyProbe, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
-		return fields{1: asked[1], 4: net.Self().DiskBytes}, nil
+		return fields{1: asked[1], 3: thief.Lacks, 4: net.Self().DiskBytes}, nil
 	})
 }
 

@@ -80,20 +80,16 @@ func (k *Keeper) auditIfDistrusted(rec object.Record) {
 	}
 }
 
-// ReportLost implements repair.Keepers.
+// ReportLost implements repair.Keepers. Any version may have kept copies, since its holders may be standing in for ordinary ones.
 func (k *Keeper) ReportLost(records []object.Record) {
-	members := k.cfg.Ledger.Roster()
-	var versions []object.Version
-	for _, rec := range records {
-		// Even holders that are all trusted may be standing in for ordinary ones, and have never had the bytes.
-		if custody.IsExposed(rec, members) || k.isNeeded() {
-			versions = append(versions, rec.Version)
-		}
-	}
-	if len(versions) == 0 {
+	if len(records) == 0 || !k.hasBegun() {
 		return
 	}
-	for _, m := range custody.Keepers(members) {
+	var versions []object.Version
+	for _, rec := range records {
+		versions = append(versions, rec.Version)
+	}
+	for _, m := range custody.Keepers(k.cfg.Ledger.Roster()) {
 		if !k.cfg.Net.Link(m.Box).Suspect {
 			k.cfg.Net.Send(m.Box, peer.Message{Kind: peer.KindFloorLost, Class: peer.Background, Body: wire.Encode(versions)})
 		}

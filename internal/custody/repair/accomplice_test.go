@@ -154,3 +154,32 @@ func TestAStolenSiteCannotHaveMoreOfItsBoxesCounted(t *testing.T) {
 		}
 	})
 }
+
+func TestAStolenHolderThatIsForEverFetchingHoldsUpADrainOnlyForMinutes(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		n.Steal(rec.Holders[0], custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}})
+		expectDrained(t, n, rec.Holders[1], 4*deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes, rec.Holders[0])
+	})
+}
+
+func TestAStolenRoverGainsNoSecondCopyByFallingSilent(t *testing.T) {
+	amongOrdinary(t, 12, 1, func(t *testing.T, n *custodytest.Network, rec object.Record) {
+		rover := object.Rover(rec.Holders)
+		n.Crash(rover)
+		time.Sleep(3 * deadline)
+		standIn := without(n.Holding(rec), rec.Holders...)[0]
+		claimant := without(n.Names(rec.Holders...), standIn)[0]
+		if err := n.Box(standIn).Repairer.HandOn(t.Context(), rec, claimant); err != nil {
+			t.Fatal(err)
+		}
+		stolen := []roster.Box{rover, claimant}
+		for _, box := range stolen {
+			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true})
+		}
+		time.Sleep(deadline)
+		n.Crash(rec.Holders[0])
+		time.Sleep(5 * deadline)
+		expectCopies(t, n, rec, custody.FloorBoxes-1, append(stolen, rec.Holders[0])...)
+	})
+}

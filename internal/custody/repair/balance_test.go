@@ -71,15 +71,15 @@ func TestBoxesThatJoinTakeTheirShareAndThenNothingMoves(t *testing.T) {
 	})
 }
 
-func TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndKeepsItsShare(t *testing.T) {
+func TestABoxWhoseLimitIsLoweredHandsOnWhatIsOverAndNoMore(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := custodytest.Start(t, 1, 3, 2, 80_000)
+		n := custodytest.Start(t, 1, 3, 2, 80_000) // copysets move whole, and take their size from the disks
 		n.Publish(100, 1000)
 		limit := n.Box("s1-0").Disk.Used() / 2
 		n.Resize("s1-0", limit)
 		time.Sleep(2 * deadline)
-		if used := n.Box("s1-0").Disk.Used(); used > limit || used < limit/4 {
+		if used := n.Box("s1-0").Disk.Used(); used > limit || used < limit*3/4 {
 			t.Errorf("it has %d bytes, and is allowed %d", used, limit)
 		}
 		n.ExpectSettled()
@@ -139,4 +139,24 @@ func TestAfterADrainIsCalledOffNoFourthCopyOutlastsAMove(t *testing.T) {
 	if last > 10*time.Minute {
 		t.Errorf("copies were still moving after %v", last)
 	}
+}
+
+func TestARepairLeavesASmallDiskRoomForLastCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const smallDisk = 100_000
+		large := []roster.Box{"s0-0", "s1-0", "s2-0"}
+		members := []roster.Member{{Box: "s3-0", Site: "s3", Trusted: true, DiskBytes: smallDisk}}
+		for _, box := range large {
+			members = append(members, roster.Member{Box: box, Site: roster.Site(box[:2]), Trusted: true, DiskBytes: 5 * smallDisk})
+		}
+		n := custodytest.StartMembers(t, 1, members)
+		publishOn(t, n, 99, 1000, large...)
+		n.Crash("s0-0")
+		time.Sleep(3 * deadline)
+		expectFills(t, n, []roster.Box{"s3-0"}, 89, 90)
+		n.Crash("s1-0")
+		time.Sleep(3 * deadline)
+		expectFills(t, n, []roster.Box{"s3-0"}, 99, 99)
+	})
 }

@@ -9,61 +9,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
-	// A copy that may prove needless is fetched at spareBytesPerS at most. Each counts as at least leastPacedBytes, for its syncs.
-	spareBytesPerS  = 1_500_000
-	leastPacedBytes = 500
 	// maxMending is how many corrupt copies are fetched ahead of their copysets' passes, and how many more may wait for that.
 	maxMending = 16
 	// sourceWait is how long a batch waits for more boxes to say what they have, once every version has a source.
 	sourceWait = 200 * time.Millisecond
 )
 
-// terms say how pressing some copies are.
-type terms struct {
-	// bytesPerS is zero for copies that are needed for certain. Any others take only what a link has to spare.
-	bytesPerS int64
-	// fillPercent is how full they may make the floor.
-	fillPercent int
-	// isHome is set for a box that is no stand-in, so that nobody's return can make its copies needless.
-	isHome bool
-}
-
-var atOnce = terms{fillPercent: wholeDiskPercent}
-
-func (t terms) isUrgent() bool { return t.bytesPerS == 0 }
-
-// given is the terms for one version, which so many other boxes have.
-func (t terms) given(copies int) terms {
-	if t.isHome && copies < custody.FloorBoxes {
-		return atOnce
-	}
-	return t
-}
-
-// termsFor gives a holder's. They are easy while a former holder is staying in the network, unless only one copy is in reach.
-func (rp *Repairer) termsFor(set object.Copyset) terms {
-	mayReturn := slices.ContainsFunc(custody.Members(set.Former, rp.cfg.Ledger.Roster()), func(m roster.Member) bool { return !m.Draining })
-	inReach := slices.DeleteFunc(set.Names(), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
-	if mayReturn && len(inReach) > 1 {
-		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent, isHome: slices.Contains(set.Home, rp.self.Box)}
-	}
-	return atOnce
-}
-
 func (rp *Repairer) isOutOfReach(box roster.Box) bool {
 	return rp.isGone(box) || rp.cfg.Net.Link(box).Suspect
 }
 
 // fetchCopyset fetches every version of a copyset that the floor lacks, the smallest first.
-func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Copyset, t terms) (failure error) {
+func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Copyset, termsOf termsFunc) (failure error) {
 	isHere := func(f object.FloorFile) bool { return rp.cfg.Floor.Has(brief(f)) }
 	lacking := slices.DeleteFunc(rp.contents(set.ID), isHere)
 	slices.SortStableFunc(lacking, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
@@ -73,7 +36,10 @@ func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Cop
 		if err != nil {
 			return err
 		}
-		err = rp.fetchBatch(ctx, rp.recordsOf(batch), t)
+		err = rp.fetchBatch(ctx, rp.recordsOf(batch), termsOf)
+		if errors.Is(err, errUnwanted) {
+			return err
+		}
 		if failure == nil || errors.Is(err, errNotStored) {
 			failure = err
 		}
@@ -95,7 +61,7 @@ func (rp *Repairer) noteLacking(h *holding, lacks int) {
 }
 
 // fetchBatch asks who has some versions, takes the small ones in bundles, and pulls the rest.
-func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t terms) error {
+func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, termsOf termsFunc) error {
 	sources := rp.findSources(ctx, records)
 	errs := make([]error, len(records))
 	var copies errgroup.Group
@@ -103,7 +69,11 @@ func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t t
 	var parcels map[object.Version]parcel
 	for i, rec := range records {
 		from := sources[rec.Version].have
-		t := t.given(len(from))
+		t, isWanted := rp.awaitTerms(ctx, rec.Size, from, termsOf)
+		if !isWanted {
+			_ = copies.Wait() // none fails
+			return errUnwanted
+		}
 		_, isCovered := parcels[rec.Version]
 		if !isCovered && len(from) > 0 {
 			parcels = rp.askForBundle(ctx, peer.SlowLast(rp.cfg.Net, from)[0], records[i:], t)
@@ -111,7 +81,6 @@ func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t t
 		p := parcels[rec.Version]
 		if len(from) > 0 {
 			rp.doubt(rec, slices.Concat(from, sources[rec.Version].silent))
-			rp.awaitPace(ctx, rec.Size, t)
 		}
 		copies.Go(func() error {
 			errs[i] = rp.fetchCopy(ctx, rec, source{from: from, pull: rp.unpack(rec, p), intent: p.Intent}, t)
@@ -126,7 +95,10 @@ func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, t t
 	return errs[max(0, slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, errNotStored) }))]
 }
 
-var errNoSource = errors.New("no box in reach has a copy")
+var (
+	errNoSource = errors.New("no box in reach has a copy")
+	errUnwanted = errors.New("the copyset is no longer wanted here")
+)
 
 // fetchCopy makes a copy, if by now it is still wanted.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, t terms) error {
@@ -138,20 +110,6 @@ func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, 
 		return nil
 	}
 	return rp.makeCopy(ctx, rec, s, t)
-}
-
-// awaitPace returns when a copy may begin. A large one goes at once, and is paid for afterwards.
-func (rp *Repairer) awaitPace(ctx context.Context, bytes int64, t terms) {
-	if t.isUrgent() {
-		return
-	}
-	rp.mu.Lock()
-	wait := max(time.Until(rp.pacedUntil[t.bytesPerS]), -time.Second)
-	rp.pacedUntil[t.bytesPerS] = time.Now().Add(wait + time.Duration(max(bytes, leastPacedBytes))*(time.Second/time.Duration(t.bytesPerS)))
-	rp.mu.Unlock()
-	if wait > 0 {
-		sleep.For(ctx, wait)
-	}
 }
 
 // noteRot hears from the store of a copy that is corrupt or unreadable.
@@ -178,7 +136,7 @@ func (rp *Repairer) mendRot(ctx context.Context) {
 	for {
 		select {
 		case rec := <-rp.rotten:
-			mending.Go(func() error { return rp.fetchBatch(ctx, []object.Record{rec}, atOnce) })
+			mending.Go(func() error { return rp.fetchBatch(ctx, []object.Record{rec}, alwaysAtOnce) })
 		case <-ctx.Done():
 			_ = mending.Wait() // what failed is left to a pass
 			return

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,5 +80,51 @@ func TestLastCopiesDoNotStaySingleForGoodOnDisksThatAreHalfFull(t *testing.T) {
 				t.Errorf("version %d is only on %v", rec.Version, holders)
 			}
 		}
+	})
+}
+
+func TestTheSmallSideOfACutReplacesEvenLastCopiesAtItsShareOfTheNetworksRate(t *testing.T) {
+	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(400, 100)
+		small := slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
+		n.Log.SetLeader(false)
+		n.IsolateSites("s0", "s1")
+		const boxes = 1000
+		n.Log.Edit(func(members []roster.Member) []roster.Member { // the rest of a large network, all beyond the cut
+			for i := len(members); i < boxes; i++ {
+				members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("far-", i)), Site: "far"})
+			}
+			return members
+		})
+		const seconds = 120
+		time.Sleep(custody.Grace(1, 0, true) + seconds*time.Second)
+
+		// A box may have saved up five seconds, and pays for its last copy afterwards.
+		const networkCopiesPerS = 50
+		share := (seconds+5)*networkCopiesPerS*len(small)/boxes + len(small)
+		made := int(adopted(n, small...))
+		if made == 0 || made > share {
+			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)
+		}
+		t.Logf("it made %d copies, of %d allowed", made, share)
+	})
+}
+
+// The small versions are fetched first, and the wait for each large one is a minute.
+func TestAStandInLetsGoSoonAfterAHealThoughItWasFetchingSlowly(t *testing.T) {
+	scenario(t, 6, 2, func(t *testing.T, n *custodytest.Network) {
+		holders := []roster.Box{"s0-0", "s1-0", "s2-0"}
+		publishOn(t, n, 5, 2000, holders...)
+		publishOn(t, n, 6, 3_000_000, holders...)
+		n.Log.SetLeader(false)
+		n.IsolateSites("s0")
+		time.Sleep(custody.Grace(1, 0, true) + 30*time.Second)
+		if adopted(n, "s0-1") == 0 {
+			t.Fatal("no box stood in")
+		}
+		n.Heal()
+		n.Log.SetLeader(true)
+		time.Sleep(deadline / 2)
+		n.ExpectSettled()
 	})
 }

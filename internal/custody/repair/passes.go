@@ -13,6 +13,7 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -100,14 +101,15 @@ func (rp *Repairer) pass(ctx context.Context, h *holding, set object.Copyset) er
 		return store.ErrStalled
 	}
 	if rp.isHolderOf(set) {
-		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.termsFor(set)), rp.spotCheck(ctx, set))
+		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.holdersTerms(set)), rp.spotCheck(ctx, set))
 	}
-	terms, isNeeded := rp.standInTerms(h)
+	termsOf := func([]roster.Box) (terms, bool) { return rp.standInTerms(h) }
+	_, isNeeded := termsOf(nil)
 	if isNeeded && !rp.isChosen(h, set) {
 		return errStandingIn
 	}
 	if isNeeded {
-		return cmp.Or(rp.fetchCopyset(ctx, h, set, terms), errStandingIn)
+		return cmp.Or(rp.fetchCopyset(ctx, h, set, termsOf), errStandingIn)
 	}
 	return rp.vacate(ctx, h, set)
 }

@@ -43,9 +43,9 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
-	// diskBytes adds up the disks that take copies, and resizedAt is the position at which that last changed.
+	// diskBytes adds up the disks that take copies, and grewAt is the position at which that last rose.
 	diskBytes int64
-	resizedAt object.Version
+	grewAt    object.Version
 	// nextBalance is for the copysets from before then, and nextIdleBalance for all.
 	nextBalance, nextIdleBalance time.Time
 }
@@ -166,8 +166,10 @@ func (p *planner) noteDisks() {
 		}
 	}
 	if total != p.diskBytes && p.diskBytes != 0 {
-		p.resizedAt = p.cfg.Ledger.Position()
 		p.nextBalance = time.Now().Add(balanceInterval)
+	}
+	if total > p.diskBytes && p.diskBytes != 0 {
+		p.grewAt = p.cfg.Ledger.Position()
 	}
 	p.diskBytes = total
 }
@@ -179,7 +181,7 @@ func (p *planner) balance(layout custody.Layout, sets []object.Copyset) []object
 	movable := slices.Clone(sets)
 	isIdlePass := !time.Now().Before(p.nextIdleBalance)
 	for i, set := range movable {
-		movable[i].Pinned = set.Pinned || !isIdlePass && set.ChangedAt > p.resizedAt
+		movable[i].Pinned = set.Pinned || !isIdlePass && set.ChangedAt > p.grewAt
 	}
 	moves := layout.Balance(movable, custody.NewFamily(layout.Roster))
 	p.nextBalance = time.Now().Add(balanceInterval)

@@ -115,6 +115,7 @@ type Repairer struct {
 
 	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
 	resignations   map[part]object.Version
+	heldUpDrains   map[object.CopysetID]heldUpDrain
 	recordedSilent map[roster.Box]bool
 	requestsPaidAt map[roster.Box]time.Time
 	fills          fills
@@ -155,6 +156,7 @@ func New(cfg Config) *Repairer {
 		unbound:        map[object.UploadID]bool{},
 		orphans:        map[object.UploadID]*orphan{},
 		resignations:   map[part]object.Version{},
+		heldUpDrains:   map[object.CopysetID]heldUpDrain{},
 		recordedSilent: map[roster.Box]bool{},
 		requestsPaidAt: map[roster.Box]time.Time{},
 	}

@@ -40,7 +40,7 @@ func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bo
 	return now.at.Sub(h.progress.at) >= stalledFor && len(h.set.Former) < maxStalledFormers
 }
 
-// A complaint names a holder that says that it lacks nothing, and a version that it did not vouch for.
+// A complaint names a holder that says that it lacks nothing, or is holding up a drain, and a version that it did not vouch for.
 type complaint struct {
 	_       struct{} `cbor:",toarray"`
 	Box     roster.Box
@@ -55,15 +55,38 @@ func (rp *Repairer) doubt(rec object.Record, have []roster.Box) {
 	if h == nil {
 		return
 	}
+	isOverdue := time.Since(h.changed) >= stalledFor && rp.isDrainingFrom(h.set, rp.self.Box)
 	for _, box := range h.set.Holders {
 		co := rp.coHolders[box]
-		if box != rp.self.Box && co != nil && !co.silent() && co.said.Lacks[rec.Copyset] == 0 && !slices.Contains(have, box) {
+		if box != rp.self.Box && co != nil && !co.silent() && (co.said.Lacks[rec.Copyset] == 0 || isOverdue) && !slices.Contains(have, box) {
 			h.complaint = complaint{Box: box, Version: rec.Version}
 		}
 	}
 }
 
-// checkComplaint has the leader replace a holder that tells it the same two things.
+// isDrainingFrom reports whether a box is waiting to leave a copyset, and other holders may yet be tried for its sake.
+func (rp *Repairer) isDrainingFrom(set object.Copyset, box roster.Box) bool {
+	m, _ := rp.cfg.Ledger.Roster().Lookup(box)
+	return m.Draining && slices.Contains(set.Former, box) && len(set.Former) < maxStalledFormers
+}
+
+// A heldUpDrain is when the leader was first told that a drain waits for the holders which a copyset was given at some position.
+type heldUpDrain struct {
+	changedAt object.Version
+	since     time.Time
+}
+
+// hasHadTimeToFetch reports whether, since the leader first heard that a drain waits for a copyset, the slowest holder could have fetched it.
+func (rp *Repairer) hasHadTimeToFetch(set object.Copyset) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.heldUpDrains[set.ID].changedAt != set.ChangedAt {
+		rp.heldUpDrains[set.ID] = heldUpDrain{changedAt: set.ChangedAt, since: time.Now()}
+	}
+	return time.Since(rp.heldUpDrains[set.ID].since) >= stalledFor+time.Duration(set.Bytes/slowestBytesPerS)*time.Second
+}
+
+// checkComplaint has the leader replace a holder that does not vouch for a copy. To be still fetching is an excuse, but not for ever in a drain.
 func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c complaint) {
 	rec, _, _ := rp.lookup(c.Version)
 	set := rp.copyset(rec.Copyset)
@@ -71,17 +94,23 @@ func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c compl
 		return
 	}
 	accused := object.Copyset{Holders: []roster.Box{c.Box}}
+	isOverdue := rp.isDrainingFrom(set, from) && rp.hasHadTimeToFetch(set) && rp.isHeldByAny(ctx, set.Names(), rec)
 	for range 2 { // an honest holder may have finished fetching between the two questions
 		if len(rp.count(ctx, accused, []object.Record{rec})[rec.Version]) > 0 {
 			return
 		}
 		said, err := rp.askHealth(ctx, c.Box)
-		if err != nil || said.IsUnfit || said.MayLackMore || said.Lacks[set.ID] > 0 || said.Place.Position < max(set.ChangedAt, rec.Version) || rp.hasLeftTheCatalogue(rec.Version) {
+		isFetching := said.MayLackMore || said.Lacks[set.ID] > 0 || said.Place.Position < max(set.ChangedAt, rec.Version)
+		if !isOverdue && (err != nil || said.IsUnfit || isFetching) || rp.hasLeftTheCatalogue(rec.Version) {
 			return
 		}
 	}
-	rp.cfg.Log.Warn("a holder says that it lacks nothing, and does not vouch for a copy", "holder", c.Box, "version", rec.Version)
+	rp.cfg.Log.Warn("a holder should have a copy by now, and does not vouch for it", "holder", c.Box, "version", rec.Version)
 	rp.takeResignations(c.Box, map[object.CopysetID]object.Version{set.ID: set.ChangedAt}, holdersOf)
+}
+
+func (rp *Repairer) isHeldByAny(ctx context.Context, boxes []roster.Box, rec object.Record) bool {
+	return len(rp.survey(ctx, []object.Record{rec}, func(object.Record) []roster.Box { return boxes }, 0)[rec.Version].have) > 0
 }
 
 func holdersOf(set object.Copyset) []roster.Box { return set.Holders }

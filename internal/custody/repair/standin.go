@@ -32,6 +32,8 @@ const (
 	cutBytesPerS   = 50_000
 	cutFillPercent = 50
 	longCut        = 3 * time.Hour
+	// cutCopiesPerS is shared by all boxes. Each copy costs three holders a reading at the heal.
+	cutCopiesPerS = 50
 )
 
 var errStandingIn = errors.New("this box stands in for a silent holder, and no leader has recorded that")
@@ -51,14 +53,16 @@ type standIn struct {
 
 func (s *standIn) isAsked() bool { return s != nil && time.Since(s.last) < askedFor }
 
-func (s *standIn) terms() terms {
-	switch {
-	case !s.inMinority:
-		return terms{bytesPerS: spareBytesPerS, fillPercent: wholeDiskPercent}
-	case time.Since(s.first) < longCut:
-		return terms{bytesPerS: cutBytesPerS, fillPercent: cutFillPercent}
+// terms are for a network of so many boxes.
+func (s *standIn) terms(boxes int) terms {
+	if !s.inMinority {
+		return onSpareTime
 	}
-	return terms{bytesPerS: cutBytesPerS, fillPercent: wholeDiskPercent}
+	t := terms{bytesPerS: cutBytesPerS, leastBytes: cutBytesPerS * int64(boxes) / cutCopiesPerS, fillPercent: wholeDiskPercent}
+	if time.Since(s.first) < longCut {
+		t.fillPercent = cutFillPercent
+	}
+	return t
 }
 
 // shortCopysets lists those of which this box has copies, and a holder's grace has run out. It also gives those holders.
@@ -172,7 +176,7 @@ func (rp *Repairer) standInTerms(h *holding) (_ terms, isNeeded bool) {
 	if h == nil || hasLeader || !h.standingIn.isAsked() || custody.Whole(rp.answeringLocked(h.set.Holders)) {
 		return terms{}, false
 	}
-	return h.standingIn.terms(), true
+	return h.standingIn.terms(len(rp.cfg.Ledger.Roster().Members())), true
 }
 
 func (rp *Repairer) standsInFor(id object.CopysetID) bool {

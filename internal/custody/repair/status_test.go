@@ -47,3 +47,22 @@ func TestACheckTellsARepairThatIsYetToBeRecordedFromAShortFloor(t *testing.T) {
 		}
 	})
 }
+
+// A drain waits for what this counts.
+func TestABoxsLossesAreCountedBeyondThoseThatACheckLists(t *testing.T) {
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		revoked := []roster.Box{"s2-1", "s3-1"}
+		own := publishOn(t, n, 102, 100, "s0-0", "s2-1", "s3-1")
+		for _, box := range revoked {
+			n.Crash(box)
+		}
+		n.Wipe("s0-0")
+		revoke(n, revoked...)
+		time.Sleep(deadline)
+
+		found, err := n.Box("s0-0").Repairer.Check(t.Context())
+		if err != nil || found.Lost != len(own) || len(found.FirstLost) >= len(own) {
+			t.Errorf("it found %d lost, listed %d, and got %v", found.Lost, len(found.FirstLost), err)
+		}
+	})
+}

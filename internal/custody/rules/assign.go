@@ -20,6 +20,8 @@ const (
 	sameSitePrice    = 3
 	smallDiskPrice   = 4
 	standInRatio     = 4
+	// One part in lastCopiesShare of such a disk is kept for copysets that are down to one holder. Any large box's repair could fill it.
+	lastCopiesShare = 10
 )
 
 // A Layout is what holders are chosen by. All of it but Unwilling comes from the catalogue, so no ordinary box has a say.
@@ -155,7 +157,18 @@ func (l Layout) hasRoom(m roster.Member, set object.Copyset) bool {
 func (l Layout) mayTake(m roster.Member, set object.Copyset, staying []roster.Member) bool {
 	hasPlace := slices.Contains(set.Holders, m.Box) || slices.Contains(set.Home, m.Box)
 	isUnfit := m.Draining || l.Silent[m.Box] || l.Unwilling != nil && l.Unwilling(m.Box)
-	return !hasPlace && !isUnfit && helps(staying, m) && l.hasRoom(m, set)
+	return !hasPlace && !isUnfit && helps(staying, m) && l.hasRoom(m, set) && !l.takesRoomOfLastCopies(m, set, staying)
+}
+
+// takesRoomOfLastCopies reports whether a stand-in's third copies would leave too little of a small disk.
+func (l Layout) takesRoomOfLastCopies(m roster.Member, set object.Copyset, staying []roster.Member) bool {
+	isNearlyFull := l.Fill[m.Box]+set.Bytes > capacity(m)-capacity(m)/lastCopiesShare
+	mayReturn := func(box roster.Box) bool { return l.Silent[box] && !l.isLeaving(box) }
+	return isNearlyFull && len(staying) > 1 && isSmallBeside(staying, m) && slices.ContainsFunc(set.Holders, mayReturn)
+}
+
+func isSmallBeside(holders []roster.Member, m roster.Member) bool {
+	return !slices.ContainsFunc(holders, func(holder roster.Member) bool { return diskOf(holder) <= standInRatio*diskOf(m) })
 }
 
 // preferredFormer lists the former holders that are first in line. Where demand has placed a copyset, those are only the
@@ -193,7 +206,7 @@ func (l Layout) standIn(set object.Copyset, staying []roster.Member) (roster.Mem
 		if shares(staying, m, siteOf) {
 			steps += sameSitePrice
 		}
-		if !slices.ContainsFunc(staying, func(holder roster.Member) bool { return diskOf(holder) <= standInRatio*diskOf(m) }) {
+		if isSmallBeside(staying, m) {
 			steps += smallDiskPrice
 		}
 		return steps

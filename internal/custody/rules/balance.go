@@ -81,6 +81,11 @@ func (l Layout) Balance(sets []object.Copyset, f *Family) (plan []object.Assignm
 		return cmp.Compare(load(a), load(b))
 	}
 	givers := slices.Clone(f.members)
+	for _, m := range givers {
+		if l.Fill[m.Box] > capacity(m) { // the smallest first, so that little more goes than must
+			slices.SortStableFunc(held[m.Box], func(a, b object.Copyset) int { return cmp.Compare(a.Bytes, b.Bytes) })
+		}
+	}
 	moved := map[object.CopysetID]bool{}
 	for range maxBalanceTries {
 		givers = slices.DeleteFunc(givers, func(m roster.Member) bool { return len(held[m.Box]) == 0 || Ceiling(l.Fill[m.Box], capacity(m)) == 0 })
