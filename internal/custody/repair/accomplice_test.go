@@ -173,6 +173,7 @@ func TestAStolenRoverGainsNoSecondCopyByFallingSilent(t *testing.T) {
 		if err := n.Box(standIn).Repairer.HandOn(t.Context(), rec, claimant); err != nil {
 			t.Fatal(err)
 		}
+		n.Resize(rover, 10_000) // so that it would not be chosen by chance
 		stolen := []roster.Box{rover, claimant}
 		for _, box := range stolen {
 			n.Steal(box, custodytest.Thief{Says: custody.Holds, Verifies: true})

@@ -118,9 +118,10 @@ func TestAStandInLetsGoSoonAfterAHealThoughItWasFetchingSlowly(t *testing.T) {
 		publishOn(t, n, 6, 3_000_000, holders...)
 		n.Log.SetLeader(false)
 		n.IsolateSites("s0")
-		time.Sleep(custody.Grace(1, 0, true) + 30*time.Second)
-		if adopted(n, "s0-1") == 0 {
-			t.Fatal("no box stood in")
+		for began := time.Now(); adopted(n, "s0-1") == 0; time.Sleep(time.Second) {
+			if time.Since(began) > 3*deadline {
+				t.Fatal("no box stood in")
+			}
 		}
 		n.Heal()
 		n.Log.SetLeader(true)

@@ -43,7 +43,7 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
-	// diskBytes adds up the disks that take copies, and grewAt is the position at which that last rose.
+	// diskBytes adds up the disks that take copies. grewAt is the position after that last rose, until they are even again.
 	diskBytes int64
 	grewAt    object.Version
 	// nextBalance is for the copysets from before then, and nextIdleBalance for all.
@@ -169,7 +169,7 @@ func (p *planner) noteDisks() {
 		p.nextBalance = time.Now().Add(balanceInterval)
 	}
 	if total > p.diskBytes && p.diskBytes != 0 {
-		p.grewAt = p.cfg.Ledger.Position()
+		p.grewAt = p.cfg.Ledger.Position() + 1
 	}
 	p.diskBytes = total
 }
@@ -181,13 +181,14 @@ func (p *planner) balance(layout custody.Layout, sets []object.Copyset) []object
 	movable := slices.Clone(sets)
 	isIdlePass := !time.Now().Before(p.nextIdleBalance)
 	for i, set := range movable {
-		movable[i].Pinned = set.Pinned || !isIdlePass && set.ChangedAt > p.grewAt
+		movable[i].Pinned = set.Pinned || !isIdlePass && set.ChangedAt >= p.grewAt
 	}
 	moves := layout.Balance(movable, custody.NewFamily(layout.Roster))
 	p.nextBalance = time.Now().Add(balanceInterval)
 	if len(moves) == 0 && !slices.ContainsFunc(sets, layout.IsMoving) {
 		p.nextIdleBalance = time.Now().Add(idleBalanceInterval)
 		p.nextBalance = p.nextIdleBalance
+		p.grewAt = 0
 	}
 	moves = moves[:min(len(moves), maxChanges)]
 	for _, a := range moves {

@@ -71,7 +71,7 @@ func (l Layout) Balance(sets []object.Copyset, f *Family) (plan []object.Assignm
 	for _, set := range sets {
 		isAtRest := len(set.Former) == 0 && slices.Equal(set.Home, set.Holders) && Whole(l.staying(set.Holders))
 		for _, m := range Members(set.Holders, l.Roster) {
-			if isAtRest && set.Versions > 0 && (!set.Pinned || l.Fill[m.Box] > capacity(m)) {
+			if isAtRest && set.Versions > 0 && l.mayGive(m, set) {
 				held[m.Box] = append(held[m.Box], set)
 			}
 		}
@@ -96,7 +96,7 @@ func (l Layout) Balance(sets []object.Copyset, f *Family) (plan []object.Assignm
 		set := held[giver.Box][0]
 		held[giver.Box] = held[giver.Box][1:]
 		takers := l.takers(set, giver, f)
-		if moved[set.ID] || len(takers) == 0 {
+		if moved[set.ID] || len(takers) == 0 || !l.mayGive(giver, set) {
 			continue
 		}
 		holders := slices.Clone(set.Holders)
@@ -107,6 +107,10 @@ func (l Layout) Balance(sets []object.Copyset, f *Family) (plan []object.Assignm
 		plan = append(plan, a)
 	}
 	return plan
+}
+
+func (l Layout) mayGive(m roster.Member, set object.Copyset) bool {
+	return !set.Pinned || l.Fill[m.Box] > capacity(m)
 }
 
 // takers lists the boxes that would still be much emptier than the giver, with its copies of a copyset.
