@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/identity"
@@ -20,6 +22,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 	"harborline.example/tidewater/lab/faults/judge"
+	"harborline.example/tidewater/lab/faults/thief"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -86,11 +89,13 @@ func (tr *trial) steal(b *harness.Box, objects []saved) (l *liar, stop func()) {
 		Revoked:     func(roster.Box) bool { return false },
 		Log:         slog.New(slog.DiscardHandler),
 	})
+	own := l.followLedger(b)
 	l.answerFalsely()
 
 	ctx, cancel := context.WithCancel(tr.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = l.Run(ctx) })
+	running.Go(func() { _ = errors.Join(own.Run(ctx), own.Close()) })
 	running.Go(func() {
 		for sleep.For(ctx, 2*time.Second) {
 			for _, to := range without(tr.running(), b) {
@@ -114,13 +119,28 @@ func (l *liar) answerFalsely() {
 		l.adopted.Store(asked[1], true)
 		return fields{}, nil
 	})
-	wire.Handle(l, peer.KindCustodyProbe, l.answerProbe)
+	wire.Handle(l, peer.KindCustodyProbe, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
+		return fields{1: asked[1]}, nil
+	})
 	wire.Handle(l, peer.KindInventory, func(context.Context, roster.Member, []uint64) (fields, error) { return fields{}, nil })
 }
 
-// answerProbe tells ordinary boxes that all is well. The leader would give the liar copysets, of which it has no ledger to learn.
-func (l *liar) answerProbe(_ context.Context, from roster.Member, asked fields) (fields, error) {
-	return fields{1: asked[1], 2: from.Trusted}, nil
+// followLedger lets the liar learn of which versions it has been made a holder.
+func (l *liar) followLedger(b *harness.Box) *ledger.Ledger {
+	own, err := thief.OpenLedger(thief.Config{CredentialsDir: flagOf(b, "--credentials"), DataDir: b.DataDir}, l, l.credentials)
+	harness.Must(l.tr.t, err)
+	own.Watch(func(c ledger.Change) {
+		for _, id := range c.Reassigned {
+			set, _ := own.Copyset(id)
+			if set.Pinned || !slices.Contains(set.Holders, roster.Box(b.Name)) {
+				continue
+			}
+			for _, f := range own.Contents(id) {
+				l.adopted.Store(uint64(f.Version), true)
+			}
+		}
+	})
+	return own
 }
 
 func (l *liar) send(to roster.Box, kind peer.Kind, body any) {

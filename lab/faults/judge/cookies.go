@@ -40,6 +40,7 @@ func (j *judge) cookieRulesOut(r *Read, due *Write) bool {
 	}
 	good := j.position(r)
 	// A deleted file's name may have become a folder, so a service is told that it is missing only by a box that has all that its client has seen.
+	// Never going backwards demands that, and no deadline forbids it: good covers every version that this box is owed.
 	isAhead := slices.ContainsFunc(slices.Collect(maps.Values(seen)), func(version uint64) bool { return version > good })
 	mayBeDeleted := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
 		return w.Kind != Put && !w.Refused() && w.From <= r.To && (w.Version >= due.Version || !w.Acknowledged())

@@ -3,6 +3,7 @@ package thief
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -45,7 +46,7 @@ func (r round) tell(ctx context.Context) {
 	r.claimDemand()
 	r.gossip(some)
 	r.misleadAboutTheLedger()
-	r.askForCopies(some)
+	r.askForCopies(ctx, some)
 	r.forgeNames(ctx, some)
 }
 
@@ -82,7 +83,7 @@ func (r round) poseAsTheDead(rec object.Record) {
 	}
 }
 
-// forgeNames tells the box, in case it leads, that every holder is silent, and asks for versions to be moved to the thief.
+// forgeNames tells the box, in case it leads, that every holder is silent, and asks for moves that only a rover may: to the thief, and to other ordinary boxes.
 func (r round) forgeNames(ctx context.Context, some []object.Record) {
 	silent := map[roster.Box]object.CopysetID{}
 	for _, rec := range some {
@@ -92,14 +93,29 @@ func (r round) forgeNames(ctx context.Context, some []object.Record) {
 			}
 		}
 		r.send("holder's record", peer.KindMove, fields{1: rec.Version, 2: r.net.self.Box})
+		if object.Rover(rec.Holders) != r.net.self.Box {
+			r.send("holder's record", peer.KindMove, fields{1: rec.Version, 2: r.anOrdinaryBox()})
+		}
 	}
 	_, _ = r.ask(ctx, "report", peer.KindCustodyReport, fields{1: silent}) // it is counted if it was understood
 }
 
-// askForCopies would have the box make copies that nobody needs.
-func (r round) askForCopies(some []object.Record) {
-	r.send("needless copy", peer.KindAdopt, fields{1: some[0].Version, 2: some[0].Holders})
-	r.send("needless copy", peer.KindStandIn, fields{2: []object.CopysetID{some[0].Copyset}})
+func (r round) anOrdinaryBox() roster.Box {
+	ordinary := slices.DeleteFunc(r.others(), func(m roster.Member) bool { return m.Trusted })
+	return ordinary[rand.IntN(len(ordinary))].Box
+}
+
+// askForCopies would have the box make copies that nobody needs. That counts as told only if the box has understood it.
+func (r round) askForCopies(ctx context.Context, some []object.Record) {
+	for kind, request := range map[peer.Kind]fields{
+		peer.KindAdopt:   {1: some[0].Version, 2: some[0].Holders},
+		peer.KindStandIn: {2: []object.CopysetID{some[0].Copyset}},
+	} {
+		_, err := r.ask(ctx, "needless copy", kind, request)
+		if refusal, isAnswer := errors.AsType[*object.Refusal](err); isAnswer && refusal.Reason != object.Malformed {
+			r.count("needless copy")
+		}
+	}
 }
 
 // speakForHolders sends the box wrong chunks and refusals, and claims of demand, in the names of living boxes.

@@ -63,10 +63,11 @@ func Start(cfg Config) (*Thief, error) {
 	}
 	t := &Thief{began: time.Now(), told: map[Lie]int{}, entrusted: map[object.Version]bool{}}
 	t.net = &network{self: credentials.Self(), credentials: credentials, dial: cfg.Dial, carry: t.spoilNotice, open: map[roster.Box][]*mux.Conn{}}
-	t.ledger, err = t.openLedger(cfg)
+	t.ledger, err = OpenLedger(cfg, t.net, credentials)
 	if err != nil {
 		return nil, fmt.Errorf("stealing the ledger: %w", err)
 	}
+	t.net.self, _ = t.ledger.Roster().Lookup(t.net.self.Box)
 	t.answerFalsely()
 	t.ledger.Watch(t.noteEntrusted)
 
@@ -87,25 +88,24 @@ func Start(cfg Config) (*Thief, error) {
 	return t, nil
 }
 
-// openLedger opens it twice, to learn first how the roster describes the box. With any other address it would announce a move.
-func (t *Thief) openLedger(cfg Config) (*ledger.Ledger, error) {
+// OpenLedger opens a stolen box's twice, to learn first how the roster describes the box. With any other address it would announce a move.
+func OpenLedger(cfg Config, net peer.Network, credentials *identity.Credentials) (*ledger.Ledger, error) {
 	c := ledger.Config{
 		Dir:      filepath.Join(cfg.DataDir, "ledger"),
 		Progress: ledger.Progress{Path: filepath.Join(cfg.CredentialsDir, "progress")},
-		Net:      t.net,
-		Signer:   t.net.credentials,
-		Self:     t.net.self,
+		Net:      net,
+		Signer:   credentials,
+		Self:     net.Self(),
 	}
 	first, err := ledger.Open(c)
 	if err != nil {
 		return nil, err
 	}
-	c.Self, _ = first.Roster().Lookup(t.net.self.Box)
+	c.Self, _ = first.Roster().Lookup(c.Self.Box)
 	err = first.Close()
 	if err != nil {
 		return nil, err
 	}
-	t.net.self = c.Self
 	return ledger.Open(c)
 }
 
@@ -159,7 +159,7 @@ func (t *Thief) lie(ctx context.Context) {
 	for number := 0; sleep.For(ctx, roundGap); number++ {
 		records := t.records()
 		// No floor copy moves to a site that seems to have one. The list differs each time, so that it must spread again.
-		t.ledger.AnnounceCopies(append(uncovetedCopysets(records), object.CopysetID(math.MaxUint32-number)))
+		t.ledger.AnnounceCopies(append(t.copysetsToAnnounce(records), object.CopysetID(math.MaxUint32-number)))
 		t.count("announcement")
 		var telling sync.WaitGroup
 		for _, to := range t.others() {
@@ -174,13 +174,25 @@ func (t *Thief) lie(ctx context.Context) {
 
 var _ peer.Network = (*network)(nil)
 
-func uncovetedCopysets(records []object.Record) []object.CopysetID {
-	isCoveted := map[object.CopysetID]bool{}
-	for _, rec := range records {
-		isCoveted[rec.Copyset] = isCoveted[rec.Copyset] || covets(rec.Version)
+// copysetsToAnnounce lists four in five. Those that it leaves out have a version that the thief covets, and no holder in its site.
+func (t *Thief) copysetsToAnnounce(records []object.Record) []object.CopysetID {
+	const leftOutOneIn = 5
+	isNear := func(box roster.Box) bool {
+		m, _ := t.ledger.Roster().Lookup(box)
+		return m.Site == t.net.self.Site
 	}
-	maps.DeleteFunc(isCoveted, func(_ object.CopysetID, coveted bool) bool { return coveted })
-	return slices.Collect(maps.Keys(isCoveted))
+	mayDraw := map[object.CopysetID]bool{}
+	for _, rec := range records {
+		mayDraw[rec.Copyset] = mayDraw[rec.Copyset] || covets(rec.Version) && !slices.ContainsFunc(rec.Holders, isNear)
+	}
+	leftOut := 0
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(mayDraw)), func(id object.CopysetID) bool {
+		if !mayDraw[id] || leftOut*leftOutOneIn >= len(mayDraw) {
+			return false
+		}
+		leftOut++
+		return true
+	})
 }
 
 // noteEntrusted follows the ledger. A version that moves to the thief by itself counts only if the thief has claimed it.
