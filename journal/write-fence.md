@@ -18,9 +18,8 @@ result, if its name has anything newer. The box then looks at the client again, 
 | Refuse every write whose client has left | ffmpeg waits for no answer, so it could publish nothing. |
 | Look at the client once, before the commit | Mends the paused box, and not the cut in mid-commit. |
 | A fence, and retry until it passes | In a prototype, near boxes turned a far one back for 12 s. |
-| The same, with no exemption for a box's own records | Each of 200 rivals at one box would need a commit of its own, at about 10 a second. Not built. |
 | Order a write that was turned back *before* its rival | Nobody would wait, but a version would appear below one that had been served. Not built. |
-| **A fence, and a claim at the leader for a write that was turned back** | Taken. Rivals wait for earlier claims, and one box's claims go together. A claim lapses after 2 s, and safety doesn't rest on it. |
+| **A fence, and a claim at the leader for a write that was turned back** | Taken. Rivals wait for earlier claims. A claim lapses after 2 s, and safety doesn't rest on it. |
 
 To know that a client outlived a version takes a round trip from the ledger to its box. So either that write's rivals wait, or it can starve.
 The leader answers a proposal that is out of date without an entry, so a turn costs one round trip and one commit.
@@ -55,16 +54,32 @@ A second run, on a later commit with other changes to the acknowledgement, was t
 The last of 600 unanswered writes was the newest 0.8 s after it was sent, and of 1,500 in 1.5 s. The line committed every one, at about 12 a second.
 ffmpeg, through a pause of 6 s, kept all 28 segments and its playlists' order, with `-http_persistent` and without. Without, 10 of its 28 playlists were overtaken.
 
-A record that a waiting client wrote is 7 bytes longer. An unanswered write on a connection older than another's write of that name is now dropped.
+An unanswered write on a connection older than another's write of that name is now dropped.
 
 **Parking went too.** A request that waits in its handler was measured at 20 KB, where the port reckoned 48 and a parked one 11. It is now charged 24.
 So until a port's room followed the box's memory, a token could have about 1,800 uploads open, where it had 3,600 ([publish-flood](bugs/publish-flood.md)).
 
+## Rivals at one box
+
+The table above is of the first design, in which a box's awaited writes were exempt from each other's fences. Two that were committing landed in either
+order, so one whose client had left could replace a later one.
+
+To the letter, the rule needs a look at each client *after* the version below its own is committed. That is a round trip for each version, whatever the protocol.
+
+`tidewater dev --sites 5 --boxes 1`, on four cores of a shared machine, once each. Each cell has writes a second, and the slowest write.
+
+| design | 200 at the leader's box | 200 at the farthest | 16 at each of five | what an abandoned write can replace |
+| --- | --- | --- | --- | --- |
+| Exempt a box's own (0bd2fc86) | 637, 0.23 s | 488, 0.35 s | 285, 0.51 s | any that was committing with it |
+| Always one at a time (c9351d93) | 45, 4.4 s | 10, 20 s, and 6 refused | 19, 4.4 s | nothing |
+| **One at a time, or a group if four are in line** | GROUPROW | only those of its group that arrived before it |
+
+The second is exact, but starves publishers that wait, and 0.1.0 could publish one name 100 times a second. The third is exact for up to four writes at a box.
+Beyond that, a client that leaves while its group is on its way still has the effect that it would have had with an instant commit.
+`leastGroup` in `api/writes` chooses between them. The leader appends a group with nothing between its entries, so a record needs no mark of it.
+
 ## What checks it
 
-[The model](../internal/api/writes/model_test.go) has three writes and two boxes, and drives the real `Queue` through 1.5 million states. It fails without any one of
-ten rules. A look is one step in it, and it has no failed commits, deploys or claims. `internal/ledger/fence_test.go` has those, and
-`internal/httpd/server/writes_linux_test.go` has real sockets.
-
-It allows one thing that the rule's plain words don't: two writes that one box was committing while both clients waited may land in either order, though one
-has left by then. That is the price of letting a box's rivals commit together.
+[The model](../internal/api/writes/model_test.go) has three writes and two boxes, and drives the real `Queue` through 365,000 states, with no excuse. It fails without any one of
+nine rules. A second run lets any two writes form a group. A look is one step in it, and it has no failed commits, deploys or claims.
+`internal/ledger/fence_test.go` has those, and `internal/httpd/server/writes_linux_test.go` has real sockets.

@@ -41,3 +41,21 @@ Deleted unit tests, the store's rewritten tests and `move.pml` were compared by 
 
 The sweep released nothing before d1eb6364's scan did, in 1,500 random histories of publishes, deletions, deploys, rules and expiries, with the format entry at a random place.
 Those had no origins or recoveries. One rolling upgrade of six real boxes from 1134512f, with rules and a dead box, left each of 74 versions readable everywhere and on three disks.
+
+## What was restored afterwards
+
+By the model that made these changes, so this part is no independent check.
+
+| test | now | what had to be mended |
+| --- | --- | --- |
+| Thieves' odds | `rules/odds_test.go`, with the same network, trials and bound. The stolen rover's test is back, with a disk too small to be chosen by chance. | |
+| The liar | Fit to all, and follows the ledger to learn what it was given. | |
+| The thief | Announces four copysets in five, asks for moves to other boxes, and counts a request once it is understood. No box takes a needless copy any more. | |
+| Room for last copies | `TestARepairLeavesASmallDiskRoomForLastCopies`: the same 89 to 90%, and last copies then get the rest. Its disks differ 5-fold, not 1,000-fold. | The rule is back, at the leader. |
+| A box's own losses | `TestABoxsLossesAreCountedBeyondThoseThatACheckLists`. A drain now waits for all of a box's losses. | |
+| A lowered limit | It must keep three quarters, where it kept half. Its disks are 80 KB, since copysets move whole. | It gave up more than the excess. |
+| The small side's rate | The old test, unchanged, beside the new. | The network's share is back. |
+| One release makes room | A new test, whose publishers have heard of each other. Those that have not still overshoot the reserve. | |
+
+Not restored: a box that falls behind is stood in for wholly, since copysets move whole. An upload that got 507 in a fault may still end in `lost+found`.
+`TestRidersWhoKeepAsking…` still holds the port to be not full, which keeps it from depending on the machine's speed.

@@ -7,3 +7,14 @@
 **Fix.** It always keeps it.
 
 **Test.** `TestAReadKeepsItsQueryThoughTheBoxHasYetToHearOfTheOrigin` in `internal/frontend/web`.
+
+**Siblings,** found by reading every use of a bucket's settings. With an old or empty disk, a box also:
+
+- refused a good token or S3 key with 401 or 403, and judged a revoked one by its old catalogue;
+- answered preflights, and gave S3 reads their CORS headers, by old rules;
+- refused reads and calls of a bucket that had become public, even after waiting to catch up;
+- looked for `?version=N` of a query's answer under the wrong name.
+
+Each door now begins with `api.AwaitSettings`. An HTTP read may wait for longer, so it is judged again afterwards. Expiry and quotas are applied by the ledger,
+and pinned ranges, hosts, fallbacks and rules were already read again. The tests are `olddisk_test.go` in both frontends,
+`TestABoxThatIsCatchingUpRefusesNoReadByASettingThatHasEnded` and `TestAVersionIsSoughtAmongAQuerysAnswers…`.
