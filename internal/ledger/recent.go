@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strconv"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -14,6 +15,8 @@ const (
 	usualDateLag = 2 * time.Second
 	// laterEntryBytes of the log are searched for proof of a commit. That is a few tenths of a second of the busiest ledger.
 	laterEntryBytes = 128 << 10
+	// logReadTime is how long that may take.
+	logReadTime = time.Second
 )
 
 // IsRecent reports whether a record may have been committed within a period of a few seconds. If the box can't tell, it says so for that long.
@@ -30,8 +33,7 @@ func (l *Ledger) IsRecent(r object.Record, period time.Duration) bool {
 func (l *Ledger) ageByLaterEntries(r object.Record) time.Duration {
 	unixMs := r.PublishedUnixMs // all that there is of a record that the box was lent
 	if r.Version <= l.Position() {
-		later, _ := l.replica.Since(r.Version, laterEntryBytes) // a log that has let go of them proves nothing
-		unixMs = catalog.CommittedBy(r.Version, later.Entries)
+		unixMs = l.committedBy(r.Version)
 	}
 	if unixMs == 0 {
 		return 0
@@ -39,6 +41,20 @@ func (l *Ledger) ageByLaterEntries(r object.Record) time.Duration {
 	// Just after a start, the newest write can be a whole tick later than the voters' date.
 	earliest := max(l.date().Earliest.UnixMilli(), l.openedUnixMs.Load()+time.Since(l.opened).Milliseconds())
 	return l.nowNear(time.UnixMilli(earliest)).Sub(time.UnixMilli(unixMs))
+}
+
+// committedBy searches the log, once for all who ask meanwhile. It gives zero if the disk hangs.
+func (l *Ledger) committedBy(v object.Version) (unixMs int64) {
+	search := l.logSearches.DoChan(strconv.FormatUint(uint64(v), 10), func() (any, error) {
+		later, err := l.replica.Since(v, laterEntryBytes)
+		return catalog.CommittedBy(v, later.Entries), err
+	})
+	select {
+	case found := <-search:
+		return found.Val.(int64)
+	case <-time.After(logReadTime):
+		return 0
+	}
 }
 
 // noteWrite takes the date that a leader has given a write for one that has passed.
@@ -59,9 +75,13 @@ func (l *Ledger) nowNear(earliest time.Time) time.Time {
 
 // dated gives a write the leader's date. Its publisher's may be wrong, and is from before any wait for its turn.
 func (l *Ledger) dated(c catalog.Command) catalog.Command {
-	date, isCurrent := l.Date()
-	if c.Record.PublishedUnixMs != 0 && isCurrent {
-		c.Record.PublishedUnixMs = l.nowNear(date).UnixMilli()
+	if c.Record.PublishedUnixMs == 0 {
+		return c
 	}
+	date, hasRead := l.voter.Date()
+	if !hasRead {
+		date = l.Now()
+	}
+	c.Record.PublishedUnixMs = date.UnixMilli()
 	return c
 }

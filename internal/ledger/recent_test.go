@@ -2,9 +2,11 @@ package ledger_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -107,5 +109,28 @@ func TestTheWindowOfAWriteThatIsCommittedLateBeginsAtItsCommit(t *testing.T) {
 		if !n.each(n.all, func(l *run) bool { return l.IsRecent(rec, rangeWindow) }) {
 			n.Errorf("the window has closed %v after a commit that took %v", time.Since(committed), committed.Sub(time.UnixMilli(rec.PublishedUnixMs)))
 		}
+	})
+}
+
+func TestALeaderThatHasJustRestartedDatesNoWriteEarly(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		position := n.at(readersBox).Position()
+		n.within(2*voting.LedgerTick, "a tick passes", func() bool { return n.at(readersBox).Position() > position })
+		time.Sleep(voting.LedgerTick * 3 / 4)
+		n.kill(n.all...)
+		n.start(n.all...)
+		var writing sync.WaitGroup
+		for i := range 1000 {
+			writing.Go(func() {
+				began := time.Now()
+				rec, err := n.at("s0-0").publish(object.Name(fmt.Sprint("app/", i)), object.Condition{})
+				if early := began.Sub(time.UnixMilli(rec.PublishedUnixMs)); err == nil && early > windowMargin {
+					n.Errorf("write %d is dated %v before it began", i, early)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		writing.Wait()
+		n.publish("s0-0", page)
 	})
 }

@@ -108,6 +108,16 @@ func (n *node) ageOf(unixMs int64) time.Duration {
 	return time.UnixMilli(last.unixMs).Add(n.runTime() - last.asked).Sub(time.UnixMilli(unixMs))
 }
 
+// Date is the present, by the last reading of the voters' clocks that this box took as their leader. It is ahead by a round trip at most.
+// The date in the log may be a whole tick behind, at a box that has just started.
+func (v *Voter) Date() (date time.Time, hasRead bool) {
+	n := v.node.Load()
+	if n == nil || n.lastDate.Load() == nil {
+		return date, false
+	}
+	return time.UnixMilli(0).Add(n.ageOf(0)), true
+}
+
 // isOutOfDate reports whether the log's date is too old to vouch for. A leader can stand still for any
 // time without being replaced, before it reads the clocks or between that and the commit.
 func (n *node) isOutOfDate(summary catalog.Summary) bool {
