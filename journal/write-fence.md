@@ -72,7 +72,7 @@ To the letter, the rule needs a look at each client *after* the version below it
 | --- | --- | --- | --- | --- |
 | Exempt a box's own (0bd2fc86) | 637, 0.23 s | 488, 0.35 s | 285, 0.51 s | any that was committing with it |
 | Always one at a time (c9351d93) | 45, 4.4 s | 10, 20 s, and 6 refused | 19, 4.4 s | nothing |
-| **One at a time, or a group if four are in line** | GROUPROW | only those of its group that arrived before it |
+| **One at a time, or a group if four are in line** | 392, 0.31 s | 334, 0.42 s | 137, 0.73 s | only those of its group that arrived before it |
 
 The second is exact, but starves publishers that wait, and 0.1.0 could publish one name 100 times a second. The third is exact for up to four writes at a box.
 Beyond that, a client that leaves while its group is on its way still has the effect that it would have had with an instant commit.

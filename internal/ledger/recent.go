@@ -38,9 +38,12 @@ func (l *Ledger) ageByLaterEntries(r object.Record) time.Duration {
 	if unixMs == 0 {
 		return 0
 	}
-	// Just after a start, the newest write can be a whole tick later than the voters' date.
-	earliest := max(l.date().Earliest.UnixMilli(), l.openedUnixMs.Load()+time.Since(l.opened).Milliseconds())
-	return l.nowNear(time.UnixMilli(earliest)).Sub(time.UnixMilli(unixMs))
+	return l.nowNear(l.earliestNow()).Sub(time.UnixMilli(unixMs))
+}
+
+// earliestNow is the latest date that is known to have passed. Just after a start, the newest write's can be a whole tick later than the voters'.
+func (l *Ledger) earliestNow() time.Time {
+	return time.UnixMilli(max(l.date().Earliest.UnixMilli(), l.openedUnixMs.Load()+time.Since(l.opened).Milliseconds()))
 }
 
 // committedBy searches the log, once for all who ask meanwhile. It gives zero if the disk hangs.
@@ -80,7 +83,7 @@ func (l *Ledger) dated(c catalog.Command) catalog.Command {
 	}
 	date, hasRead := l.voter.Date()
 	if !hasRead {
-		date = l.Now()
+		date = time.UnixMilli(max(l.Now().UnixMilli(), l.earliestNow().UnixMilli()))
 	}
 	c.Record.PublishedUnixMs = date.UnixMilli()
 	return c

@@ -114,16 +114,26 @@ func TestTheWindowOfAWriteThatIsCommittedLateBeginsAtItsCommit(t *testing.T) {
 
 func TestALeaderThatHasJustRestartedDatesNoWriteEarly(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
+		for _, box := range n.all {
+			n.reboot(box, 0)
+		}
+		time.Sleep(30 * time.Second)
 		position := n.at(readersBox).Position()
 		n.within(2*voting.LedgerTick, "a tick passes", func() bool { return n.at(readersBox).Position() > position })
-		time.Sleep(voting.LedgerTick * 3 / 4)
-		n.kill(n.all...)
-		n.start(n.all...)
+		time.Sleep(voting.LedgerTick / 2)
+		for _, box := range without(n.all, n.status().Leader) { // each then keeps the last tick's date as the present
+			n.reboot(box, 0)
+		}
+		time.Sleep(voting.LedgerTick / 3)
+		leader := n.status().Leader
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerStanding }) // so that the next can read no clocks
+		n.kill(leader)
+		publisher := without(n.all, leader)[0]
 		var writing sync.WaitGroup
 		for i := range 1000 {
 			writing.Go(func() {
 				began := time.Now()
-				rec, err := n.at("s0-0").publish(object.Name(fmt.Sprint("app/", i)), object.Condition{})
+				rec, err := n.at(publisher).publish(object.Name(fmt.Sprint("app/", i)), object.Condition{})
 				if early := began.Sub(time.UnixMilli(rec.PublishedUnixMs)); err == nil && early > windowMargin {
 					n.Errorf("write %d is dated %v before it began", i, early)
 				}
@@ -131,6 +141,6 @@ func TestALeaderThatHasJustRestartedDatesNoWriteEarly(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		}
 		writing.Wait()
-		n.publish("s0-0", page)
+		n.publish(publisher, page)
 	})
 }

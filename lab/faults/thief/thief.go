@@ -93,7 +93,7 @@ func OpenLedger(cfg Config, net peer.Network, credentials *identity.Credentials)
 	c := ledger.Config{
 		Dir:      filepath.Join(cfg.DataDir, "ledger"),
 		Progress: ledger.Progress{Path: filepath.Join(cfg.CredentialsDir, "progress")},
-		Net:      net,
+		Net:      deaf{net},
 		Signer:   credentials,
 		Self:     net.Self(),
 	}
@@ -106,8 +106,16 @@ func OpenLedger(cfg Config, net peer.Network, credentials *identity.Credentials)
 	if err != nil {
 		return nil, err
 	}
+	c.Net = net
 	return ledger.Open(c)
 }
+
+// A deaf network takes no handlers.
+type deaf struct{ peer.Network }
+
+func (deaf) Handle(peer.Kind, peer.Handler) {}
+
+func (deaf) HandleInline(peer.Kind, peer.InlineHandler) {}
 
 // Stop returns once the box's files and address are free.
 func (t *Thief) Stop() error { return t.stop() }
