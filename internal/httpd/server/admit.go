@@ -32,7 +32,7 @@ type pendingConn struct {
 }
 
 // accept empties the kernel's queue as fast as it can, unless the port is full: that queue is short, and drops honest clients with the rest.
-func (s *Server) accept(newcomers chan<- pendingConn) error {
+func (s *Server) accept(newcomers chan<- pendingConn, waiting *queue) error {
 	for {
 		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
 			time.Sleep(floodPause)
@@ -49,7 +49,10 @@ func (s *Server) accept(newcomers chan<- pendingConn) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		newcomers <- pendingConn{tcp: tcp, accepted: time.Now(), fence: fence}
+		n := pendingConn{tcp: tcp, accepted: time.Now(), fence: fence}
+		if !waiting.letPass(&n) {
+			newcomers <- n
+		}
 	}
 }
 

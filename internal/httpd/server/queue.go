@@ -24,20 +24,22 @@ type queue struct {
 	limiter   *connlimit.Limiter
 	newcomers <-chan pendingConn
 	silent    *lobby
+	shortcut  *shortcut
 	patient   chan pendingConn
 	// patientsTurn is set when the last to be begun was from the other line.
 	patientsTurn bool
 	peeked       [peekBytes]byte
 }
 
-func newQueue(limiter *connlimit.Limiter, newcomers <-chan pendingConn, silent *lobby) *queue {
-	return &queue{limiter: limiter, newcomers: newcomers, silent: silent, patient: make(chan pendingConn, cap(newcomers))}
+func newQueue(limiter *connlimit.Limiter, newcomers <-chan pendingConn, silent, passing *lobby) *queue {
+	return &queue{limiter: limiter, newcomers: newcomers, silent: silent, shortcut: newShortcut(passing), patient: make(chan pendingConn, cap(newcomers))}
 }
 
 // next gives a connection that has a slot and something to read, or false once the port is closed.
 func (q *queue) next() (pendingConn, bool) {
+	q.shortcut.countTurn()
 	for {
-		allSorted := len(q.newcomers)+len(q.silent.spoke) == 0
+		allSorted := len(q.newcomers)+len(q.silent.spoke)+len(q.shortcut.lobby.spoke) == 0
 		if len(q.patient) > 0 && (q.patientsTurn || allSorted) {
 			q.patientsTurn = false
 			return <-q.patient, true
@@ -55,18 +57,30 @@ func (q *queue) next() (pendingConn, bool) {
 
 // arrival waits for a connection that is new, or has just spoken.
 func (q *queue) arrival() (n pendingConn, open bool) {
+	passing := q.shortcut.lobby.spoke
+	if len(passing) > 0 {
+		return <-passing, true
+	}
 	if len(q.silent.spoke) > 0 { // those have been through the queue already
 		return <-q.silent.spoke, true
 	}
 	select {
+	case n = <-passing:
+		return n, true
 	case n = <-q.silent.spoke:
 		return n, true
 	case n, open = <-q.newcomers:
 		if open {
-			n.slot = q.limiter.Admit(n.tcp, n.accepted, silentBytes)
-			n.slot.Fence.Store(uint64(n.fence))
+			q.giveSlot(&n)
 		}
 		return n, open
+	}
+}
+
+func (q *queue) giveSlot(n *pendingConn) {
+	if n.slot == nil {
+		n.slot = q.limiter.Admit(n.tcp, n.accepted, silentBytes)
+		n.slot.Fence.Store(uint64(n.fence))
 	}
 }
 

@@ -104,6 +104,11 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 		return err
 	}
 	defer silent.close()
+	passing, err := newLobby()
+	if err != nil {
+		return err
+	}
+	defer passing.close()
 	s.rounds, err = newRounds(s)
 	if err != nil {
 		return err
@@ -115,12 +120,13 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	defer s.stacks.Close()
 	multiplexer := h2.NewServer(port, &s.stacks)
 	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
+	waiting := newQueue(s.limiter, newcomers, silent, passing)
 	var admitting sync.WaitGroup
 	admitting.Go(func() {
-		s.admit(newQueue(s.limiter, newcomers, silent), func(n pendingConn) { s.begin(n, port, multiplexer) })
+		s.admit(waiting, func(n pendingConn) { s.begin(n, port, multiplexer) })
 	})
 	context.AfterFunc(serving, s.listener.closeSoon)
-	err = s.accept(newcomers)
+	err = s.accept(newcomers, waiting)
 	stop()
 	deadline := time.Now().Add(drainTimeout)
 	for len(newcomers)+s.limiter.SendAway(hasUnread) > 0 && time.Now().Before(deadline) {
