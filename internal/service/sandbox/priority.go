@@ -8,7 +8,7 @@ import (
 
 // Reads come before services. But a low priority also puts a worker behind every other process on a busy machine, where even
 // a short call then takes seconds. So workers begin at the box's priority, and keep it while they use little of the machine
-// between them. One that overdraws that allowance is lowered, for good: only root could raise it again.
+// between them. One that compiles, or overdraws that allowance, is lowered for good: only root could raise it again.
 
 const (
 	// niceness gives the box about nine times a lowered worker's share of a contended core.
@@ -41,14 +41,16 @@ func (w *worker) charge() {
 	if w.isLowered.Load() {
 		return
 	}
-	pid := w.process.Process.Pid
-	used, isKnown := processorTime(pid)
-	if isKnown && w.allowance.spend(used-time.Duration(w.charged.Swap(int64(used))), time.Now()) {
-		return
+	used, isKnown := processorTime(w.process.Process.Pid)
+	if !isKnown || !w.allowance.spend(used-time.Duration(w.charged.Swap(int64(used))), time.Now()) {
+		w.lower()
 	}
+}
+
+func (w *worker) lower() {
 	w.isLowered.Store(true)
 	// Niceness belongs to threads, and naming the process group reaches them all. It fails only if they have ended, or are lower already.
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness)
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, w.process.Process.Pid, niceness)
 }
 
 // bestIdleLocked is the place of the worker that was last used, among those that have not been lowered if there are any.

@@ -107,6 +107,9 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 	if err != nil {
 		return nil, guest.Done{}, err
 	}
+	if load.Module != nil {
+		w.lower()
+	}
 	done, _, err := w.exchange(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
 	switch {
 	case errors.Is(err, errTooBig):
