@@ -39,7 +39,7 @@ const (
 	strangerPause = time.Second
 	// A rider gives up after riderPatience.
 	riderPatience = 2 * time.Second
-	// The box is told that it has maxPeakMB and boxFiles. That gives its HTTP port 83 MB and 12,000 connections, which the attacks overfill.
+	// The box's machine seems to have maxPeakMB, and it may open boxFiles. That gives its HTTP port 83 MB and 12,000 connections, which the attacks overfill.
 	maxPeakMB = 300
 	boxFiles  = 16_000
 )
@@ -150,7 +150,7 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
 	box.Kill()
-	box.Argv = append([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles), "env", fmt.Sprint("GOMEMLIMIT=", maxPeakMB*1_000_000)}, box.Argv...)
+	box.Argv = slices.Concat([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles)}, onSmallMachine(t, maxPeakMB*1_000_000), box.Argv)
 	if a.protocol != "" {
 		useTLS(t, box)
 	}

@@ -35,7 +35,7 @@ type box struct {
 	process *os.Process // nil while it is killed
 	paused  bool
 	skew    int64    // for its next start
-	env     []string // likewise
+	prefix  []string // likewise
 }
 
 // A network is `tidewater dev`, driven only by what CONTRACT.md promises, but for slow links.
@@ -215,12 +215,14 @@ func (n *network) revive(b *box) {
 		n.fault(Fault{Kind: "up", Box: b.Name, Note: "resumed"})
 		return
 	}
-	cmd := exec.Command(b.Argv[0], b.Argv[1:]...)
+	argv := slices.Concat(b.prefix, b.Argv)
+	env := os.Environ()
 	if b.skew != 0 {
-		cmd = exec.Command(n.skewedBinary, b.Argv[1:]...)
-		cmd.Env = append(os.Environ(), fmt.Sprint("SKEW_S=", b.skew))
+		argv[len(b.prefix)] = n.skewedBinary
+		env = append(env, fmt.Sprint("SKEW_S=", b.skew))
 	}
-	cmd.Env = append(cmd.Environ(), b.env...)
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Env = env
 	log, _ := os.OpenFile(b.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	defer log.Close()
 	fmt.Fprintf(log, "--- started by the check at %.1f s, with its clock off by %d s\n", n.rec.now(), b.skew)

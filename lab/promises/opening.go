@@ -171,8 +171,10 @@ func (t *trial) floodWithStrangers(d dice) {
 		headerBytes = 30_000
 	)
 	b := pick(d, t.net.Boxes)
-	t.restartWithEnv(b, "GOMEMLIMIT=288MiB") // of which the riders' port gets 80
-	defer t.restartWithEnv(b)
+	// Its machine seems to have 288 MiB, of which the riders' port gets 80. GOMEMLIMIT would also make its collector work harder.
+	const onSmallMachine = `echo "MemTotal: 294912 kB" >"$0" && mount --bind "$0" /proc/meminfo && exec "$@"`
+	t.restartUnder(b, "unshare", "--map-root-user", "--mount", "sh", "-c", onSmallMachine, b.Log+".meminfo")
+	defer t.restartUnder(b)
 	flood := Fault{Kind: "flood", Box: b.Name, T0: t.rec.now()}
 	var over atomic.Bool
 	var watchers sync.WaitGroup
@@ -207,9 +209,9 @@ func (t *trial) floodWithStrangers(d dice) {
 	t.net.fault(flood)
 }
 
-func (t *trial) restartWithEnv(b *box, env ...string) {
+func (t *trial) restartUnder(b *box, prefix ...string) {
 	t.net.stop(b)
-	b.env = env
+	b.prefix = prefix
 	t.net.revive(b)
 	until(patience, func() bool { return t.net.ready(b) })
 }
