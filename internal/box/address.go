@@ -28,15 +28,5 @@ func (b *box) findAddress(given string, seeds []roster.Member) string {
 	return w.atStart.Addr
 }
 
-// trackAddress follows the box's address from then on. It needs the mesh and the ledger.
-func (b *box) trackAddress(seeds []roster.Member) {
-	w := &b.whereabouts
-	w.tracker = address.NewTracker(address.Config{Net: b.mesh, Register: b.ledger, Find: w.finder.Find, Place: w.atStart, Seeds: seeds, Log: b.log})
-	b.add("address", w.tracker.Run)
-}
-
 // status is how the box is reached now.
 func (w *whereabouts) status() address.Status { return w.tracker.Status() }
-
-// addr is what other boxes dial now.
-func (w *whereabouts) addr() string { return w.status().Addr }

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
@@ -47,6 +48,7 @@ type box struct {
 	isCopiedFounder bool
 	self            roster.Member
 	whereabouts     whereabouts
+	network         *core.Network
 	mesh            *mesh.Mesh
 	liveness        liveness.Detector
 	ledger          *ledger.Ledger

@@ -17,7 +17,6 @@ import (
 	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh"
-	"harborline.example/tidewater/internal/transport/moved"
 )
 
 const (
@@ -123,53 +122,39 @@ func (b *box) wireNetwork() error {
 		b.log.Warn("these credentials are a copy of what `tidewater init` wrote, so the network may exist already; this box is not ready until it meets that, or has three voters")
 	}
 	b.isCopiedFounder = notes.Copied
-	enroller := &enrol.Server{Credentials: b.credentials, Log: b.log}
-	var moves *moved.Hints
-	b.mesh = mesh.New(mesh.Config{
-		Credentials: b.credentials,
-		Self:        b.self,
-		Listener:    b.ports.peer,
-		Dial:        b.dial,
-		WarmBoxes:   b.cfg.WarmPeers,
-		Seeds:       notes.Seeds,
-		Log:         b.log,
-		Roster:      func() *roster.Roster { return b.ledger.Roster() },
-		Elsewhere:   func(box roster.Box) []string { return moves.Elsewhere(box) },
-		Revoked:     func(box roster.Box) bool { return b.ledger.Revoked(box) },
-		Date: func() time.Time {
-			date, _ := b.ledger.Date()
-			return date
-		},
-		Met:      func(box roster.Box) { b.ledger.Met(box) },
-		Guest:    enroller.Receive,
-		Liveness: &b.liveness,
-	})
-	moves = moved.New(b.mesh, b.whereabouts.addr, func() *roster.Roster { return b.ledger.Roster() })
 	files := b.cfg.ledgerFiles()
 	recovered := b.credentials.Recovered(files.Progress.Boot)
-	b.ledger, err = b.openLedger(ledger.Config{
-		Cramped:   b.diskFull.Load,
-		Dir:       files.Dir,
-		Progress:  files.Progress,
-		BootDate:  files.BootDate,
-		Net:       b.mesh,
-		Signer:    b.credentials,
-		Found:     notes.MustFound,
-		Recovered: recovered,
-		NoteDir:   b.noteDir(),
-		Self:      b.self,
-		Addr:      b.whereabouts.addr,
-		SeenAt:    b.mesh.SeenAt,
-		Seeds:     notes.Seeds,
-		Log:       b.log,
-
-		ShutOutOlderBuilds: b.mesh.ShutOutOlderBuilds,
-	})
+	b.network, err = core.Connect(core.NetworkConfig{
+		Mesh: mesh.Config{
+			Credentials: b.credentials,
+			Self:        b.self,
+			Listener:    b.ports.peer,
+			Dial:        b.dial,
+			WarmBoxes:   b.cfg.WarmPeers,
+			Seeds:       notes.Seeds,
+			Log:         b.log,
+			Liveness:    &b.liveness,
+		},
+		Ledger: ledger.Config{
+			Cramped:   b.diskFull.Load,
+			Dir:       files.Dir,
+			Progress:  files.Progress,
+			BootDate:  files.BootDate,
+			Found:     notes.MustFound,
+			Recovered: recovered,
+			NoteDir:   b.noteDir(),
+		},
+		OpenLedger: b.openLedger,
+		Place:      b.whereabouts.atStart,
+		Find:       b.whereabouts.finder.Find,
+	}, b.add)
 	if err != nil {
-		return fmt.Errorf("opening the ledger: %w", err)
+		return err
 	}
+	b.mesh = b.network.Mesh
+	b.ledger = b.network.Ledger
+	b.whereabouts.tracker = b.network.Address
 	b.closers = append(b.closers, b.ledger)
-	enroller.Register = b.ledger
 	// This is saved before the ledger runs, so that no version number can be given out twice.
 	if notes.MustFound || recovered {
 		notes.MustFound = false
@@ -180,11 +165,6 @@ func (b *box) wireNetwork() error {
 			return err
 		}
 	}
-	b.add("mesh", b.mesh.Run)
-	b.add("ledger", b.ledger.Run)
-	b.add("renewal", enrol.NewRenewer(enroller, b.mesh).Run)
-	b.trackAddress(notes.Seeds)
-	b.add("moves", moves.Run)
 	b.add("seeds", b.keepSeeds(notes))
 	return nil
 }

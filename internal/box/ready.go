@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -17,18 +16,10 @@ const (
 
 // takeRoles lets other boxes rely on this one from when it has caught up, and hands its roles over when ctx ends.
 func (b *box) takeRoles(ctx context.Context) error {
-	b.mesh.StandAside(true)
 	began := time.Now()
-	for !b.ledger.Ready() {
-		if !sleep.For(ctx, readyPoll) {
-			return nil
-		}
-	}
-	if b.mesh.Settle(ctx) != nil {
+	if b.network.Settle(ctx, readyPoll) != nil {
 		return nil
 	}
-	b.whereabouts.tracker.Settle(ctx)
-	b.mesh.StandAside(false)
 	b.ready.Store(true)
 	b.log.Info("ready", "after", time.Since(began).Round(time.Millisecond), "boxes", len(b.ledger.Roster().Members()), "position", b.ledger.Position())
 	<-ctx.Done()
