@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/address"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh"
@@ -56,6 +57,7 @@ func (b *box) ledgerDir() string { return filepath.Join(b.dir, "ledger") }
 type run struct {
 	process   *network.Process
 	liveness  liveness.Detector
+	network   *core.Network
 	mesh      *mesh.Mesh
 	ledger    *ledger.Ledger
 	delivery  *delivery.Delivery
@@ -85,41 +87,29 @@ func (w *world) newRun(b *box) *run {
 	return r
 }
 
-// wireNetwork follows its namesake in package box.
 func (w *world) wireNetwork(b *box, r *run, found bool) (err error) {
-	log := w.logOf(b)
-	r.mesh = mesh.New(mesh.Config{
-		Credentials: b.credentials,
-		Self:        b.Member,
-		Listener:    r.process,
-		Dial:        r.process.Dial,
-		Seeds:       b.seeds,
-		Log:         log,
-		Roster:      func() *roster.Roster { return r.ledger.Roster() },
-		Revoked:     func(box roster.Box) bool { return r.ledger.Revoked(box) },
-		Date:        r.date,
-		Met:         func(box roster.Box) { r.ledger.Met(box) },
-		Liveness:    &r.liveness,
-	})
-	r.ledger, err = ledger.Open(ledger.Config{
-		Dir:    b.ledgerDir(),
-		Net:    r.mesh,
-		Signer: b.credentials,
-		Found:  found,
-		Self:   b.Member,
-		Seeds:  b.seeds,
-		Log:    log,
-	})
+	place := address.Place{Addr: b.Addr}
+	r.network, err = core.Connect(core.NetworkConfig{
+		Mesh: mesh.Config{
+			Credentials: b.credentials,
+			Self:        b.Member,
+			Listener:    r.process,
+			Dial:        r.process.Dial,
+			Seeds:       b.seeds,
+			Log:         w.logOf(b),
+			Liveness:    &r.liveness,
+		},
+		Ledger:     ledger.Config{Dir: b.ledgerDir(), Found: found},
+		OpenLedger: ledger.Open,
+		Place:      place,
+		Find:       func([]string) address.Place { return place },
+	}, r.add)
 	if err != nil {
-		return fmt.Errorf("open %s's ledger: %w", b.Box, err)
+		return fmt.Errorf("connect %s: %w", b.Box, err)
 	}
-	r.parts = append(r.parts, r.mesh.Run, r.ledger.Run)
+	r.mesh = r.network.Mesh
+	r.ledger = r.network.Ledger
 	return nil
-}
-
-func (r *run) date() time.Time {
-	date, _ := r.ledger.Date()
-	return date
 }
 
 func (w *world) wireCopies(b *box, r *run) error {
@@ -149,16 +139,8 @@ func (w *world) wireCopies(b *box, r *run) error {
 
 func (r *run) add(_ string, part func(context.Context) error) { r.parts = append(r.parts, part) }
 
-// becomeReady follows takeRoles in package box.
 func (r *run) becomeReady(ctx context.Context) error {
-	r.mesh.StandAside(true)
-	for !r.ledger.Ready() {
-		if !sleep.For(ctx, readyPoll) {
-			return nil
-		}
-	}
-	err := r.mesh.Settle(ctx)
-	r.mesh.StandAside(err != nil)
+	err := r.network.Settle(ctx, readyPoll)
 	r.ready.Store(err == nil)
 	return err
 }
