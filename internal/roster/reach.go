@@ -2,6 +2,7 @@ package roster
 
 import (
 	"net/netip"
+	"strconv"
 	"strings"
 )
 
@@ -13,8 +14,10 @@ type Reach struct {
 	Local string
 	// Observed is the IP address that a hidden box's connections come from. The ledger's leader vouches for it.
 	Observed string
-	// Homes are boxes that can be dialled, and to which a hidden box stays connected. The nearer is first. Either may be empty.
+	// Homes are boxes that can be dialled, and to which a hidden box stays connected. The nearer is first. There may be fewer than two.
 	Homes [2]Box
+	// HomeMs are its round trips to them, as it measured them when it chose them.
+	HomeMs [2]int
 }
 
 // A PackedReach is a Reach in one string, which keeps a Member small and comparable: its fields in order, with spaces between.
@@ -28,18 +31,29 @@ func (r Reach) Pack() PackedReach {
 	if r.Hidden {
 		first = hiddenWord
 	}
-	fields := []string{first, r.Local, r.Observed, string(r.Homes[0]), string(r.Homes[1])}
+	fields := []string{first, r.Local, r.Observed}
+	for i, home := range r.Homes {
+		if home != "" {
+			fields = append(fields, string(home), strconv.Itoa(r.HomeMs[i]))
+		}
+	}
 	return PackedReach(strings.TrimRight(strings.Join(fields, " "), " "))
 }
 
 // Unpack makes a Reach of any string.
 func (p PackedReach) Unpack() Reach {
-	var fields [5]string
+	var fields [7]string
 	rest := string(p)
 	for i := range fields {
 		fields[i], rest, _ = strings.Cut(rest, " ")
 	}
-	return Reach{Hidden: strings.HasPrefix(fields[0], hiddenWord), Local: fields[1], Observed: fields[2], Homes: [2]Box{Box(fields[3]), Box(fields[4])}}
+	r := Reach{Hidden: strings.HasPrefix(fields[0], hiddenWord), Local: fields[1], Observed: fields[2]}
+	for i := 0; i < len(r.Homes) && fields[3+2*i] != ""; i++ {
+		r.Homes[i] = Box(fields[3+2*i])
+		ms, _ := strconv.ParseUint(fields[4+2*i], 10, 16) // nonsense reads as zero, or as the most
+		r.HomeMs[i] = int(ms)
+	}
+	return r
 }
 
 // OnlyLocal leaves out all that only other sites need.

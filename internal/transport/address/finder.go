@@ -1,6 +1,7 @@
 package address
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -94,6 +95,7 @@ func RoutePeers(self roster.Member, known ...[]roster.Member) []string {
 	return peers[:min(len(peers), most)]
 }
 
+// ownIP is not valid if the last one is to stand.
 func (f *Finder) ownIP(ips []netip.Addr, peers []string) netip.Addr {
 	if bound := f.Listening.Addr().Unmap(); !bound.IsUnspecified() {
 		return bound
@@ -106,10 +108,9 @@ func (f *Finder) ownIP(ips []netip.Addr, peers []string) netip.Addr {
 		}
 	}
 	// A route that is missing for a moment is no reason to move to another interface.
-	for _, addr := range []string{f.place.Local, f.place.Addr} {
-		if last, err := netip.ParseAddrPort(addr); err == nil && (len(peers) > 0 || slices.Contains(ips, last.Addr())) {
-			return last.Addr()
-		}
+	last, _ := netip.ParseAddrPort(cmp.Or(f.place.Local, f.place.Addr))
+	if f.place.Addr != "" && (len(peers) > 0 || slices.Contains(ips, last.Addr())) {
+		return netip.Addr{}
 	}
 	var best netip.Addr
 	for _, ip := range ips {

@@ -29,6 +29,7 @@ const (
 type homes struct {
 	// chosen are for the roster, and connected are those that now serve, spares included. connected is replaced, never modified.
 	chosen    [2]roster.Box
+	chosenMs  [2]int
 	connected []roster.Box
 	visits    map[roster.Box]visit
 	// seenAt is the latest news of this box's public address.
@@ -52,6 +53,7 @@ func (t *Tracker) tendHomes(ctx context.Context) {
 	if !t.isHidden() {
 		t.Net.Hide(false, nil)
 		h.chosen = [2]roster.Box{}
+		h.chosenMs = [2]int{}
 		h.reviewAt = time.Time{}
 		if t.Place.Local != "" { // a port forward may stop working with no change on this host
 			t.visitInTurn(ctx, peer.Passing, 1)
@@ -140,5 +142,14 @@ func (t *Tracker) review(ctx context.Context) {
 	}
 	fit := func(box roster.Box) bool { return !t.Net.Link(box).Suspect }
 	accepts := func(box roster.Box) bool { return slices.Contains(present, box) || t.visit(ctx, box, peer.Choosing) }
-	h.chosen = choose(candidates(t.self.Box, members, present, t.Net.RTT, fit), accepts)
+	chosen := choose(candidates(t.self.Box, members, present, t.Net.RTT, fit), accepts)
+	if chosen == h.chosen {
+		return
+	}
+	h.chosen = chosen
+	for i, box := range chosen {
+		home, _ := members.Lookup(box)
+		rtt, _ := t.Net.RTT(home.Site)
+		h.chosenMs[i] = int(rtt.Milliseconds())
+	}
 }

@@ -134,6 +134,7 @@ func (t *Tracker) round(ctx context.Context) {
 		was := listed.Reach.Unpack()
 		t.verdict.undialable = was.Hidden
 		t.homes.chosen = was.Homes
+		t.homes.chosenMs = was.HomeMs
 		t.homes.seenAt = cmp.Or(t.homes.seenAt, was.Observed)
 	}
 	t.publish()
@@ -159,6 +160,7 @@ func (t *Tracker) publish() {
 		s.Homes = t.homes.connected
 		s.reach.Hidden = true
 		s.reach.Homes = t.homes.chosen
+		s.reach.HomeMs = t.homes.chosenMs
 		s.reach.Observed = t.homes.seenAt
 	}
 	t.status.Store(&s)

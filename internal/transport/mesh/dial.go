@@ -128,13 +128,15 @@ func (m *Mesh) connect(ctx context.Context, box roster.Box) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return m.race(ctx, m.routes(box), func(r route) error {
-		wire, stream, err := m.handshake(ctx, box, r, m.protocols()...)
-		if err == nil {
-			m.adopt(wire, stream, true)
-		}
-		return err
-	})
+	return m.race(ctx, m.routes(box), func(r route) error { return m.connectBy(ctx, box, r) })
+}
+
+func (m *Mesh) connectBy(ctx context.Context, box roster.Box, r route) error {
+	wire, stream, err := m.handshake(ctx, box, r, m.protocols()...)
+	if err == nil {
+		m.adopt(wire, stream, true)
+	}
+	return err
 }
 
 // handshake dials a box, and makes sure that it is that box.

@@ -21,8 +21,6 @@ import (
 const (
 	// introductionTimeout covers a dial of the home, and the hidden box's own.
 	introductionTimeout = 2*connectTimeout + 200*time.Millisecond
-	// rerouteAfter is how long a spliced connection is left on a longer path than it need take.
-	rerouteAfter = 10 * time.Second
 	// Every box's probes of an absent box fall on its two homes. So the pause between them grows with the network, to 10 s among 4,000 boxes.
 	absentPausePerBox = 2500 * time.Microsecond
 	maxAbsentPause    = 10 * time.Second
@@ -151,32 +149,4 @@ func (m *Mesh) noteAbsenceLocked(l *link, began time.Time) {
 		l.nextDial = until
 		m.absentUntil[m.siteOfLocked(l.box)] = until
 	}
-}
-
-// reviewSpliceLocked retires a spliced connection that this box opened, if it is not needed, or a new one would take a shorter path.
-func (m *Mesh) reviewSpliceLocked(c *connection, now time.Time) {
-	if !c.outbound || now.Sub(c.opened) < rerouteAfter {
-		return
-	}
-	l := c.link
-	other, _ := m.roster.Lookup(l.box)
-	reach := other.Reach.Unpack()
-	nearest := reach.Homes[0]
-	unneeded := !l.kept() && now.Sub(l.used.Load()) >= interestSpan
-	detoured := nearest != "" && nearest != c.home && !l.shuns(nearest) && !m.suspectLocked(nearest)
-	shorter := detoured || !reach.Hidden || !m.hidden.Load()
-	// If the last try came to nothing, so would another.
-	mayTry := l.reroutedFor != other.Reach || now.Sub(l.reroutedAt) >= shunSpan
-	if unneeded || shorter && mayTry {
-		l.reroutedFor = other.Reach
-		l.reroutedAt = now
-		m.detachLocked(c)
-		c.Retire(false)
-	}
-}
-
-// plannedSplices is how many spliced connections a hidden box may plan, so that all plans together take half of the homes' room at most.
-func plannedSplices(members *roster.Roster) int {
-	hidden, homes := members.CountHidden()
-	return homes * maxSplices / (2 * max(hidden, 1))
 }

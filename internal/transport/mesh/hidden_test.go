@@ -97,6 +97,21 @@ func TestASitesRoundTripIsThatOfThePathThroughTheHome(t *testing.T) {
 	})
 }
 
+func TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourHomes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Both homes of s2 and of s3 lie behind them, as seen from s9, but one of its own is on the way.
+		v := newVenues(t, 10, 2, DefaultWarmBoxes, func(site int) bool { return site > 1 && site != 8 })
+		time.Sleep(2 * time.Minute)
+		for _, box := range []roster.Box{"s2-0", "s2-1", "s3-0", "s3-1"} {
+			h := v.box(box)
+			want := time.Duration(9-siteNumber(h.member.Site)) * stepRTT
+			if c := h.current("s9-0"); c.path().RTT != want {
+				t.Errorf("%s goes by %s in %v, and could in %v", box, c.home, c.path().RTT, want)
+			}
+		}
+	})
+}
+
 func TestLosingBothHomesNeedsNoEntryAndNewOnesAreListedLater(t *testing.T) {
 	for _, warmBoxes := range []int{DefaultWarmBoxes, 4} {
 		synctest.Test(t, func(t *testing.T) {

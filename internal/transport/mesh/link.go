@@ -53,9 +53,10 @@ type link struct {
 	// shunned is the home whose connection to the box last stalled, or broke while it was young.
 	shunned   roster.Box
 	shunnedAt time.Time
-	// A shorter path to the box was last sought at reroutedAt, when the roster had reroutedFor.
-	reroutedFor roster.PackedReach
-	reroutedAt  time.Time
+	// A shorter path to the box was last sought at reroutedAt, when the roster had reroutedFor, and reroutedFrom carried the connection.
+	reroutedFrom roster.Box
+	reroutedFor  roster.PackedReach
+	reroutedAt   time.Time
 
 	planned   bool      // kept warm, needed or not
 	dialing   *dial     // nil unless one is under way

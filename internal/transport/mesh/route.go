@@ -45,7 +45,7 @@ func (m *Mesh) routes(box roster.Box) []route {
 	reach := member.Reach.Unpack()
 	isMate := member.Site == m.cfg.Self.Site
 	if reach.Hidden && !isMate {
-		return m.routesByHomes(box, members.Homes(box, reach.Homes))
+		return m.routesByHomes(box, members.Homes(box, m.homesByPath(members, reach)))
 	}
 	var routes []route
 	if isMate && reach.Local != "" {

@@ -132,7 +132,7 @@ func TestSiteMatesWithPortForwardsAndNoHairpinFindEachOtherAndOutliveTheForwards
 	router := n.router(10)
 	var mates []*harness.Box
 	for host := 2; host <= 3; host++ {
-		router.sh("nft add rule ip venue forwards iifname eth0 ip daddr %s tcp dport 740%[2]d dnat to 192.168.1.%[2]d:7400", publicIP(10), host)
+		router.sh("nft add rule ip venue forwards iifname eth0 fib daddr type local tcp dport 740%[1]d dnat to 192.168.1.%[1]d:7400", host)
 		mates = append(mates, n.start(n.behind(router, host), fmt.Sprint("quay-", host), "--advertise", fmt.Sprintf("%s:740%d", publicIP(10), host)))
 	}
 	n.awaitReady()

@@ -1,0 +1,88 @@
+package mesh
+
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// Two hidden boxes have four homes between them, and any of those can carry their connection. Each box can work out
+// the paths through the other's two, and opens a new connection if one is clearly shorter. So the pair ends up on the best.
+
+const (
+	// The end that opened a spliced connection reviews it after reviewAfter, and the other a little later, so that they don't cross.
+	reviewAfter      = crossingWindow + tick
+	otherReviewAfter = reviewAfter + 3*tick
+	// A path is clearly shorter if it saves leastSaving, and one part in leastSavingParts.
+	leastSaving      = 2 * time.Millisecond
+	leastSavingParts = 10
+)
+
+// pathThrough estimates the round trip to a hidden box by way of its ith home.
+func (m *Mesh) pathThrough(members *roster.Roster, reach roster.Reach, i int) time.Duration {
+	home, _ := members.Lookup(reach.Homes[i])
+	toHome, measured := m.RTT(home.Site)
+	if !measured {
+		toHome = peer.UnmeasuredRTT
+	}
+	return toHome + time.Duration(reach.HomeMs[i])*time.Millisecond
+}
+
+// homesByPath puts first the listed home through which the path is shorter.
+func (m *Mesh) homesByPath(members *roster.Roster, reach roster.Reach) [2]roster.Box {
+	if reach.Homes[1] != "" && m.pathThrough(members, reach, 1) < m.pathThrough(members, reach, 0) {
+		return [2]roster.Box{reach.Homes[1], reach.Homes[0]}
+	}
+	return reach.Homes
+}
+
+// reviewSpliceLocked gives a home its room back if a spliced connection is not needed, and replaces one that could take a shorter path.
+func (m *Mesh) reviewSpliceLocked(c *connection, now time.Time) {
+	l := c.link
+	if c.outbound && !l.kept() && now.Sub(l.used.Load()) >= interestSpan {
+		m.detachLocked(c)
+		c.Retire(false)
+		return
+	}
+	other, _ := m.roster.Lookup(l.box)
+	age := now.Sub(c.opened)
+	isYoung := age < reviewAfter || !c.outbound && age < otherReviewAfter
+	hasJustTried := l.reroutedFor == other.Reach && l.reroutedFrom == c.home && now.Sub(l.reroutedAt) < shunSpan
+	if isYoung || hasJustTried || m.life.Err() != nil {
+		return
+	}
+	r, found := m.shorterRouteLocked(c, other)
+	if !found {
+		return
+	}
+	l.reroutedFor = other.Reach
+	l.reroutedFrom = c.home
+	l.reroutedAt = now
+	m.workers.Go(func() { _ = m.connectBy(m.life, l.box, r) }) // if it fails, the old connection stays
+}
+
+func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member) (best route, found bool) {
+	reach := other.Reach.Unpack()
+	if !reach.Hidden {
+		return route{addr: other.Addr}, other.Addr != ""
+	}
+	present := time.Duration(c.splicedRTT.Load())
+	shortest := present - max(leastSaving, present/leastSavingParts)
+	for i, home := range reach.Homes {
+		if home == "" || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {
+			continue
+		}
+		if path := m.pathThrough(m.roster, reach, i); path < shortest {
+			shortest = path
+			best = route{home: home}
+		}
+	}
+	return best, best.home != ""
+}
+
+// plannedSplices is how many spliced connections a hidden box may plan, so that all plans together take half of the homes' room at most.
+func plannedSplices(members *roster.Roster) int {
+	hidden, homes := members.CountHidden()
+	return homes * maxSplices / (2 * max(hidden, 1))
+}
