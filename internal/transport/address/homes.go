@@ -116,7 +116,8 @@ func (t *Tracker) noteVisit(box roster.Box, seenAt string, answered bool) {
 	}
 	// Homes may differ for good, as where a site has two uplinks. Only a change in what one says is news.
 	if ip, err := netip.ParseAddr(seenAt); err == nil && ip.Zone() == "" && seenAt != v.seenAt {
-		if h.seenAt != "" && h.seenAt != seenAt {
+		confirmsVerdict := h.seenAt == "" && (!t.verdict.reached || time.Since(t.verdict.since) < roundTime/2)
+		if h.seenAt != seenAt && !confirmsVerdict {
 			t.Log.Info("other sites see this box at a new address", "from", h.seenAt, "to", seenAt, "says", box)
 			t.moved()
 		}

@@ -130,7 +130,9 @@ func (n *internet) behind(router machine, host int) machine {
 func (n *internet) start(m machine, name string, flags ...string) *harness.Box {
 	site, _, _ := strings.Cut(name, "-")
 	cable := fmt.Sprintf("10.%d.%d.", n.number, len(n.boxes))
-	machine{t: n.t, pid: strconv.Itoa(os.Getpid())}.sh("ip link add t%[1]s up type veth peer name test netns %[1]s; ip addr add %[2]s1/24 dev t%[1]s", m.pid, cable)
+	here := machine{t: n.t, pid: strconv.Itoa(os.Getpid())}
+	here.sh("ip link add t%[1]s up type veth peer name test netns %[1]s; ip addr add %[2]s1/24 dev t%[1]s", m.pid, cable)
+	n.t.Cleanup(func() { here.sh("ip link delete t%s", m.pid) }) // a namespace lasts as long as its sockets linger
 	m.sh("ip link set test up; ip addr add %s2/24 dev test", cable)
 	path := filepath.Join(n.dir, name)
 	argv := []string{harness.Binary(n.t), "serve", "--credentials", path + ".keys", "--data", path, "--disk-mb", "500", "--admin-listen", ":7401"}
