@@ -39,7 +39,7 @@ Other runs shared the cores with the last two, and the code had other changes to
 - Among four equal boxes, publishes stop at three quarters full.
 - No room is kept back for last copies once a first repair has used that reserve.
 - A box whose ledger stands still is stood in for altogether, and not only for the versions that it hasn't heard of.
-- Moves, and a box's word about itself, go straight to the leader, which costs it a connection each. Word of a silence is only a hint, and is relayed.
-  Sent directly, it had the leader of 1,000 simulated boxes make 53 handshakes a second in a cut.
+- Moves, and a box's word about itself, at first went straight to the leader, which cost it a connection each. They are now [letters](work-that-grows.md).
+  Sent directly, word of a silence had the leader of 1,000 simulated boxes make 53 handshakes a second in a cut.
 - A version that follows demand keeps a row of its own in the table of copysets until it is released.
 - The first 15 s of a grace are on a co-holder's word, so that short outages cost the leader nothing. A thief can take that much off the grace of a box that no trusted box can reach.

@@ -53,10 +53,10 @@ busiest box handles about 240 and 280 (`go test ./internal/placement/orders -v -
 
     go run ./lab/scale -scenario live -boxes 1000 -against 250 -readers 3 -reads 1
 
-In the calm, four times the boxes give a reading box 1.22 times the work, and a trusted one 1.16. **The command fails its
+In the calm, four times the boxes give a reading box 1.22 times the work, and a trusted one 1.16. **The command failed its
 limit of 1.5** once the publisher and a twentieth of the boxes have been killed: the worst group grows by 1.69, and on an earlier
 commit by 1.51. With no stream (`-scenario dead -fault 30s -after 20s`, a few commits later) the same three figures
-are 1.40, 1.15 and 2.19. So the stream is not the cause, which was not found.
+are 1.40, 1.15 and 2.19. So the stream is not the cause, which was [the leader's handshakes and the keepers' surveys](work-that-grows.md). Both commands now pass.
 
 ## What was chosen
 
