@@ -19,6 +19,8 @@ func relayable(kind peer.Kind) bool {
 	switch kind {
 	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover, peer.KindLetter:
 		return true
+	case peer.KindOrder, peer.KindOrderEnd, peer.KindOrderRegister, peer.KindParcel:
+		return true
 	}
 	return false
 }
