@@ -1,0 +1,1 @@
+# Work that grew with the network
