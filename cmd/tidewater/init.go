@@ -52,10 +52,6 @@ func newInitCommand() *cobra.Command {
 					access.Keys
 				}{credentials.NetworkID(), keys})
 			}
-			stillNeeded := ""
-			if advertise == "" {
-				stillNeeded = " --advertise HOST:7400"
-			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Made network %[1]s, with %[2]s as its first box. Keep a copy of %[3]s somewhere safe.
 
 These may publish and administer. Keep them secret:
@@ -65,9 +61,9 @@ These may publish and administer. Keep them secret:
   S3 region      %[7]s
 
 Start the box, and then invite others. The network serves once it has three trusted boxes, in at least two sites.
-  tidewater serve --credentials %[3]s --data DIR%[8]s
+  tidewater serve --credentials %[3]s --data DIR
   tidewater invite --credentials %[3]s --trusted
-`, credentials.NetworkID(), name, dir, keys.Token, keys.AccessKey, keys.SecretKey, keys.Region, stillNeeded)
+`, credentials.NetworkID(), name, dir, keys.Token, keys.AccessKey, keys.SecretKey, keys.Region)
 			return err
 		},
 	}

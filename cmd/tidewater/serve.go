@@ -36,7 +36,7 @@ The first box of a network gets its credentials from "tidewater init". Any other
 any running box, with a token from "tidewater invite". The flags for joining are ignored once
 the box has joined, so the same command always starts it again.`,
 		Example: `  tidewater serve --credentials /etc/tidewater --data /var/lib/tidewater
-  tidewater serve --credentials /etc/tidewater --data /var/lib/tidewater --advertise 10.2.0.7:7400 \
+  tidewater serve --credentials /etc/tidewater --data /var/lib/tidewater \
       --name quay-1 --site quay --join 10.1.0.5:7400 --join-token twjoin1_…`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -72,7 +72,7 @@ the box has joined, so the same command always starts it again.`,
 	f.StringVar(&cfg.S3Listen, "s3-listen", "", "`address` for S3 tools (default none)")
 	f.StringVar(&cfg.AdminListen, "admin-listen", "127.0.0.1:7401", "`address` for health checks, metrics and the console")
 	f.StringVar(&cfg.PeerListen, "peer-listen", ":7400", "`address` for other boxes")
-	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` at which other boxes reach --peer-listen, if that names no host")
+	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` at which other boxes reach --peer-listen, such as a port forward (default: this host's own address)")
 	f.StringVar(&cfg.PublicURL, "public-url", "", "`URL` at which riders' clients reach this very box, for failing over (default from --public-ip)")
 	f.IPSliceVar(&cfg.PublicIPs, "public-ip", nil, "`addresses` at which riders reach --listen (default its host, or else that of --advertise)")
 	// Steers riders to boxes that are ready: a killed box was given out for 1.7 to 2.5 s more. Off, since it does nothing until a

@@ -17,6 +17,9 @@ const (
 	// A path is clearly shorter if it saves leastSaving, and one part in leastSavingParts.
 	leastSaving      = 2 * time.Millisecond
 	leastSavingParts = 10
+	// A home is blamed if answers through it lately take slowHomeDelay too long. It may be the other box's fault, so once in slowHomePause at most.
+	slowHomeDelay = 150 * time.Millisecond
+	slowHomePause = time.Minute
 )
 
 // pathThrough estimates the round trip to a hidden box by way of its ith home.
@@ -52,9 +55,17 @@ func (m *Mesh) reviewSpliceLocked(c *connection, now time.Time) {
 	if isYoung || hasJustTried || m.life.Err() != nil {
 		return
 	}
-	r, found := m.shorterRouteLocked(c, other)
+	present := time.Duration(c.splicedRTT.Load())
+	isSlow := l.alive.Service() >= slowHomeDelay && now.Sub(l.shunnedAt) >= slowHomePause
+	if isSlow {
+		present += l.alive.Service()
+	}
+	r, found := m.shorterRouteLocked(c, other, present)
 	if !found {
 		return
+	}
+	if isSlow {
+		l.shun(c.home)
 	}
 	l.reroutedFor = other.Reach
 	l.reroutedFrom = c.home
@@ -62,12 +73,11 @@ func (m *Mesh) reviewSpliceLocked(c *connection, now time.Time) {
 	m.workers.Go(func() { _ = m.connectBy(m.life, l.box, r) }) // if it fails, the old connection stays
 }
 
-func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member) (best route, found bool) {
+func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present time.Duration) (best route, found bool) {
 	reach := other.Reach.Unpack()
 	if !reach.Hidden {
 		return route{addr: other.Addr}, other.Addr != ""
 	}
-	present := time.Duration(c.splicedRTT.Load())
 	shortest := present - max(leastSaving, present/leastSavingParts)
 	for i, home := range reach.Homes {
 		if home == "" || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {

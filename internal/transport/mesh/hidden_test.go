@@ -179,6 +179,31 @@ func TestAHomeThatDropsWhatItCarriesIsGoneRoundInSeconds(t *testing.T) {
 	})
 }
 
+func TestAHomeThatHoldsUpWhatItCarriesIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVenues(t, 6, 1, DefaultWarmBoxes, everySecond)
+		time.Sleep(2 * time.Minute)
+		a := v.box("s1-0")
+		home := v.box(a.current("s5-0").home)
+		for range 30 {
+			v.mu.Lock()
+			for _, p := range v.dialled {
+				if p.other.host == home && p.other.ticketed.Load() {
+					p.other.mu.Lock()
+					p.other.lag = 300 * time.Millisecond
+					p.other.mu.Unlock()
+				}
+			}
+			v.mu.Unlock()
+			_ = a.echo("s5-0")
+			time.Sleep(time.Second)
+		}
+		if c := a.current("s5-0"); c.home == home.member.Box {
+			t.Errorf("it still goes by %s", c.home)
+		}
+	})
+}
+
 func TestANewPublicAddressIsListedAndReachedWithinFifteenSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 8, 2, DefaultWarmBoxes, everySecond)
