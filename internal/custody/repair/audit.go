@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -152,7 +153,8 @@ func (rp *Repairer) needsDial(box roster.Box) bool {
 	return !link.Warm && !link.Suspect
 }
 
-// nextInLine finds the box that is to be asked next about the most versions, and those versions.
+// nextInLine picks a box that is to be asked next, and the versions to ask about. Its chance is in proportion to their number.
+// If the most always won, thousands of boxes would dial the holder of the newest versions at the same moment.
 func (rp *Repairer) nextInLine(audited map[object.Version]*auditedCopy, mayDial bool) (roster.Box, []object.Version) {
 	lists := map[roster.Box][]object.Version{}
 	for v, demand := range audited {
@@ -161,9 +163,13 @@ func (rp *Repairer) nextInLine(audited map[object.Version]*auditedCopy, mayDial 
 		}
 	}
 	var next roster.Box
+	counted := 0
 	for box, versions := range lists {
-		better := cmp.Or(len(versions)-len(lists[next]), cmp.Compare(box, next)) > 0
-		if better && (mayDial || !rp.needsDial(box)) {
+		if !mayDial && rp.needsDial(box) {
+			continue
+		}
+		counted += len(versions)
+		if rand.N(counted) < len(versions) {
 			next = box
 		}
 	}
