@@ -25,13 +25,16 @@ func TestTheConsolePlotsReadsBySiteAndBucketAndHidesPrivateNamesFromAnObserver(t
 
 	b := open(t, n.Boxes[0].AdminURL+"/#view=top")
 	b.signIn(observer.Token)
-	b.until("the day is plotted", `text('#usage-total').startsWith('15 reads and 150 B') && count('#usage .slot') == 4 * 25`)
-	b.until("a name is text, and a private one is left out", `text('#usage-names').includes('<img src=x') && count('#usage-names img') == 0 &&
+	until := func(what, condition string) { // a busy machine may leave a box out, and then a person would ask again
+		b.until(what, `if (text('#usage-total').includes('did not answer')) { $('#usage-again').click(); false } else `+condition)
+	}
+	until("the day is plotted", `text('#usage-total').startsWith('15 reads and 150 B') && count('#usage .slot') == 4 * 25`)
+	until("a name is text, and a private one is left out", `text('#usage-names').includes('<img src=x') && count('#usage-names img') == 0 &&
 		text('#usage-buckets').includes('paid') && !text('#usage-names').includes('final')`)
 	b.click(`#usage-sites a[href$="site=s1"]`)
-	b.until("it is of one site", `text('#usage-total').startsWith('10 reads')`)
+	until("it is of one site", `text('#usage-total').startsWith('10 reads')`)
 	b.click(`#usage-buckets a[href*="bucket=menus"]`)
-	b.until("it is of one bucket", `text('#usage-total').startsWith('5 reads')`)
+	until("it is of one bucket", `text('#usage-total').startsWith('5 reads')`)
 	b.click(`#usage-choice a[href*="last=week"]`)
-	b.until("it is of a week", `text('#usage-total').startsWith('5 reads') && count('#usage .slot') == 4 * 169`)
+	until("it is of a week", `text('#usage-total').startsWith('5 reads') && count('#usage .slot') == 4 * 169`)
 }

@@ -13,7 +13,7 @@ const POLL_MS = 1000, TIMEOUT_MS = 5000, MAX_DECISIONS = 40, FRESH_MS = 20_000;
 // The list of every box is large, and so is asked for less often.
 const ALL_BOXES_MS = 3000;
 // Top asks every box, and some are on metered links, so outside dev it is seldom asked again.
-const TOP_MS = 900_000, DEV_TOP_MS = 5000, TOP_TIMEOUT_MS = 60_000, TOP_NAMES = 50;
+const TOP_MS = 900_000, SOON_TOP_MS = 5000, TOP_TIMEOUT_MS = 60_000, TOP_NAMES = 50;
 const VIEWS = ['overview', 'site', 'sites', 'boxes', 'objects', 'top'];
 
 const map = new SiteMap($('#map'), site => go({...here(), name: watched, site: site === here().site ? '' : site}));
@@ -52,7 +52,7 @@ function complain(error) {
 // askTop is not waited for, since a large network takes seconds to answer.
 function askTop() {
   const {site, bucket, last} = here(), query = {site, bucket, hours: last ? 168 : 24, names: TOP_NAMES}, key = address(here());
-  if (usage.key === key && (usage.isAwaited || Date.now() - usage.at < (dev ? DEV_TOP_MS : TOP_MS))) return;
+  if (usage.key === key && (usage.isAwaited || Date.now() - usage.at < (dev || usage.report.error ? SOON_TOP_MS : TOP_MS))) return;
   const asked = (usage = {key, isAwaited: true, report: usage.key === key ? usage.report : undefined});
   ask('v1/top', query, 'GET', TOP_TIMEOUT_MS).catch(error => ({error: error.message}))
     .then(report => Object.assign(asked, {report, isAwaited: false, at: Date.now()})).then(show);
@@ -145,6 +145,7 @@ $('#crowd').onclick = () => order('dev/crowd', {name: watched, site: here().site
 $('#cut').onclick = () => order('dev/cut', dev.cut?.length ? {} : {site: cutTarget()}, 'PUT');
 $('#usage-again').onclick = () => {
   usage = {};
+  show();
   wake();
 };
 $('#only').onchange = show;
