@@ -18,6 +18,8 @@ const (
 	Witnesses     = 2
 	// It must also pass it by peakFactor times their peaks. Among boxes that are equally busy, two are often quick by chance.
 	peakFactor = 2
+	// No queue explains a delay of clearFactor times theirs.
+	clearFactor = 2 * outlierFactor
 
 	// A late probe adds one to a peer's score, and a prompt one takes one off. It is an outlier from guiltyScore until it is back
 	// at zero. Meanwhile a late probe adds two, so it takes over half of them to condemn a peer, and under a third to clear it.
@@ -62,6 +64,11 @@ func (p Path) ControlLimit(delay time.Duration) time.Duration {
 	return (delay - p.Tolerance()) / outlierFactor
 }
 
+// IsBusy reports whether a control's delay is a queue of which the peer's might be an unlucky case.
+func (p Path) IsBusy(control, delay time.Duration) bool {
+	return control > max(p.Tolerance(), delay/clearFactor)
+}
+
 // ControlDelay is what a control's answer counts for, given the control's Peak.
 func ControlDelay(delay, peak time.Duration) time.Duration {
 	return max(delay, peak*peakFactor/outlierFactor)
@@ -94,8 +101,18 @@ type Probe struct {
 	Delay, Disk time.Duration
 	// Late is whether enough controls were within the ControlLimit.
 	Late bool
-	// Busy is whether one of those was itself beyond the tolerance. Among such queues, a long delay counts only once.
+	// Busy is whether one of those IsBusy. Among such queues, a long delay counts only once.
 	Busy bool
+}
+
+// LeastGap is how long to leave a peer after a probe, given its worst service time. A box that stalls for seconds,
+// and runs briefly, must not be cleared within one run. But while it is late, its site-mates' readers are waiting for the verdict.
+func (p Probe) LeastGap(worst time.Duration) time.Duration {
+	const afterLate, afterPrompt = 100 * time.Millisecond, 500 * time.Millisecond
+	if p.Late {
+		return min(worst/2, afterLate)
+	}
+	return min(worst/2, afterPrompt)
 }
 
 func (p Probe) weight() int {

@@ -94,8 +94,7 @@ func (m *Mesh) try(c *connection, bytes int) {
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		// A box that stalls for seconds, and runs briefly, must not be cleared within one run.
-		if !ok || !m.waitAbout(max(gap, min(worst/2, tick))) {
+		if !ok || !m.waitAbout(max(gap, probe.LeastGap(worst))) {
 			return
 		}
 	}

@@ -97,7 +97,7 @@ func (r round) run(ctx context.Context) (liveness.Probe, error) {
 		}
 		if witnesses == liveness.Witnesses {
 			probe.Late = true
-			probe.Busy = slowest > r.path.Tolerance()
+			probe.Busy = r.path.IsBusy(slowest, probe.Delay)
 			break
 		}
 	}
