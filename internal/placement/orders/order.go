@@ -26,6 +26,8 @@ type order struct {
 	root   roster.Member
 	series *series
 	opened time.Duration
+	// after was the newest version then. Only later ones are sent.
+	after object.Version
 
 	// path has the boxes above this one, top first. It is empty at the root, and while the box has no parent.
 	path []roster.Box
@@ -67,6 +69,7 @@ func (o *Orders) openLocked(id object.Series, reason string) *order {
 		return nil
 	}
 	r := &order{id: id, root: root, series: o.seriesLocked(id), opened: o.now(), shunned: map[roster.Box]time.Duration{}}
+	r.after = r.series.newest.version
 	o.orders[id] = r
 	o.decideLocked(placement.Order, r, reason)
 	o.callSoonLocked(r)

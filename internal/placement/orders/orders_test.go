@@ -222,3 +222,15 @@ func TestAStolenBoxCanMakeNoOtherSiteKeepPassOnOrOrderAnything(t *testing.T) {
 		}
 	})
 }
+
+func TestNamesPublishedBeforeAnOrderMayStillBePrefetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 3, 1)
+		reader := w.boxes[2]
+		before := w.boxes[0].stream(3, nil)
+		after := w.boxes[0].stream(3, []*box{reader})
+		if reader.orders.Covers(&before) || !reader.orders.Covers(&after) {
+			t.Errorf("the order covers the earlier name: %v; the later: %v", reader.orders.Covers(&before), reader.orders.Covers(&after))
+		}
+	})
+}

@@ -128,7 +128,7 @@ func (o *Orders) Read(rec *object.Record) {
 }
 
 // Covers reports whether a version goes where it is ordered, so that guessing would only waste bytes.
-// That is so where an order stands, and everywhere for the segments of a stream.
+// That is so where an order stood before it was published, and everywhere for the segments of a stream.
 func (o *Orders) Covers(rec *object.Record) bool {
 	if o == nil || !isOrderable(rec) {
 		return false
@@ -138,5 +138,6 @@ func (o *Orders) Covers(rec *object.Record) bool {
 	defer o.mu.Unlock()
 	s, ok := o.known.Peek(id)
 	isRecent := ok && s.newest.unixMs-rec.PublishedUnixMs <= recentFor.Milliseconds()
-	return ok && s.hasPlaylist || isRecent && o.orders[id] != nil
+	r := o.orders[id]
+	return ok && s.hasPlaylist || isRecent && r != nil && rec.Version > r.after
 }
