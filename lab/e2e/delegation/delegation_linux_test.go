@@ -14,7 +14,8 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestMain(m *testing.M) { harness.MainOnPackets(m) }
+// Of five sites, s3 and s4 are behind NAT.
+func TestMain(m *testing.M) { harness.MainOnPackets(m, "-nat=0.4") }
 
 const unbound = "/usr/sbin/unbound"
 
@@ -71,11 +72,10 @@ func TestAResolverFollowsADelegationAndEachRiderIsSentToItsOwnSite(t *testing.T)
 			t.Skip("needs", tool)
 		}
 	}
-	n := harness.Start(t, 4, 2, "--trusted-sites", "3", "--trusted", "1")
+	n := harness.Start(t, 5, 2, "--trusted-sites", "3", "--trusted", "1")
 	hub := n.Boxes[0]
-	depot := n.Site("s1")
+	mall := n.Site("s4")
 	outsider := n.Site("s2")[0]
-	harness.MustRun(t, "site", "--dir", n.Dir, "s1", "--riders", ipOf(depot[0]))
 	harness.MustRun(t, "site", "--dir", n.Dir, "s3", "--riders", "203.0.113.0/24", "--metered")
 	harness.MustRun(t, "bucket", "--dir", n.Dir, "shop", "--host", "www.shop.edge.example")
 	hub.Stop()
@@ -98,10 +98,10 @@ func TestAResolverFollowsADelegationAndEachRiderIsSentToItsOwnSite(t *testing.T)
 		})
 	}
 	venue := n.Site("s3")
-	for _, on := range []*harness.Box{depot[0], outsider} {
+	for _, on := range []*harness.Box{mall[0], outsider} {
 		startResolver(t, on, ipOf(hub))
 	}
-	resolves(depot[0], "www.shop.edge.example", ipOf(depot[0]), ipOf(depot[1]))
+	resolves(mall[0], "www.shop.edge.example", ipOf(mall[0]), ipOf(mall[1]))
 	resolves(outsider, "+subnet=203.0.113.0/24 edge.example", ipOf(venue[0]), ipOf(venue[1]))
 	resolves(outsider, "+subnet=192.0.2.0/24 edge.example", "198.51.100.1")
 

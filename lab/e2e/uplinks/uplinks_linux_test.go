@@ -18,13 +18,13 @@ var (
 	objectKB = flag.Int("object-kb", 1000, "the mean size of those")
 )
 
-func TestMain(m *testing.M) { harness.MainOnPackets(m) }
+func TestMain(m *testing.M) { harness.MainOnPackets(m, "-packets=tuned", "-nat=0.33") }
 
-// venue is the one ordinary site of four.
+// venue is the nearest site that can be dialled to the two behind NAT, and so would be their home.
 const venue = "s3"
 
 func start(t *testing.T) (n *harness.Network, others []*harness.Box) {
-	n = harness.Start(t, 4, 2, "--trusted-sites", "3", "--trusted", "1", "--disk-mb", "4000")
+	n = harness.Start(t, 6, 2, "--trusted-sites", "3", "--trusted", "1", "--disk-mb", "4000")
 	return n, n.Where(func(b *harness.Box) bool { return b.Site != venue })
 }
 
