@@ -134,7 +134,7 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	defer f.mu.Unlock()
 	now := time.Since(f.born)
 	event(now)
-	f.machine.LimitSpeed(f.Catalog.Roster().Venue(f.self.Site).UplinkBytesPerSecond())
+	f.machine.LimitSpeed(f.Catalog.Roster().Venue(f.self.Site).UplinkBytesPerSecond(), now)
 	effects := f.machine.Flush(now)
 	for _, ask := range effects.Asks {
 		if ask.To.Role == machine.Feeder {

@@ -78,9 +78,13 @@ func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present ti
 	if !reach.Hidden {
 		return route{addr: other.Addr}, other.Addr != ""
 	}
+	if r, found := m.routeSparingLocked(c.home, other); found {
+		return r, true
+	}
 	shortest := present - max(leastSaving, present/leastSavingParts)
 	for i, home := range reach.Homes {
-		if home == "" || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {
+		listed, _ := m.roster.Lookup(home)
+		if home == "" || !listed.CanBeHome() || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {
 			continue
 		}
 		if path := m.pathThrough(m.roster, reach, i); path < shortest {

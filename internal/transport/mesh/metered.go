@@ -21,3 +21,16 @@ func (m *Mesh) spareIfMeteredLocked(box roster.Box, link *peer.Link) {
 		link.Service += meteredService
 	}
 }
+
+// routeSparingLocked finds another way to a hidden box, however long, if the home of the present one has become metered.
+func (m *Mesh) routeSparingLocked(present roster.Box, other roster.Member) (r route, found bool) {
+	if home, _ := m.roster.Lookup(present); home.CanBeHome() {
+		return route{}, false
+	}
+	for _, home := range m.roster.Homes(other.Box, other.Reach.Unpack().Homes) {
+		if !m.suspectLocked(home.Box) {
+			return route{home: home.Box}, true
+		}
+	}
+	return route{}, false
+}

@@ -96,6 +96,8 @@ type uplink struct {
 	flights int
 	// booked has this box's own requests.
 	booked timetable
+	// isLimited says that speed is an operator's limit, so that an answer which comes early frees no time.
+	isLimited bool
 	// lastAnswered is the latest that any answer was due on an idle link.
 	lastAnswered time.Duration
 	paths        map[roster.Site]*path
@@ -210,8 +212,10 @@ func (u *uplink) ended(f flight) {
 	u.flights--
 	if u.flights == 0 {
 		u.load = 0
-		u.booked = u.booked[:0]
 		u.widened = 0
+	}
+	if u.flights == 0 && !u.isLimited {
+		u.booked = u.booked[:0]
 	}
 }
 
