@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -75,6 +76,17 @@ type sighting struct {
 func (w *Watchdog) sight(path string) (s sighting) {
 	s.stamp, s.err = w.Stat(path)
 	return s
+}
+
+// Sizes gives the size of each file in a folder, or zero where it can't be read. It is far cheaper than a Stat for each.
+func Sizes(disk Disk, dir string) (map[string]int64, error) {
+	var mu sync.Mutex
+	sizes := map[string]int64{}
+	return sizes, Watch(disk).survey(dir, func(name string, found sighting) {
+		mu.Lock()
+		defer mu.Unlock()
+		sizes[name] = found.stamp.Bytes
+	})
 }
 
 // survey visits each name in a folder, perhaps from several goroutines at once.

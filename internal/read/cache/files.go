@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
@@ -171,24 +172,24 @@ func (c *Cache) write(f file) error {
 // load indexes the files that an earlier run left, and removes any that it can't account for.
 func (c *Cache) load() {
 	_ = c.disk.MakeDir(folder)
-	names, _ := c.disk.List(folder)
+	sizes, _ := store.Sizes(c.disk, folder)
+	names := slices.Sorted(maps.Keys(sizes))
 	// Chunks go first, so that ChunkHashes with no chunk left can be told apart.
 	for _, hashes := range []bool{false, true} {
 		for _, name := range names {
-			if path := folder + "/" + name; strings.HasSuffix(name, hashesSuffix) == hashes && !c.adopt(path) {
+			if path := folder + "/" + name; strings.HasSuffix(name, hashesSuffix) == hashes && !c.adopt(path, sizes[name]) {
 				_ = c.disk.Remove(path)
 			}
 		}
 	}
 }
 
-func (c *Cache) adopt(path string) bool {
+func (c *Cache) adopt(path string, bytes int64) bool {
 	var p object.Piece
 	var chunks object.ChunkSet
 	_, _ = fmt.Sscanf(path, folder+"/%d.%d.%d", &p.Version, &p.Index, &chunks) // the name is checked by making it again
-	stamp, err := c.disk.Stat(path)
-	room := c.budget.Footprint(stamp.Bytes)
-	if err != nil || p.Version == 0 || stamp.Bytes == 0 || stamp.Bytes > object.PieceBytes {
+	room := c.budget.Footprint(bytes)
+	if p.Version == 0 || bytes == 0 || bytes > object.PieceBytes {
 		return false
 	}
 	if held := c.versions[p.Version]; path == hashesPath(p.Version) && held != nil && c.budget.ReserveDemand(room) {
