@@ -110,10 +110,11 @@ the box has joined, so the same command always starts it again.`,
 	return cmd
 }
 
-// addSpareThread gives a box with two cores a third thread. The kernel often wakes one of two on the core
-// that the other is using, and leaves them there for milliseconds. With three, neither core stands idle.
+// addSpareThread gives a box with one or two cores a thread more. With only one, every sync and chore stops the reads.
+// The kernel often wakes one of two on the core that the other is using, and leaves them there for milliseconds.
 func addSpareThread() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() == 2 && runtime.GOMAXPROCS(0) == 2 {
-		runtime.GOMAXPROCS(3)
+	cores := runtime.NumCPU()
+	if os.Getenv("GOMAXPROCS") == "" && cores <= 2 && runtime.GOMAXPROCS(0) == cores {
+		runtime.GOMAXPROCS(cores + 1)
 	}
 }
