@@ -15,6 +15,9 @@ const (
 	savedFolder = "placement"
 	savedPath   = "placement/table"
 	savingPath  = "placement/table.new"
+	// It is saved early, at the next saveTick, if more than one read in unsavedOneIn has come since the last save.
+	saveTick     = time.Minute
+	unsavedOneIn = 4
 	// maxSavedBytes is several times the largest table.
 	maxSavedBytes = 256 << 20
 )
@@ -49,17 +52,23 @@ func (e *Engine) load() []byte {
 	return saved
 }
 
-// keepSaved saves the table while it changes, and once more when ctx ends.
+// keepSaved saves the table while it changes, and once more when ctx ends. A young table is saved more
+// often, since a start must look up in the catalogue every copy that came after the last save.
 func (e *Engine) keepSaved(ctx context.Context) {
-	ticker := time.NewTicker(max(time.Minute, e.Scales.Steady()))
+	ticker := time.NewTicker(saveTick)
 	defer ticker.Stop()
+	var waited time.Duration
 	for savedAt := e.reads(); e.Disk != nil && ctx.Err() == nil; {
 		select {
 		case <-ticker.C:
+			waited += saveTick
 		case <-ctx.Done():
 		}
-		if reads := e.reads(); reads != savedAt && e.save() == nil {
+		reads := e.reads()
+		isDue := waited >= e.Scales.Steady() || ctx.Err() != nil || (reads-savedAt)*unsavedOneIn > reads
+		if isDue && reads != savedAt && e.save() == nil {
 			savedAt = reads
+			waited = 0
 		}
 	}
 }
