@@ -1,0 +1,44 @@
+# Boxes behind NAT
+
+With seven venues behind NAT a third of reads failed, and `status` said that nothing was wrong. A box that DHCP moved went on
+giving riders its dead address. [The design](../docs/design/nat.md) says what is done now.
+
+## What relaying costs
+
+`tidewater-lab generate weekday --seed S --boxes 24 --duration 60s`, then `run --links packets --real-time --nat N`: three networks
+at once, on 10 cores each of a quiet machine. A cell is one run for each of seeds 5211, 5212 and 5213. No read or publish failed.
+
+| behind NAT | none | half the sites | every site with no trusted box |
+| --- | --- | --- | --- |
+| sites, of 10, 12, 12 | 0 | 5, 6, 6 | 5, 7, 7 |
+| p99 wait, ms | 26.1, 61.8, 30.6 | 28.6, 58.2, 37.0 | 27.8, 65.2, 34.7 |
+| over the routed one's | | 1.10, 0.94, 1.21 | 1.07, 1.06, 1.13 |
+| bytes between sites, over the routed one's | | 1.06, 1.09, 1.11 | 1.10, 1.12, 1.15 |
+| a publish's p99, s | 1.7, 1.1, 1.6 | 1.7, 1.1, 1.7 | 3.5, 2.6, 5.1 |
+| the wait's ratio, with each splice left at the nearest home | | 1.16, 0.96, 1.25 | 1.00, 0.95, 1.22 |
+
+The lab gives five sites a trusted box, so the last column is little more than half, and for the first seed the same network. That pair shows the noise: up to 16%.
+A publish's p99 is the slowest of about 70.
+
+## Choices
+
+- **No hole punching.** The aim was 1.3 times the routed p99, and relaying meets it. That p99 is a far miss, and a home near either
+  end adds little to one. Punching would also need the relay as its fallback.
+- **A splice is two TCP connections,** not a stream inside the home's own. The kernel then does the flow control, one pair's loss holds up
+  no other, and a dial back is the same code. `splice(2)` would hold two pipes for each idle pair, so bytes are copied through pooled buffers.
+- **The best of a pair's four homes.** Its gain in the table is inside the noise. It stays for the case that these towns lack, a site whose homes
+  both lie behind it (`TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourHomes`), and since it is also what moves a pair off a slow or metered home.
+- **No lanes through a home.** It could drop one lane's bytes, and pass the pings.
+- **Spare homes by hashing.** With listed homes alone, a cut that hid half of them would need an entry from a quarter of all hidden boxes, at once.
+  With hashed ones alone, homes would be far.
+- **No test at joining.** It would cost every routed box a handshake, and go stale. The dials that arrive anyway are the proof.
+- **The leader lists the public address.** Riders are steered by it, so a stolen box could otherwise claim another venue's.
+- **One string in the roster.** Separate fields would have nearly doubled every member, in routed networks too.
+- **The address is polled,** which works on any system. In `lab/e2e/nat` riders had a box's new address after 3.2 s, and other sites a
+  venue's new public one after 1.6 s. A dead holder, killed together with a home, was repaired in 38 and 41 s.
+
+## What went wrong
+
+- A box that had been cut off blamed its homes, and listed new ones at the heal. Their silence now counts only while it has news from the ledger.
+- The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
+  On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.
