@@ -27,6 +27,8 @@ const (
 	maxResuming = 8
 	// maxShed reads may be held after the gate has shed them. They are what an overload leaves behind it: a few seconds' work.
 	maxShed = 512
+	// Once the gate has no limit, each keeps its turn for only freeTurn, so all have had one within a second.
+	freeTurn = 10 * time.Millisecond
 	// interimEvery is half of the second for which a client bears silence.
 	interimEvery = 500 * time.Millisecond
 	// maxBehindInterims are sent while the box is behind with the ledger. After a heal so are its site-mates, but not for longer than this.
@@ -74,8 +76,7 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 			if !r.queueShed(waiting) {
 				return r.tryOnceMore(ctx, q, answer, err)
 			}
-			err = r.try(ctx, q, answer)
-			r.endTurn(waiting, err)
+			err = r.useTurn(waiting, func() error { return r.try(ctx, q, answer) })
 		case sleep.For(waiting, pause/2+rand.N(pause)):
 			err = r.try(ctx, q, answer)
 		}
@@ -114,12 +115,22 @@ func (r *Reader) takeTurn(ctx context.Context) bool {
 	}
 }
 
-// endTurn gives the place back, after a pause if the next read would only be shed as this one was.
-func (r *Reader) endTurn(ctx context.Context, outcome error) {
-	if errors.Is(outcome, admission.ErrShed) {
+// useTurn tries a shed read again, and gives its place back. That is after a pause if the next would only be shed as this one
+// was. It is early if the overload has ended, or the rest would wait for each other's round trips.
+func (r *Reader) useTurn(ctx context.Context, try func() error) error {
+	giveBack := sync.OnceFunc(func() { <-r.resuming })
+	defer giveBack()
+	early := time.AfterFunc(freeTurn, func() {
+		if !r.Gate.Limited() {
+			giveBack()
+		}
+	})
+	err := try()
+	early.Stop()
+	if errors.Is(err, admission.ErrShed) {
 		sleep.For(ctx, leastPause)
 	}
-	<-r.resuming
+	return err
 }
 
 // awaitNews waits for the ledger to get past a position, or to confirm that it is fresh.

@@ -125,8 +125,9 @@ func TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded(t *testing.T
 		time.Sleep(time.Second)
 
 		time.AfterFunc(100*time.Millisecond, func() { fetcher.relieved.Store(true) })
-		if o := r.try("c0", api.Query{Name: near.Name, Patience: 5 * time.Second}); o.err != nil {
-			t.Error(o.err)
+		began := time.Now()
+		if o := r.try("c0", api.Query{Name: near.Name, Patience: 5 * time.Second}); o.err != nil || time.Since(began) > time.Second {
+			t.Errorf("after %v: %v", time.Since(began), o.err)
 		}
 	})
 }
