@@ -16,7 +16,7 @@ const (
 	maxOverspending = 10
 	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
 	// for both. And a line that is too high keeps itself there, since the misses below it then seem to cost nothing.
-	slowShare = 0.03
+	slowShare = 0.05
 	// waitMemory is how many of a box's reads that is judged by.
 	waitMemory = 1024
 	// openingBytes lets a box that has needed nothing yet prefetch a little.

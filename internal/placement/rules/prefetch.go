@@ -15,10 +15,11 @@ const maxCandidates = 2048
 
 const (
 	// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
-	firstFillShare = 0.25
+	firstFillShare = 0.2
 	// The first fill keeps pace with the reads, and waits until they have opened their connections and measured the link.
-	// Otherwise a network that starts all at once fills all at once, when its readers miss most.
-	firstFillPerRead     = 24 << 10
+	// Otherwise a network that starts all at once fills all at once, when its readers miss most. A slower pace
+	// takes as many bytes, and leaves more reads missing meanwhile.
+	firstFillPerRead     = 128 << 10
 	readsBeforeFirstFill = 256
 )
 
