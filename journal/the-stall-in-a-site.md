@@ -1,6 +1,57 @@
 # The stall inside a site
 
-In the last run of 400 boxes, 56% of the slowest reads never left their site, and the lab's player and links were 3 to 6 ms late at p99.
+In the run of 400 boxes at `1d4db6b`, 56% of the slowest reads never left their site, and the lab's player and links were 4 to 6 ms late at p99.
 
-One station of that workload, with its own reads, shows the same on one machine. With `--real-time` the player
-was 0.3 ms late there and the links 0.2, against 0.9 and 1.3 before. Those are single runs, on a shared machine.
+## Making it happen on one machine
+
+A small `target` doesn't show it: with 16 boxes, 96% of reads are hits. So I took one station of eight boxes out of the workload
+for 400, with its own reads and every publish, and put the floor on three more boxes. That had the large run's mix (43% box, 55% site, 1.4% remote),
+its median of 3.1 ms, and most of its tail inside the site. Boxes had one thread each, half a core, and disks on ext4.
+
+## What the traces showed
+
+1. **A box with one thread stops whenever that is busy, or in a system call.** Go takes a thread back from a call only when its monitor
+   next looks, which in a quiet process is every 10 ms. In 40 s of execution traces, the spells of over 5 ms were the audit of floors (up to 102 ms),
+   the collector (73), writing demand copies (48), a read from the disk (40), the ledger's syncs (31) and `/metrics` (12). No read waited for a lock.
+   Standing orders had every box sync its log over 30 times a second. That was newer than the large run, and has been mended apart from this.
+2. **A train more than doubles a station's reads for three seconds,** and all its boxes are on one machine. In a run whose cores were often full, a small read from
+   a site-mate had a p99 of 12 ms between trains, and 56 with one. The mean load says nothing of that.
+3. **The lab asked every box for its metrics at once,** each 5 s. Slow hits came in clusters at those moments.
+4. **The host.** In one timed run of six, the virtual machine's cores waited for real ones for 10% of the time, against under 1% in the other two of that build.
+   That run alone looked like the large one: the player was 2.3 ms late, and 40 to 59% of the tail was inside the site, with any number of threads.
+
+## What each change gains
+
+The station had four cores of a machine that ran nothing else. Each row has three runs, old and new lab alternately, and that run is left out of the old lab's. These are p99s in ms.
+
+| lab | threads | a small hit | a small read from a site-mate | player late | links late | boxes' cores |
+| --- | --: | --: | --: | --: | --: | --: |
+| old | 1 | 3.6–5.2 | 13.0–18.2 | 0.5–0.6 | 0.6–0.7 | 1.03 |
+| old | 2 | 3.1–3.6 | 12.1–15.2 | 0.6–0.7 | 0.6–0.7 | 1.18 |
+| old | 3 | 3.4–3.5 | 11.4–12.0 | 0.6 | 0.7 | 1.24 |
+| new | 1 | 2.6–4.3 | 11.5–13.8 | 0.5–0.6 | 0.5–0.7 | 1.03 |
+| new | 2 | 2.0–2.8 | 9.9–11.1 | 0.5–0.6 | 0.6–0.7 | 1.19 |
+| new, `--real-time` | 1 | 3.8–5.3 | 13.5–18.0 | 0.2–0.3 | 0.1–0.2 | 1.06 |
+| new, `--real-time` | 2 | 2.0–3.1 | 9.5–13.7 | 0.2–0.3 | 0.1–0.2 | 1.17 |
+| old, in the run with a busy host | 1 | 9.2–10.2 | 28.3–28.9 | 2.3–2.4 | 1.6 | 1.20 |
+
+- **Two threads** cost 15% more CPU. A large run now uses them, and a box with one core has them by default. One thread had been the lab's economy: a real box with two cores has three.
+- **The new lab** asks for metrics over 1.5 s, and audits on threads that push ahead of none. Its relay's loop is no longer locked to a thread, and its
+  clocks are no longer mapped from a file on the disk. Those two came of reading the code, and no trace caught either. None of the four was timed alone.
+- **`--real-time`** makes the lab punctual, and no read faster: the boxes wait in its place. It is for large runs, so that lateness there is the host's alone.
+- **The lab is hardly cheaper:** 0.49 to 0.53 of a core, from 0.53 to 0.55. The audit of disk use takes half of what it did. The rest is mostly the kernel's sending and waking.
+
+Not built: scrubbing by direct reads. A scrub does drop a file from the page cache, and such reads waited up to 1.7 s behind other programs' flushes, but only a reader of that very file waits with it.
+
+## A whole site's restart
+
+Its reads count as live from the instant that it is started. A twentieth of the network must therefore serve within about a second, or that 5 s misses any limit on its p99.
+The station took 1.45 s, on four cores that it filled, and 3.6 s when it had 24,000 entries to replay since the last checkpoint.
+Two parts grow with the cache. Sizing 15,000 demand copies now takes 48 ms, from 207. And a placement table is saved each minute while it is
+young, since a start looks up in the catalogue every copy that the table lacks, and it was first saved after ten minutes.
+
+## What one machine leaves open
+
+- Is the rest of the large runs' tail the hosts'? The report now has the time that they steal.
+- What does a hop cost in a site that is split between machines? A quarter of the 400 boxes are in one.
+- What do relays, far misses and thin uplinks add? The station had none of them.
