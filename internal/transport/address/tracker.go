@@ -142,7 +142,7 @@ func (t *Tracker) round(ctx context.Context) {
 		t.judge(ctx, members)
 	}
 	t.tendHomes(ctx)
-	t.verdict.tried = t.verdict.tried || t.verdict.asked
+	t.verdict.tried = t.verdict.tried || t.verdict.asked || t.isHidden() // to be hidden works, even if it is needless
 	t.publish()
 }
 
