@@ -54,7 +54,7 @@ func Flags(f *flag.FlagSet) *Options {
 	// Lets a cut of 150 s stand in for one of 25 minutes, which would take two hours or more among 4,000 boxes. Off, since a real log
 	// is longer. Turn it on to try snapshots: journal/simulating-at-size.md.
 	f.BoolVar(&o.ShortLog, "short-log", false, "keep under two minutes of the ledger's log, so that a longer cut ends in snapshots")
-	f.IntVar(&o.ObjectsPerBox, "objects", 10, "objects in the catalogue for each box; the target has 50")
+	f.IntVar(&o.ObjectsPerBox, "objects", usualObjects, "objects in the catalogue for each box; the target has 50")
 	f.Float64Var(&o.Publishes, "publishes", 0, "publishes a second (default: 2, or the scenario's own)")
 	f.Float64Var(&o.Busiest, "busiest", 0, "the `share` of them that go through one box (default: the scenario's own)")
 	f.Float64Var(&o.Changes, "changes", 0, "changes to the roster in a second (default: the scenario's own)")

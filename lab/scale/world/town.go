@@ -17,6 +17,8 @@ import (
 
 const (
 	fewestTrusted = 5
+	// usualObjects is the catalogue's, for each box.
+	usualObjects = 10
 	// A disk has room for floorShares of a box's part of the floor, and for demandShare of the catalogue. That makes the
 	// target's 2% among 4,000 boxes, and a smaller network's reads miss about as often.
 	floorShares = 4
@@ -47,7 +49,8 @@ func (w *world) layOut() error {
 	}
 	cutOff := sitesCutOff(town)
 	publishedPerBox := w.Publishes * (warmup + calm + w.Fault + w.After).Seconds() / float64(w.Boxes)
-	diskObjects := floorShares*floorCopies*max(float64(w.ObjectsPerBox), publishedPerBox) + demandShare*float64(len(w.objects))
+	objectsPerBox := float64(max(w.ObjectsPerBox, usualObjects)) // a smaller disk would hardly hold the largest object
+	diskObjects := floorShares*floorCopies*max(objectsPerBox, publishedPerBox) + demandShare*objectsPerBox*float64(w.Boxes)
 	net := network.New(roundTrips(town))
 	for _, s := range town.Sites {
 		here := &site{Site: net.AddSite(s.UplinkMbit / w.Narrower), inNeighbourhood: slices.Contains(cutOff, s.Name)}
