@@ -36,6 +36,9 @@ const (
 	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
 	hedgeShare = 0.04
 	hedgeBurst = 24
+	// A Tick looks at every job, and every late job asks for Ticks. So that thousands don't keep a box too busy
+	// to end them, the next waits restPerLateJob for each that is long overdue.
+	restPerLateJob = 100 * time.Microsecond
 	// switchCost must be saved by taking a read's next chunk from another box, since that is another request.
 	switchCost = 2 * time.Millisecond
 	// referrerCost puts a box that has pointed elsewhere behind those that it pointed to.
@@ -254,20 +257,29 @@ func (c *chooser) send(j *job, to Source) {
 // wakeAt asks for a Tick by then, unless t is zero.
 func (m *Machine) wakeAt(t time.Duration) {
 	if t != 0 && (m.out.Wake == 0 || t < m.out.Wake) {
-		m.out.Wake = t
+		m.out.Wake = max(t, m.restsUntil)
 	}
 }
 
 // Tick deals with the answers that are late.
 func (m *Machine) Tick(now time.Duration) {
 	var late []*job
+	var rest time.Duration
 	m.out.Wake = 0
+	m.restsUntil = now
 	for _, v := range m.versions {
 		for _, j := range v.jobs {
 			if m.isLate(j, now) {
 				late = append(late, j)
 			}
+			if len(j.attempts) > 0 && now-j.attempts[0].sent >= leadWait {
+				rest += restPerLateJob
+			}
 		}
+	}
+	m.restsUntil = now + min(rest, reportGap/2)
+	if m.out.Wake != 0 {
+		m.out.Wake = max(m.out.Wake, m.restsUntil)
 	}
 	// No decision may depend on a map's order.
 	slices.SortFunc(late, func(a, b *job) int { return cmp.Or(cmp.Compare(a.rec.Version, b.rec.Version), a.chunk-b.chunk) })

@@ -179,9 +179,10 @@ type Machine struct {
 	// senders has when each box last sent bytes that it was asked for. A site-mate's count only if they are right.
 	senders map[roster.Box]time.Duration
 	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.
-	ignoredBy map[roster.Box]time.Duration
-	hedges    float64       // what has been spent of the budget
-	nextTrial time.Duration // when a stalled request may next be hedged with no budget and no evidence
+	ignoredBy  map[roster.Box]time.Duration
+	hedges     float64       // what has been spent of the budget
+	nextTrial  time.Duration // when a stalled request may next be hedged with no budget and no evidence
+	restsUntil time.Duration // no Tick is asked for before then
 	// backlog is the longest that a box has lately taken over the start of a read that it did send, and backlogAt is when that came.
 	backlog, backlogAt time.Duration
 	out                Effects

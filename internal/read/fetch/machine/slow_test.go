@@ -40,3 +40,20 @@ func TestALateLeadIsHedgedWithinTheBudgetOnlyIfTheDelayIsItsOwn(t *testing.T) {
 		t.Errorf("it made %d hedges: %v", s.Stats.Hedges, effects)
 	}
 }
+
+func TestThousandsOfLateJobsAskForFewTicks(t *testing.T) {
+	s := play(t, lead)
+	for range 1000 {
+		s.rec.Version++
+		s.now += ms
+		s.want("a", Start, 0).effects()
+	}
+	ticks := 0
+	for end := s.now + 2000*ms; s.now < end; ticks++ {
+		s.Tick(s.now)
+		s.now = s.Flush(s.now).Wake
+	}
+	if ticks > 40 {
+		t.Errorf("it asked for %d ticks in 2 s", ticks)
+	}
+}
