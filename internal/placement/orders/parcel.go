@@ -163,7 +163,7 @@ func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site)
 		return nil
 	}
 	for _, c := range r.children {
-		isSupplied := c.Site != o.self.Site && slices.Contains(saved, c.Site)
+		isSupplied := c.Site != o.self.Site && slices.Contains(saved, c.Site) && o.isSiteLead(c, r.id)
 		if !isSupplied && !o.net.Link(c.Box).Suspect {
 			to = append(to, c.Box)
 		}
@@ -176,6 +176,12 @@ func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site)
 		}
 	}
 	return to
+}
+
+// isSiteLead reports whether a box is the one to which its site's holders pass a series' chunks. One that has shunned that box gets none from them.
+func (o *Orders) isSiteLead(c child, id object.Series) bool {
+	lead, _ := o.leadIn(c.Site, object.LeadKey(id.Key()), nil)
+	return lead == c.Box
 }
 
 // parcelLocked finds an upload's parcel, or begins one. It returns nil if there are too many.
