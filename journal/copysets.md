@@ -17,7 +17,7 @@ Real processes on four shared cores, with data on tmpfs, one run each. "Before" 
 | 200 live parts a second, beside 112,000 copies | 95% of a core; live p99 303 ms | 47%; 35 ms. Beside 5,000 copies it was 36% |
 | handshakes for a publish, at 50 and then 200 a second | 2.5 | 0.60 in the first 12 s, then 0.12 |
 
-Other runs shared the cores with the last two, and the code had other changes too. No change was timed alone. A holder of a million copies was not measured.
+Other runs shared the cores with the last two, and the code had other changes too. No change was timed alone. A holder of a million copies was [measured later](work-that-grows.md#many-names).
 
 ## Options that were weighed, and not built
 

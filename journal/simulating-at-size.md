@@ -2,8 +2,10 @@
 
 Each run on 4,000 real boxes found a new storm, and took hundreds of machines to find it. [The seeded simulation](simulation.md)
 has at most nine boxes and no mesh, so it could show none. [lab/scale](../lab/scale) runs the production mesh, ledger, custody,
-placement and read path of up to 4,000 boxes in one process, in simulated time, on the target's town with five trusted boxes.
+placement and read path of up to 4,000 boxes in one process, in simulated time, on the target's town with five trusted boxes, or the target's 40.
 
+    go run ./lab/scale -boxes 4000 -scenario target -memory 50              the real run's publishes and faults, and a changing roster
+    go run ./lab/scale -boxes 500 -scenario target -grow 10s -objects 2     the same, after the boxes have joined and taken a bulk load
     go run ./lab/scale -boxes 100 -fault 20s -after 20s                     a cut and its heal, in a quarter of a minute
     go run ./lab/scale -boxes 4000 -against 500 -scenario cut               8% of the boxes are cut off for 60 s
     go run ./lab/scale -boxes 500 -scenario long-cut -short-log             for 25 minutes, and then take snapshots
@@ -13,7 +15,7 @@ placement and read path of up to 4,000 boxes in one process, in simulated time, 
     go run ./lab/scale -boxes 500 -readers 1 -scenario cold                 the full rate on empty caches
 
 It prints the waits for each 5 s, each group of boxes' work, and their messages by kind. It fails if a promise is broken, if the
-usual p99 is late in coming back, or with `-against` if some group's mean work is over 1.5 times what it is in the smaller network.
+usual p99 is late in coming back, if under 99% of publishes outside the fault are acknowledged in 1 s, or with `-against` if some group's mean work is over 1.5 times what it is in the smaller network.
 `.ci/run` compares 1,000 boxes with 250. The old design fails that by 1.9 times, and this one passed at 1.35 and 1.31.
 
 ## How it is made
