@@ -49,6 +49,7 @@ Its reads count as live from the instant that it is started. A twentieth of the 
 The station took 1.45 s, on four cores that it filled, and 3.6 s when it had 24,000 entries to replay since the last checkpoint.
 Two parts grow with the cache. Sizing 15,000 demand copies now takes 48 ms, from 207. And a placement table is saved each minute while it is
 young, since a start looks up in the catalogue every copy that the table lacks, and it was first saved after ten minutes.
+Together they took 45% off the CPU that the boxes spend before they run, and nothing off the wait (one run each). Catching up, and the lab's own refused reads, still fill the cores.
 
 ## What one machine leaves open
 
