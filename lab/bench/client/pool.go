@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/socket"
 	"harborline.example/tidewater/lab/bench/system"
 )
 
@@ -87,6 +88,7 @@ func (p *pool) dial(ctx context.Context, from ration) (*connection, error) {
 		from.give()
 		return nil, err
 	}
+	conn = socket.Cheapen(conn)
 	if p.secure != nil {
 		conn = tls.Client(conn, p.secure)
 	}

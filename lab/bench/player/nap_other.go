@@ -4,4 +4,10 @@ package player
 
 import "time"
 
-func nap(d time.Duration) { time.Sleep(d) }
+type alarm struct{}
+
+func newAlarm() (alarm, error) { return alarm{}, nil }
+
+func (alarm) nap(d time.Duration) { time.Sleep(d) }
+
+func (alarm) Close() error { return nil }

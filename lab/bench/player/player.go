@@ -65,6 +65,11 @@ type request struct {
 
 // Play returns when every event has fired and every request has ended, or soon after ctx does.
 func (p *Player) Play(ctx context.Context) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
 	unrecorded := make(chan *request, mostUnrecorded)
 	var recorder sync.WaitGroup
 	recorder.Go(func() {
@@ -81,7 +86,7 @@ func (p *Player) Play(ctx context.Context) error {
 	cues, failure := p.readAhead(ctx)
 	phase := p.Workload.FirstPhase()
 	for c := range cues {
-		p.sleepUntil(ctx, c.At)
+		p.sleepUntil(ctx, alarm, c.At)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -139,8 +144,8 @@ func (p *Player) put(ctx context.Context, row history.Row, publish content.Conte
 // longestNap is how long the player may take to notice that it was interrupted.
 const longestNap = 50 * time.Millisecond
 
-func (p *Player) sleepUntil(ctx context.Context, at time.Duration) {
+func (p *Player) sleepUntil(ctx context.Context, by alarm, at time.Duration) {
 	for left := at - p.Clock(); left > 0 && ctx.Err() == nil; left = at - p.Clock() {
-		nap(min(left, longestNap))
+		by.nap(min(left, longestNap))
 	}
 }
