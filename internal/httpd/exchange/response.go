@@ -133,13 +133,15 @@ func (w *Response) BodyBytes() int64 {
 
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() {
-	w.read.Wait = usage.NoWait
 	w.x.conn.Slot.WaitsForBox(false)
 	w.x.dismissAtStop()
 }
 
-// ForfeitGrace is for reply.Speculative too.
-func (w *Response) ForfeitGrace() { w.x.conn.Slot.ForfeitGrace() }
+// ForfeitGrace is for reply.Speculative too, when the version need not exist. The wait for it says nothing of the box.
+func (w *Response) ForfeitGrace() {
+	w.read.Wait = usage.NoWait
+	w.x.conn.Slot.ForfeitGrace()
+}
 
 // Signed is for reply.Signed.
 func (w *Response) Signed() {

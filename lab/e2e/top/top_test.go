@@ -50,6 +50,9 @@ func (l *load) run(t *testing.T, boxes []*harness.Box, requests int) {
 func (l *load) request(client *http.Client, b *harness.Box, name string) error {
 	base := []string{b.URL, b.URL, b.URL, b.S3URL}[rand.IntN(4)]
 	request, _ := http.NewRequest(http.MethodGet, base+"/"+name, nil)
+	if b.Site == "s1" { // as the Go client does, whose waits count too
+		request.Header.Set("Prefer", "wait=5")
+	}
 	switch rand.IntN(12) {
 	case 0:
 		request.Method = http.MethodHead
