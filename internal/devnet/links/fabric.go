@@ -71,10 +71,11 @@ func (f *Fabric) start() error {
 		}
 	}
 	n := len(here)
+	fewest := min((n+fewHosts-1)/fewHosts, smallNetworkShards)
 	if n < len(f.plan.Hosts) {
 		n *= 2 // other machines' connections come in by gates, and each passes this relay as well as their own
 	}
-	for range max(1, (n+maxHostsPerShard-1)/maxHostsPerShard, min((n+fewHosts-1)/fewHosts, smallNetworkShards)) {
+	for range max(1, fewest, (n+maxHostsPerShard-1)/maxHostsPerShard) {
 		c, err := startChild(memory, f.plan)
 		if err != nil {
 			return err

@@ -65,6 +65,8 @@ func (p *poller) wait(block bool) ([]readiness, error) {
 func readNow(fd int, b []byte) (int, error)  { return unix.Read(fd, b) }
 func writeNow(fd int, b []byte) (int, error) { return unix.Write(fd, b) }
 
+func doze(d time.Duration) { time.Sleep(d) }
+
 func sharedMemory() (*os.File, error) {
 	file, err := os.CreateTemp("", shardName)
 	if err != nil {

@@ -81,6 +81,12 @@ func (p *poller) waitBriefly(timeoutMs int) (int, error) {
 	return int(n), nil
 }
 
+// doze sleeps for a moment, unknown to Go's scheduler. A signal ends it early.
+func doze(d time.Duration) {
+	span := unix.NsecToTimespec(int64(d))
+	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
+}
+
 // readNow and writeNow never block, so Go's scheduler need not hear of them.
 func readNow(fd int, b []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
 

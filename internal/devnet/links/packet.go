@@ -1,6 +1,9 @@
 package links
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // A packet is what one read took from a sender, or a signal, on its way to the receiver.
 type packet struct {
@@ -8,6 +11,7 @@ type packet struct {
 	stream *stream
 	behind *packet // the next of its stream
 	data   []byte
+	unread time.Duration // the longest that it may have lain in its sender's socket while the shard dozed
 	kind   packetKind
 	stage  packetStage
 	cabled bool // has had the delay of its cables

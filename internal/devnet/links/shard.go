@@ -14,13 +14,21 @@ import (
 // a link's queue. It lets one wake-up serve many packets. No packet is delivered early.
 const tick = 100 * time.Microsecond
 
+// crowdedGap is the least time between two of a shard's wake-ups on a machine that is one of several. Such
+// a machine is short of CPU, and on a virtual one a wake-up costs more than a packet, to its sender too.
+const crowdedGap = 300 * time.Microsecond
+
 // A shard relays some hosts' outgoing connections, on one thread. An idle connection costs
 // it two sockets and a few hundred bytes: no goroutine, buffer or timer.
 type shard struct {
 	plan   plan
 	links  []link
 	poller *poller
-	epoch  time.Time // when the monotonic clock read zero
+	epoch  time.Time     // when the monotonic clock read zero
+	gap    time.Duration // the least between wake-ups
+	woke   instant
+	// deaf is for how long the loop ignored its sockets before it woke. That is counted in the lateness of what it then reads.
+	deaf time.Duration
 
 	mu         sync.Mutex // held by the loop unless it is waiting
 	watchers   []watcher  // by file descriptor
@@ -65,6 +73,9 @@ func newShard(p plan, memoryFD int) (*shard, error) {
 	for i, spec := range p.Links {
 		s.links = append(s.links, link{spec, &shared[i]})
 	}
+	if slices.ContainsFunc(p.Hosts, func(h host) bool { return h.Elsewhere }) {
+		s.gap = crowdedGap
+	}
 	s.poller, err = newPoller()
 	return s, err
 }
@@ -90,7 +101,7 @@ func (s *shard) run() error {
 	var watchers []watcher
 	var turn []*stream
 	for block := true; ; {
-		ready, err := s.poller.wait(block)
+		ready, err := s.await(block)
 		if err != nil {
 			return err
 		}
@@ -111,11 +122,34 @@ func (s *shard) run() error {
 			s.advance()
 		}
 		block = len(s.runnable) == 0
-		if block {
-			s.setAlarm()
-		}
 		s.mu.Unlock()
 	}
+}
+
+// await returns the sockets that have changed. With block, it waits for one or for a packet to fall due, and for the gap to pass.
+func (s *shard) await(block bool) ([]readiness, error) {
+	if !block {
+		return s.poller.wait(false)
+	}
+	defer func() { s.woke = s.now() }()
+	began := s.now()
+	s.deaf = 0
+	if left := s.woke + s.gap - began; left > 0 {
+		doze(left)
+		s.deaf = s.now() - began
+		if ready, err := s.poller.wait(false); len(ready) > 0 || err != nil {
+			return ready, err // with no alarm set, which on a virtual machine is dear
+		}
+	}
+	s.mu.Lock()
+	isDue := s.deaf > 0 && len(s.eventQueue) > 0 && s.eventQueue[0].at <= s.now()
+	block = !isDue && len(s.runnable) == 0
+	if block {
+		s.deaf = 0
+		s.setAlarm()
+	}
+	s.mu.Unlock()
+	return s.poller.wait(block)
 }
 
 // advance moves every packet that is due.

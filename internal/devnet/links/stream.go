@@ -107,6 +107,7 @@ func (st *stream) send(p *packet) {
 		st.last.behind = p
 	}
 	p.stream = st
+	p.unread = s.deaf
 	st.last = p
 	st.bytes += len(p.data)
 
@@ -155,7 +156,7 @@ func (st *stream) move(p *packet, now instant) {
 		return
 	}
 	p.stage = arrived
-	s.tally.Late.Add(now - p.tail)
+	s.tally.Late.Add(now - p.tail + p.unread)
 	if st.path.countsOut {
 		s.tally.Out[st.path.from] += int64(len(p.data))
 	}
