@@ -20,10 +20,23 @@ at once, on 10 cores each of a quiet machine. A cell is one run for each of seed
 The lab gives five sites a trusted box, so the last column is little more than half, and for the first seed the same network. That pair shows the noise: up to 16%.
 A publish's p99 is the slowest of about 70.
 
+To put **every reading site** behind NAT, three smaller weekdays (`--boxes 16 --rate 400`, seeds 5221 to 5223) were edited to publish only through five far sites,
+which were then the only homes. The p99 wait was 64.6, 49.8 and 49.6 ms, against 40.3, 31.5 and 27.1 routed: 1.60, 1.58 and 1.83 times. No read failed.
+These ran on four shared cores, with the links 2 to 3 ms late at p99.
+
+## When homes die together
+
+Real meshes on simulated links, with every second site behind NAT and 32 warm peers. Half of the boxes that can be dialled go dark at once.
+
+| boxes | entries at the start | after the deaths | then, a second, at most | slowest first call of a hidden box |
+| --- | --- | --- | --- | --- |
+| 100 | 48 | none for 45 s | 0.6 | 3.6 s |
+| 400 | 200 | none for 45 s | 1.2 | 3.6 s |
+
 ## Choices
 
 - **No hole punching.** The aim was 1.3 times the routed p99, and relaying meets it. That p99 is a far miss, and a home near either
-  end adds little to one. Punching would also need the relay as its fallback.
+  end adds little to one. Punching would need the relay as its fallback. It is what to try if a whole region is behind NAT, and no venue there can forward a port.
 - **A splice is two TCP connections,** not a stream inside the home's own. The kernel then does the flow control, one pair's loss holds up
   no other, and a dial back is the same code. `splice(2)` would hold two pipes for each idle pair, so bytes are copied through pooled buffers.
 - **The best of a pair's four homes.** Its gain in the table is inside the noise. It stays for the case that these towns lack, a site whose homes
@@ -40,5 +53,7 @@ A publish's p99 is the slowest of about 70.
 ## What went wrong
 
 - A box that had been cut off blamed its homes, and listed new ones at the heal. Their silence now counts only while it has news from the ledger.
+- A live stream's orders went on missing for over a minute in `TestALiveStreamOutlivesItsPublisherAndEachRelay`. The longer path was not the cause: a box that
+  had shunned its site's lead got nothing from its site's holders, nor from its parent. The parent now feeds it.
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.
