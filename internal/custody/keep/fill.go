@@ -36,6 +36,8 @@ type order struct {
 	From []roster.Box `cbor:"2,keyasint,omitempty"`
 	// Urgent says that a publish is waiting. Other copies take only what a link has to spare.
 	Urgent bool `cbor:"3,keyasint,omitempty"`
+	// Bytes are all of a small version's, from a publisher that has no room for them.
+	Bytes []byte `cbor:"159,keyasint,omitempty"`
 }
 
 func (o order) timeout() time.Duration {
@@ -122,7 +124,12 @@ func (k *Keeper) fetch(ctx context.Context, o order) outcome {
 	if st.err != nil {
 		return declined
 	}
-	err := k.cfg.Pull(ctx, rec, o.From, o.Urgent, st)
+	var err error
+	if len(o.Bytes) > 0 {
+		_, err = st.Write(o.Bytes)
+	} else {
+		err = k.cfg.Pull(ctx, rec, o.From, o.Urgent, st)
+	}
 	if err != nil && st.err == nil && !k.hasLeftTheCatalogue(rec) {
 		return unfetched
 	}

@@ -29,7 +29,7 @@ func (k *Keeper) Withheld(ctx context.Context, versions []object.Version) map[ob
 	copies.SetLimit(maxWorking)
 	for _, rec := range bare {
 		copies.Go(func() error {
-			isWithheld := time.Since(began) > firstCopiesTime || k.isWithheld(ctx, rec)
+			isWithheld := time.Since(began) > firstCopiesTime || k.isWithheld(ctx, rec, nil)
 			mu.Lock()
 			defer mu.Unlock()
 			withheld[rec.Version] = isWithheld
@@ -59,13 +59,14 @@ func (k *Keeper) findBare(ctx context.Context, versions []object.Version) (bare 
 	return bare
 }
 
-// isWithheld has a keeper fetch a version's first copy. It is true if one may have room, and did not get the bytes.
-func (k *Keeper) isWithheld(ctx context.Context, rec object.Record) bool {
+// isWithheld has a keeper make a version's first copy, and fetch the bytes unless they are given.
+// It is true if one may have room, and did not get them.
+func (k *Keeper) isWithheld(ctx context.Context, rec object.Record, bytes []byte) bool {
 	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankKeepers(k.inReach(), rec.Version)) {
 		if m.Draining || m.Box != k.self.Box && k.cfg.Net.Link(m.Box).Suspect {
 			continue
 		}
-		if result := k.order(ctx, m.Box, order{Record: rec, Urgent: true}); result != declined {
+		if result := k.order(ctx, m.Box, order{Record: rec, Urgent: true, Bytes: bytes}); result != declined {
 			return result == unfetched
 		}
 	}

@@ -198,6 +198,22 @@ func TestVersionsFromBeforeKeepingBeganAreKeptInTheBackground(t *testing.T) {
 func TestAnotherKeeperTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
+		rec := publishUntil(t, n, 0, 1_000_000)
+		if on := n.Keeping(rec); len(on) != 1 {
+			t.Errorf("it was acknowledged when it was kept by %v", on)
+		}
+	})
+}
+
+func TestAPublisherWithNoRoomGivesASmallVersionToAKeeperWithoutItsHoldersHelp(t *testing.T) {
+	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		n.Log.Refuse(func() (commit bool, err error) {
+			for _, box := range n.Names(keepers...) {
+				n.Box(box).Disk.Delete("floor/")
+			}
+			return true, nil
+		})
 		rec := publishUntil(t, n, 0, 200_000)
 		if on := n.Keeping(rec); len(on) != 1 {
 			t.Errorf("it was acknowledged when it was kept by %v", on)
@@ -215,7 +231,7 @@ func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromAKeeperWithRoom(t
 			return true, nil
 		})
 		for range 50 {
-			rec, err := n.PublishKept(keepers[0], n.Upload(200_000))
+			rec, err := n.PublishKept(keepers[0], n.Upload(1_000_000)) // too large for the publisher to send
 			if err == nil && len(outOfReach(n, rec)) == 0 {
 				t.Fatalf("version %d was acknowledged, and no box has it", rec.Version)
 			}

@@ -14,6 +14,9 @@ const (
 	// syncPatience is how long a committed publish waits for this box's own copy to be synced, and discardPatience how long any waits to be rid of that.
 	syncPatience    = 10 * time.Second
 	discardPatience = 100 * time.Millisecond
+	// A box with no room sends up to carriedBytes to another keeper itself, which fit one message. To fetch them from the holders
+	// that keeper would first have to wait for those to hear of the record.
+	carriedBytes = 12 * object.ChunkBytes
 )
 
 // Publisher wraps one so that it acknowledges a version only once a trusted box has it, unless none in reach has room.
@@ -45,7 +48,7 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 	if !isHung && body.stage != nil && k.install(body.stage, rec) == nil {
 		return rec, nil
 	}
-	if isHung || k.isWithheld(ctx, rec) {
+	if isHung || k.isWithheld(ctx, rec, body.whole(rec.Size)) {
 		// The record is committed, so there is nothing to settle.
 		return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}
 	}
@@ -61,14 +64,36 @@ type tee struct {
 	// synced is nil until the sync begins, which runs while the holders do theirs and the ledger commits.
 	synced       chan struct{}
 	begun, ended bool
+	// carried has the bytes so far, if there was no room for them here and they are few.
+	carried    []byte
+	isCarrying bool
+}
+
+// whole gives the bytes that were carried, if they are all of them.
+func (t *tee) whole(size int64) []byte {
+	if int64(len(t.carried)) != size {
+		return nil
+	}
+	return t.carried
+}
+
+func (t *tee) begin() {
+	t.begun = true
+	if t.k.room() > 0 {
+		t.stage = t.k.shelf.stage(max(t.size, 0))
+	}
+	t.isCarrying = (t.stage == nil || t.stage.err != nil) && t.size <= carriedBytes
 }
 
 func (t *tee) Read(p []byte) (int, error) {
-	if !t.begun && t.k.room() > 0 {
-		t.stage = t.k.shelf.stage(max(t.size, 0))
+	if !t.begun {
+		t.begin()
 	}
-	t.begun = true
 	n, err := t.in.Read(p)
+	t.isCarrying = t.isCarrying && len(t.carried)+n <= carriedBytes
+	if t.isCarrying {
+		t.carried = append(t.carried, p[:n]...)
+	}
 	if t.stage == nil || t.ended {
 		return n, err
 	}
