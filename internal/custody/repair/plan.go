@@ -43,6 +43,8 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
+	// outageBegan is zero unless many boxes have lately fallen silent.
+	outageBegan time.Time
 	// diskBytes adds up the disks that take copies. grewAt is the position after that last rose, until they are even again.
 	diskBytes int64
 	grewAt    object.Version
@@ -89,7 +91,7 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	}
 	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling}
 	vacated, givenUp := p.acceptResignations(sets)
-	moves := layout.Plan(sets)
+	moves := layout.Plan(p.pressing(sets, layout))
 	for _, r := range givenUp {
 		a, isChange := layout.Assign(p.copyset(r.copyset), r.box)
 		if isChange {
