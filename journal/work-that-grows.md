@@ -19,6 +19,17 @@ new versions 3,200 times a second, which is 440 Mbit/s. In a tenth of them, that
 
 Two changes were not measured alone. A trusted box may keep 96 more connections. And a keeper finds out whether it is in charge of a version without sorting all 40.
 
+## What 400 real boxes then showed
+
+Neither change has been measured on real boxes yet.
+
+| what | seen | the change |
+| --- | --- | --- |
+| A publisher with no room to keep a version had another keeper fetch it. | That was 45 to 71% of the busiest publisher's waiting, and a fifth of calm publishes took over 1 s, most by just one second. That is how long such a fetch gives way to reads. It did not show on one idle machine. | The publisher sends up to 768 KiB itself, which is 99% of the target's publishes. |
+| A cut of 75 s outlasted the grace of 30. | 30,000 copies and 12 GB were made in 45 s, and let go after the heal. | When over 16 boxes fall silent together, a copyset that is still in two sites waits three minutes. |
+
+That wait costs durability: such versions have two copies in reach for longer. Repairing slowly was the other choice, but readers would ask stand-ins that still lacked their copies for all that time.
+
 ## Options that were set aside
 
 - **The best two of eight copysets for each publish.** The best would still take a quarter.
@@ -32,6 +43,7 @@ Two changes were not measured alone. A trusted box may keep 96 more connections.
 
 A box that joins changes which pairs of its site's boxes connect to which of every other's. While 4,000 join in 40 s, a box makes about 70 handshakes a second,
 which is 8% of a core, and the worst 470. A third of the dials still go round newcomers that stand aside. The first box, through which all join, takes about 40% of a core.
+All were ready within 10 s of the last join. Then 4,000 objects were published, 2,000 at once, with a p99 of 0.6 s. No larger load was simulated.
 Every box still copies the roster for each batch of changes, which is a tenth of the simulation's own time then.
 
 ## Many names
