@@ -21,7 +21,7 @@ const (
 	tickEvery = 2 * time.Second
 	// A chunk enters memory when it is read twice in hotTicks, and leaves when it has gone unread for as long. So the
 	// memory in use follows the rate of reads. The page cache has the rest.
-	hotTicks = 10
+	hotTicks = 2
 )
 
 type chunkKey struct {
