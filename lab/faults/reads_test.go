@@ -76,6 +76,7 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 	tr := begin(t, 6, 2)
 	tr.load()
 	far := tr.Site("s5")
+	token := tr.observersToken()
 	publisher := tr.Box("s0-0")
 	// Floor copies go where they will, and new bytes come quickly. So it may take a few names to set the scene.
 	var old, current saved
@@ -98,7 +99,9 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 		time.Sleep(time.Second)
 		var held int64
 		for _, b := range far {
-			copies, err := b.Copies(old.Name)
+			observed := *b
+			observed.Token = token
+			copies, err := observed.Copies(old.Name)
 			harness.Must(t, err)
 			for _, copy := range copies {
 				if copy.Version == current.Version {

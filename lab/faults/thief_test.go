@@ -310,10 +310,16 @@ func TestALongTheft(t *testing.T) {
 	tr.finish()
 }
 
-// busiestOrdinaryParent is the ordinary box that most others follow the ledger through, with their sites.
-func (tr *trial) busiestOrdinaryParent() (parent *harness.Box, sitesBelow []string) {
+// observersToken makes a token that ordinary boxes take too, once they have heard of it.
+func (tr *trial) observersToken() string {
 	made := harness.MustRun(tr.t, "token", "create", "--role", "observer", "--dir", tr.Dir, "--box", tr.Boxes[0].Name)
 	token := regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
+	return token
+}
+
+// busiestOrdinaryParent is the ordinary box that most others follow the ledger through, with their sites.
+func (tr *trial) busiestOrdinaryParent() (parent *harness.Box, sitesBelow []string) {
+	token := tr.observersToken()
 	below := map[string][]string{}
 	for _, b := range tr.Boxes {
 		observed := *b
