@@ -18,7 +18,7 @@ there. Gossip doesn't cross the uplink either way. The settings are one of the l
 ## Figures
 
 Counted by the packet links, headers included, both ways. One run each, on three cores, by `go test -v ./lab/e2e/uplinks`.
-The venue's riders also read 1 MB, for which 1.15 MB is taken off.
+In these runs the count included 1 MB that the venue's own riders read, for which 1.15 MB was taken off.
 
 | published and read elsewhere | the venue's cost |
 | --- | --- |
@@ -29,6 +29,7 @@ The venue's riders also read 1 MB, for which 1.15 MB is taken off.
 | 30 MB, metered | 0.02 MB |
 
 The wrong guess was that choosing no metered home was enough. Connections that were open already had to be moved too.
+A metered box could also be a control in another's trial for slowness, whose probes carry up to 256 KiB. It no longer is.
 The cost of measuring round trips grows with the number of sites, and was not measured in a large network.
 
 ## An uplink's speed

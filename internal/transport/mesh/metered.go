@@ -10,13 +10,18 @@ import (
 // meteredService is longer than any read waits, so a metered box ranks after every one that is merely slow.
 const meteredService = time.Minute
 
-// spareIfMeteredLocked makes a box of another site Slow if that site pays for its bytes. It then has no role that another box can fill.
-func (m *Mesh) spareIfMeteredLocked(box roster.Box, link *peer.Link) {
+// isSparedLocked reports whether a box is in another site, which is metered.
+func (m *Mesh) isSparedLocked(box roster.Box) bool {
 	if m.roster == nil || len(m.roster.Venues()) == 0 {
-		return
+		return false
 	}
 	member, _ := m.roster.Lookup(box)
-	if member.Metered && m.isOther(member.Site) {
+	return member.Metered && m.isOther(member.Site)
+}
+
+// spareIfMeteredLocked makes a box of another site Slow if that site pays for its bytes. It then has no role that another box can fill.
+func (m *Mesh) spareIfMeteredLocked(box roster.Box, link *peer.Link) {
+	if m.isSparedLocked(box) {
 		link.Slow = true
 		link.Service += meteredService
 	}

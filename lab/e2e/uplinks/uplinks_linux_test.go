@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -48,6 +49,23 @@ func publish(n *harness.Network, folder string, count, meanBytes int) (published
 	return published
 }
 
+// bytesHeld is the most that any of the venue's boxes has of a name.
+func bytesHeld(t *testing.T, n *harness.Network, name string) (most int64) {
+	made := harness.MustRun(t, "token", "create", "--role", "observer", "--dir", n.Dir, "--box", n.Boxes[0].Name)
+	for _, b := range n.Site(venue) {
+		observed := *b
+		observed.Token = regexp.MustCompile(`TIDEWATER_TOKEN=(\S+)`).FindStringSubmatch(made)[1]
+		harness.Within(t, harness.VisibleIn, "the observer's token", func() error {
+			copies, err := observed.Copies(name)
+			for _, c := range copies {
+				most = max(most, c.Bytes)
+			}
+			return err
+		})
+	}
+	return most
+}
+
 func TestAMeteredSiteShedsItsFloorAndPaysOnlyForItsOwnReaders(t *testing.T) {
 	// The ledger's leases and the round trips' measurements take under half of this, whatever is published.
 	const idleBytesPerSecond = 10_000
@@ -70,14 +88,14 @@ func TestAMeteredSiteShedsItsFloorAndPaysOnlyForItsOwnReaders(t *testing.T) {
 	film := n.Boxes[0].Publish("clips/late/film.mp4", harness.Noise("film", 8_000_000))
 	board := n.Boxes[0].Publish("clips/board.mp4", harness.Noise("board", 1_000_000))
 	harness.AwaitVisible(t, n.Site(venue), board, time.Now())
-	began := time.Now()
-	before := n.UplinkBytes(venue)
 	const rangeBytes = 1 << 18
 	const ranges = 4
 	for i := range ranges {
 		answer := n.Site(venue)[0].Get(film.Name, "Range", fmt.Sprintf("bytes=%d-%d", i*rangeBytes, (i+1)*rangeBytes-1))
 		harness.Must(t, answer.Has(http.StatusPartialContent))
 	}
+	began := time.Now()
+	before := n.UplinkBytes(venue)
 	harness.AwaitVisible(t, others, board, time.Now())
 	late := append(publish(n, "late", *objects, *objectKB*1000), film, n.Boxes[0].Publish(board.Name, harness.Noise("new", 1_000_000)))
 	for _, o := range late {
@@ -86,11 +104,15 @@ func TestAMeteredSiteShedsItsFloorAndPaysOnlyForItsOwnReaders(t *testing.T) {
 	harness.Must(t, harness.OnFloor(others, late...))
 
 	took := time.Since(began)
-	cost := n.UplinkBytes(venue) - before - ranges*rangeBytes*11/10 // with their headers
-	allowed := int64(*objects**objectKB*1000)/200 + int64(took.Seconds()*idleBytesPerSecond)
+	cost := n.UplinkBytes(venue) - before
+	const lateBytes = rangeBytes // of the riders' last range, which a hedge may have asked for twice
+	allowed := lateBytes + int64(*objects**objectKB*1000)/200 + int64(took.Seconds()*idleBytesPerSecond)
 	t.Logf("%d objects of %d KB cost the venue %d bytes in %v", *objects, *objectKB, cost, took.Round(time.Second))
 	if cost > allowed {
 		t.Errorf("that is over %d", allowed)
+	}
+	if held := bytesHeld(t, n, film.Name); held > ranges*rangeBytes {
+		t.Errorf("a box of the venue has %d bytes of the film, of which its riders read %d", held, ranges*rangeBytes)
 	}
 }
 
