@@ -108,7 +108,8 @@ type Probe struct {
 // LeastGap is how long to leave a peer after a probe, given its worst service time. A box that stalls for seconds,
 // and runs briefly, must not be cleared within one run. But while it is late, its site-mates' readers are waiting for the verdict.
 func (p Probe) LeastGap(worst time.Duration) time.Duration {
-	const afterLate, afterPrompt = 100 * time.Millisecond, 500 * time.Millisecond
+	const afterLate = 100 * time.Millisecond
+	const afterPrompt = 500 * time.Millisecond
 	if p.Late {
 		return min(worst/2, afterLate)
 	}
