@@ -24,7 +24,7 @@ import (
 func (b *box) wireAccess() error {
 	b.keyring = access.New(b.ledger, b.credentials.Secret())
 	b.gate = private.New(private.Config{
-		IsPrivate: func(bucket string) bool { return b.ledger.Bucket(bucket).Private },
+		IsPrivate: b.ledger.IsPrivate,
 		Position:  b.ledger.Position,
 		Fresh:     b.ledger.Fresh,
 		Regained:  b.ledger.Regained,
@@ -54,6 +54,7 @@ func (b *box) wireFrontends() error {
 		Keyring:     b.keyring,
 		Gate:        b.gate,
 		Ledger:      b.ledger,
+		Key:         b.credentials.Secret(),
 		Certificate: b.riders,
 		Overview:    b.overview,
 		Usage:       b.usage,

@@ -23,7 +23,7 @@ func bucket(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bucket [BUCKET]",
 		Short: "Set how a bucket is served, or list the settings",
-		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty host, fallback or origin, or a time or size of 0, takes that setting away.",
+		Long:  "Set how a bucket is served, or list the settings. Those that you don't name stay as they are.\nAn empty value, or a time or size of 0, takes that setting away.",
 		Example: "  tidewater bucket app --host example.com --host www.example.com --fallback index.html\n" +
 			"  tidewater bucket live --private --expire-after 5m\n  tidewater bucket app --host ''",
 		Args: arguments(0, 1),
@@ -57,7 +57,11 @@ func bucket(in *invocation) *cobra.Command {
 	// Ends every splice of two versions by a tool that sends no If-Match, however slow its download. Off, since Debian's aws can then download
 	// no large object that was ever overwritten. Turn it on where a wrong file is worse than none: journal/s3-reads.md.
 	pinnedRanges := flags.Bool("pinned-ranges", false, "have S3 refuse a signed range without If-Match or versionId, of a name that has had another version; =false ends that")
-	AllowEmpty(cmd, "host", "fallback", "origin")
+	// Let the bucket's services keep state and call other servers. Off, since any caller can then fill the bucket or load that server, and
+	// the services no longer run on ordinary boxes. Turn them on for a service that needs them: journal/services-that-remember.md.
+	writable := flags.StringArray("writable", nil, "let the bucket's services write the keys that begin with this, which become private; repeat it to give all of several")
+	allowFetch := flags.StringArray("allow-fetch", nil, "let the bucket's services make requests to this URL and those below it; repeat it to give all of several")
+	AllowEmpty(cmd, "host", "fallback", "origin", "writable", "allow-fetch")
 	cmd.MarkFlagsMutuallyExclusive("private", "public")
 	cmd.MarkFlagsMutuallyExclusive("cookie", "no-cookie")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -78,6 +82,8 @@ func bucket(in *invocation) *cobra.Command {
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
 			PinnedRanges:  given(cmd, "pinned-ranges", *pinnedRanges),
 			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
+			Writable:      given(cmd, "writable", *writable),
+			AllowFetch:    given(cmd, "allow-fetch", *allowFetch),
 		}
 		buckets := map[string]object.BucketReport{}
 		switch {
@@ -137,6 +143,7 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", name, cmp.Or(strings.Join(b.Hosts, ","), "-"), cmp.Or(b.Fallback, "-"), access, cmp.Or(b.Origin, "-"), expiry, describeQuota(b), limit(int(b.Release)))
 	}
+	printPowers(w, buckets)
 }
 
 func describeQuota(b object.BucketReport) string {

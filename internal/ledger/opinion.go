@@ -111,7 +111,7 @@ func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) (latest obje
 
 // tokensOf lists the settings that say who may read a bucket, each key before its value.
 func (l *Ledger) tokensOf(bucket object.Bucket) (facts []any) {
-	if !bucket.Private {
+	if !bucket.HasPrivate() {
 		return nil
 	}
 	tokens := l.Settings(object.TokenPrefix)
@@ -164,7 +164,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	if loan.Newest.Deleted && bucket.Origin != "" || l.coveredBy(&bucket, name) != 0 {
 		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
 	}
-	loan.Private = bucket.Private
+	loan.Private = bucket.IsPrivate(name)
 	loan.Terms = l.termsOf(bucket)
 	return loan
 }

@@ -86,6 +86,12 @@ func (l *Ledger) FindUploads(uploads []object.UploadID, after object.Version) []
 // Bucket returns a bucket's settings. It is cheap enough for every read.
 func (l *Ledger) Bucket(name string) object.Bucket { return l.catalog.Bucket(name) }
 
+// IsPrivate reports whether a name is read only with a token or a signature.
+func (l *Ledger) IsPrivate(name object.Name) bool {
+	settings := l.catalog.Bucket(name.Bucket())
+	return settings.IsPrivate(name)
+}
+
 // BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
 func (l *Ledger) BucketAt(host string) (name string, ok bool) { return l.catalog.BucketAt(host) }
 

@@ -76,7 +76,7 @@ func (l *Ledger) SetIf(ctx context.Context, key string, value []byte, other stri
 
 // Configure changes a bucket's settings. It refuses a host name that another bucket has, and then changes nothing.
 func (l *Ledger) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
-	if (change.PinnedRanges != nil || change.IgnoreQuery != nil) && l.Format() < catalog.Format4 {
+	if (change.PinnedRanges != nil || change.IgnoreQuery != nil || change.ChangesPowers()) && l.Format() < catalog.Format4 {
 		return errUpgrading
 	}
 	err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
@@ -177,6 +177,10 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return errNoFork
 	case c.Op == catalog.OpDeploy:
 		return explainDeploy(c.Key, reason)
+	case c.Op == catalog.OpTransact:
+		return object.Refuse(reason, "bucket %s changed during a transaction, so nothing was written", c.Key)
+	case c.Op == catalog.OpConfigure && reason == object.TooLarge:
+		return object.Refuse(reason, "a bucket may have at most %d secrets; remove one first", object.MaxSecrets)
 	case reason == object.NotNow:
 		return object.Refuse(reason, "%s is not yet published, since many of the origin's objects must make way, or the ledger was recovered meanwhile; try again", c.Record.Name)
 	case reason == object.NoRoom:

@@ -48,6 +48,8 @@ type Bucket struct {
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty" json:"quota_bytes,omitempty"`
 	// Purges are never shown, since a private bucket's names are in them.
 	Purges Purges `cbor:"31,keyasint,omitempty" json:"-"`
+	// Powers are its services', or nil if they have none.
+	Powers *Powers `cbor:"161,keyasint,omitempty" json:"-"`
 }
 
 // A BucketReport is a bucket's settings, and how full it is.
@@ -56,6 +58,10 @@ type BucketReport struct {
 	// UsedBytes count toward LimitBytes, which is its quota or the default one, or zero for none.
 	UsedBytes  int64 `json:"used_bytes,omitempty"`
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
+	// These are its Powers. Of the secrets there are only the names.
+	Writable   []string `json:"writable,omitempty"`
+	AllowFetch []string `json:"allow_fetch,omitempty"`
+	Secrets    []string `json:"secrets,omitempty"`
 }
 
 // Quota is the bucket's limit in bytes, or zero for none. A bucket with an origin always has one, since any reader can fill it.
@@ -106,6 +112,10 @@ type BucketChange struct {
 	QuotaBytes    *int64    `cbor:"30,keyasint,omitzero" json:"quota_bytes,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
+	// Writable and AllowFetch replace those of its Powers. Secret replaces the one of its name, or removes that if it has no value.
+	Writable   *[]string `cbor:"161,keyasint,omitzero" json:"writable,omitempty"`
+	AllowFetch *[]string `cbor:"162,keyasint,omitzero" json:"allow_fetch,omitempty"`
+	Secret     *Secret   `cbor:"163,keyasint,omitzero" json:"-"`
 }
 
 // With is the bucket after a change.
@@ -129,6 +139,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none
 	}
+	b.Powers = b.Powers.with(c)
 	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
 	b.Origin = strings.TrimRight(b.Origin, "/")
 	return b
@@ -195,7 +206,7 @@ func (c BucketChange) Check(bucket string) error {
 	if len(b.ExpiryName) > maxRuleNameBytes {
 		return Refuse(Malformed, "a rule's name may have %d bytes at most", maxRuleNameBytes)
 	}
-	return checkCORS(b.CORS)
+	return cmp.Or(checkCORS(b.CORS), c.checkPowers(bucket))
 }
 
 // isOrigin excludes passwords, since every box can read the settings.

@@ -21,6 +21,8 @@ const (
 	NoRoom                            // no three disks can take it, or its bucket's quota can't
 	ServiceFailed                     // a service trapped or passed a limit, or an origin answered badly
 	ServiceTimedOut                   // a service or an origin ran out of time
+	Conflict                          // what a service read kept changing, so nothing was written
+	KeyReused                         // an Idempotency-Key has been used for another request
 )
 
 // A Refusal is the explicit "no" that a client gets in place of bytes.

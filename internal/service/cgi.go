@@ -13,11 +13,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 )
+
+// siteVariable has the site of the box that the client called.
+const siteVariable = "TIDEWATER_SITE"
 
 // maxHeaderBytes bounds the headers of a service's answer.
 const maxHeaderBytes = 64 << 10
@@ -75,21 +79,18 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 	for _, header := range slices.Sorted(maps.Keys(r.Header)) {
 		value := strings.Join(r.Header[header], ", ")
 		switch header {
-		case "Proxy-Authorization", "Proxy", "Content-Length":
+		case "Proxy-Authorization", "Proxy", "Content-Length", "Tidewater-Site":
 			continue
 		case "Authorization":
 			if access.HasCredential(value) {
 				continue // A publisher's token is not for the eyes of whoever wrote the service.
 			}
-		case "Content-Type":
-			set("CONTENT_TYPE", value)
-			continue
 		case "Cookie":
 			value = othersCookies(r.Header[header])
 		}
 		// With an underscore, one header could pass for another that a proxy vouches for.
 		if value != "" && !strings.Contains(header, "_") {
-			set("HTTP_"+strings.ToUpper(strings.ReplaceAll(header, "-", "_")), value)
+			set(variableOf(header), value)
 		}
 	}
 	return env, nil
@@ -112,8 +113,23 @@ func ownURI(u *url.URL, pathInfo string) string {
 	return own.RequestURI()
 }
 
-func variables(env []byte) []string {
-	return strings.FieldsFunc(string(env), func(r rune) bool { return r == 0 })
+// variableOf is the variable that stands for a header.
+func variableOf(header string) string {
+	name := strings.ToUpper(strings.ReplaceAll(header, "-", "_"))
+	if name == "CONTENT_TYPE" || name == siteVariable {
+		return name
+	}
+	return "HTTP_" + name
+}
+
+// variable gives the value of one of a call's.
+func (c *call) variable(name string) string {
+	for variable := range bytes.SplitSeq(c.Env, []byte{0}) {
+		if len(variable) > len(name) && variable[len(name)] == '=' && string(variable[:len(name)]) == name {
+			return string(variable[len(name)+1:])
+		}
+	}
+	return ""
 }
 
 // othersCookies leaves out those that keep clients from going backwards. A service neither sees nor sets them.
@@ -163,6 +179,12 @@ func (r response) keepUnder(scriptName, pathInfo string) {
 	}
 	script := url.URL{Path: scriptName}
 	r.header.Set("Location", script.EscapedPath()+location)
+}
+
+// addAge tells caches further on for how long the answer has been kept.
+func (r response) addAge(kept time.Duration) {
+	seconds, _ := strconv.Atoi(r.header.Get("Age"))
+	r.header.Set("Age", strconv.Itoa(max(seconds, 0)+int(kept/time.Second)))
 }
 
 // length is the answer's Content-Length. A HEAD's is that of the GET, which only the service knows if it has left the body out.

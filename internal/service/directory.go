@@ -139,8 +139,11 @@ func (s *Services) serveRegister(_ context.Context, from roster.Member, r regist
 
 // registrarsOf picks a name's registrars from the trusted boxes. Every box picks the same, in the same order.
 func (s *Services) registrarsOf(name object.Name) []roster.Member {
-	trusted := slices.DeleteFunc(slices.Clone(s.Catalog.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
-	return roster.Pick(trusted, roster.Score(name, 0), registrars)
+	return roster.Pick(s.trustedBoxes(), roster.Score(name, 0), registrars)
+}
+
+func (s *Services) trustedBoxes() []roster.Member {
+	return slices.DeleteFunc(slices.Clone(s.Catalog.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
 }
 
 // find asks the registrars in turn. With no answer it returns nothing, and the call is run where it is.

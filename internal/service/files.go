@@ -11,15 +11,13 @@ import (
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/transact"
 )
 
 const (
 	// listPage is the most records that are taken from the catalogue at a time.
 	listPage = 256
-	// maxListed bounds the records that one call may look through, deletions included.
-	// This work is done in the box's own process, and so competes with reads.
-	maxListed = 50_000
-	// maxQuestions bounds the rest of that work: it allows for reading a gigabyte.
+	// maxQuestions bounds a call's work in the box's own process, where it competes with reads. It allows for reading a gigabyte.
 	maxQuestions = 4096
 	// originWait is how long into a call its files may wait for an origin. The waits count against the call's time, and it may open many.
 	originWait = time.Second
@@ -27,7 +25,7 @@ const (
 	catchUpWait = 700 * time.Millisecond
 )
 
-// files is /objects for one call. Its reads are ordinary reads at this box, on the client's behalf.
+// files is /objects for one run of a call. Its reads are ordinary reads at this box, on the client's behalf.
 type files struct {
 	services *Services
 	bucket   string
@@ -42,8 +40,26 @@ type files struct {
 	// opened is the first few files that the call opened.
 	opened []object.Name
 	// refusal is set when an object exists but could not be read.
-	refusal           error
-	questions, listed int
+	refusal                    error
+	questions, listed, fetches int
+	basis                      basis
+
+	// powers are the bucket's. transaction is nil unless those include writing.
+	powers      *object.Powers
+	transaction *transact.Call
+	// secrets are the values that the run has been given. hasSent is set once it has made a request that may have had an effect.
+	secrets []string
+	hasSent bool
+	// unread are the files of the last writable listing that follow those opened. The first fetchedAhead are on their way.
+	unread          []object.Name
+	fetchedAhead    int
+	hasOpenedListed bool
+}
+
+// note is for a writable name. Its record is a link, but no release's, and so says nothing of the bucket's other names.
+func (f *files) note(name object.Name, version object.Version) {
+	f.jar.Shown.Note(name, version)
+	f.newest = max(f.newest, version)
 }
 
 func (f *files) noteRecord(record *object.Record) {
@@ -70,16 +86,26 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 		f.refusal = object.Refuse(object.ServiceFailed, "the service passed its limit of %d reads of /objects", maxQuestions)
 		return guest.FileAnswer{Failed: true}
 	}
+	if q.AtRoot {
+		return f.answerAtRoot(ctx, q)
+	}
+	if f.isTransactional(q) {
+		return f.answerInTransaction(ctx, q)
+	}
 	// The guest chose the path. A valid name has no "..", so it can't leave the bucket.
 	name, err := object.ParseName(f.bucket + "/" + q.Path)
 	switch {
 	case q.Op == guest.List && q.Path == "":
-		return f.list(ctx, f.bucket+"/", maxListed)
+		return f.list(ctx, f.bucket+"/", transact.MaxListed)
 	case err != nil:
 		return guest.FileAnswer{Missing: true}
 	case q.Op == guest.List:
-		return f.list(ctx, string(name)+"/", maxListed)
+		return f.list(ctx, string(name)+"/", transact.MaxListed)
 	}
+	if q.Op != guest.Read {
+		q.Version = 0
+	}
+	f.basis.add(name)
 	answer, err := f.read(ctx, name, q)
 	if err == nil {
 		return answer
@@ -145,7 +171,7 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 			return object.Span{Offset: offset, Length: min(guest.WindowBytes, r.Size-offset)}
 		},
 	}
-	if q.Op == guest.Read {
+	if q.Version != 0 {
 		query.Version = object.Version(q.Version)
 	} else {
 		f.jar.Bound(&query)
@@ -160,12 +186,16 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 		return guest.FileAnswer{}, err
 	}
 	record := answer.Record
+	found := guest.FileAnswer{Version: uint64(record.Version), Size: record.Size, ModifiedMs: record.PublishedUnixMs, Window: window}
+	if f.powers.IsWritable(name.Key()) {
+		return found, nil // the transaction has chosen it
+	}
 	f.noteRecord(&record)
 	if q.Op == guest.Open && len(f.opened) < maxUsualFiles && !slices.Contains(f.opened, name) {
 		f.opened = append(f.opened, name)
 	}
 	f.stale = f.stale || answer.Stale
-	return guest.FileAnswer{Version: uint64(record.Version), Size: record.Size, ModifiedMs: record.PublishedUnixMs, Window: window}, nil
+	return found, nil
 }
 
 // reaches reports whether the box has got to a position, or does in a moment. A call that is to be refused anyway doesn't wait.
@@ -181,6 +211,7 @@ func (f *files) reaches(ctx context.Context, position object.Version) bool {
 // list finds up to limit names directly below prefix, as this box's catalogue has them. Dir says whether the folder exists,
 // as it does if it has only the key by which S3 tools mark an empty one.
 func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAnswer {
+	f.basis.HasMore = true
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
 	if highest := f.highest(); !f.reaches(ctx, highest) {
 		f.refusal = object.Refuse(object.NotNow, "the service lists %s, and this box has not yet heard of version %d", prefix, highest)
@@ -195,8 +226,8 @@ func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAn
 	for len(entries) < limit {
 		page := f.services.Catalog.List(prefix, after, pageRecords)
 		f.listed += len(page)
-		if f.listed > maxListed {
-			f.refusal = object.Refuse(object.ServiceFailed, "the service passed its limit of %d names looked through in listings of /objects", maxListed)
+		if f.listed > transact.MaxListed {
+			f.refusal = transact.ErrListedTooMany
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 && lost.MayHideEntries() {

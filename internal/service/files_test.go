@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/transact"
 )
 
 // A sortedCatalog has these records, in order of name.
@@ -38,15 +39,15 @@ func filesOf(folders, names int) *files {
 
 func TestACallThatListsTooMuchIsRefusedWhateverItGoesOnToWrite(t *testing.T) {
 	f := filesOf(1, 10)
-	f.listed = maxListed - 5
-	if answer := f.list(t.Context(), "app/000/", maxListed); !answer.Failed || f.refusal == nil {
+	f.listed = transact.MaxListed - 5
+	if answer := f.list(t.Context(), "app/000/", transact.MaxListed); !answer.Failed || f.refusal == nil {
 		t.Errorf("got %+v, and the call's refusal is %v", answer, f.refusal)
 	}
 }
 
 func TestTheNamesInSubfoldersDoNotUseUpAListing(t *testing.T) {
 	const folders = 300
-	if answer := filesOf(folders, listPage).list(t.Context(), "app/", maxListed); len(answer.Entries) != folders {
+	if answer := filesOf(folders, listPage).list(t.Context(), "app/", transact.MaxListed); len(answer.Entries) != folders {
 		t.Errorf("got %d entries", len(answer.Entries))
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxForwardedBytes is the largest call that fits one message with room to spare. A larger one runs where it is.
+	// maxForwardedBytes is the largest call that fits one message with room to spare. A larger one runs where it is, if it may.
 	maxForwardedBytes = peer.MaxBodyBytes / 2
 	// maxAttempts is how many other boxes are tried before the call is run here.
 	maxAttempts = 3
@@ -55,6 +55,12 @@ type call struct {
 	Distances hosting.Distances `cbor:"9,keyasint,omitempty"`
 	// Lost is what Seen may no longer show, after a forced recovery.
 	Lost session.Lost `cbor:"10,keyasint,omitzero"`
+	// KnowsPowers is set if the client's box knows that the bucket has some, and so won't repeat the call unsafely.
+	KnowsPowers bool `cbor:"161,keyasint,omitempty"`
+	// IsHandedOver is set on its way to the bucket's arbiter.
+	IsHandedOver bool `cbor:"162,keyasint,omitempty"`
+	// Rest is set when Stdin is only the start.
+	Rest *answerRef `cbor:"163,keyasint,omitempty"`
 }
 
 // query asks for the service's module, within the client's bounds.
@@ -82,6 +88,11 @@ type result struct {
 	AsOf object.Version `cbor:"10,keyasint,omitempty"`
 	// Shown is what this call came across, marked as of the host's ledger. Key 6 had all that the client had seen.
 	Shown string `cbor:"11,keyasint,omitzero"`
+	// HasPowers goes with the refusal of a call whose box did not know so.
+	HasPowers bool `cbor:"161,keyasint,omitempty"`
+	// Basis is set if others may be given the answer. Age is set if it was made for another.
+	Basis *basis        `cbor:"162,keyasint,omitempty"`
+	Age   time.Duration `cbor:"163,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {
@@ -99,16 +110,22 @@ type route struct {
 }
 
 // dispatch runs a call here or on another box.
-func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (result, api.Source) {
+func (s *Services) dispatch(ctx context.Context, c call) (result, api.Source) {
 	self := s.Net.Self()
 	var avoid []roster.Box
 	fitsMessage := len(c.Env)+len(c.Stdin) <= maxForwardedBytes
-	for attempt := 0; attempt < maxAttempts && fitsMessage && ctx.Err() == nil; attempt++ {
+	failure := result{}.refused(errNeedsTrusted)
+	for attempt := 0; attempt < maxAttempts && (fitsMessage || !s.mayRun(c.Name)) && ctx.Err() == nil; attempt++ {
+		powers := s.powersOf(c.Name)
+		c.KnowsPowers = powers != nil
 		host, report, known := s.choose(c.Name, avoid)
 		if !known {
 			s.learn(c.Name, s.find(ctx, c.Name, avoid), false)
 			host, report, known = s.choose(c.Name, avoid)
 			c.Start = true
+		}
+		if !known && !s.mayRun(c.Name) { // the registrars may be beyond a cut
+			host, known = s.nearestOf(s.trustedHosts(), avoid)
 		}
 		if !known || host.Box == self.Box {
 			break
@@ -118,20 +135,37 @@ func (s *Services) dispatch(ctx context.Context, c call, repeatable bool) (resul
 			c.Distances = s.distances()
 		}
 		r, mayHaveRun := s.forward(ctx, host, c)
-		mayRetry := r.Reason == object.NotNow && (repeatable || !mayHaveRun)
+		if r.HasPowers && !c.KnowsPowers && s.Catalog.Await(ctx, r.AsOf) == nil {
+			continue
+		}
+		mayRetry := r.Reason == object.NotNow && (c.isRepeatable(powers) || !mayHaveRun)
 		if !mayRetry {
 			if host.Site == self.Site {
 				return r, api.FromSite
 			}
 			return r, api.FromRemote
 		}
+		if mayHaveRun {
+			failure = r
+		}
 		avoid = append(avoid, host.Box)
 		s.unlearn(c.Name, host.Box)
 	}
+	if !s.mayRun(c.Name) {
+		return failure, api.FromRemote
+	}
+	c.KnowsPowers = true
 	c.Newest = 0
 	c.Start = true
 	c.Distances = nil
 	return s.run(ctx, self, c), api.FromBox
+}
+
+func (s *Services) trustedHosts() (hosts []hosting.Host) {
+	for _, m := range s.trustedBoxes() {
+		hosts = append(hosts, hosting.Host{Box: m.Box, Site: m.Site})
+	}
+	return hosts
 }
 
 // choose picks the box for a call, and says whether it is time to report distances to it.
@@ -249,6 +283,14 @@ func (s *Services) forward(ctx context.Context, host hosting.Host, c call) (r re
 	if !s.Net.Link(host.Box).Warm && !s.probe(ctx, host.Box) {
 		return r.refused(peer.ErrUnreachable), false
 	}
+	if len(c.Env)+len(c.Stdin) > maxForwardedBytes && len(c.Stdin) > pieceBytes {
+		rest, err := s.long.keep(host.Box, c.Stdin)
+		if err != nil {
+			return r.refused(err), false
+		}
+		c.Stdin = c.Stdin[:pieceBytes]
+		c.Rest = &rest
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watch := time.AfterFunc(probeAfter, func() {
@@ -264,6 +306,7 @@ func (s *Services) forward(ctx context.Context, host hosting.Host, c call) (r re
 	r, err := ask[result](ctx, s.Net, host.Box, peer.KindServiceCall, classFor(len(c.Stdin)), c)
 	if err == nil && r.Rest != nil {
 		r.Stdout, err = s.collect(ctx, host.Box, r.Stdout, *r.Rest)
+		r.Rest = nil
 	}
 	if err != nil {
 		return result{}.refused(object.Refuse(object.NotNow, "the call went to %s, which did not answer; it may have run", host.Box)), true
@@ -303,8 +346,21 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	defer s.calls.free(c.Name.Bucket())
 	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, callTimeout))
 	defer cancel()
-	r := s.run(ctx, from, c)
-	r.Private = s.Gate.IsPrivate(c.Name.Bucket())
+	if c.Rest != nil {
+		bytes := int64(min(max(c.Rest.Bytes, 0), maxBodyBytes))
+		if !s.collecting.TryAcquire(bytes) {
+			return result{}.refused(errTooManyCalls), nil
+		}
+		defer s.collecting.Release(bytes)
+		stdin, err := s.collect(ctx, from.Box, c.Stdin, *c.Rest)
+		if err != nil {
+			return result{}.refused(err), nil
+		}
+		c.Stdin = stdin
+		c.Rest = nil
+	}
+	r := s.runOrReuse(ctx, from, c)
+	r.Private = s.Gate.IsPrivate(c.Name)
 	if r.Reason != 0 {
 		r.AsOf = s.Catalog.Position() // a refusal may tell of a version that was never read
 	}
@@ -317,4 +373,19 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 		r.Rest = &rest
 	}
 	return r, nil
+}
+
+// runOrReuse lets the boxes that forward calls to this one share its answers.
+func (s *Services) runOrReuse(ctx context.Context, from roster.Member, c call) result {
+	run := func() result { return s.run(ctx, from, c) }
+	if c.Newest == 0 || c.Newest > s.Catalog.Position() {
+		return run()
+	}
+	service, known := s.Catalog.At(c.Name, c.Newest)
+	if !known {
+		return run()
+	}
+	jar := s.Network.Resume(c.Seen, c.Lost)
+	r, _ := s.answers.reuse(ctx, &c, &service, &jar, run)
+	return r
 }

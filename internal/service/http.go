@@ -67,6 +67,9 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
+	if s.powersOf(name).IsWritable(name.Key()) {
+		return errWritable
+	}
 	proof := api.Proof{RawQuery: r.URL.RawQuery, Authorization: r.Header.Get("Authorization")}
 	admit := func() error {
 		return cmp.Or(api.ConfirmHost(r.Context(), s.Catalog, r.Host, name.Bucket()), s.Gate.Admit(name, proof))
@@ -95,9 +98,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
+	c.Env = append(c.Env, siteVariable+"="+string(s.Net.Self().Site)+"\x00"...)
 
 	ctx := r.Context()
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if !isSafe(r.Method) {
 		client := api.ClientOf(ctx)
 		ctx = api.WithClient(client.Kept(), client) // a client may close its side to mark the end of what it sends
 	}
@@ -123,7 +127,12 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if !s.calls.take(name.Bucket()) {
 		return errTooManyCalls
 	}
-	result, source := s.dispatch(ctx, c, idempotent(r.Method))
+	source := api.FromBox
+	result, isReused := s.answers.reuse(ctx, &c, &newest.Record, &jar, func() (r result) {
+		r, source = s.dispatch(ctx, c)
+		return r
+	})
+	result.Stale = result.Stale || isReused && newest.Stale
 	s.calls.free(name.Bucket())
 	// Another box may have read what is newer than all that this one knows. The client's
 	// right is judged last, and by a catalogue that is at least as new as the answer.
@@ -170,6 +179,9 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	return nil, object.Refuse(object.TooLarge, "a call to a service may have a body of at most %d bytes", maxBodyBytes)
 }
 
+// isSafe reports whether a method only asks for something.
+func isSafe(method string) bool { return method == http.MethodGet || method == http.MethodHead }
+
 // idempotent is RFC 9110's list: the methods that may be run again when it is unknown whether they ran.
 func idempotent(method string) bool {
 	switch method {
@@ -181,7 +193,7 @@ func idempotent(method string) bool {
 
 func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
-	isPrivate := r.Private || s.Gate.IsPrivate(c.Name.Bucket())
+	isPrivate := r.Private || s.Gate.IsPrivate(c.Name)
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
@@ -200,6 +212,9 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 	}
 	if isPrivate {
 		private.Uncacheable(response.header)
+	}
+	if r.Age > 0 {
+		response.addAge(r.Age)
 	}
 	response.keepUnder(runPrefix+string(c.Name), pathInfo)
 	response.write(w, method)

@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/service/hosting"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -43,14 +42,18 @@ func (s *Services) nearbyBoxes(site roster.Site) []roster.Member {
 	return boxes[:min(len(boxes), maxNearby)]
 }
 
-// placesIn is where a service must be to answer a whole site: on one trusted box, or else on every box.
+func (s *Services) trustedIn(site roster.Site) []roster.Member {
+	return slices.DeleteFunc(s.nearbyBoxes(site), func(m roster.Member) bool { return !m.Trusted })
+}
+
+// placesIn is where a service must be to answer a whole site: on one trusted box, or else on every box, if it may.
 func (s *Services) placesIn(site roster.Site, name object.Name, copies []hosting.Host) (places []hosting.Host) {
 	boxes := s.nearbyBoxes(site)
-	trusted := slices.DeleteFunc(slices.Clone(boxes), func(m roster.Member) bool { return !m.Trusted })
+	trusted := s.trustedIn(site)
 	hasCopy := func(m roster.Member) bool { return slices.Contains(copies, hosting.Host{Box: m.Box, Site: site}) }
 	if i := slices.IndexFunc(trusted, hasCopy); i >= 0 {
 		boxes = trusted[i : i+1]
-	} else if len(trusted) > 0 {
+	} else if len(trusted) > 0 || s.powersOf(name) != nil {
 		boxes = roster.Pick(trusted, roster.Score(name, 0), 1)
 	}
 	for _, m := range boxes {
@@ -119,7 +122,7 @@ func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invit
 	if _, err := object.ParseName(string(q.Name)); err != nil || !isService(q.Name) || len(q.Files) > maxUsualFiles {
 		return false, object.Refuse(object.Malformed, "that is not an invitation to run a service")
 	}
-	if self, _ := s.Catalog.Roster().Lookup(s.Net.Self().Box); self.Draining {
+	if self, _ := s.Catalog.Roster().Lookup(s.Net.Self().Box); self.Draining || !s.mayRun(q.Name) {
 		return false, errNotHere
 	}
 	s.mu.Lock()
@@ -142,7 +145,7 @@ func (s *Services) serveInvitation(ctx context.Context, _ roster.Member, q invit
 	}
 	for _, name := range q.Files {
 		if name.Bucket() == q.Name.Bucket() {
-			_, _ = (&files{services: s}).read(ctx, name, guest.FileQuestion{Op: guest.Open}) // a call that needs it will try again
+			s.prefetch(name)
 		}
 	}
 	if isNew {

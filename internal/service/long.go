@@ -33,7 +33,7 @@ type answerRef struct {
 	Offset int `cbor:"3,keyasint,omitempty"`
 }
 
-// longAnswers holds long answers until the box that forwarded the call has collected them.
+// longAnswers holds long answers until the box that forwarded the call has collected them. Long bodies go the other way by it.
 type longAnswers struct {
 	mu      sync.Mutex
 	answers map[uint64]*longAnswer
@@ -91,7 +91,7 @@ func (l *longAnswers) serve(_ context.Context, from roster.Member, c answerRef) 
 // collect fetches the rest of an answer that begins with first.
 func (s *Services) collect(ctx context.Context, from roster.Box, first []byte, rest answerRef) ([]byte, error) {
 	errMismatch := fmt.Errorf("collect a long answer from %s: its pieces don't fit together", from)
-	if len(first) != pieceBytes || rest.Bytes < len(first) || rest.Bytes > guest.MaxOutputBytes {
+	if len(first) != pieceBytes || rest.Bytes < len(first) || rest.Bytes > guest.MaxOutputBytes+len(replayHeader) {
 		return nil, errMismatch
 	}
 	client := api.ClientOf(ctx)

@@ -225,7 +225,9 @@ func (v view) Setting(key string) ([]byte, bool) {
 func (view) Settings(string) map[string][]byte { return nil }
 
 // isPrivate takes an object with the key "private" for the setting.
-func (v view) isPrivate(bucket string) bool { return len(v.List(bucket+"/private", "", 1)) > 0 }
+func (v view) isPrivate(name object.Name) bool {
+	return len(v.List(name.Bucket()+"/private", "", 1)) > 0
+}
 
 func (v view) newestLocked() map[object.Name]object.Record {
 	newest := map[object.Name]object.Record{}

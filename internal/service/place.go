@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -34,14 +35,29 @@ type hosted struct {
 	others     []hosting.Host
 	invited    map[roster.Box]hosting.Move
 	registered time.Time
+	arbiter    arbiter
+	standIns   map[roster.Site]roster.Member
 	// checking is set while the catalogue is being asked for a new version.
 	checking bool
 	// These are when a failure, and when a success, was last sent to the service's log.
 	failureLogged, successLogged time.Time
 }
 
+func (s *Services) powersOf(service object.Name) *object.Powers {
+	return s.Catalog.Bucket(service.Bucket()).Powers
+}
+
+// mayRun keeps a service that has powers off an ordinary box, which may be stolen.
+func (s *Services) mayRun(service object.Name) bool {
+	powers := s.powersOf(service)
+	return powers == nil || s.Net.Self().Trusted && !powers.IsWritable(service.Key())
+}
+
 // admit counts a call to a service, starting the service if the call asks. It returns nil if it doesn't run here.
 func (s *Services) admit(from roster.Member, c call) *hosted {
+	if !s.mayRun(c.Name) {
+		return nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.hosted[c.Name]
@@ -52,9 +68,33 @@ func (s *Services) admit(from roster.Member, c call) *hosted {
 	if h != nil {
 		h.calls++
 		h.called = true
+		if !from.Trusted && s.powersOf(c.Name) != nil {
+			from = s.standInLocked(h, from.Site, c.Distances)
+		}
 		h.copy.Called(time.Now(), from, c.Distances)
 	}
 	return h
+}
+
+// standInLocked is the trusted box nearest to a site. A service that can't follow its callers onto ordinary boxes counts their calls as that one's.
+func (s *Services) standInLocked(h *hosted, site roster.Site, distances hosting.Distances) roster.Member {
+	standIn, known := h.standIns[site]
+	if known && distances == nil {
+		return standIn
+	}
+	standIn = s.Net.Self()
+	others := slices.SortedFunc(maps.Keys(distances), func(a, b roster.Site) int { return cmp.Compare(distances[a], distances[b]) })
+	for _, near := range append([]roster.Site{site}, others...) {
+		if near == standIn.Site {
+			break
+		}
+		if trusted := s.trustedIn(near); len(trusted) > 0 {
+			standIn = roster.Pick(trusted, roster.Score(h.name, 0), 1)[0]
+			break
+		}
+	}
+	h.standIns[site] = standIn
+	return standIn
 }
 
 func (s *Services) leave(h *hosted) {
@@ -82,6 +122,7 @@ func (s *Services) startLocked(name object.Name, reason string) *hosted {
 		return nil
 	}
 	h := &hosted{name: name, copy: hosting.NewCopy(time.Now(), s.Net.Self(), s.IdleAfter), invited: map[roster.Box]hosting.Move{}}
+	h.standIns = map[roster.Site]roster.Member{}
 	h.alive, h.end = context.WithCancel(s.alive)
 	s.hosted[name] = h
 	if reason != "" {
@@ -136,6 +177,11 @@ func (s *Services) tick(now time.Time) bool {
 }
 
 func (s *Services) maintainLocked(now time.Time, h *hosted) {
+	if !s.mayRun(h.name) {
+		s.recordLocked(h, placement.Dissolve, "its bucket's services now run only on trusted boxes")
+		s.stopLocked(h)
+		return
+	}
 	if h.current == nil {
 		if h.calls == 0 && (h.next == nil || h.next.err != nil) {
 			s.stopLocked(h)
@@ -156,7 +202,7 @@ func (s *Services) maintainLocked(now time.Time, h *hosted) {
 		Cost:      hosting.Cost{CompileTime: h.current.program.CompileTime, ResidentBytes: h.current.program.ResidentBytes},
 		Distances: s.distances(),
 		Others:    slices.Clone(h.others),
-		Mates:     slices.DeleteFunc(s.nearbyBoxes(s.Net.Self().Site), func(m roster.Member) bool { return !m.Trusted }),
+		Mates:     s.trustedIn(s.Net.Self().Site),
 	}
 	for _, move := range h.invited {
 		around.Others = append(around.Others, move.To)

@@ -1,12 +1,14 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -31,7 +33,11 @@ const (
 	maxOthers = 4
 )
 
-var errNotHere = object.Refuse(object.NotNow, "the service does not run on this box")
+var (
+	errNotHere      = object.Refuse(object.NotNow, "the service does not run on this box")
+	errNeedsTrusted = object.Refuse(object.NotNow, "this service runs only on trusted boxes, and none that is in reach has taken the call")
+	errWritable     = object.Refuse(object.NotFound, "there is no such service: a writable prefix holds none")
+)
 
 // A version is one version of a service on this box, compiled or on its way.
 type version struct {
@@ -41,6 +47,8 @@ type version struct {
 	loaded  chan struct{}
 	program *sandbox.Program
 	err     error
+	// namesSite is set if the module has the name of siteVariable in it, and so may answer each site differently.
+	namesSite atomic.Bool
 }
 
 // await reports whether the version's loading ended, well or badly, before ctx did.
@@ -88,44 +96,70 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	lost := jar.Lost(c.Name) // this box may be able to tell more than the client's
 	c.Lost = session.Lost{Names: cmp.Or(lost.Names, c.Lost.Names), Release: max(lost.Release, c.Lost.Release)}
 	v, stale, err := s.versionFor(ctx, h, c, c.query(&jar))
-	files := &files{services: s, bucket: c.Name.Bucket(), jar: jar, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
-	if err != nil {
-		return files.noService(c.Name, v, stale, err)
+	powers := s.powersOf(c.Name) // after any wait for the ledger
+	switch {
+	case powers.IsWritable(c.Name.Key()):
+		return r.refused(errWritable)
+	case powers != nil && !s.Net.Self().Trusted:
+		return result{HasPowers: true}.refused(errNeedsTrusted)
+	case powers != nil && !c.KnowsPowers: // its box might have it run twice
+		return result{HasPowers: true}.refused(errBehindHost)
 	}
-	files.noteRecord(&v.record)
-	run := guest.Run{Env: variables(c.Env), Stdin: c.Stdin}
-	outcome, err := v.program.Run(ctx, run, files.answer)
-	if errors.Is(err, sandbox.ErrBusy) {
-		return r.refused(err)
+	newFiles := func() *files {
+		f := &files{services: s, bucket: c.Name.Bucket(), powers: powers, jar: jar, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
+		f.jar.Shown = session.Versions{}
+		f.basis.Position = s.Catalog.Position()
+		if err == nil {
+			f.noteRecord(&v.record)
+			f.basis.BySite = v.namesSite.Load()
+		}
+		return f
 	}
-	if files.jar.Recheck() {
-		files.refusal = object.Refuse(object.NotNow, "this box has just found that the client has seen another ledger; try again")
+	var a attempt
+	var handedOver *result
+	switch {
+	case err != nil:
+		return newFiles().noService(c.Name, v, stale, err)
+	case powers.MayWrite():
+		a, handedOver = s.transact(ctx, h, v, &c, newFiles)
+	default:
+		a = newFiles().attempt(ctx, v, &c)
 	}
-	if files.refusal != nil {
-		// Whatever the service made of the error, the true answer is "not now".
-		err = files.refusal
-	} else if err == nil {
-		_, err = parseResponse(outcome.Stdout)
+	if handedOver != nil {
+		return *handedOver
 	}
-	r = result{
-		Stdout: outcome.Stdout, Version: v.record.Version, Stale: stale || files.stale,
-		Shown: files.shown(), AsOf: files.newest,
+	if errors.Is(a.err, sandbox.ErrBusy) {
+		return r.refused(a.err)
 	}
-	if err != nil {
-		r = r.refused(err)
-	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil {
-		h.copy.Served(outcome.Queued)
-		h.usual = slices.DeleteFunc(h.lastRead, func(name object.Name) bool { return !slices.Contains(files.opened, name) })
-		h.lastRead = files.opened
-	}
+	r = s.conclude(h, v, a)
+	r.Stale = r.Stale || stale
 	if c.Distances != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		r.Others = hosting.Nearest(h.others, from.Site, c.Distances, maxOthers)
 	}
-	s.logLocked(h, r, outcome.Stderr)
+	return r
+}
+
+// conclude makes a call's last attempt its result.
+func (s *Services) conclude(h *hosted, v *version, a attempt) result {
+	f := a.files
+	r := result{Stdout: a.Stdout, Version: v.record.Version, Stale: f.stale, Shown: f.shown(), AsOf: f.newest}
+	if a.isShared {
+		r.Basis = new(f.basis)
+	}
+	if a.err != nil {
+		r = r.refused(a.err)
+	}
+	stderr := redact(a.Stderr, f.secrets)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.err == nil {
+		h.copy.Served(a.Queued)
+		h.usual = slices.DeleteFunc(h.lastRead, func(name object.Name) bool { return !slices.Contains(f.opened, name) })
+		h.lastRead = f.opened
+	}
+	s.logLocked(h, r, stderr)
 	return r
 }
 
@@ -214,7 +248,7 @@ func (s *Services) loadLocked(h *hosted, record object.Record) *version {
 	v := &version{record: record, began: time.Now(), loaded: make(chan struct{})}
 	h.next = v
 	go func() {
-		program, err := s.compile(h.alive, record)
+		program, err := s.compile(h.alive, v)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		v.program = program
@@ -260,12 +294,12 @@ func (s *Services) installLocked(h *hosted, v *version) {
 }
 
 // compile remembers the versions that can't be run, or a stranger could keep the compilers busy with them.
-func (s *Services) compile(ctx context.Context, record object.Record) (*sandbox.Program, error) {
-	file := idOf(record)
+func (s *Services) compile(ctx context.Context, v *version) (*sandbox.Program, error) {
+	file := idOf(v.record)
 	if err, known := s.unfit.Get(file); known {
 		return nil, err
 	}
-	program, err := s.compileAfresh(ctx, record)
+	program, err := s.compileAfresh(ctx, v)
 	if _, unfit := errors.AsType[sandbox.UnfitError](err); unfit {
 		s.unfit.Add(file, err)
 	} else if err != nil { // whatever the reader's reason, it says nothing of the service
@@ -274,7 +308,8 @@ func (s *Services) compile(ctx context.Context, record object.Record) (*sandbox.
 	return program, err
 }
 
-func (s *Services) compileAfresh(ctx context.Context, record object.Record) (*sandbox.Program, error) {
+func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Program, error) {
+	record := v.record
 	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
 		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
 	}
@@ -292,7 +327,11 @@ func (s *Services) compileAfresh(ctx context.Context, record object.Record) (*sa
 		if err != nil {
 			return nil, err
 		}
-		return readAll(answer)
+		module, err := readAll(answer)
+		if bytes.Contains(module, []byte(siteVariable)) {
+			v.namesSite.Store(true)
+		}
+		return module, err
 	})
 }
 

@@ -5,7 +5,8 @@
 // (files.go), and carries out the rules of package hosting (place.go, invite.go). Two boxes picked
 // by rendezvous hashing know where each service runs (directory.go) and keep its log (stderr.go).
 //
-// Services keep no state, so all of this may be wrong or lost at the cost of a cold start.
+// A bucket's powers let its services write (writable.go, attempts.go, arbiter.go), and fetch and read secrets (root.go).
+// What they remember is in the ledger, so all of this may be wrong or lost at the cost of a cold start.
 package service
 
 import (
@@ -19,16 +20,20 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/service/outbound"
 	"harborline.example/tidewater/internal/service/sandbox"
+	"harborline.example/tidewater/internal/service/transact"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -68,6 +73,9 @@ type Config struct {
 	Keyring *access.Keyring
 	Gate    *private.Gate
 	Network session.Network
+	// Transactions commits what services write, and Key unseals their secrets.
+	Transactions *transact.Manager
+	Key          sealing.Key
 	// Worker is the command that starts a worker process, and Dir is where their machine code goes.
 	Worker []string
 	Dir    string
@@ -92,8 +100,12 @@ type Services struct {
 	logs      logs
 	long      longAnswers
 	calls     callSlots
-	modules   *lru.Cache[moduleID, bool]
-	unfit     *lru.Cache[moduleID, error]
+	answers   *answers
+	// collecting bounds the long bodies of forwarded calls.
+	collecting *semaphore.Weighted
+	outbound   *outbound.Client
+	modules    *lru.Cache[moduleID, bool]
+	unfit      *lru.Cache[moduleID, error]
 
 	called, failed atomic.Uint64
 
@@ -105,11 +117,14 @@ type Services struct {
 // New makes Services and registers its handlers, so call it before the network runs.
 func New(config Config) *Services {
 	s := &Services{
-		Config:  config,
-		sandbox: sandbox.New(config.Worker, config.Dir),
-		wake:    make(chan struct{}, 1),
-		hosted:  map[object.Name]*hosted{},
-		routes:  map[object.Name]*route{},
+		Config:     config,
+		sandbox:    sandbox.New(config.Worker, config.Dir),
+		answers:    newAnswers(),
+		collecting: semaphore.NewWeighted(maxLongBytes),
+		outbound:   outbound.New(),
+		wake:       make(chan struct{}, 1),
+		hosted:     map[object.Name]*hosted{},
+		routes:     map[object.Name]*route{},
 	}
 	s.modules, _ = lru.New[moduleID, bool](rememberedModules) // fails only for a size below one
 	s.unfit, _ = lru.New[moduleID, error](rememberedModules)
@@ -130,6 +145,7 @@ func New(config Config) *Services {
 
 // Run applies the placement rules until ctx ends, and then stops every service.
 func (s *Services) Run(ctx context.Context) {
+	defer s.outbound.Close()
 	defer s.stopAll()
 	for {
 		select {

@@ -2,10 +2,7 @@ package certificate
 
 import (
 	"context"
-	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -14,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -133,16 +131,7 @@ func (s *Sharer) sealer() (cipher.AEAD, error) {
 	if len(s.cfg.Secret) == 0 {
 		return nil, object.Refuse(object.Forbidden, "%s is not a trusted box; use one that is", s.cfg.Net.Self().Box)
 	}
-	const aes256Bytes = 32
-	key, err := hkdf.Key(sha256.New, s.cfg.Secret, nil, settingKey, aes256Bytes)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
+	return sealing.Key(s.cfg.Secret).Cipher(settingKey)
 }
 
 func (s *Sharer) answerKey(_ context.Context, from roster.Member, wanted string) ([]byte, error) {

@@ -39,7 +39,7 @@ type Clock interface {
 // Config is what a Gate is made of.
 type Config struct {
 	// IsPrivate must be at least as new as any record that the box has shown.
-	IsPrivate func(bucket string) bool
+	IsPrivate func(object.Name) bool
 	// Position is the ledger's. It moves with anything that could end a proof, but for the passing of time.
 	Position func() object.Version
 	// Fresh, if set, reports whether the box has lately heard all that was committed.
@@ -65,8 +65,8 @@ func New(cfg Config) *Gate {
 	return &Gate{cfg, verified}
 }
 
-// IsPrivate reports whether a bucket is.
-func (g *Gate) IsPrivate(bucket string) bool { return g != nil && g.cfg.IsPrivate(bucket) }
+// IsPrivate reports whether a name is: by its bucket, or by a writable prefix. "BUCKET/" stands for a whole bucket.
+func (g *Gate) IsPrivate(name object.Name) bool { return g != nil && g.cfg.IsPrivate(name) }
 
 // Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket.
 func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (query string, expires time.Time, err error) {
@@ -90,7 +90,7 @@ func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (que
 
 // Admit refuses unless the name is public, or the proof covers it. It never looks at whether the name exists.
 func (g *Gate) Admit(name object.Name, p api.Proof) error {
-	if !g.IsPrivate(name.Bucket()) {
+	if !g.IsPrivate(name) {
 		return nil
 	}
 	_, err := g.admit(name, p)
@@ -112,7 +112,7 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 		}
 		return false, grant.MayPublish(name.Bucket())
 	}
-	err = object.Refuse(object.Unauthenticated, "bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
+	err = object.Refuse(object.Unauthenticated, "this part of bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
 	for text := range inCookies(p.Cookies, name) {
 		err = g.check(name, text)
 		if err == nil {
@@ -168,7 +168,7 @@ func Uncacheable(h http.Header) {
 
 // MaySee refuses to tell a token's bearer anything about a private bucket's names, unless it could read them.
 func (g *Gate) MaySee(by access.Grant, name object.Name) error {
-	if !g.IsPrivate(name.Bucket()) {
+	if !g.IsPrivate(name) {
 		return nil
 	}
 	return by.MayPublish(name.Bucket())
@@ -207,10 +207,9 @@ func (g *guard) reconsider(ctx context.Context, name object.Name, p api.Proof) e
 func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
 	var byLink bool
 	var refusal error
-	bucket := q.Name.Bucket()
 	wasAdmitted := false
 	admittedAt := object.Version(0)
-	if g.cfg.IsPrivate(bucket) {
+	if g.cfg.IsPrivate(q.Name) {
 		admittedAt = g.cfg.Position()
 		byLink, refusal = g.admit(q.Name, q.Proof)
 		wasAdmitted = refusal == nil
@@ -222,7 +221,7 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	}
 	answer, err = g.next.Open(ctx, q)
 	// A lent record comes with its lender's setting, which is newer than any that this box has passed through meanwhile.
-	if !g.cfg.IsPrivate(bucket) && !answer.Private {
+	if !g.cfg.IsPrivate(q.Name) && !answer.Private {
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.

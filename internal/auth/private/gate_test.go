@@ -37,7 +37,7 @@ func newGate() (*Gate, *network) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	n := &network{key: key, now: time.Unix(1e9, 0)}
 	return New(Config{
-		IsPrivate: func(string) bool { return !n.public },
+		IsPrivate: func(object.Name) bool { return !n.public },
 		Position:  func() object.Version { return n.position },
 		Authority: n,
 		Clock:     n,

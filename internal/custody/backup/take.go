@@ -195,9 +195,9 @@ func (t *taking) takeCatalogue(ctx context.Context) ([]File, error) {
 // checkPrivacy keeps a private bucket's bytes from a store that anybody can read.
 func (t *taking) checkPrivacy(ctx context.Context) error {
 	for name, b := range t.catalogue.Buckets() {
-		if b.Private && t.store.IsPublic(ctx, networkBlob) {
-			return fmt.Errorf("anybody can read that S3 bucket, and the backup would have the private bucket %q; make it private first", name)
-		} else if b.Private {
+		if b.HasPrivate() && t.store.IsPublic(ctx, networkBlob) {
+			return fmt.Errorf("anybody can read that S3 bucket, and the backup would have what is private in bucket %q; make it private first", name)
+		} else if b.HasPrivate() {
 			break
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
@@ -33,6 +34,8 @@ type Config struct {
 	Keyring *access.Keyring
 	Gate    *private.Gate
 	Ledger  Ledger
+	// Key seals services' secrets.
+	Key sealing.Key
 	// Overview and Usage ask the other boxes.
 	Overview *overview.Overview
 	Usage    *usage.Reporter
@@ -112,6 +115,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("PUT /v1/retention/{bucket}", fe.order(fe.retain))
 	fe.mux.Handle("GET /v1/buckets", fe.recall(observe, fe.buckets))
 	fe.mux.Handle("PATCH /v1/buckets/{bucket}", fe.order(fe.configure))
+	fe.mux.Handle("PUT /v1/buckets/{bucket}/secrets/{secret}", fe.order(fe.setSecret))
 	fe.mux.Handle("GET /v1/sites", fe.recall(observe, fe.sites))
 	fe.mux.Handle("PATCH /v1/sites/{site}", fe.order(fe.changeSite))
 	fe.mux.Handle("GET /v1/certificate", fe.recall(observe, fe.certificates))

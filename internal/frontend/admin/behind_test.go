@@ -47,7 +47,7 @@ func newLaggingRig(t *testing.T, isPrivate func(string) bool, copies func(object
 	frontend := New(Config{
 		Self:     self,
 		Keyring:  access.New(apitest.New(), []byte("secret")),
-		Gate:     private.New(private.Config{IsPrivate: isPrivate}),
+		Gate:     private.New(private.Config{IsPrivate: func(name object.Name) bool { return isPrivate(name.Bucket()) }}),
 		Ledger:   lagging{},
 		Overview: boxes,
 		Copies:   copies,

@@ -118,7 +118,8 @@ func (c *call) sizeOfCopy(q api.Query) int64 {
 	if q.Version != 0 {
 		rec, known = c.Catalog.At(q.Name, q.Version)
 	}
-	isSecret := c.Catalog.Bucket(q.Name.Bucket()).Private && c.grant.MayPublish(q.Name.Bucket()) != nil
+	settings := c.Catalog.Bucket(q.Name.Bucket())
+	isSecret := settings.IsPrivate(q.Name) && c.grant.MayPublish(q.Name.Bucket()) != nil
 	if !known || rec.Deleted || isSecret {
 		return -1
 	}

@@ -32,6 +32,8 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exch
 	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
 	switch err := fe.read(ctx, w, w.Add, &a, r); err {
 	case nil:
+	case errIsCall:
+		w.IsPassedOn = true
 	case admission.ErrShed:
 		fe.shed.Send(w)
 	default:

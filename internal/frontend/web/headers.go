@@ -14,7 +14,7 @@ import (
 
 // chooseHeaders finds what the site's _headers add to a read's answer, and returns the read's error, which may be a new one.
 func (fe *Frontend) chooseHeaders(a *ask, l *lookup, err error) error {
-	isPrivate := l.settings.Private || l.answer.Private
+	isPrivate := l.settings.IsPrivate(l.query.Name) || l.answer.Private
 	if l.settings.Rules != nil {
 		host := fe.hostOf(a)
 		a.headers = a.headersBy(host.Rules(), isPrivate)

@@ -95,13 +95,13 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	return err
 }
 
-// mayList refuses to give a bucket's names, unless to its publishers or, if it is public, to an observer.
+// mayList refuses to give a bucket's names, unless to its publishers or, if all of it is public, to an observer.
 func (fe *Frontend) mayList(grant access.Grant, host, bucket string) error {
 	err := api.CheckHost(fe.cfg.Catalog, host, bucket)
 	if err != nil {
 		return err
 	}
-	if grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(bucket) {
+	if grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(object.Name(bucket+"/")) {
 		return nil
 	}
 	return grant.MayPublish(bucket)

@@ -33,7 +33,7 @@ func TestAListingIsTheSameWhereverItResumesInAHiddenBucket(t *testing.T) {
 		Catalog: box,
 		Keyring: keyring,
 		Network: session.NetworkOf("test"),
-		Gate:    private.New(private.Config{IsPrivate: func(bucket string) bool { return bucket == "paid" }}),
+		Gate:    private.New(private.Config{IsPrivate: func(name object.Name) bool { return name.Bucket() == "paid" }}),
 	})
 
 	for _, grant := range []access.Grant{{Role: access.Observer}, {Role: access.Publisher, Buckets: []string{"posters"}}} {

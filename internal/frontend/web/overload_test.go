@@ -29,7 +29,7 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 	gate := &admission.Gate{Clock: new(liveness.Clock)}
 	fe := web.New(web.Config{
 		Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally), Admission: gate,
-		Gate: private.New(private.Config{IsPrivate: func(bucket string) bool { return bucket == "staff" }}),
+		Gate: private.New(private.Config{IsPrivate: func(name object.Name) bool { return name.Bucket() == "staff" }}),
 	})
 	late := context.WithValue(t.Context(), admission.Unread{}, 2*time.Second)
 	for !gate.Shedding() {

@@ -54,7 +54,7 @@ func TestATokenThatIsRevokedDuringARequestIsShownNothingLater(t *testing.T) {
 			Reader:  box,
 			Catalog: box,
 			Keyring: keyring,
-			Gate:    private.New(private.Config{IsPrivate: func(string) bool { return true }, Keyring: keyring}),
+			Gate:    private.New(private.Config{IsPrivate: func(object.Name) bool { return true }, Keyring: keyring}),
 			Network: session.NetworkOf("test"),
 			Tally:   new(tally.Tally),
 		})

@@ -73,6 +73,9 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 		}
 	}
 	err := fe.find(ctx, w, a, from, &l)
+	if err == errIsCall {
+		return err
+	}
 	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
 		discard(&l.answer)
 		return foreign

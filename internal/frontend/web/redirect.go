@@ -69,7 +69,7 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	if a.target.Kind == site.Redirect {
 		to = a.site.Rules().RouteAsSpelt(a.site.Host, "/"+a.path, a.rawPath)
 	}
-	isPrivate := fe.cfg.Gate.IsPrivate(a.site.Bucket)
+	isPrivate := fe.cfg.Gate.IsPrivate(a.site.Document(a.path))
 	query := to.Query
 	mayLeakLink := isPrivate && to.Host != ""
 	if query == "" && a.rawQuery != "" && !mayLeakLink {

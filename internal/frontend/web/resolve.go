@@ -54,6 +54,12 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Target {
 	wantsPage := func() bool { return acceptsHTML(from.Joined("Accept", ",")) }
 	target := at.Resolve(a.path, wantsPage, func(name object.Name) site.File { return fe.look(name, l) })
+	if _, isCall := target.Route.Call(at.Bucket); isCall || target.Kind == site.Slash {
+		call, isCall := at.CallBy(at.Route(a.path))
+		if isCall && (target.Kind == site.Call || fe.isWritable(target.Name)) {
+			return call
+		}
+	}
 	if target.Kind == site.Own || target.Kind == site.Redirect {
 		return target
 	}
@@ -101,7 +107,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		a.encoding = object.Plain // the file is compressed already
 	}
 	name := a.target.Name
-	if a.target.Kind != site.Own {
+	if a.target.Kind != site.Own && a.target.Kind != site.Call {
 		name = a.site.Document(a.path)
 	}
 	l.query, err = a.query(string(name), l.jar)
@@ -128,6 +134,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	case err != nil:
 	case a.target.Kind == site.Own:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
+	case a.target.Kind == site.Call:
+		_, err = fe.awaitRules(ctx, l.query, l.jar)
+		err = cmp.Or(err, errIsCall)
 	case a.target.Kind == site.Redirect || a.target.Kind == site.Withheld:
 		err = fe.applyRule(ctx, a, l)
 	default:

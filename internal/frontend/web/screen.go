@@ -15,7 +15,7 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
 	if a.site.Route(a.path).Status != 0 {
 		return nil
 	}
-	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name.Bucket()) {
+	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name) {
 		return nil
 	}
 	rec, _ := fe.cfg.Catalog.Newest(name)

@@ -86,6 +86,9 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fe.cfg.Services.ServeHTTP(w, r)
 		return
 	}
+	if mayBeCall(r, path) && fe.callByRule(w, r) {
+		return
+	}
 	if r.Method != http.MethodOptions && !isRead(r.Method, path) { // those see to it themselves
 		reply.CORS(w.Header().Set, fe.corsRules(r.Host, path), first(r.Header, "Origin"), r.Method)
 	}
@@ -111,6 +114,9 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = fe.serveListing(w, r, path)
 	case isGetOrHead(r.Method):
 		err = fe.serveRead(w, r, ask{path: path, rawQuery: r.URL.RawQuery})
+		if err == errIsCall && fe.callByRule(w, r) {
+			return
+		}
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
 		err = fe.write(w, r, path, false)
 	default:

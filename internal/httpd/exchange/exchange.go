@@ -145,6 +145,11 @@ func (x *Exchange) handle() (returned bool) {
 	}()
 	if x.isDirect {
 		x.port.reader.ServeRead(x, w, x.Request)
+		if w.IsPassedOn {
+			x.isDirect = false
+			x.Hold(standardBytes + mappedBytes*len(x.Request.Fields))
+			x.handleStandard(w)
+		}
 	} else if x.Request.Method != http.MethodOptions || x.Request.Target != "*" { // which asks only whether the server is there
 		x.handleStandard(w)
 	}

@@ -17,6 +17,8 @@ const shortBytes = 4 << 10
 type Response struct {
 	// Bucket is for the handler to say what the request was about.
 	Bucket string
+	// IsPassedOn is for ServeRead to say that it has sent nothing, and ServeHTTP is to answer.
+	IsPassedOn bool
 
 	x      *Exchange
 	head   Head

@@ -40,6 +40,10 @@ func Status(reason object.Reason) int {
 		return http.StatusRequestedRangeNotSatisfiable
 	case object.NoRoom:
 		return http.StatusInsufficientStorage
+	case object.Conflict:
+		return http.StatusConflict
+	case object.KeyReused:
+		return http.StatusUnprocessableEntity
 	case object.ServiceFailed:
 		return http.StatusBadGateway
 	case object.ServiceTimedOut:

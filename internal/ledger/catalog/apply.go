@@ -52,13 +52,13 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 	}
 }
 
-// nextEdit reads as many entries as are applied at once. A release or a sweep ends them, since it may change many names.
+// nextEdit reads as many entries as are applied at once. A release, a transaction or a sweep ends them, since it may change many names.
 func nextEdit(commands []Command, entries []chain.Entry) []Command {
 	entries = entries[:min(len(entries), entriesPerEdit)]
 	for _, e := range entries {
 		c := commandOf(e.Command)
 		commands = append(commands, c)
-		if c.isRelease() || c.Op == OpTick || c.Op == OpSweep {
+		if c.isRelease() || c.Op == OpTransact || c.Op == OpTick || c.Op == OpSweep {
 			break
 		}
 	}
@@ -122,6 +122,7 @@ func (s *step) apply(c Command) {
 		s.tick()
 		s.advanceTime(c.Time)
 		s.endGrace()
+		s.forgetReceipts(lapsesPerTick)
 		s.dateReleases()
 		s.sweep()
 	case OpSweep:
@@ -168,6 +169,8 @@ func (s *step) request(c Command, newest object.Record) Result {
 		return Result{}
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
+	case OpTransact:
+		return s.transact(c)
 	case OpRelease:
 		return Result{Refused: s.release(c.Record)}
 	case OpForget:

@@ -34,7 +34,7 @@ const (
 	adoptions  tables.Table = 'a' // upload → the version that it became in object.LostFound
 	verdicts   tables.Table = 'v' // as results, for expired requests that an election may have interrupted
 
-	allTables = "RSabcdefghjklmnopqstuvwz"
+	allTables = "RSabcdefghijklmnopqstuvwz"
 	present   = "\x01"
 )
 

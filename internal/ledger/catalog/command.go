@@ -51,7 +51,7 @@ const (
 const OpAdopt Op = 45
 
 // isRequest reports whether boxes ask for this kind of command, and not the voters themselves.
-func (op Op) isRequest() bool { return op >= OpPublish && op < OpFound }
+func (op Op) isRequest() bool { return op >= OpPublish && op < OpFound || op == OpTransact }
 
 func (op Op) changesRoster() bool {
 	switch op {
@@ -96,6 +96,8 @@ type Command struct {
 	Veto    object.Reason `cbor:"22,keyasint,omitempty"`
 	// Custody is what an OpChangeCustody records. Keys 25 and 35 were in use before Format4.
 	Custody *object.CustodyChange `cbor:"112,keyasint,omitempty"`
+	// Transaction is what an OpTransact carries out.
+	Transaction *object.Transaction `cbor:"161,keyasint,omitempty"`
 	// Fork is what an OpAlarm records.
 	Fork Fork `cbor:"68,keyasint,omitzero"`
 	// Fence, if set, may turn the request back, with no Result. See passFence.
@@ -148,6 +150,8 @@ func (c Command) Check(from roster.Member) error {
 		return object.CheckStoredName(c.Record.Name)
 	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
+	case c.Op == OpTransact:
+		return object.CheckBucket(c.Key)
 	case c.Op == OpPurge:
 		return object.CheckPurge(c.Key, string(c.Value))
 	case c.Op == OpConfigure:

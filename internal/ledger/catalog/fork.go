@@ -69,7 +69,7 @@ func (c Command) ChangesVersions() bool {
 	switch c.Op {
 	case OpPublish:
 		return !c.Condition.Absent || !c.Condition.Present
-	case OpStage, OpDeploy, OpRollback, OpRelease, OpForget:
+	case OpStage, OpDeploy, OpRollback, OpRelease, OpForget, OpTransact:
 		return true
 	}
 	return false

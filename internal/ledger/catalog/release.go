@@ -98,14 +98,7 @@ func (s *step) deploy(c Command) Result {
 			predecessor = dropped[stem][0]
 			dropped[stem] = dropped[stem][1:]
 		}
-		file.Stored = s.refer(file.Name, file.Version)
-		file.PublishedUnixMs = c.Record.PublishedUnixMs
-		file.Staged = false
-		file.Upload = object.UploadID{}
-		file.Holders = nil
-		file.NamedAt = 0
-		file.Copyset = 0
-		s.link(file, newest, predecessor)
+		s.link(s.linkTo(file, c), newest, predecessor)
 		links++
 	}
 	s.countLinks(bucket, links)
@@ -117,6 +110,18 @@ func (s *step) deploy(c Command) Result {
 	settings.Release = s.Mark.Position
 	s.putBucket(bucket, settings)
 	return Result{Previous: settings.Release}
+}
+
+// linkTo makes the record by which a command gives a staged version to its name, and counts that reference.
+func (s *step) linkTo(file object.Record, c Command) object.Record {
+	file.Stored = s.refer(file.Name, file.Version)
+	file.PublishedUnixMs = c.Record.PublishedUnixMs
+	file.Staged = false
+	file.Upload = object.UploadID{}
+	file.Holders = nil
+	file.NamedAt = 0
+	file.Copyset = 0
+	return file
 }
 
 // succeedRules gives a bucket's rules after a release, or nil for none.

@@ -88,7 +88,7 @@ func TestHiddenNamesUseUpNoSuggestions(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	gate := private.New(private.Config{IsPrivate: func(bucket string) bool { return bucket == "paid" }})
+	gate := private.New(private.Config{IsPrivate: func(name object.Name) bool { return name.Bucket() == "paid" }})
 	ask, _ := observe(t, console.Config{Gate: gate, List: box.List})
 	if got := strings.TrimSpace(ask("/console/names").Body.String()); got != `[{"name":"zoo/map","version":1,"bytes":0}]` {
 		t.Errorf("an observer is offered %s", got)

@@ -53,7 +53,7 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, request pullReq
 		refusal := object.AsRefusal(err)
 		reply = pullReply{Reason: refusal.Reason, Detail: refusal.Detail}
 	}
-	if r.cfg.Ledger.Bucket(bucket).Private {
+	if settings := r.cfg.Ledger.Bucket(bucket); settings.HasPrivate() {
 		reply.AsOf = r.cfg.Ledger.Position()
 	}
 	return reply, nil

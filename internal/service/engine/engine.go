@@ -70,7 +70,7 @@ func Serve(in io.Reader, out io.Writer) error {
 			}
 			done.CPU = processorTime()
 		case order.Run != nil && w.module != nil:
-			done.Stdout, err = w.run(*order.Run)
+			done, err = w.run(order.Run)
 		default:
 			return errors.New("an order came out of turn")
 		}
@@ -156,13 +156,14 @@ func (w *worker) load(load guest.Load, binary []byte) error {
 	return nil
 }
 
-func (w *worker) run(run guest.Run) ([]byte, error) {
+func (w *worker) run(run *guest.Run) (done guest.Done, _ error) {
+	mounts, written := w.mounts(run)
 	out := &output{reports: w.reports}
 	config := wazero.NewModuleConfig().WithName("").WithArgs("service").
 		WithStdin(bytes.NewReader(run.Stdin)).WithStdout(writerFunc(out.stdout)).WithStderr(writerFunc(out.stderr)).
 		WithSysWalltime().WithSysNanotime().WithSysNanosleep().WithRandSource(rand.Reader).
-		WithFSConfig(wazero.NewFSConfig().(sysfs.FSConfig).WithSysFSMount(&objects{ask: w.ask}, "/objects"))
-	for _, variable := range run.Env {
+		WithFSConfig(mounts)
+	for variable := range strings.FieldsFuncSeq(string(run.Env), func(r rune) bool { return r == 0 }) {
 		name, value, _ := strings.Cut(variable, "=")
 		config = config.WithEnv(name, value)
 	}
@@ -173,12 +174,26 @@ func (w *worker) run(run guest.Run) ([]byte, error) {
 	}
 	switch {
 	case err == nil:
-		return out.answer, nil
+		done.Stdout = out.answer
+		if written != nil {
+			written.report(&done)
+		}
+		return done, nil
 	case out.total > guest.MaxOutputBytes:
-		return nil, errOutputLimit
+		return done, errOutputLimit
 	default:
-		return nil, err
+		return done, err
 	}
+}
+
+// mounts is what a guest sees of the box. written is nil if it has no powers.
+func (w *worker) mounts(run *guest.Run) (_ wazero.FSConfig, written *drafts) {
+	config := wazero.NewFSConfig().(sysfs.FSConfig)
+	if !run.HasPowers {
+		return config.WithSysFSMount(&objects{ask: w.ask}, "/objects"), nil
+	}
+	written = newDrafts(run.Writable, w.ask)
+	return config.WithSysFSMount(written, "/objects").(sysfs.FSConfig).WithSysFSMount(newRoot(written), "/"), written
 }
 
 func (w *worker) ask(question guest.FileQuestion) guest.FileAnswer {

@@ -22,7 +22,7 @@ type objects struct {
 }
 
 func (o *objects) OpenFile(name string, flag wasi.Oflag, _ fs.FileMode) (wasi.File, wasi.Errno) {
-	if flag&(wasi.O_WRONLY|wasi.O_RDWR|wasi.O_APPEND|wasi.O_CREAT|wasi.O_TRUNC) != 0 {
+	if flag&writeFlags != 0 {
 		return nil, wasi.EROFS
 	}
 	if flag&wasi.O_DIRECTORY != 0 {
@@ -75,11 +75,15 @@ type file struct {
 
 func (f *file) IsDir() (bool, wasi.Errno) { return f.about.Dir, 0 }
 
-// Stat puts each path on a device of its own, since all the files of a release have one version, and so one inode number.
-func (f *file) Stat() (sys.Stat_t, wasi.Errno) {
+// deviceOf puts each path on a device of its own, since all the files of a release have one version, and so one inode number.
+func deviceOf(path string) uint64 {
 	hash := fnv.New64a()
-	hash.Write([]byte(f.path))
-	device := hash.Sum64()
+	hash.Write([]byte(path))
+	return hash.Sum64()
+}
+
+func (f *file) Stat() (sys.Stat_t, wasi.Errno) {
+	device := deviceOf(f.path)
 	if f.about.Dir {
 		return sys.Stat_t{Dev: device, Mode: fs.ModeDir | 0o555, Nlink: 1}, 0
 	}
@@ -121,19 +125,24 @@ func (f *file) Pread(p []byte, offset int64) (int, wasi.Errno) {
 type seekOffset = int64
 
 func (f *file) Seek(offset seekOffset, whence int) (int64, wasi.Errno) {
+	return seek(&f.offset, f.about.Size, offset, whence)
+}
+
+// seek moves a position in a file of some size.
+func seek(position *int64, size, offset int64, whence int) (int64, wasi.Errno) {
 	switch whence {
 	case io.SeekStart:
 	case io.SeekCurrent:
-		offset += f.offset
+		offset += *position
 	case io.SeekEnd:
-		offset += f.about.Size
+		offset += size
 	default:
 		return 0, wasi.EINVAL
 	}
 	if offset < 0 {
 		return 0, wasi.EINVAL
 	}
-	f.offset = offset
+	*position = offset
 	return offset, 0
 }
 

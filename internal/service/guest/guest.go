@@ -3,7 +3,11 @@
 // so the messages have no version.
 package guest
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
 
 // WorkerCommand is the subcommand of tidewater that is a worker.
 const WorkerCommand = "service-worker"
@@ -26,11 +30,23 @@ const (
 	MaxRunTime = 5 * time.Second
 	// WindowBytes is how much of an object one FileQuestion fetches.
 	WindowBytes = 256 << 10
+	// MaxWrittenFiles and MaxWrittenBytes bound what one call writes, removes and appends. All of it is held in memory until it commits.
+	MaxWrittenFiles = 256
+	MaxWrittenBytes = 8 << 20
+	// MaxFetchBytes bounds a request to /fetch, and the body of its answer.
+	MaxFetchBytes = 8 << 20
 )
+
+// IsKey reports whether an object could have a key.
+func IsKey(key string) bool {
+	_, err := object.ParseName("bucket/" + key)
+	return err == nil
+}
 
 // An Order goes from the box to a worker. Exactly one field is set.
 // The first is a Load; then each Run is followed by the answers to its questions.
 type Order struct {
+	_    struct{} `cbor:",toarray"`
 	Load *Load
 	Run  *Run
 	File *FileAnswer
@@ -38,6 +54,7 @@ type Order struct {
 
 // A Report goes from a worker to the box. Each Load and each Run ends with a Done.
 type Report struct {
+	_      struct{} `cbor:",toarray"`
 	Ask    *FileQuestion
 	Stderr []byte
 	Done   *Done
@@ -45,6 +62,7 @@ type Report struct {
 
 // Load gives a worker the one module that it will ever run.
 type Load struct {
+	_ struct{} `cbor:",toarray"`
 	// Module is set for the first worker, which leaves it and its machine code in Dir.
 	// Later ones find both there, and must see that the module has the Checksum that the first reported.
 	Module   []byte
@@ -54,15 +72,24 @@ type Load struct {
 
 // Run is one call, in a clean instance.
 type Run struct {
-	Env   []string
+	_ struct{} `cbor:",toarray"`
+	// Env has NAME=value for each variable, ended by a zero byte.
+	Env   []byte
 	Stdin []byte
+	// HasPowers gives the guest /fetch, /outbox and /secrets. It may write the keys that begin with any of Writable.
+	HasPowers bool
+	Writable  []string
 }
 
 // Done is the end of a Load or a Run.
 type Done struct {
+	_ struct{} `cbor:",toarray"`
 	// Failure says what went wrong, for the module's author. It is empty on success.
 	Failure string
 	Stdout  []byte
+	// Files, Removed and Appends are what a Run wrote, by key. An append's is its folder, with a final slash.
+	Files, Appends map[string][]byte
+	Removed        []string
 	// CPU is the processor time that a Load took, and Checksum is that of the module in its Dir.
 	CPU      time.Duration
 	Checksum uint32
@@ -74,22 +101,28 @@ type Done struct {
 type FileOp uint8
 
 const (
-	Stat FileOp = iota + 1 // what is at Path
-	Open                   // the same, with the first window of a file
-	Read                   // the window at Offset of the Version that Open gave
-	List                   // what is in the directory at Path
+	Stat  FileOp = iota + 1 // what is at Path
+	Open                    // the same, with the first window of a file
+	Read                    // the window at Offset of the Version that Open gave
+	List                    // what is in the directory at Path
+	Fetch                   // the answer to Request, in Window
 )
 
 // A FileQuestion is about a Path below /objects, which is "" for /objects itself.
 type FileQuestion struct {
+	_       struct{} `cbor:",toarray"`
 	Op      FileOp
 	Path    string
 	Version uint64
 	Offset  int64
+	// AtRoot is set if Path is below "/" instead.
+	AtRoot  bool
+	Request []byte
 }
 
 // A FileAnswer says what was found. With Missing or Failed, nothing else is set.
 type FileAnswer struct {
+	_               struct{} `cbor:",toarray"`
 	Missing, Failed bool
 
 	Dir        bool

@@ -128,6 +128,9 @@ func estimateResident(moduleBytes int) int64 {
 // An Outcome is what a call left behind, whether or not it succeeded.
 type Outcome struct {
 	Stdout, Stderr []byte
+	// Files, Appends and Removed are as in guest.Done.
+	Files, Appends map[string][]byte
+	Removed        []string
 	// Queued is how long it waited for a worker.
 	Queued time.Duration
 }
@@ -150,6 +153,9 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 	done, stderr, err := w.exchange(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
 	outcome.Stdout = done.Stdout
 	outcome.Stderr = stderr
+	outcome.Files = done.Files
+	outcome.Appends = done.Appends
+	outcome.Removed = done.Removed
 	if err != nil {
 		p.discard(w)
 	} else {

@@ -23,6 +23,11 @@ func Probe(t testing.TB) []byte {
 	return Module(t, "harborline.example/tidewater/internal/service/servicetest/testdata/probe")
 }
 
+// Script builds a service that reads, writes and fetches as its query says. testdata/script lists the steps.
+func Script(t testing.TB) []byte {
+	return Module(t, "harborline.example/tidewater/internal/service/servicetest/testdata/script")
+}
+
 // Module builds a Go package as a service.
 func Module(t testing.TB, pkg string) []byte {
 	t.Helper()

@@ -10,10 +10,9 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestTheExampleInCReadsItsBucket(t *testing.T) {
-	t.Parallel()
-	built := filepath.Join(t.TempDir(), "fares.wasm")
-	out, err := exec.Command("clang", "--target=wasm32-wasi", "-O2", "-s", "-Wall", "-Werror", "-o", built, "../../../examples/fares/fares.c").CombinedOutput()
+func exampleInC(t *testing.T, path string) []byte {
+	built := filepath.Join(t.TempDir(), "service.wasm")
+	out, err := exec.Command("clang", "--target=wasm32-wasi", "-O2", "-s", "-Wall", "-Werror", "-o", built, "../../../examples/"+path).CombinedOutput()
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("needs the packages that examples/README.md lists: %v\n%s", err, out)
 	}
@@ -22,7 +21,12 @@ func TestTheExampleInCReadsItsBucket(t *testing.T) {
 	}
 	module, err := os.ReadFile(built)
 	harness.Must(t, err)
+	return module
+}
 
+func TestTheExampleInCReadsItsBucket(t *testing.T) {
+	t.Parallel()
+	module := exampleInC(t, "fares/fares.c")
 	n := harness.Start(t, 3, 1)
 	far := n.Boxes[2]
 	n.Boxes[0].Publish("transit/fares.csv", example(t, "fares/fares.csv"))

@@ -21,8 +21,8 @@ const (
 
 // A redirect is what a line of _redirects does.
 type redirect struct {
-	status int
-	force  bool
+	status        int
+	force, isCall bool
 	// host is the target's scheme and authority, or "" within the site. rest is all after it, and may have placeholders.
 	host, rest string
 }
@@ -32,6 +32,8 @@ type Route struct {
 	Status int
 	// Force is set if a rule that ServesFile applies even where the path has a file. A redirect always does.
 	Force bool
+	// isCall goes by the rule as it was written, so that no splat can make a rewrite into a call.
+	isCall bool
 	// Host is "" within the site, and otherwise as in "https://example.com". Path and Query are escaped.
 	// Query and Fragment begin with their marks, unless they are empty.
 	Host, Path, Query, Fragment string
@@ -39,6 +41,25 @@ type Route struct {
 
 // ServesFile reports whether Path is one of the site's files, to be served with Status. Otherwise the route is a redirect, or none.
 func (r Route) ServesFile() bool { return servesFile(r.Status) }
+
+// Call reports whether the route is a rewrite to a service: /-/run/BUCKET/KEY.wasm, or /KEY.wasm/ in the site's own bucket,
+// and perhaps a path. If so it gives all that follows /-/run/, escaped.
+func (r Route) Call(bucket string) (called string, isCall bool) {
+	if !r.isCall {
+		return "", false
+	}
+	if called, isRun := strings.CutPrefix(r.Path, "/-/run/"); isRun {
+		return called, true
+	}
+	return bucket + r.Path, true
+}
+
+func namesService(path string) bool {
+	if strings.HasPrefix(path, "/-/") {
+		return strings.HasPrefix(path, "/-/run/") && strings.Contains(path+"/", ".wasm/")
+	}
+	return strings.Contains(path, ".wasm/")
+}
 
 func servesFile(status int) bool { return status == Rewrite || status >= firstRefusal }
 
@@ -61,6 +82,7 @@ func follow(r *rule[redirect], values, escaped map[string]string) Route {
 	return Route{
 		Status: r.action.status,
 		Force:  r.action.force,
+		isCall: r.action.isCall,
 		Host:   r.action.host,
 		// The reader chooses what a splat matches, and two slashes would begin another host's name.
 		Path:     "/" + strings.TrimLeft(expand(rest, escaped, strings.Clone), "/"),
@@ -121,8 +143,10 @@ func (r *Rules) addRedirectsLine(l line) error {
 	}
 	to.status = status
 	to.force = force && servesFile(status)
-	if servesFile(status) && (to.host != "" || strings.HasPrefix(to.rest, "/-/")) {
-		return fmt.Errorf("with %d, the target must be one of the site's own files: a box is no proxy", status)
+	path, _ := cutBefore(to.rest, "?")
+	to.isCall = status == Rewrite && namesService(path)
+	if servesFile(status) && (to.host != "" || strings.HasPrefix(to.rest, "/-/") && !to.isCall) {
+		return fmt.Errorf("with %d, the target must be one of the site's own files or services: a box is no proxy", status)
 	}
 	if isUpgrade(fields[0], target) {
 		return nil

@@ -26,6 +26,7 @@ const (
 	Redirect             // by Route
 	Missing              // nothing: a 404, or a rule's status, once the path's own name is known not to exist
 	Withheld             // a rule's error status, whether or not the name exists
+	Call                 // by Route, to the service at Name
 )
 
 // A Target is where a path leads.
@@ -83,6 +84,9 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 		return t
 	}
 
+	if call, isCall := s.CallBy(t.Route); isCall {
+		return call
+	}
 	t.Kind = Missing
 	t.Status = notFound
 	switch {
@@ -101,6 +105,17 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 		t.ErrorPage = object.Name(s.Name(object.NotFoundPage))
 	}
 	return t
+}
+
+// CallBy is the target of a route to a service.
+func (s *Site) CallBy(route rules.Route) (t Target, isCall bool) {
+	called, isCall := route.Call(s.Bucket)
+	if !isCall {
+		return t, false
+	}
+	called, _ = url.PathUnescape(called) // the rules have escaped it
+	stem, _, _ := strings.Cut(called+"/", ".wasm/")
+	return Target{Kind: Call, Name: object.Name(stem + ".wasm"), Since: s.Since, Route: route}, true
 }
 
 func pathOf(route rules.Route) string {

@@ -1,0 +1,161 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/sandbox"
+	"harborline.example/tidewater/internal/service/transact"
+)
+
+const (
+	// maxRuns bounds how often one call is run, and leastRunTime must be left for another.
+	maxRuns      = 32
+	leastRunTime = 2 * time.Second
+	// replayHeader is added to an answer that is given again.
+	replayHeader = "Idempotent-Replayed: true\r\n"
+)
+
+// An attempt is one run of a call.
+type attempt struct {
+	sandbox.Outcome
+	files *files
+	err   error
+	// isShared is set if others may be given its answer.
+	isShared bool
+}
+
+// attempt runs a call once, and commits nothing.
+func (f *files) attempt(ctx context.Context, v *version, c *call) attempt {
+	run := guest.Run{Env: c.Env, Stdin: c.Stdin, HasPowers: f.powers != nil}
+	if f.powers != nil {
+		run.Writable = f.powers.Writable
+	}
+	a := attempt{files: f}
+	a.Outcome, a.err = v.program.Run(ctx, run, f.answer)
+	if errors.Is(a.err, sandbox.ErrBusy) {
+		return a
+	}
+	if f.jar.Recheck() {
+		f.refusal = object.Refuse(object.NotNow, "this box has just found that the client has seen another ledger; try again")
+	}
+	if f.refusal != nil {
+		a.err = f.refusal // whatever the service made of the error
+	} else if a.err == nil {
+		var answer response
+		answer, a.err = parseResponse(a.Stdout)
+		a.isShared = answer.sharedLifetime() > 0
+	}
+	return a
+}
+
+// transact runs a call in a bucket that has writable names, until it commits or can't be run again.
+// blank has come across nothing but the service. If another box took the call over, its result is returned too.
+func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call, blank func() *files) (attempt, *result) {
+	t, err := s.Transactions.Begin(ctx, c.Name.Bucket(), c.idempotencyKey(), !isSafe(c.variable("REQUEST_METHOD")))
+	if err != nil {
+		return attempt{files: blank(), err: err}, nil
+	}
+	defer t.End()
+	for runs := 1; ; runs++ {
+		f := blank()
+		f.transaction = t
+		t.BeginRun()
+		answer, written, err := t.Replay(ctx)
+		if written != 0 || err != nil {
+			f.noteWritten(written)
+			return attempt{Outcome: sandbox.Outcome{Stdout: append([]byte(replayHeader), answer...)}, files: f, err: err}, nil
+		}
+		arbiter, isReady := s.readyArbiter(h)
+		t.MayHandOver = isReady && !c.IsHandedOver
+		a := f.attempt(ctx, v, c)
+		if errors.Is(a.err, transact.ErrContended) {
+			t.BeginRun()
+			if r, isTaken := s.handOver(ctx, h, arbiter, *c); isTaken {
+				return a, &r
+			}
+			continue
+		}
+		a.err = a.settle(ctx)
+		conflict, isConflict := errors.AsType[*transact.Conflict](a.err)
+		if !isConflict {
+			return a, nil
+		}
+		if conflict.Elsewhere {
+			s.prepareArbiter(h)
+		}
+		a.err = whyNotAgain(ctx, runs, f.hasSent && !t.IsRetry())
+		if a.err != nil {
+			return a, nil
+		}
+	}
+}
+
+// whyNotAgain follows a conflict. It doesn't say over what, since writable names are private.
+func whyNotAgain(ctx context.Context, runs int, hasSent bool) error {
+	deadline, _ := ctx.Deadline()
+	switch {
+	case hasSent:
+		return object.Refuse(object.Conflict, "what the service read has changed, so nothing was written; it was not run again, since it had sent a request that may have had an effect")
+	case runs >= maxRuns || time.Until(deadline) < leastRunTime && runs > 1 || ctx.Err() != nil:
+		return object.Refuse(object.Conflict, "what the service read kept changing, so nothing was written; try again")
+	}
+	return nil
+}
+
+// settle commits an attempt that went well. One that failed may have been misled by what it read, and is then a conflict too.
+func (a attempt) settle(ctx context.Context) error {
+	f := a.files
+	if _, isConflict := errors.AsType[*transact.Conflict](a.err); isConflict || errors.Is(a.err, sandbox.ErrBusy) {
+		return a.err
+	}
+	if a.err != nil {
+		conflict, isConflict := errors.AsType[*transact.Conflict](f.transaction.Verify(ctx))
+		if isConflict && !f.hasSent && object.AsRefusal(a.err).Reason != object.ServiceTimedOut {
+			return conflict
+		}
+		return a.err
+	}
+	changes := transact.Changes{Files: a.Files, Removed: a.Removed, Appends: a.Appends}
+	keys := changes.Keys()
+	if slices.ContainsFunc(keys, func(key string) bool { return !guest.IsKey(key) || !f.powers.IsWritable(key) }) {
+		return object.Refuse(object.ServiceFailed, "the service wrote to a name that is too long, or not writable, so nothing was written")
+	}
+	written, err := f.transaction.Commit(ctx, changes, a.Stdout)
+	for _, key := range keys {
+		f.note(object.Name(f.bucket+"/"+key), written)
+	}
+	return err
+}
+
+// noteWritten is for writes whose names are no longer known.
+func (f *files) noteWritten(version object.Version) { f.note(object.Name(f.bucket+"/"), version) }
+
+// idempotencyKey is nil if the request has none.
+func (c *call) idempotencyKey() *transact.Key {
+	key := c.variable("HTTP_IDEMPOTENCY_KEY")
+	if key == "" {
+		return nil
+	}
+	body := object.Sum(c.Stdin)
+	request := body[:]
+	for _, variable := range []string{"REQUEST_METHOD", "REQUEST_URI", "HTTP_AUTHORIZATION", "HTTP_COOKIE"} {
+		request = append(append(request, c.variable(variable)...), 0)
+	}
+	return transact.NewKey(c.Name, key, request)
+}
+
+// isRepeatable reports whether a call may be run again when it is unknown whether it ran.
+func (c *call) isRepeatable(powers *object.Powers) bool {
+	switch {
+	case powers.MayFetch():
+		return false
+	case powers.MayWrite():
+		return c.variable("HTTP_IDEMPOTENCY_KEY") != ""
+	}
+	return idempotent(c.variable("REQUEST_METHOD"))
+}

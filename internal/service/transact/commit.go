@@ -1,0 +1,140 @@
+package transact
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// commitTime is as long as any of a group's calls can wait.
+	commitTime = 9 * time.Second
+	// stagedAtOnce bounds a group's uploads.
+	stagedAtOnce = 64
+	// appendedNameBytes is what appendedKey adds to a folder.
+	appendedNameBytes = 30
+)
+
+// A file is one of a group's. Its version is set once it has been staged.
+type file struct {
+	key     string
+	bytes   []byte
+	version object.Version
+}
+
+// commit gives a group's files the floor, and then has one entry make them their names' newest.
+func (b *bucket) commit(g group) (object.Version, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	defer cancel()
+	t, files := g.contents()
+	answers, err := b.answersOf(g)
+	all := append(answers, files...)
+	if err == nil {
+		err = b.stage(ctx, all)
+	}
+	if err != nil {
+		go b.release(all)
+		return 0, unwritten(b.name, err)
+	}
+	for _, f := range files {
+		t.Files = append(t.Files, f.version)
+	}
+	for _, f := range answers {
+		t.Answers = f.version
+	}
+	version, err := b.Ledger.Transact(ctx, b.name, t)
+	if err != nil {
+		return 0, b.abandon(files, err)
+	}
+	for _, w := range g.overlay.writes {
+		w.version.Store(uint64(version))
+	}
+	b.turns.noteCommit(version)
+	return version, nil
+}
+
+// unwritten explains a failure before the commit. It doesn't quote that, which may name another caller's file.
+func unwritten(bucket string, err error) error {
+	if object.AsRefusal(err).Reason == object.NoRoom {
+		return object.Refuse(object.NoRoom, "bucket %s is at its quota, or the boxes' disks are full, so nothing was written", bucket)
+	}
+	return object.Refuse(object.NotNow, "the ledger's leader, or three boxes in two sites, can't be reached, so nothing was written; try again")
+}
+
+// abandon follows a commit that failed. The ledger releases no file that a name has come to refer to, and has seen to those of a conflict.
+func (b *bucket) abandon(files []*file, err error) error {
+	reason := object.AsRefusal(err).Reason
+	if reason != object.Conflict {
+		go b.release(files)
+	}
+	if reason == object.NotNow {
+		return errInDoubt
+	}
+	return err
+}
+
+// contents gives the group's transaction, but for the versions of its files.
+func (g group) contents() (t object.Transaction, files []*file) {
+	for subject, state := range g.reads {
+		t.Reads = append(t.Reads, object.Read{Subject: subject, State: state})
+	}
+	for key, w := range g.overlay.writes {
+		if w.removes {
+			t.Removed = append(t.Removed, key)
+		} else {
+			files = append(files, &file{key: key, bytes: w.bytes})
+		}
+	}
+	for folder := range g.overlay.appended {
+		f := &file{key: appendedKey(folder)}
+		for _, m := range g.members {
+			f.bytes = append(f.bytes, m.appends[folder]...)
+		}
+		files = append(files, f)
+	}
+	for _, m := range g.members {
+		if m.leavesReceipt() {
+			t.Receipts = append(t.Receipts, m.key.ID)
+		}
+	}
+	return t, files
+}
+
+// appendedKey makes a key in a folder that no object has had. Such keys sort roughly by time.
+func appendedKey(folder string) string {
+	return fmt.Sprintf("%s%013d-%.16s", folder, time.Now().UnixMilli(), rand.Text())
+}
+
+func (b *bucket) stage(ctx context.Context, files []*file) error {
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(stagedAtOnce)
+	for _, f := range files {
+		uploads.Go(func() error {
+			upload := api.Upload{Name: b.nameOf(f.key), Size: int64(len(f.bytes)), Body: bytes.NewReader(f.bytes), Staged: true}
+			record, err := b.Publisher.Publish(ctx, upload)
+			f.version = record.Version
+			return err
+		})
+	}
+	return uploads.Wait()
+}
+
+// release gives up staged files. If it can't, the ledger does after a day.
+func (b *bucket) release(files []*file) {
+	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	defer cancel()
+	for _, f := range files {
+		if f.version != 0 && ctx.Err() == nil {
+			_, _ = b.Publisher.Release(ctx, b.nameOf(f.key), f.version)
+		}
+	}
+}
+
+func (b *bucket) nameOf(key string) object.Name { return object.Name(b.name + "/" + key) }

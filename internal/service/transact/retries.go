@@ -1,0 +1,128 @@
+package transact
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A call that has an Idempotency-Key leaves a receipt in the ledger, in the entry that makes its writes. A retry that finds it is given the
+// first answer. A group's answers are one staged version, which has the floor and no name.
+
+// answersKey is only what that version is called in the ledger. Nothing can be read there.
+const answersKey = ".answers"
+
+// A Key is a call's Idempotency-Key.
+type Key struct {
+	ID object.ReceiptID
+	// Request is a hash of what was asked, and by whom, so that the key is of no use for anything else.
+	Request object.Hash
+}
+
+// NewKey makes the Key of a request to a service.
+func NewKey(service object.Name, key string, request []byte) *Key {
+	sum := object.Sum([]byte(string(service) + "\x00" + key))
+	return &Key{ID: object.ReceiptID(sum[:]), Request: object.Sum(request)}
+}
+
+type keptAnswer struct {
+	_      struct{} `cbor:",toarray"`
+	ID     object.ReceiptID
+	Asked  object.Hash
+	Stdout []byte
+}
+
+// claim waits until no other call at this box has a key.
+func (m *Manager) claim(ctx context.Context, key *Key) error {
+	for key != nil {
+		m.mu.Lock()
+		rival, isTaken := m.keys[key.ID]
+		if !isTaken {
+			m.keys[key.ID] = make(chan struct{})
+		}
+		m.mu.Unlock()
+		if !isTaken {
+			break
+		}
+		select {
+		case <-rival:
+		case <-ctx.Done():
+			return object.Refuse(object.NotNow, "another call with this Idempotency-Key is still running; try again")
+		}
+	}
+	return nil
+}
+
+func (m *Manager) unclaim(key *Key) {
+	if key == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	close(m.keys[key.ID])
+	delete(m.keys, key.ID)
+}
+
+func (m *Manager) hasReceipt(key *Key) bool {
+	if key == nil {
+		return false
+	}
+	_, found := m.Ledger.Receipt(key.ID)
+	return found
+}
+
+// answersOf gives the one file of a group's answers, or none if no call in it has a key.
+func (b *bucket) answersOf(g group) ([]*file, error) {
+	var answers []keptAnswer
+	for _, m := range g.members {
+		if m.leavesReceipt() {
+			answers = append(answers, keptAnswer{ID: m.key.ID, Asked: m.key.Request, Stdout: m.answer})
+		}
+	}
+	if len(answers) == 0 {
+		return nil, nil
+	}
+	sealed, err := b.Key.Seal(b.answersPurpose(), wire.Encode(answers))
+	return []*file{{key: answersKey, bytes: sealed}}, err
+}
+
+func (b *bucket) answersPurpose() string { return "answers " + b.name }
+
+// IsRetry reports whether a call with this one's key has taken effect.
+func (c *Call) IsRetry() bool { return c.bucket.hasReceipt(c.key) }
+
+// Replay gives what an earlier call with this one's key was answered, and the version that it wrote. That is zero if the box knows of none.
+func (c *Call) Replay(ctx context.Context) (answer []byte, written object.Version, err error) {
+	if c.key == nil {
+		return nil, 0, nil
+	}
+	b := c.bucket
+	receipt, found := b.Ledger.Receipt(c.key.ID)
+	if !found {
+		return nil, 0, nil
+	}
+	answers, err := b.readAnswers(ctx, receipt.Answers)
+	if err != nil {
+		return nil, 0, object.Refuse(object.NotNow, "a call with this Idempotency-Key has taken effect, but its answer can't be read now: %v", err)
+	}
+	for _, kept := range answers {
+		if kept.ID == c.key.ID && kept.Asked == c.key.Request {
+			return kept.Stdout, receipt.Position, b.Ledger.Save(ctx, receipt.Position)
+		}
+	}
+	return nil, 0, object.Refuse(object.KeyReused,
+		"a call with this Idempotency-Key has taken effect, and had another method, URL, body, Authorization or cookie; this one was not run")
+}
+
+func (b *bucket) readAnswers(ctx context.Context, staged object.Version) ([]keptAnswer, error) {
+	sealed, err := b.ReadStaged(ctx, staged)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := b.Key.Open(b.answersPurpose(), sealed)
+	if err != nil {
+		return nil, err
+	}
+	return wire.DecodeOwn[[]keptAnswer](encoded)
+}

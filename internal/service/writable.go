@@ -1,0 +1,149 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/transact"
+)
+
+// readAheadFiles of a listing are fetched at once. Appends leave many small files, and one round trip for each would use up a call's time.
+const readAheadFiles = 32
+
+// This is the writable part of /objects. It goes by this box's catalogue however fresh that is, since the call is tested before it is answered.
+
+// isTransactional reports whether the answer to a question may change with a write by a service.
+func (f *files) isTransactional(q guest.FileQuestion) bool {
+	if f.transaction == nil || q.Op == guest.Read {
+		return false
+	}
+	folder := strings.TrimPrefix(q.Path+"/", "/")
+	if q.Op == guest.List {
+		return f.powers.IsWritable(folder) || f.powers.LeadsToWritable(folder)
+	}
+	return f.powers.IsWritable(q.Path) || f.powers.LeadsToWritable(folder) && !f.hasFile(object.Name(f.bucket+"/"+q.Path))
+}
+
+func (f *files) hasFile(name object.Name) bool {
+	first := f.services.Catalog.List(string(name), "", 1)
+	return len(first) > 0 && first[0].Name == name && !first[0].Deleted
+}
+
+func (f *files) answerInTransaction(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
+	find := f.findWritable
+	if q.Op == guest.List {
+		find = f.listWritable
+	}
+	answer, err := find(ctx, q)
+	if err == nil {
+		return answer
+	}
+	if ctx.Err() == nil && f.refusal == nil {
+		f.refusal = err
+	}
+	return guest.FileAnswer{Failed: true}
+}
+
+func (f *files) look(ctx context.Context, key string, aspect object.Aspect) (transact.Found, error) {
+	found, err := f.transaction.Look(ctx, object.Subject{Key: key, Aspect: aspect})
+	f.listed += found.Listed
+	if f.listed > transact.MaxListed {
+		return found, transact.ErrListedTooMany
+	}
+	f.note(object.Name(f.bucket+"/"+key), found.Newest)
+	return found, err
+}
+
+func (f *files) findWritable(ctx context.Context, q guest.FileQuestion) (guest.FileAnswer, error) {
+	if !f.powers.IsWritable(q.Path) {
+		return guest.FileAnswer{Dir: true}, nil
+	}
+	name, err := object.ParseName(f.bucket + "/" + q.Path)
+	if err != nil {
+		return guest.FileAnswer{Missing: true}, nil
+	}
+	f.basis.add(name)
+	file, err := f.look(ctx, q.Path, object.FileVersion)
+	if err != nil {
+		return guest.FileAnswer{}, err
+	}
+	bounds := api.Query{Name: name}
+	f.lost.Bound(&bounds)
+	switch {
+	case file.Newest < bounds.MinVersion:
+		return guest.FileAnswer{}, object.Refuse(object.NotNow, "this client has seen a version of a file that was given up when the ledger was recovered; it must forget its cookies")
+	case !file.Exists:
+		folder, err := f.look(ctx, q.Path+"/", object.FolderExists)
+		isFolder := folder.Exists || f.powers.LeadsToWritable(q.Path+"/")
+		f.basis.HasMore = f.basis.HasMore || folder.Listed > 0
+		return guest.FileAnswer{Dir: isFolder, Missing: !isFolder}, err
+	case file.Version == 0: // it has no version to ask for the rest by
+		return guest.FileAnswer{Size: int64(len(file.Bytes)), Window: file.Bytes}, nil
+	}
+	if q.Op == guest.Open {
+		f.readAhead(name)
+	}
+	q.Version = uint64(file.Version)
+	answer, err := f.read(ctx, name, q)
+	if err != nil { // whose text has the name, which is private
+		return answer, object.Refuse(object.NotNow, "the service needs a file that can't be read here now; nothing was written")
+	}
+	return answer, nil
+}
+
+func (f *files) listWritable(ctx context.Context, q guest.FileQuestion) (guest.FileAnswer, error) {
+	folder := strings.TrimPrefix(q.Path+"/", "/")
+	f.basis.HasMore = true
+	found, err := f.look(ctx, folder, object.FolderEntries)
+	entries := slices.Clone(found.Entries)
+	for _, prefix := range f.powers.Writable {
+		below, isBelow := strings.CutPrefix(prefix, folder)
+		if entry, isFolder := object.EntryOf(below); isFolder && isBelow {
+			entries = append(entries, entry)
+		}
+	}
+	slices.Sort(entries)
+	answer := guest.FileAnswer{Dir: true}
+	f.unread = nil
+	f.hasOpenedListed = false
+	for i, entry := range entries {
+		file, isFolder := strings.CutSuffix(entry, "/")
+		_, hasFile := slices.BinarySearch(entries, file)
+		if file == "" || isFolder && hasFile || i > 0 && entry == entries[i-1] { // an object hides a folder
+			continue
+		}
+		answer.Entries = append(answer.Entries, entry)
+		if !isFolder {
+			f.unread = append(f.unread, object.Name(f.bucket+"/"+folder+entry))
+		}
+	}
+	return answer, err
+}
+
+// readAhead fetches the files that follow one in the last listing, once the guest has opened the first two in order.
+func (f *files) readAhead(opened object.Name) {
+	if len(f.unread) == 0 || f.unread[0] != opened {
+		return
+	}
+	f.unread = f.unread[1:]
+	f.fetchedAhead = max(f.fetchedAhead-1, 0)
+	if !f.hasOpenedListed {
+		f.hasOpenedListed = true
+		f.fetchedAhead = 0
+		return
+	}
+	for ; f.fetchedAhead < min(readAheadFiles, len(f.unread)); f.fetchedAhead++ {
+		go f.services.prefetch(f.unread[f.fetchedAhead])
+	}
+}
+
+// prefetch brings a file's first window to this box. A call that needs it will try again.
+func (s *Services) prefetch(name object.Name) {
+	ctx, cancel := context.WithTimeout(s.alive, guest.MaxRunTime)
+	defer cancel()
+	_, _ = (&files{services: s}).read(ctx, name, guest.FileQuestion{Op: guest.Open})
+}
