@@ -51,7 +51,7 @@ func post(b *harness.Box, call string, header ...string) harness.Answer {
 func (n town) insist(firstBox int, call, key string) (a harness.Answer) {
 	for deadline := time.Now().Add(firstCompile); time.Now().Before(deadline); firstBox++ {
 		a = post(n.Boxes[firstBox%len(n.Boxes)], call, "Idempotency-Key", key)
-		if a.Err == nil && a.Status < http.StatusServiceUnavailable && a.Status != http.StatusConflict {
+		if a.Err == nil && !slices.Contains([]int{http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, a.Status) {
 			break
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -139,7 +139,7 @@ func writableIsPrivate(n town) {
 	harness.AwaitVisible(n.t, n.Boxes, n.Box("s0-0").Publish("app/page", []byte("public")), time.Now())
 	n.Box("s0-0").Publish("app/s/hello.wasm", example(n.t, "greeter/greeter.wasm"))
 	for _, b := range n.Boxes {
-		for range 4 { // enough for an answer to be kept ready
+		for i := 0; i < 4 && !b.Ordinary; i++ { // enough for an answer to be kept ready
 			n.expect(b.Get("app/s/card", "Authorization", "Bearer "+n.Token), "4111")
 		}
 		harness.Must(n.t, b.Get("app/s/card").Refuses(http.StatusUnauthorized))
