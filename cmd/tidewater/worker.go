@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/service/engine"
@@ -15,6 +13,6 @@ func newWorkerCommand() *cobra.Command {
 		Short:  "Run one service's calls for the box that started this process",
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(*cobra.Command, []string) error { return engine.Serve(os.Stdin, os.Stdout) },
+		RunE:   func(*cobra.Command, []string) error { return engine.ServeStandardStreams() },
 	}
 }

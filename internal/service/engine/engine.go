@@ -45,6 +45,20 @@ type worker struct {
 	runtime wazero.Runtime
 	module  wazero.CompiledModule
 	memory  memory
+	// env is that of the Run in hand.
+	env []byte
+}
+
+// ServeStandardStreams is Serve on the process's standard input and output, which are pipes to the box.
+func ServeStandardStreams() error {
+	var pipes [2]io.ReadWriter
+	for fd := range pipes {
+		if err := syscall.SetNonblock(fd, true); err != nil {
+			return fmt.Errorf("prepare the pipes to the box: %w", err)
+		}
+		pipes[fd] = guest.Cheapen(os.NewFile(uintptr(fd), "pipe"))
+	}
+	return Serve(pipes[0], pipes[1])
 }
 
 // Serve carries out the orders on in, and reports on out, until in ends.
@@ -131,7 +145,7 @@ func (w *worker) compile(load guest.Load, binary []byte) (module wazero.Compiled
 func (w *worker) compileWith(config wazero.RuntimeConfig, binary []byte) (wazero.CompiledModule, error) {
 	ctx := experimental.WithCompilationWorkers(context.Background(), min(compileThreads, runtime.GOMAXPROCS(0)))
 	w.runtime = wazero.NewRuntimeWithConfig(ctx, config.WithMemoryLimitPages(guest.MaxMemoryBytes/pageBytes))
-	if _, err := wasi_snapshot_preview1.Instantiate(ctx, w.runtime); err != nil {
+	if err := w.provideWASI(ctx); err != nil {
 		return nil, err
 	}
 	return w.runtime.CompileModule(ctx, binary)
@@ -163,10 +177,7 @@ func (w *worker) run(run *guest.Run) (done guest.Done, _ error) {
 		WithStdin(bytes.NewReader(run.Stdin)).WithStdout(writerFunc(out.stdout)).WithStderr(writerFunc(out.stderr)).
 		WithSysWalltime().WithSysNanotime().WithSysNanosleep().WithRandSource(rand.Reader).
 		WithFSConfig(mounts)
-	for variable := range strings.FieldsFuncSeq(string(run.Env), func(r rune) bool { return r == 0 }) {
-		name, value, _ := strings.Cut(variable, "=")
-		config = config.WithEnv(name, value)
-	}
+	w.env = run.Env
 	ctx := experimental.WithMemoryAllocator(context.Background(), &w.memory)
 	instance, err := w.runtime.InstantiateModule(ctx, w.module, config)
 	if instance != nil {

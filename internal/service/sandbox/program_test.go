@@ -34,7 +34,7 @@ func expectAnswer(t *testing.T, p *Program) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*maxCompileTime)
 	defer cancel()
-	outcome, err := p.Run(ctx, guest.Run{Env: []byte("REQUEST_METHOD=GET\x00SERVER_PROTOCOL=HTTP/1.1\x00PATH_INFO=/state")}, nil)
+	outcome, err := p.Run(ctx, guest.Run{Env: []byte("REQUEST_METHOD=GET\x00SERVER_PROTOCOL=HTTP/1.1\x00PATH_INFO=/state\x00")}, nil)
 	if err != nil || !strings.Contains(string(outcome.Stdout), "call 1") {
 		t.Errorf("the next call gave %q, %v", outcome.Stdout, err)
 	}

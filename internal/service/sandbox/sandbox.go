@@ -54,8 +54,8 @@ type Sandbox struct {
 	loadEnded chan struct{}
 }
 
-// New makes a Sandbox whose workers are started by command, which must call engine.Serve on
-// its standard input and output. Machine code is kept below dir while it is in use.
+// New makes a Sandbox whose workers are started by command, which must call engine.ServeStandardStreams.
+// Machine code is kept below dir while it is in use.
 func New(command []string, dir string) *Sandbox {
 	life, end := context.WithCancel(context.Background())
 	return &Sandbox{

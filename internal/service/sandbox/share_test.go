@@ -67,7 +67,7 @@ func TestProgramsWithAStandingQueueLeaveAnotherItsTurn(t *testing.T) {
 		for range 8 {
 			callers.Go(func() {
 				for rush.Err() == nil {
-					_, _ = busy.Run(rush, guest.Run{Env: []byte("PATH_INFO=/sleep\x00QUERY_STRING=20")}, nil)
+					_, _ = busy.Run(rush, guest.Run{Env: []byte("PATH_INFO=/sleep\x00QUERY_STRING=20\x00")}, nil)
 					noteAnswer()
 				}
 			})

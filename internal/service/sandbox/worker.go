@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"harborline.example/tidewater/internal/service/guest"
-	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -38,6 +38,7 @@ type worker struct {
 	// charged is the CPU time that it has paid for.
 	charged   atomic.Int64
 	isLowered atomic.Bool
+	watchdog  watchdog
 }
 
 func startWorker(command []string, allowed *allowance) (*worker, error) {
@@ -61,8 +62,8 @@ func startWorker(command []string, allowed *allowance) (*worker, error) {
 	}
 	return &worker{
 		process:   process,
-		orders:    guest.Sender{To: in},
-		reports:   guest.NewReceiver(out, guest.MaxReportBytes),
+		orders:    guest.Sender{To: guest.Cheapen(in.(*os.File))},
+		reports:   guest.NewReceiver(guest.Cheapen(out.(*os.File)), guest.MaxReportBytes),
 		allowance: allowed,
 	}, nil
 }
@@ -79,9 +80,9 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	cancelKill := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
-	watch := time.AfterFunc(watchEvery, func() { w.watch(ctx, maxResidentBytes, cancel) })
-	defer watch.Stop()
 	defer w.charge()
+	w.watch(maxResidentBytes, cancel)
+	defer w.watch(0, nil)
 
 	err = w.orders.Send(order)
 	if errors.Is(err, syscall.EPIPE) {
@@ -115,14 +116,41 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 	return done, stderr, nil
 }
 
-func (w *worker) watch(ctx context.Context, maxResidentBytes int64, cancel context.CancelCauseFunc) {
-	for w.residentBytes() <= maxResidentBytes {
-		w.charge()
-		if !sleep.For(ctx, watchEvery) {
-			return
-		}
+// A watchdog looks at a worker every watchEvery while it is busy. Its timer outlasts an order, since setting one that is soon due wakes a thread.
+type watchdog struct {
+	mu    sync.Mutex
+	isSet bool
+	// stop is nil while the worker is idle.
+	stop             context.CancelCauseFunc
+	maxResidentBytes int64
+}
+
+// watch has stop called if the worker grows too large. A nil stop ends that.
+func (w *worker) watch(maxResidentBytes int64, stop context.CancelCauseFunc) {
+	d := &w.watchdog
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stop = stop
+	d.maxResidentBytes = maxResidentBytes
+	if stop != nil && !d.isSet {
+		d.isSet = true
+		time.AfterFunc(watchEvery, w.inspect)
 	}
-	cancel(errTooBig)
+}
+
+func (w *worker) inspect() {
+	d := &w.watchdog
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.isSet = d.stop != nil
+	if !d.isSet {
+		return
+	}
+	if w.residentBytes() > d.maxResidentBytes {
+		d.stop(errTooBig)
+	}
+	w.charge()
+	time.AfterFunc(watchEvery, w.inspect)
 }
 
 // residentBytes is zero where there is no /proc.

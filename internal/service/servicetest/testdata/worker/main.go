@@ -3,13 +3,12 @@ package main
 
 import (
 	"log"
-	"os"
 
 	"harborline.example/tidewater/internal/service/engine"
 )
 
 func main() {
-	if err := engine.Serve(os.Stdin, os.Stdout); err != nil {
+	if err := engine.ServeStandardStreams(); err != nil {
 		log.Fatal(err)
 	}
 }
