@@ -36,6 +36,8 @@ type claims struct {
 // a position for the box to catch up with, and the request's turn has come.
 func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	switch {
+	case c.Op == catalog.OpTransact:
+		return l.proposeTransaction(ctx, c)
 	case c.Fence == nil:
 		l.claims.end(c.Request()) // it may be a call-off
 		return l.proposeVetted(ctx, c)

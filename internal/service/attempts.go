@@ -74,7 +74,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		t.MayHandOver = isReady && !c.IsHandedOver
 		a := f.attempt(ctx, v, c)
 		if errors.Is(a.err, transact.ErrContended) {
-			t.BeginRun()
+			t.BeginRun() // which gives up its turn here
 			if r, isTaken := s.handOver(ctx, h, arbiter, *c); isTaken {
 				return a, &r
 			}
@@ -85,10 +85,13 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		if !isConflict {
 			return a, nil
 		}
+		if t.IsRetry() {
+			continue // to be given the first answer
+		}
 		if conflict.Elsewhere {
 			s.prepareArbiter(h)
 		}
-		a.err = whyNotAgain(ctx, runs, f.hasSent && !t.IsRetry())
+		a.err = whyNotAgain(ctx, runs, f.hasSent)
 		if a.err != nil {
 			return a, nil
 		}

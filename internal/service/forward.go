@@ -148,6 +148,7 @@ func (s *Services) dispatch(ctx context.Context, c call) (result, api.Source) {
 		if mayHaveRun {
 			failure = r
 		}
+		c.Start = c.Start || !s.mayRun(c.Name) // this box is no last resort
 		avoid = append(avoid, host.Box)
 		s.unlearn(c.Name, host.Box)
 	}

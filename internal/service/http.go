@@ -41,7 +41,7 @@ func (s *Services) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		s.called.Add(1)
 		err = s.serveCall(w, r, strings.TrimPrefix(r.URL.Path, runPrefix))
-		if err != nil && object.AsRefusal(err).Reason >= object.NotNow {
+		if err != nil && reply.Status(object.AsRefusal(err).Reason) >= http.StatusInternalServerError {
 			s.failed.Add(1)
 		}
 	}

@@ -111,11 +111,10 @@ func (a *answers) reuse(ctx context.Context, c *call, service *object.Record, ja
 			return r, true
 		}
 		if rival == nil {
-			r = run()
 			if method == http.MethodGet {
-				a.finish(url, newKeptAnswer(c, service, r), isMaker, r.Reason == 0 && !r.Stale)
+				defer func() { a.finish(url, newKeptAnswer(c, service, r), isMaker, r.Reason != object.NotNow) }()
 			}
-			return r, false
+			return run(), false
 		}
 		select {
 		case <-rival:

@@ -126,6 +126,10 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		a = newFiles().attempt(ctx, v, &c)
 	}
 	if handedOver != nil {
+		if handedOver.Version == 0 { // which would promise that nothing ran
+			handedOver.Version = v.record.Version
+			handedOver.Shown = a.files.shown()
+		}
 		return *handedOver
 	}
 	if errors.Is(a.err, sandbox.ErrBusy) {
@@ -312,6 +316,9 @@ func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Prog
 	record := v.record
 	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
 		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
+	}
+	if record.Tags == transact.ModuleTags {
+		return nil, sandbox.NoService("it was written by a service")
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ const (
 	stagedAtOnce = 64
 	// appendedNameBytes is what appendedKey adds to a folder.
 	appendedNameBytes = 30
+	// ModuleTags marks a .wasm that a service has written. A caller may have chosen its bytes, so it is never run, even once its prefix is no longer writable.
+	ModuleTags = "written-by=service"
 )
 
 // A file is one of a group's. Its version is set once it has been staged.
@@ -118,6 +121,9 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 	for _, f := range files {
 		uploads.Go(func() error {
 			upload := api.Upload{Name: b.nameOf(f.key), Size: int64(len(f.bytes)), Body: bytes.NewReader(f.bytes), Staged: true}
+			if strings.HasSuffix(f.key, ".wasm") {
+				upload.Tags = ModuleTags
+			}
 			record, err := b.Publisher.Publish(ctx, upload)
 			f.version = record.Version
 			return err

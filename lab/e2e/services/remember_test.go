@@ -1,12 +1,14 @@
 package services_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,6 +99,7 @@ func TestServicesThatWrite(t *testing.T) {
 		{"a call that fails or passes a limit writes nothing", failuresWriteNothing},
 		{"a writable prefix is private, and holds no service", writableIsPrivate},
 		{"rival increments all count", rivalIncrementsAllCount},
+		{"an audit sees no half of a transfer, and a far publisher gets its turn", transfersKeepTheirSum},
 		{"a listing is part of what was read", listingsAreTested},
 		{"a retry is given the first answer", retriesCountOnce},
 		{"an ordinary box forwards a long body", longBodiesAreForwarded},
@@ -111,6 +114,11 @@ func TestServicesThatWrite(t *testing.T) {
 			t.Errorf("the ordinary box %s runs a service that has powers", b)
 		}
 	}
+
+	n.expect(n.insist(0, script+"mv,s/hello.wasm,s/planted.wasm", "plant"), "ok")
+	n.command("bucket", "app", "--writable", "")
+	harness.Within(t, harness.VisibleIn, "the prefix is public", func() error { return n.Boxes[0].Get("app/s/planted.wasm").Has(http.StatusOK) })
+	harness.Must(t, n.insist(0, "app/s/planted.wasm", "").Refuses(http.StatusNotFound))
 }
 
 func writesAreSeenAtOnce(n town) {
@@ -147,6 +155,9 @@ func writableIsPrivate(n town) {
 		harness.Must(n.t, harness.Do(http.MethodGet, b.S3URL+"/app/s/card", nil).Has(http.StatusForbidden))
 		harness.Must(n.t, b.Get("-/run/app/s/hello.wasm", "Authorization", "Bearer "+n.Token).Refuses(http.StatusNotFound))
 	}
+	var observer struct{ Token string }
+	harness.Must(n.t, json.Unmarshal([]byte(n.command("token", "create", "--role", "observer", "--json")), &observer))
+	harness.Must(n.t, n.Box("s0-0").Get("-/list/app/", "Authorization", "Bearer "+observer.Token).Refuses(http.StatusForbidden))
 }
 
 func rivalIncrementsAllCount(n town) {
@@ -156,6 +167,34 @@ func rivalIncrementsAllCount(n town) {
 		n.t.Errorf("two calls were given one number: %q", bodies)
 	}
 	n.expect(n.insist(0, script+"get,s/count", ""), strconv.Itoa(calls))
+}
+
+func transfersKeepTheirSum(n town) {
+	var isOver atomic.Bool
+	var tellers sync.WaitGroup
+	defer tellers.Wait()
+	defer isOver.Store(true)
+	for i := range n.Boxes {
+		tellers.Go(func() {
+			for !isOver.Load() {
+				post(n.Boxes[i], fmt.Sprintf("%sadd,s/bank/%d,-7;add,s/bank/%d,7;add,s/fees,1", script, i%3, (i+1)%3))
+			}
+		})
+	}
+	for i := range 2 * len(n.Boxes) {
+		audit := n.insist(i, script+"get,s/bank/0;get,s/bank/1;get,s/bank/2", "")
+		sum := 0
+		for balance := range strings.FieldsSeq(string(audit.Body)) {
+			amount, _ := strconv.Atoi(balance)
+			sum += amount
+		}
+		if audit.Status != http.StatusOK || sum != 0 {
+			n.t.Errorf("an audit found %d %q", audit.Status, audit.Body)
+		}
+	}
+	for _, site := range []string{"s0", "s1", "s2"} {
+		n.Site(site)[0].Publish("app/s/fees", []byte("0"))
+	}
 }
 
 func listingsAreTested(n town) {
