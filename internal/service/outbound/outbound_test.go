@@ -49,6 +49,7 @@ func TestAnUpstreamIsAskedOnceAndWithinBounds(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
 		switch r.URL.Path {
 		case "/moved":
 			http.Redirect(w, r, "/echo", http.StatusFound)
@@ -60,7 +61,6 @@ func TestAnUpstreamIsAskedOnceAndWithinBounds(t *testing.T) {
 			giveUp()
 			<-r.Context().Done()
 		default:
-			body, _ := io.ReadAll(r.Body)
 			fmt.Fprintf(w, "http://%s got %s", r.Host, body)
 		}
 	}))

@@ -160,7 +160,8 @@ func TestTheBoardAsksItsUpstreamOnceAndItsSecretIsNowhereInClear(t *testing.T) {
 		})
 	}
 	riders.Wait()
-	const trustedBoxes, maxAge = 3, 10 * time.Second
+	const trustedBoxes = 3
+	const maxAge = 10 * time.Second
 	if asked := boards.Load(); asked > trustedBoxes*int64(1+time.Since(began)/maxAge) {
 		t.Errorf("the upstream was asked %d times in %v", asked, time.Since(began))
 	}
