@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/service/hosting"
 	"harborline.example/tidewater/internal/service/sandbox"
+	"harborline.example/tidewater/internal/service/transact"
 )
 
 const (
