@@ -52,3 +52,7 @@ func TestASiteMateCannotHaveANameOfAnySizeKept(t *testing.T) {
 type rosterOnly struct{ Catalog }
 
 func (rosterOnly) Roster() *roster.Roster { return roster.New(nil) }
+
+func (rosterOnly) Bucket(string) object.Bucket { return object.Bucket{} }
+
+func (rosterOnly) Position() object.Version { return 0 }
