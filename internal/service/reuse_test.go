@@ -64,7 +64,7 @@ func TestAPublicAnswerIsReusedAsASharedCacheWould(t *testing.T) {
 		}
 	}
 
-	const customSection = "\x00\x0f\x0eTIDEWATER_SITE"
+	const customSection = "\x00\x10\x01nTIDEWATER_SITE"
 	n.publish("app/script.wasm", append(module[:len(module):len(module)], customSection...))
 	if n.get("north-0", call(public, "")).body == plain.body {
 		t.Error("an answer outlived its version of the service")
