@@ -119,6 +119,13 @@ func (n *internet) router(host int) machine {
 	return m
 }
 
+// renumber gives a router another public address. Its neighbours' ARP caches would go on bringing it the old one's packets.
+func (m machine) renumber(host int) {
+	m.sh(`ip addr flush dev eth0; ip addr add %[1]s/24 dev eth0; nft '
+		add chain ip venue stale { type filter hook prerouting priority raw; }
+		add rule ip venue stale iifname eth0 ip daddr != %[1]s drop'`, publicIP(host))
+}
+
 func (n *internet) behind(router machine, host int) machine {
 	m := newMachine(n.t)
 	m.plugInto(router, fmt.Sprint("192.168.1.", host))

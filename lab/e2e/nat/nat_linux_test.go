@@ -100,7 +100,7 @@ func TestABoxFollowsAChangeOfItsOwnAddressAndOfItsRouters(t *testing.T) {
 	n.machines[mover].sh("ip addr flush dev eth0; ip addr add 192.168.1.99/24 dev eth0; ip route add default via 192.168.1.1")
 	follows("riders get the new address", func() error { return sendsRidersTo(mate, "192.168.1.99", "192.168.1.3") })
 
-	router.sh("ip addr flush dev eth0; ip addr add %s/24 dev eth0", publicIP(99))
+	router.renumber(99)
 	follows("others know the venue by its new address", func() error {
 		argv := n.machines[mate].command("curl", "--silent", "--noproxy", "*", "--max-time", "2", "http://"+publicIP(1)+":8080/-/boxes")
 		said, err := exec.Command(argv[0], argv[1:]...).Output()
@@ -148,6 +148,6 @@ func TestSiteMatesWithPortForwardsAndNoHairpinFindEachOtherAndOutliveTheForwards
 		}
 	}
 	harness.Within(t, followTime, "they are connected, and not hidden", have(0))
-	router.sh("ip addr flush dev eth0; ip addr add %s/24 dev eth0", publicIP(99))
+	router.renumber(99)
 	harness.Within(t, followTime, "they are connected, and hidden", have(1))
 }
