@@ -205,15 +205,20 @@ func TestAnotherKeeperTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *testing.
 	})
 }
 
+// dropCopiesAtEachCommit has every ordinary holder throw its copy away, just after it has said that it has one.
+func dropCopiesAtEachCommit(n *custodytest.Network) {
+	n.Log.Refuse(func() (commit bool, err error) {
+		for _, box := range n.Names(keepers...) {
+			n.Box(box).Disk.Delete("floor/")
+		}
+		return true, nil
+	})
+}
+
 func TestAPublisherWithNoRoomGivesASmallVersionToAKeeperWithoutItsHoldersHelp(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
-		n.Log.Refuse(func() (commit bool, err error) {
-			for _, box := range n.Names(keepers...) {
-				n.Box(box).Disk.Delete("floor/")
-			}
-			return true, nil
-		})
+		dropCopiesAtEachCommit(n)
 		rec := publishUntil(t, n, 0, 200_000)
 		if on := n.Keeping(rec); len(on) != 1 {
 			t.Errorf("it was acknowledged when it was kept by %v", on)
@@ -224,12 +229,7 @@ func TestAPublisherWithNoRoomGivesASmallVersionToAKeeperWithoutItsHoldersHelp(t 
 func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromAKeeperWithRoom(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
-		n.Log.Refuse(func() (commit bool, err error) {
-			for _, box := range n.Names(keepers...) {
-				n.Box(box).Disk.Delete("floor/")
-			}
-			return true, nil
-		})
+		dropCopiesAtEachCommit(n)
 		for range 50 {
 			rec, err := n.PublishKept(keepers[0], n.Upload(1_000_000)) // too large for the publisher to send
 			if err == nil && len(outOfReach(n, rec)) == 0 {
