@@ -57,6 +57,7 @@ the box has joined, so the same command always starts it again.`,
 			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			addSpareThread()
+			tune.SlackenTimers()
 			go tune.HugeCode()
 			return box.Run(cmd.Context(), cfg)
 		},

@@ -1,4 +1,4 @@
-// Package tune paces Go's collector, and asks Linux for huge pages, which make it cheaper to wake a process, as a box
+// Package tune paces Go's collector, and asks Linux for huge pages and slack timers, which make it cheaper to wake a process, as a box
 // does for nearly every message. Each request may be refused, and the box then only uses more CPU.
 package tune
 

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package tune
+
+// SlackenTimers does nothing here.
+func SlackenTimers() {}
