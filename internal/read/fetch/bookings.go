@@ -43,6 +43,8 @@ func (f *Fetcher) booked(from roster.Member, m peer.Message) {
 		HasStart: m.Tag[8] != 0,
 	}
 	if from.Site == f.self.Site {
-		f.step(func(now time.Duration) { f.machine.Booked(b, now) })
+		f.mu.Lock() // it makes no room, so it needs no step
+		defer f.mu.Unlock()
+		f.machine.Booked(b, time.Since(f.born))
 	}
 }

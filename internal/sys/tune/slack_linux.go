@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timerSlack is well under the millisecond to which Go rounds an idle process's timers anyway.
-const timerSlack = 250 * time.Microsecond
+// timerSlack is half of the millisecond to which Go rounds an idle process's timers anyway.
+const timerSlack = 500 * time.Microsecond
 
 // SlackenTimers lets the kernel end the process's sleeps a little late. Go's monitor thread otherwise wakes
 // every 70 µs while any goroutine runs. Each thread must ask for itself, which a build with cgo can't have them do.

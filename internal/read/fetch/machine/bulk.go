@@ -11,6 +11,8 @@ const (
 	startMemory = 2 * time.Second
 	// prefetchShare of the link is the most that prefetches take meanwhile.
 	prefetchShare = 0.5
+	// choiceLife is how long a held job's source is not chosen again.
+	choiceLife = 100 * time.Millisecond
 	// longestBooking bounds what one Booking may claim.
 	longestBooking = 250 * time.Millisecond
 )
@@ -26,6 +28,15 @@ type Booking struct {
 type siteBudget struct {
 	booked      timetable
 	startsUntil time.Duration
+	// blocked is the held job that last found no room.
+	blocked choice
+}
+
+// A choice is the source that a job was given, and when.
+type choice struct {
+	job  *job
+	from Source
+	at   time.Duration
 }
 
 // Booked takes a Booking, of this box's or a site-mate's.
@@ -83,14 +94,32 @@ func (c *chooser) release() {
 	for queue := ownQueue / 2; len(c.held) > 0; queue = ownQueue {
 		j := c.held[0]
 		c.dropLostRelays(j, c.now)
+		if c.isStillBlocked(j, queue) {
+			return
+		}
+		c.site.blocked = choice{}
 		from, ok := c.choose(j)
 		ok = ok && len(j.waiters) > 0
 		if ok && from.usesUplink() && !c.hasRoom(j, from, queue) {
+			c.site.blocked = choice{job: j, from: from, at: c.now}
 			return
 		}
 		c.held = c.held[1:]
 		c.proceed(j, from, ok)
 	}
+}
+
+// isStillBlocked spares each event a new choice of source for a job that can't be asked for anyway.
+func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
+	last := c.site.blocked
+	if last.job != j || len(j.waiters) == 0 || c.now-last.at >= choiceLife {
+		return false
+	}
+	_, inWindow := c.uplink.room(last.from, j.priority, queue, c.now)
+	if !inWindow {
+		c.wakeAt(last.at + choiceLife) // in case a site-mate has it by now, and no other event comes
+	}
+	return !c.hasRoom(j, last.from, queue)
 }
 
 // hasRoom reports whether a job may be asked of another site now. If only time is lacking, it asks to be woken.
