@@ -9,9 +9,9 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// wirePerNotice is the least of the uplink's time that is worth telling one site-mate of.
-// So a site of any size sends at most about 2,000 such notices a second, when its uplink is full.
-const wirePerNotice = 500 * time.Microsecond
+// wirePerNotice is the least of the uplink's time that is worth telling one site-mate of. A notice costs two quiet boxes a tenth of that in CPU.
+// So a site of any size sends at most about 500 such notices a second, when its uplink is full.
+const wirePerNotice = 2 * time.Millisecond
 
 // tellMates sends a notice to the site's other boxes. It dials none.
 func (f *Fetcher) tellMates(notice peer.Message) {
