@@ -86,14 +86,39 @@ has missed, takes descriptors from riders, and would hide a file that had been r
 derived from the certificate's needs neither, and a rider resumes at the next station too. The price is that it lasts as long as the
 certificate, and that a thief can resume a rider's ticket for a week without showing a certificate that has been revoked.
 
+## A second look
+
+At 27424a4b, on six cores of a machine that ran only other benchmarks. A hit now makes no system call for the boot clock, and searches its header only for names that may be there.
+Together with two small savings in HPACK's encoding, that took 1 KB over HTTP/2 from 34.2 to 30.1 µs, and 15.1 to 11.9 with 8 streams, in medians of three on a busy machine.
+
+| over nginx | aim | three runs |
+| --- | --- | --- |
+| the mix, in its first 5 s | 1.0 | **0.82, 0.90**, 1.10 |
+| its next 4 s, with the same draws | 1.25 | **1.13**, 1.33, 1.43 |
+| a handshake and 12 reads | 1.1 | 1.28, **1.08**, 1.13 |
+| HTTP/2, 1 KB | 1.2 | **1.13, 0.77, 0.95** |
+| with 8 streams | 2 | 2.20, **1.72, 1.84** |
+| HTTP/2, 1 MB | 0.85 | 1.89, 1.54, 1.49 |
+| HTTP/1.1, 1 KB | 1.0 | **0.86, 0.76, 0.71** |
+| p99 at 4,200 reads a second on 256 connections, ms | 2 | 1.32, **2.05**, 1.26; nginx 1.19, 1.50, 1.03 |
+
+Chunks then stayed in memory for 20 s. That has since been shortened to save memory, and the mix was not timed again. Nor was a far miss.
+
 ## What is left
 
-- **1 KB.** The kernel takes 13 to 18 µs of a read, for either server, where nginx's whole read is 19 to 24. The aims leave about 6 for parsing, TLS, the
-  scheduler and the handler. The prototype, which skipped the cache and demand, reached only 0.99 and 1.65. So the handler alone can't get there. Decoding
-  headers, a tenth, is the next largest part.
-- **The mix's first seconds.** nginx's cache is full before it is timed. The box hashes each chunk once, decodes its records, and faults its memory in.
-  Once it is warm, sending and Go's AES are the largest parts.
+| share of a 1 KB read, %, before that trimming | HTTP/2 | with 8 streams | HTTP/1.1 |
+| --- | --: | --: | --: |
+| the kernel: one send, two receives, and a share of a poll | 40 | 23 | 55 |
+| Go's TLS, poller and scheduler, with the code round the socket | 20 | 11 | 12 |
+| parsing, which for HTTP/2 is mostly `x/net`'s | 14 | 19 | 5 |
+| the exchange and the handler | 23 | 44 | 26 |
+| **the aim, in the same runs** | **53** | **78** | **77** |
+
+- **1 KB over HTTP/2** can't reach 1.2 on Go's TLS and `x/net`: with no handler at all it is still 74.
+- **HTTP/1.1** would need nearly all of the handler to go, and **8 streams** half of it. Its largest parts are the cookie, counting demand, encoding the header and
+  the check of freshness, at 2 to 6 points each. nginx does only the third. An event loop would save the empty receive and the scheduler, about 3 µs in a bare server. It was not built.
+- **The mix's first seconds.** nginx's cache is full before it is timed. The box spends a tenth on faulting its memory in, and as much again on first reads of chunks and records.
+  Sending and Go's AES are two fifths.
 - **A far miss** is flat at the reader's box: sending 12%, AES 12%, placement's choice of what to keep 9%, demand files 7%, the scheduler 6%, the hash 4%.
   Each byte passes Go's AES three times, which is 61 µs for 64 KB where OpenSSL takes 12. That is most of the gap. The mesh was not changed.
-- **A quiet box** is at 0.56 of its cost, not a half. The same code that takes 90 µs flat out wakes to cold caches. The scheduler is a fifth, and
-  a holder's background work up to a quarter. One thread for a quiet box was not built: any long job would then hold reads up.
+- **A quiet box** has [an entry of its own](quiet-box.md).

@@ -58,6 +58,11 @@ One box with a quarter of a core, 16 KB hits, and clients who dial when their co
 | the port stays full until a second passes without a crowded round | 0.70, with 95% of the CPU in connections' own goroutines |
 | a slow round is 50 ms, and not 100 | 0.93, 0.72, 0.69 |
 | 25 ms, not kept | 0.71, 0.59, 0.71, alternating with 0.89, 0.63, 0.72 at 50. The aim of 0.8 is missed |
+| [two newcomers in a slow round](front-door-trickle.patch), not kept | 0.71, 0.83, 0.94, alternating with 0.72, 0.80. But a newcomer would then wait over 3 s, so a crowd could shut everyone out |
+| at 27424a4b, on a quiet machine | 0.70, 0.73, 0.82, 0.88, 0.62, 0.85 |
+
+In such a flood the box spends 87% of its CPU in connections' own goroutines, and under 2% on accepting. What is lost is the price of a read: it rose from 27 µs to 50 in the run
+that was profiled, over half of it in the kernel. Capacity is measured on 32 connections and the flood is served on about 800, so we take that for cold caches.
 
 `runtime.Gosched` can't time a round: the runtime takes only 128 ready sockets at once, and the rest wait in the kernel. A byte through a pipe waits behind them all.
 
@@ -65,9 +70,9 @@ A flood of costly reads is still the gate's to refuse, and [needed changes there
 
 ## A burst of handshakes
 
-The attack `TLS reads that wait` fails on a busy machine, and is not mended. It opens 4,000 connections at once, and a rider behind them has 2 s.
+The attack `TLS reads that wait` failed on a busy machine. It opens 4,000 connections at once, and a rider behind them has 2 s.
 Nothing tells a rider from a stranger before the handshake. A connection costs the box about 0.7 ms, 55% of it under the handshake; collecting, there and elsewhere, is 24%.
-So the box's two threads need about 1.4 s, by arithmetic. The service calls that were held up then come together, and take up to 1.4 s more. Why was not established.
+So the box's two threads need about 1.4 s, by arithmetic. The service calls that were held up then come together, and take up to 1.4 s more.
 
 These runs had four busy cores, shared with the strangers. All three that opened over 27,000 connections passed, and all that opened under 23,000 failed.
 
@@ -80,3 +85,18 @@ These runs had four busy cores, shared with the strangers. All three that opened
 | those pipes, and niceness 3 | 0 of 2 |
 | those pipes, and a worker loads compiled code at the box's priority | 1 of 3 |
 | those pipes, and 80 MiB of slack for the collector | 1 of 2, with a peak of 266 MB, from 210 |
+
+Three changes then went in together with those pipes. The calls had come late because the handshakes ahead of them were begun in order, and their workers ran behind the strangers' own process.
+
+- One turn in eight goes to a newcomer that passes the line. Riders who came after the burst waited about 0.1 s, where they had waited 1.5 to 2.
+- Workers [keep the box's priority while they use little](bugs/h2-unread-on-a-starved-box.md#mended).
+- A compile does not. With that at the box's priority too, the other two boxes' compiles took a third of the machine during the burst.
+
+| four cores, shared with the strangers | handshakes a second | passed | riders of one kind who failed, of 220 |
+| --- | --- | --- | --- |
+| before the shortcut, at a load average of 60 | 1,500 to 1,700 | 0 of 2 | 11 to 18 |
+| with it, at 90 | 1,700 to 1,800 | 0 of 3 | 3 to 9 |
+| with it, at 30 to 60 | 2,300 to 2,800 | 6 of 6 | 0 or 1 |
+
+No rider on a kept connection failed in any run. Those who still can are inside the burst, in its first 0.2 s, and wait for the box to get through it.
+`TLS unread answers` failed 2 runs of 7 in the same way. Newest first would only choose other riders to fail, and was not built.

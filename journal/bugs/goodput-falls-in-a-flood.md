@@ -26,12 +26,12 @@ To bring the failure on, a copy of the tests was told that capacity was 1.3 to 1
 The unchanged tests then passed eight floods of eight on a busy machine, at 0.79 to 1.24 of capacity. In one, after a pause, 467 riders gave up, which was not traced.
 In a later run of the whole fault check, at `d42c56bc` on a busy machine, one site's flood failed again, at 0.43. At `07e9bae6` the flood after a pause did, at 0.26, with the log now synced for each batch. Whether that had a part in it was not traced.
 
-**Open.** A box can't refuse for less than a read and a write, so some flood always takes all of its CPU, and a machine that slows enough in mid-test still fails.
+**Left open then.** A box can't refuse for less than a read and a write, so some flood always takes all of its CPU, and a machine that slows enough in mid-test still fails.
 A crowd that asks again as soon as it is refused is such a flood: its requests are all late, so next to no large read is served. Giving every eighth turn to the newest request was only reasoned about.
 It would keep a share of goodput, but have every refusal, and every small read, wait for seconds.
 
 **Test.** `TestRationingEndsThoughAnOrdinaryOverloadGoesOn` and `TestAReadThatWouldBeRefusedAnywayCostsNoLookAtItsSocket` in `internal/read/admission` fail without the fix.
-`TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` in `lab/faults` offers three times the flood, and is expected to fail: it gave 0.21 to 0.35 in three runs, and 0.64 in one since the fix.
+`TestRefusalsLeaveReadsTheirShareOfTheCPU` in `lab/faults` offers three times the flood, and was expected to fail: it gave 0.21 to 0.35 in three runs, and 0.64 in one since the fix.
 `TestOverloadCostsOnlyTimeOrRefusals` and `TestAFloodThatBeginsInAPauseCostsNoMore` may still fail now and then. They are unchanged, and none of the three is among those of `.ci/run`.
 
 **Cost.** None.
@@ -70,3 +70,11 @@ A copy of the test that offers 4,800 reads a second brings the failure on. Profi
 At the test's own load, `site` then gave 0.99, 1.25, 1.46 and 1.63, and 1.45 with `004f8f0e`. `network` gave 1.55, and the flood after a pause 1.88.
 But `site` had also passed its one run just before these changes, at 0.81, and none of these runs of it measured a capacity over 376. At a capacity near 480 it may still fail.
 `TestAShareOfNewRequestsPassesAQueueThatRefusingDoesNotClear` and `TestReadsThatPassTheQueueHaveAllTheGatesPlaces` test the rule.
+
+## Mended
+
+The runtime takes 128 ready sockets at a time, so a crowd that asks again queues in the kernel, where no timer's lag shows it. Every read was too late to serve, and yet rationing need never begin.
+It now also begins when most reads have been too late for 2 s, and new requests pass its queue whenever that makes reads too late, not only past a second.
+
+At 24 times capacity, goodput was 0.51 in one run before, and 0.63 and 1.15 after. At 8 times, `site` gave 0.75 at a capacity of 486, `network` 1.13, and the flood after a pause 1.27.
+`TestReadsThatStayTooLateAreRationedThoughNothingLags` has the rule. The price is that such a box's refusals come later.

@@ -24,7 +24,7 @@ who ask for little evict every honest film.
 
 **Cost.** While a port is evicting requests, a stream beyond eight on its connection may wait up to 2 s.
 
-**Open.** Riders still time out there, calls first, since workers run at a lower priority than the busy loops. Starved, `HTTP2 unread
+**Left open then.** Riders still timed out there, calls first, since workers run at a lower priority than the busy loops. Starved, `HTTP2 unread
 answers` failed 3 runs of 9, and the other two failed all 6. Raising that priority [only moves the loss to reads](../strangers.md#what-still-fails).
 `TestStrangersDoNotStopTheRidersOfAStarvedBox` in `lab/faults`, run with `-starved`, shows it and is expected to fail. Beside eight busy
 loops on four cores the peak was 149 MB, and 67 of 229 small reads and 186 of 230 small calls timed out. In a later run it was 153 MB, 1 of 231 and 171 of 229.
@@ -41,4 +41,16 @@ lost. The starved form was not run.
 
 **With [the new front door](../front-door.md)** all the attacks passed one run on four cores, the two above included, with no rider failed.
 In a second run, on a busier machine, `TLS reads that wait` failed: at 1,670 connections a second, 10 of 440 new reads and 69 of 435 calls timed out.
-Starved, the box peaked at 145 MB and failed no read. But 125 of 225 small calls and 177 of 225 large ones timed out, so that part is still open.
+Starved, the box peaked at 145 MB and failed no read. But 125 of 225 small calls and 177 of 225 large ones timed out, so that part was still open.
+
+## Mended
+
+| on four cores beside eight busy loops, each row adding to the last | large calls that timed out, of 230 |
+| --- | --- |
+| before | 106 |
+| *not kept:* at most two workers busy at the box's priority | 31, 0, 74, 160, 65 |
+| workers keep the box's priority while they use under a quarter of the cores | 132, 50, 42 |
+| pipes of 256 KiB, so that a call keeps its worker for one round of the box's scheduler, and not eight | 1, 2, 0 |
+| a connection's reads are answered 16 at a time, and a frame that is split gives none a goroutine | 0, 0, 0, 0 |
+
+The test now fails if riders time out. All the attacks run without `GOMEMLIMIT` again: the box is shown a machine of 300 MB, and peaked at 249.

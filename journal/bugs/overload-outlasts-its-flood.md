@@ -8,7 +8,11 @@
 
 **Fix.** Such a read is tried once more, unless the gate has a limit. In one run that left 2 refusals.
 
-**Open.** Those 2 were not traced. The 40 s are unchanged: what queued in the flood lasts until its clients give up, and no fix for that was tried.
+Once the gate has no limit, a read now keeps its turn for only 10 ms. Among 30 boxes that took the late refusals from 4 to none, and there were none among 60, in one run each.
+Sixty-four turns also ended them, but had held reads try again too often during the overload.
+
+**Open.** The usual p99 is back in 30 s among 30 boxes, and **35 s** among 60. Each box is sent 18,000 reads, and a hit costs it about 2 ms, or a refusal at three boxes 3 ms.
+So the flood is at least 40 s of work, whatever the box does, and its clients wait 30 s for it. 150 boxes were not run again.
 
 **Test.** `TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded` in `internal/read/delivery` fails without the fix. `TestKnownIssueStarvedBoxesGetOverAFloodInTime` in `lab/scale` is expected to fail.
 It takes 24 GB and some minutes, so it runs only with `-large`.

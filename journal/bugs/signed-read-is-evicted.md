@@ -8,14 +8,13 @@ and it is the slowest there. Its client sees a broken transfer, and never wrong 
 **Cause.** Only what has a share of the port can safely be kept from eviction, and reads have none. A read of a private bucket at the riders' port has never been kept either,
 and an observer's question at the admin port [no longer is](observer-locks-the-admin-port.md).
 
-**A limit,** and [documented as one](../../docs/design/front-door.md#room). Keeping every signed read is what let one key lock the port. Giving reads a share, as uploads have, was only reasoned about. A key would then be refused beyond
-about 160 open downloads, where the port now carries twice that. And presigned URLs count as their key, so anyone with one link could take that key's whole share, and keep it by reading slowly.
-That is a worse fault than this one. Some choice must be made, since a port's memory is finite and a reader sets its own pace: one more slow signed read is either refused, or makes room.
-Keeping only a key's first few, and weighing the rest as now, would refuse nobody. But it would not give the promise either, anyone with a link could use those few up, and it was not tried.
+**Fix.** Signed reads are not evicted while they have at most half of a port's connections and memory between them. Beyond that they are weighed like any others,
+so a key can't lock the port, and nobody is refused. A share for each key would have let anyone with one link use it up. Someone who has a link can still take signed reads past the half.
+An observer's question at the admin port is not kept, nor is an S3 read whose signature the box can't check.
 
-On a real box, 20 signed downloads ran for 15 s while strangers opened about 2,500 connections a second at the S3 port, in each of three ways. All at 256 KB/s or more were kept,
+Before the fix, on a real box, 20 signed downloads ran for 15 s while strangers opened about 2,500 connections a second at the S3 port, in each of three ways. All at 256 KB/s or more were kept,
 4 of 12 at 64 KB/s were broken off, and all at 16 KB/s or less.
 
-**Test.** `TestAKeysUnreadAnswersCanBeEvicted` in `internal/frontend/s3` has the rule. The test that was expected to fail has gone.
+**Test.** `TestAStrangerDoesNotEvictASignedDownload` in `internal/frontend/s3` is the deleted test, which now must pass. `TestStalledSignedReadsKeepHalfOfAPortAgainstStrangersAndNoMore` has the bound.
 
-**Cost.** None.
+**Cost.** Signed reads that stall can keep half of a port, until their minute runs out.

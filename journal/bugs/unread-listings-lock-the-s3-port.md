@@ -10,7 +10,7 @@
 
 **Test.** `TestAKeysUnreadAnswersCanBeEvicted` in `internal/frontend/s3`, which fails without the fix. The case passes.
 
-**Cost.** At a full port a key's slowest download or listing can be broken off. SECURITY.md says that it never is, so that is [an open bug](signed-read-is-evicted.md).
+**Cost.** At a full port a key's slowest download or listing could be broken off, which was [a bug of its own](signed-read-is-evicted.md).
 The admin port [had the same fault](observer-locks-the-admin-port.md).
 
 **Attack.** An independent check left 300 listings of 1.1 MB unread at a real box, with TLS and without. All of 80 other reads were served, and so was a write each time, at 119 MB or less.
