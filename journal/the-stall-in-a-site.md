@@ -51,8 +51,33 @@ Two parts grow with the cache. Sizing 15,000 demand copies now takes 48 ms, from
 young, since a start looks up in the catalogue every copy that the table lacks, and it was first saved after ten minutes.
 Together they took 45% off the CPU that the boxes spend before they run, and nothing off the wait (one run each). Catching up, and the lab's own refused reads, still fill the cores.
 
-## What one machine leaves open
+## What 400 boxes then showed
 
-- Is the rest of the large runs' tail the hosts'? The report now has the time that they steal.
+One machine left open how much of the tail is the hosts'. A run of `b0e45eb6` on 25 machines, which failed, says that **a site's tail follows its machine's spare CPU.**
+These are the calm phase's p99s, in ms.
+
+| machines | busy, with what was stolen | a small read from a site-mate | all reads |
+| --- | --: | --: | --: |
+| the five least busy, of those that lost under 12% | 30–48% | 9–26 | 23–36 |
+| the five busiest | 66–71% | 37–538 | 39–268 |
+
+- Hosts stole 6.8% on the mean. One took 24 to 57% of its machine for 24 s. All three sites there stalled together, and one refused reads for long
+  enough to break `visible`. They were well again 6 s after the theft fell under 10%. Meanwhile the lab's clients, trying other boxes, took up to 1.9 cores.
+- **Spare CPU alone would not reach 25 ms.** On one machine, 4,089 of 8,033 waits over 25 ms left their sites, and four fifths of those were over 64 KiB.
+- Restarted boxes were ready in 3 to 6 s, and the wiped one in 10, on cores that were 75 to 87% busy at first.
+
+Two more changes followed. Each has single runs of the station, on a shared machine.
+
+| change | before | after |
+| --- | --: | --: |
+| The player waits on a timerfd, and doesn't announce its sockets' calls to the scheduler: its context switches a second | 5,300 | 3,500 |
+| The relay has half the processes, which wake at most every 400 µs: its cores | 0.27 | 0.17 |
+
+The first saved little CPU here. The second added 0.9 ms to the median read from a site-mate, so the gap is 300 µs, and it is counted in the links' lateness.
+With the station on only two cores, one thread and two were level (a p99 of 88 to 122 ms, against 83 to 131, in three runs each), so two stay.
+
+## What is still open
+
+- Is there now enough spare CPU for a train, or for a host's theft? Only another large run can say.
 - What does a hop cost in a site that is split between machines? A quarter of the 400 boxes are in one.
-- What do relays, far misses and thin uplinks add? The station had none of them.
+- What do relays and thin uplinks add to a far miss? The station had neither.
