@@ -240,3 +240,24 @@ These runs were for diagnosis, with the same commit, seed and links. They don't 
 | the three that had given older versions, beside the end of those soaks | Passed. Packets were 2 to 14 ms late at p99. |
 
 So starvation is the likely cause of all but the floods and the theft's bug, but no other failure was traced. The whole check has never passed on packet links, and has not been run with room to spare.
+
+### One cause was the lab's own
+
+A carrier waits in a raw system call, and so keeps its P. The check runs all its networks in one process, whose carriers then had every P. Each now adds one.
+With four scenarios at once on three cores, over the same lossy links, packets were 46 to 286 ms late at p99 before, and 21 to 39 ms after (one run each).
+Plain want of CPU remains, so the check now runs one network for every two cores on these links.
+
+## Behind NAT
+
+`-packets tuned -nat 0.5` has been run only in parts, on three cores, at several commits, and with one storm for each soak. A network keeps three routed sites, so one of five sites has two behind NAT, and one of three has none.
+The judge takes two sites behind NAT to be in reach while any routed box reaches both. No byte was wrong or lost. Of 39 tests, 32 passed at the first try:
+
+| failed | why | then |
+| --- | --- | --- |
+| `TestAThiefStopsNoRepairAndHidesNoCopy`, `TestReadsAtTheDeadlineAfterALongCut`, `TestAllVotersRestartAtOnceAndOneHasAnOldDisk` | Reads of over 10 s, and needless marks of staleness. Three or four networks ran at once, and the lab made packets about 1 s late. | Each passed alone. |
+| `TestALongTheft` | One read of over 10 s, with packets 110 ms late at p99. It was not traced. | It passed alone. |
+| `TestALiveStreamOutlivesItsPublisherAndEachRelay` | Standing orders went on missing versions, alone too. | It passed once a holder's site fed a child that is not its lead. |
+| `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld` | The test showed an ordinary box an administrator's token. | It passed with an observer's. |
+| `TestAStarvedBoxBehindACutServesTheNewestVersionInReach` | The test cut off two sites behind NAT together, and expected one to reach the other. | A trusted neighbour kept newer versions than the scene allows. It passed with a routed, ordinary one. |
+
+The floods and the strangers were not run behind NAT.

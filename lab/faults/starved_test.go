@@ -57,7 +57,13 @@ func TestACutOffBoxServesWhatItHasHoweverItIsPaused(t *testing.T) {
 // Every answer is read late, which must not make the first seem the best that there is.
 func TestAStarvedBoxBehindACutServesTheNewestVersionInReach(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, 6, 1, "--idle-after", "10m")
+	flags := []string{"--idle-after", "10m"}
+	// With NAT, the neighbour must be routed to be in reach, and ordinary so as to keep no third version.
+	sites := max(6, harness.SitesWithRouted(t, 4))
+	if sites > 6 {
+		flags = append(flags, "--trusted-sites", "3")
+	}
+	n := harness.Start(t, sites, 1, flags...)
 	b := n.Site("s5")[0]
 	neighbour := n.Site("s3")[0]
 	names := numbered("maps", 12)
