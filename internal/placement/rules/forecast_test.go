@@ -107,3 +107,27 @@ func TestBehindAThinUplinkAFullDiskKeepsMoreOfWhatIsReadMost(t *testing.T) {
 		t.Errorf("the middle of a clip is worth %.2f of its start at 100 Mbit/s, and %.2f at a gigabit", thin, thick)
 	}
 }
+
+func TestAThinLinkIsSpentOnTheBestOfManyCandidates(t *testing.T) {
+	const objects = 10 * maxCandidates
+	const smallOneIn = 20
+	l := newLead(objects)
+	for range 5000 {
+		l.read(piece(objects+1, 0), true)
+	}
+	l.price = 0
+	for v := 1; v <= objects; v++ {
+		f := factsOf(piece(v, 0))
+		if v%smallOneIn == 0 {
+			f.Bytes = 1000
+		}
+		l.List(f, 0)
+		l.consider(l.find(f.Piece))
+	}
+	for i := range 500 {
+		if p, ok := l.NextPrefetch(); !ok || p.Piece.Version%smallOneIn != 0 {
+			t.Fatalf("prefetch %d is %v, while small objects that are as likely to be read are waiting", i, p)
+		}
+		l.price = 0
+	}
+}

@@ -10,12 +10,12 @@ import (
 // rentMargin is how much more than the rent a piece must be worth to be fetched or kept without need, so that it isn't the next to go.
 const rentMargin = 4
 
-// maxCandidates bounds the pieces that wait to be prefetched. Review finds the others again.
+// maxCandidates bounds the pieces that wait to be prefetched. The best are kept, and Review finds the others again.
 const maxCandidates = 2048
 
 const (
 	// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
-	firstFillShare = 0.2
+	firstFillShare = 0.18
 	// The first fill keeps pace with the reads, and waits until they have opened their connections and measured the link.
 	// Otherwise a network that starts all at once fills all at once, when its readers miss most. A slower pace
 	// takes as many bytes, and leaves more reads missing meanwhile.
@@ -61,21 +61,46 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	return worth, saved / (max(leastWasted, 1-a.chance) * float64(bytes+overheadBytes))
 }
 
-// consider proposes an entry that is not a candidate yet. It leaves half the room for those that are hinted at, which can't wait for Review.
+// consider proposes an entry that is not a candidate yet.
 func (t *Table) consider(e *entry) {
-	if !e.queued && len(t.candidates.list) < maxCandidates/2 {
+	if !e.queued {
 		t.propose(e)
 	}
 }
 
-// propose puts an entry among the candidates if it might pay.
+// propose puts an entry among the candidates if it might pay. When more would pay than the link can carry, the poorer half make way.
 func (t *Table) propose(e *entry) {
-	if !e.lead || e.lacks() == 0 || len(t.candidates.list) == maxCandidates {
+	if !e.lead || e.lacks() == 0 {
 		return
 	}
-	if worth, gain := t.gain(e); gain >= t.price && worth >= rentMargin*t.rent {
-		e.queued = true
-		t.candidates = candidates{list: append(t.candidates.list, candidate{e.piece(), gain})}
+	worth, gain := t.gain(e)
+	if gain < t.price || worth < rentMargin*t.rent {
+		return
+	}
+	ps := &t.candidates
+	if len(ps.list) == maxCandidates {
+		ps.sort()
+		for _, c := range ps.list[:maxCandidates/2] {
+			t.unqueue(c.piece)
+		}
+		ps.list = slices.Delete(ps.list, 0, maxCandidates/2)
+	}
+	e.queued = true
+	ps.list = append(ps.list, candidate{piece: e.piece(), gain: gain})
+	ps.sorted = false
+}
+
+func (t *Table) unqueue(p object.Piece) {
+	if e := t.find(p); e != nil {
+		e.queued = false
+	}
+}
+
+// sort puts the best last.
+func (ps *candidates) sort() {
+	if !ps.sorted {
+		slices.SortFunc(ps.list, func(a, b candidate) int { return cmp.Compare(a.gain, b.gain) })
+		ps.sorted = true
 	}
 }
 
@@ -121,16 +146,11 @@ func (t *Table) forgive() {
 // NextPrefetch is Prefetch for the best of the candidates that news and Review have found.
 func (t *Table) NextPrefetch() (Prefetch, bool) {
 	ps := &t.candidates
-	if !ps.sorted {
-		slices.SortFunc(ps.list, func(a, b candidate) int { return cmp.Compare(a.gain, b.gain) })
-		ps.sorted = true
-	}
+	ps.sort()
 	for len(ps.list) > 0 {
 		best := ps.list[len(ps.list)-1].piece
 		ps.list = ps.list[:len(ps.list)-1]
-		if e := t.find(best); e != nil {
-			e.queued = false
-		}
+		t.unqueue(best)
 		if p, ok := t.Prefetch(best); ok {
 			return p, true
 		}
