@@ -71,8 +71,10 @@ type Config struct {
 	Orders *orders.Orders
 	// Overloaded reports whether the box is short of CPU. Readers who are here come before those who may be.
 	Overloaded func() bool
-	Scales     placement.Scales
-	Seed       uint64
+	// Lag is how long work has lately waited for the CPU.
+	Lag    func() time.Duration
+	Scales placement.Scales
+	Seed   uint64
 }
 
 // An Engine is one box's placement.

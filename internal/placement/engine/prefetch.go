@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -9,6 +11,9 @@ import (
 // maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
 // for the uplink, so they take its idle time, and a read that comes finds little in its way.
 const maxFillingBytes = 2 * object.PieceBytes
+
+// They pause at fillLag, long before the box is overloaded, since they can take as much CPU as its reads do.
+const fillLag = 5 * time.Millisecond
 
 func (e *Engine) countLocked(bytes int64) {
 	e.stats.Prefetches++
@@ -65,7 +70,7 @@ func (e *Engine) guessed(rec object.Record, start object.Span, hint placement.Hi
 
 // fill begins the best candidates that there is room for.
 func (e *Engine) fill() {
-	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.mayGuess() {
+	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.Lag() < fillLag && e.mayGuess() {
 		if _, busy := e.fetcher.Uplink(); busy {
 			return
 		}

@@ -80,7 +80,7 @@ func Open(cfg Config) *Delivery {
 	d.Engine = engine.New(engine.Config{
 		Orders: cfg.Orders,
 		Net:    cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
-		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
+		Overloaded: gate.Limited, Lag: clock.Lag, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Orders: cfg.Orders,
