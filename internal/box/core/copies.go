@@ -4,6 +4,7 @@ package core
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -118,7 +120,12 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Net:    cfg.Net,
 		Ledger: cfg.Ledger,
 		Floor:  c.Floor,
-		Pull:   c.Keeper.Pull,
+		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
+			if shelf.Has(rec) {
+				return c.Keeper.Pull(ctx, rec, from, urgent, w)
+			}
+			return c.Delivery.Pull(ctx, rec, from, urgent, w) // which is not counted as a keeper's
+		},
 		Demote: func(rec object.Record, chunk func(index int) ([]byte, error)) {
 			if cfg.Counted != nil {
 				cfg.Counted()
