@@ -55,5 +55,6 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
 - A box that had been cut off blamed its homes, and listed new ones at the heal. Their silence now counts only while it has news from the ledger.
 - A live stream's orders went on missing for over a minute in `TestALiveStreamOutlivesItsPublisherAndEachRelay`. The longer path was not the cause: a box that
   had shunned its site's lead got nothing from its site's holders, nor from its parent. The parent now feeds it.
+- An independent check cut off two sites of homes, and three reads took the hidden holders for out of reach. A splice is now closed once its home is silent too, and a read waits for the next.
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.

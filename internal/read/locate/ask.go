@@ -96,6 +96,9 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if waited >= patience && l.isQueued(box, asked) {
 			return waited + liveness.Turn
 		}
+		if waited >= patience/4 && l.isRehoming(box) { // early enough for its probes to tell
+			return max(patience+rehomeTime, activePeerFactor*patience)
+		}
 		if active() {
 			return activePeerFactor * patience
 		}

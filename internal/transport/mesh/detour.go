@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -93,6 +94,16 @@ func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present ti
 		}
 	}
 	return best, best.home != ""
+}
+
+var errHomeSilent = errors.New("the home that carried the connection has stopped answering")
+
+// watchHomeLocked closes a silent spliced connection if its home is silent too, before the other box's site is blamed. Its calls can then go by another home.
+func (m *Mesh) watchHomeLocked(c *connection) {
+	m.probeLocked(m.linkLocked(c.home))
+	if c.watch.unanswered >= replaceTicks-1 && m.suspectLocked(c.home) {
+		c.Close(errHomeSilent)
+	}
 }
 
 // plannedSplices is how many spliced connections a hidden box may plan, so that all plans together take half of the homes' room at most.

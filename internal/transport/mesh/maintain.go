@@ -149,6 +149,9 @@ func (m *Mesh) watchLocked(c *connection) {
 	if w.unanswered >= suspectTicks && !retired {
 		c.link.alive.TimeSilence(m.cfg.Liveness, c.path())
 	}
+	if c.spliced && w.unanswered > 0 {
+		m.watchHomeLocked(c)
+	}
 	if w.unanswered == replaceTicks && !retired {
 		c.link.shun(c.home)
 		m.unansweredLocked(c.link)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,6 +79,36 @@ func TestSevenVenuesBehindNATReadEverythingHoldCopiesAndOutliveAHolderAndAHome(t
 			mustAllRead(t, left, unread)
 		})
 	}
+}
+
+func TestAVenueReadsWhatOnlyOtherVenuesHoldJustAsItsHomesAreCutOff(t *testing.T) {
+	t.Parallel()
+	n := newInternet(t, 4)
+	var hidden []*harness.Box
+	for venue := range 4 {
+		hidden = append(hidden, n.start(n.behind(n.router(10+venue), 2), fmt.Sprintf("venue%d-1", venue)))
+	}
+	n.awaitReady()
+	objects := n.publish("unread", 30)
+	harness.AwaitVisible(t, n.boxes, n.publish("last", 1)[0], time.Now())
+	objects = slices.DeleteFunc(objects, func(o harness.Object) bool { return len(harness.Holders(hidden, o)) == 0 })
+	homes := slices.SortedFunc(slices.Values(n.boxes[:3]), func(a, b *harness.Box) int {
+		return cmp.Compare(metric(b, "home_splices"), metric(a, "home_splices"))
+	})
+	for _, home := range homes[:2] {
+		n.machines[home].sh("ip link set eth0 down")
+	}
+	var readers sync.WaitGroup
+	for _, b := range hidden {
+		for _, o := range objects {
+			readers.Go(func() {
+				if err := b.Get(o.Name).Is(o); err != nil {
+					t.Errorf("%s: %v", b, err)
+				}
+			})
+		}
+	}
+	readers.Wait()
 }
 
 func TestABoxFollowsAChangeOfItsOwnAddressAndOfItsRouters(t *testing.T) {
