@@ -68,6 +68,22 @@ One run with all five changes, at 1,400 reads a second each on a busy machine, h
 
 One box's process ended during a CPU fault in an early run, and its log was lost. No later run has repeated that.
 
+### A quicker verdict
+
+In a busy site a bad cable took 3.5 to 4 s to condemn. Probes were spaced by half of the worst delay even while each was late, and counted once if the witnesses had any queue.
+Now a late probe is followed within about 100 ms, and counts twice at eight times the witnesses' delay.
+
+Four site-mates shared one core, 70 to 80% busy, and three took 1,200 reads a second each. Cells are their worst p99 in ms, in three runs.
+The one run before the change was 90% busy, so it is no fair comparison: its bad cable cost 906, 563 and 184.
+
+| | seconds 0 to 3 | 3 to 6 | 6 to 9 |
+| --- | --- | --- | --- |
+| calm | 56, 62, 57 | 56, 56, 56 | 56, 56, 57 |
+| a bad cable | 749, 715, 677 | 82, 184, 81 | 81, 80, 79 |
+| a tenth of its CPU | 86, 92, 81 | 80, 98, 79 | 80, 80, 79 |
+
+The slow box stood aside in all six faults, and no healthy box was condemned.
+
 ## A thin venue
 
 Four venues, one at 4 Mbit/s, and 40 publishes of 10 MB. The slowest took 284 and 240 ms in two runs, against a median of about 105 and a slowest of 188 with no cap. One in six had taken 23 s.
