@@ -18,8 +18,6 @@ const (
 	// watchedStreams have viewers throughout. The rest are only sampled.
 	watchedStreams = 3
 	viewersEach    = 4
-
-	orderedBytes = "orders_received_bytes_total"
 )
 
 var feedNames = []string{liveBucket + "/score", liveBucket + "/ticker.txt", plainBucket + "/feed", paidBucket + "/open/feed"}
@@ -64,19 +62,6 @@ func (t *trial) startChannels() {
 	for range 4 {
 		t.loop(0.1, func(d dice) { pick(d, channels).rewind(d) })
 	}
-}
-
-// printOrders says whether the viewers made orders stand.
-func (t *trial) printOrders() {
-	var total float64
-	for _, b := range t.net.where(func(b *box) bool { return b.up.Load() }) {
-		var metrics string
-		var received float64
-		t.net.ask(b, "GET", "/metrics", nil, &metrics)
-		fmt.Sscanf(metrics[max(0, strings.LastIndex(metrics, orderedBytes)):], orderedBytes+" %g", &received)
-		total += received
-	}
-	fmt.Printf("%6.1f s  standing orders have brought the boxes %.0f MB since they last started\n", t.rec.now(), total/1e6)
 }
 
 // encode publishes by the clock, with a few puts in flight, and moves to another box when one fails. Now and then a put is one that

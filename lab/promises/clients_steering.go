@@ -7,18 +7,7 @@ const tombstoneName = plainBucket + "/tombstone"
 
 // A navigator asks a box which boxes are ready.
 func (t *trial) navigator(d dice) {
-	op := &Op{Kind: "boxes"}
-	b := t.readerBox(d)
-	t.briefly(func() {
-		var list struct{ Boxes []struct{ Name string } }
-		t.begin(op, b)
-		op.Status = t.net.ask(b, "GET", "/-/boxes", nil, &list)
-		op.T1 = t.rec.now()
-		for _, named := range list.Boxes {
-			op.Boxes = append(op.Boxes, named.Name)
-		}
-		t.rec.write(line{Op: op})
-	})
+	t.listBoxes(&Op{Kind: "boxes"}, t.readerBox(d), adminClient)
 }
 
 // A balancer sends a read to a box as soon as that says that it is ready.

@@ -34,6 +34,26 @@ func (t *trial) quitter(d dice) {
 	t.briefly(func() { t.do(op, other, extras{}) })
 }
 
+// A throng writes one new name at one box, fast enough for a line to form there. Some leave without an answer, and one goes to another box.
+func (t *trial) throng(d dice) {
+	name := fmt.Sprint(plainBucket, "/thronged/", t.serial.Add(1))
+	b := t.publisherBox(d)
+	for i := range 3 + d.IntN(10) {
+		d := t.dice()
+		t.clients.Go(func() {
+			sleep(d, 0, 0.05)
+			switch {
+			case i == 0:
+				t.do(t.put(name, d), t.writerBox(d), extras{})
+			case i%2 == 0:
+				t.sendAndHangUp(name, 1, b, d.seconds(0, 0.5), d)
+			default:
+				t.do(t.put(name, d), b, extras{})
+			}
+		})
+	}
+}
+
 // sendAndHangUp reports whether it could connect. Each put ends when the connection has been closed.
 func (t *trial) sendAndHangUp(name string, puts int, b *box, stay time.Duration, d dice) bool {
 	conn, err := b.dial()

@@ -43,15 +43,19 @@ var episodes = []episode{
 	{"two-old", (*trial).twoOldDisks},
 	{"recovery", (*trial).forceRecovery},
 	{"lopsided", (*trial).lopsidedCuts},
+	{"rebind", (*trial).forgetConnections},
+	{"move", (*trial).moveBoxes},
+	{"metered", (*trial).meterSites},
 	{"full", (*trial).fillDisks},
 	{"theft", (*trial).steal},
+	{"drain", (*trial).drainOrdinary},
 	{"retire", (*trial).retireVoters},
 	{openingName, (*trial).open},
 	{sequelName, (*trial).giveUp},
 }
 
 // lastEpisodes take boxes away for good, so each is played once, after the others.
-var lastEpisodes = []string{"theft", "retire"}
+var lastEpisodes = []string{"theft", "drain", "retire"}
 
 func sleep(d dice, least, most float64) { time.Sleep(d.seconds(least, most)) }
 

@@ -26,12 +26,8 @@ func (t *trial) restartWith(boxes []*box, flag string, value func(*box) string) 
 
 // lopsidedCuts makes some sites mute, or deaf, or parts them from only some of the others. The judge takes each for a cut both ways.
 func (t *trial) lopsidedCuts(d dice) {
-	if t.wires == nil {
-		t.wires = newWires(t.net.Boxes)
-		t.restartWith(t.net.Boxes, "--proxy", func(b *box) string { return t.wires.open(b.Site, b.flag("--proxy")) })
-		if !t.mend() {
-			return
-		}
+	if !t.putOnWires() {
+		return
 	}
 	for _, shape := range sample(d, []string{"mute", "deaf", "bridged"}, 3) {
 		sites := t.someSites(d)

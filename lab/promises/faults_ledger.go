@@ -223,19 +223,19 @@ func (t *trial) retireVoters(d dice) {
 	sleep(d, 12, 16)
 }
 
-// orderOut revokes a box at another, or drains it, and reports whether that was done. A drain that isn't is called off.
+// orderOut revokes or drains a box at another, and reports whether that was done. A drain that isn't is called off.
 func (t *trial) orderOut(b, other *box, revoke bool) bool {
 	status := 0
 	until(time.Minute, func() bool {
 		if revoke {
 			status = t.net.ask(other, "DELETE", "/v1/boxes/"+b.Name, nil, nil)
 		} else {
-			status = t.net.ask(b, "POST", "/v1/drain/"+b.Name, nil, nil)
+			status = t.net.ask(other, "POST", "/v1/drain/"+b.Name, nil, nil)
 		}
 		return status != 0 && status < 500
 	})
 	if status/100 != 2 && !revoke {
-		t.net.ask(b, "DELETE", "/v1/drain/"+b.Name, nil, nil)
+		t.net.ask(other, "DELETE", "/v1/drain/"+b.Name, nil, nil)
 	}
 	return status/100 == 2
 }

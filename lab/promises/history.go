@@ -293,8 +293,28 @@ func (h *history) hasLeft(box string, by float64) bool {
 	return retired && at <= by
 }
 
-// reaches is whether two boxes were running, with no cut between them, for all of that time.
+// reaches is whether two boxes could talk for all of that time. Behind two NATs that takes a box which both can dial.
 func (h *history) reaches(a, b string, during span) bool {
+	if !h.hasPath(a, b, during) {
+		return false
+	}
+	if !h.isHidden(a) || !h.isHidden(b) || h.Setup.Sites[a] == h.Setup.Sites[b] {
+		return true
+	}
+	for between := range h.Setup.Sites {
+		if !h.isHidden(between) && h.hasPath(a, between, during) && h.hasPath(between, b, during) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *history) isHidden(box string) bool {
+	return slices.Contains(h.Setup.Hidden, h.Setup.Sites[box])
+}
+
+// hasPath is whether two boxes were running, with no cut between them, for all of that time.
+func (h *history) hasPath(a, b string, during span) bool {
 	return h.running(a, during) && h.running(b, during) && !slices.ContainsFunc(h.cuts, func(c cut) bool {
 		return c.overlaps(during) && c.parts(h.Setup.Sites[a], h.Setup.Sites[b])
 	})
@@ -340,7 +360,7 @@ func (h *history) calm(during span) bool { return !h.anyCut(during) && len(h.dow
 // steady is whether no fault began or ended in that time.
 func (h *history) steady(during span) bool {
 	return !slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-		return f.Kind != "episode" && f.Kind != "full" && f.Kind != "slow" && during.overlaps(span{f.T0, f.T1})
+		return f.Kind != "episode" && f.Kind != "full" && f.Kind != "slow" && f.Kind != "metered" && during.overlaps(span{f.T0, f.T1})
 	})
 }
 

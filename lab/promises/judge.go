@@ -90,7 +90,7 @@ var rules = []rule{
 	{name: "unfooled", promises: "P51", says: "a thief makes no other box seem fresh, or deny a name"},
 	{name: "held", promises: "P58", says: "a read that prefers to wait is not refused sooner"},
 	{name: "position", promises: "P63", says: "a listing has every version up to its position"},
-	{name: "fenced", promises: "P67", says: "an abandoned put replaces nothing that was written after its client left"},
+	{name: "fenced", promises: "P67", says: "an abandoned put replaces nothing that was committed after its client left"},
 	{name: "confirmed", promises: "P69", says: "a publisher's signed read is current, or refused"},
 	{name: "unspliced", promises: "P70", says: "a bare signed range gets 412 after an overwrite, or if pinned, and only then"},
 	{name: "dated", promises: "P71", says: "each version has one S3 date, later than the one before"},
@@ -99,6 +99,10 @@ var rules = []rule{
 	{name: "keepers", promises: "P75", says: "in the end trusted boxes in two sites have each version"},
 	{name: "adopted", promises: "P65", says: "lost+found is private, and has only uploads of unknown fate, once each"},
 	{name: "queried", promises: "P76", says: "each query gets the origin's answer to it, until a purge or a write covers all"},
+	{name: "metered", promises: "P88", says: "a metered site gets no new version's floor copy while others have room"},
+	{name: "steered", promises: "P89", says: "with no faults, a rider's own site is listed first"},
+	{name: "counted", promises: "P90", says: "top counts each read once, and names the boxes that it lacks"},
+	{name: "opens", promises: "P92", says: "a box that starts opens its ports within 10 s"},
 }
 
 // What a violation may be filed under. It is counted all the same.
@@ -116,6 +120,7 @@ const (
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
 	limitTwoVoters  = "GUARANTEES, assumptions: revocations can leave two voters"
+	limitOneStep    = "reference/writing: writes that commit in one step keep their order, though a client leaves meanwhile"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.
@@ -150,6 +155,7 @@ func judgeRecord(r *Record) *judge {
 	j.judgeTools()
 	j.judgeRules()
 	j.judgeSteering()
+	j.judgeVenues()
 	j.judgeOpening()
 	j.judgeRoom()
 	j.judgeTheft()
@@ -250,7 +256,7 @@ func (j *judge) printCounts() (vacuous string) {
 			if op.hasBytes() && op.Whole || op.Status == 304 {
 				answered++
 			}
-		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "syncs", "order-syncs", "voters", "adopted"}, op.Kind) {
+		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "top", "syncs", "order-syncs", "voters", "adopted"}, op.Kind) {
 			writes++
 			if op.acked() {
 				acked++

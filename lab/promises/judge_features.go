@@ -28,7 +28,6 @@ func (j *judge) judgeFeatures() {
 			if op.Hurried {
 				j.judgeHurried(op)
 			}
-			j.judgeAbandoned(op)
 		case "leased":
 			j.judgeLease(op)
 		case "browse":
@@ -94,26 +93,6 @@ func (j *judge) judgeHurried(op *Op) {
 	}
 	if before := j.asOf(op.Name, v.number-1); before != nil && before.writer != nil && before.writer.Hurried && !j.holds("unawaited", before.began() < op.T0) {
 		j.fail("unawaited", broken, op, "it became v%d, and the put that was sent after it v%d", v.number, before.number)
-	}
-}
-
-// judgeAbandoned holds a put that got no answer against the writes that began after its client had left. No fault excuses it.
-func (j *judge) judgeAbandoned(op *Op) {
-	const closedIn = 1 // second, since a request that times out is closed in the background
-	if op.Status != 0 || op.Torn || op.InParts {
-		return
-	}
-	left := op.T1
-	if !op.Hurried {
-		left += closedIn
-	}
-	v := j.versionOf(op)
-	i := slices.IndexFunc(j.versions[op.Name], func(later *version) bool {
-		return v != nil && later.number < v.number && later.began() > left && !later.writer.Hurried
-	})
-	if !j.holds("fenced", i < 0) {
-		undone := j.versions[op.Name][i]
-		j.fail("fenced", broken, op, "it became v%d, over v%d, which was sent to %s %.3f s after its client left", v.number, undone.number, undone.writer.Box, undone.began()-op.T1)
 	}
 }
 

@@ -58,6 +58,7 @@ func (j *judge) judgeWrites() {
 		if op.Kind != "put" {
 			continue
 		}
+		j.judgeAbandoned(op, numbered)
 		as := published[op.Sent]
 		if (op.Torn || op.Garbled != "" || op.refused()) && !j.holds("refused", len(as) == 0) {
 			j.fail("refused", broken, op, "it was published all the same, as %v", as)
@@ -243,6 +244,9 @@ func (j *judge) judgeBoxes() {
 		switch f.Kind {
 		case "up":
 			j.checked["alive"]++
+			if !j.holds("opens", f.T1-f.T0 <= visibleIn) {
+				j.failAt("opens", j.late(span{f.T0, f.T1}), f.T0, "%s ran for %.0f s before its ports answered", f.Box, f.T1-f.T0)
+			}
 		case "rot-ledger":
 			rotten[f.Box] = true
 		case "died":

@@ -31,7 +31,7 @@ type options struct {
 	trustedSites                 int
 	duration, idleAfter          time.Duration
 	rate, partRate               float64
-	https                        bool
+	https, nat                   bool
 	episodes                     []episode
 	module                       []byte // of the service, or nil
 }
@@ -51,6 +51,7 @@ func main() {
 	flag.Float64Var(&o.rate, "rate", 600, "reads a second, roughly; a crowd doubles it")
 	flag.Float64Var(&o.partRate, "part-rate", 12, "parts of live streams published a second, beside the other writes")
 	flag.BoolVar(&o.https, "https", false, "after the opening, have clients use TLS, and most of them HTTP/2")
+	flag.BoolVar(&o.nat, "nat", false, "have half of the sites take no connection from outside; their boxes are all ordinary")
 	skipped := flag.String("skip", "", "episodes not to play, such as opening,"+sequelName)
 	faults := flag.String("faults", strings.Join(known, ","), "the episodes to play")
 	flag.StringVar(&o.out, "out", "", "the folder for the record, the violations and the boxes' logs (default promises-SEED-SIZE)")
@@ -74,6 +75,9 @@ func main() {
 		}
 		if _, err := fmt.Sscanf(*size, "%dx%d", &o.siteCount, &o.boxCount); err != nil || o.siteCount < 3 || o.binary == "" {
 			abort(errors.New("set TIDEWATER_BIN, and give a -size such as 6x3, with three sites or more"))
+		}
+		if o.nat && o.trustedSites != 0 {
+			abort(errors.New("-nat chooses the trusted sites itself"))
 		}
 		if err := record(o); err != nil {
 			abort(err)

@@ -61,6 +61,9 @@ func startNetwork(o options, dir string, rec *recorder) (*network, error) {
 	n := &network{options: o, rec: rec, dir: dir, exited: make(chan struct{})}
 	n.dev = exec.Command(o.binary, "dev", "--empty", "--dir", dir, "--disk-mb", "2000", "--idle-after", o.idleAfter.String(),
 		"--sites", fmt.Sprint(o.siteCount), "--boxes", fmt.Sprint(o.boxCount), "--trusted", fmt.Sprint(o.trusted))
+	if o.nat {
+		n.dev.Args = append(n.dev.Args, "--trusted-sites", fmt.Sprint((o.siteCount+1)/2))
+	}
 	var said bytes.Buffer
 	n.dev.Stdout = &said
 	n.dev.Stderr = &said

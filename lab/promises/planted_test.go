@@ -312,7 +312,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants, venuePlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations

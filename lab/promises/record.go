@@ -29,6 +29,7 @@ type Setup struct {
 	Command string
 	Sites   map[string]string // by box
 	Trusted []string
+	Hidden  []string `json:",omitempty"` // the sites that take no connection from outside
 }
 
 // An Op is one request and its answer.
@@ -38,7 +39,7 @@ type Op struct {
 	// or one of those with rules of their own: copy, browse (at a host name), pull and purged (through an origin) and leased (soon to expire);
 	// call, escape and runaway (of a service); fetch, watch and list (by a command); join (of ranges); forge and search (by a thief);
 	// misuse (of a token or a host name); rules (a release with some) and visit (to its site); boxes (that are ready);
-	// voters (as a box names them); adopted (what lost+found has in the end);
+	// top (how much a count of reads grew); voters (as a box names them); adopted (what lost+found has in the end);
 	// or, in the opening, syncs and order-syncs (what a put or an order had synced), ride (in a flood) and summon (a call that is only demand).
 	Kind   string
 	Box    string  //
@@ -81,6 +82,8 @@ type Op struct {
 	Until    float64        `json:",omitempty"` // when that release may first expire
 	Began    uint64         `json:",omitempty"` // the version of the HEAD, for a range of a download in parts
 	ReadyAt  float64        `json:",omitempty"` // when the box was asked whether it was ready, and said so
+	RiderOf  string         `json:",omitempty"` // the site whose --riders range the client was in
+	Reads    int            `json:",omitempty"` // that were served between two questions to top
 
 	// What came back.
 	Fallback bool             `json:",omitempty"` // the bytes are those of the site's fallback
@@ -108,6 +111,7 @@ type Op struct {
 	Rules    int              `json:",omitempty"` // the content of the index, in the release whose rules these are
 	Boxes    []string         `json:",omitempty"` // that were named as ready, or had synced a put's bytes
 	Logged   []string         `json:",omitempty"` // and those that had then synced their ledgers
+	Counted  int              `json:",omitempty"` // how many more reads top gave the second time
 	etag     string
 	date     string
 	cookies  []*http.Cookie
@@ -135,7 +139,7 @@ func (o *Op) refused() bool      { return o.Status >= 400 && o.Status < 500 || o
 // A Fault is something that the check did, or that happened to a box. It took effect between T0 and T1.
 type Fault struct {
 	// Kind is kill, stop (by SIGTERM), pause, died, up, cut (which replaces the last; with no sites it heals), wipe, old, rot, rot-ledger,
-	// slow (a box) or roll (restarts, one at a time), from T0 to T1,
+	// slow (a box), metered (some sites) or roll (restarts, one at a time), from T0 to T1,
 	// crowd, hang or full (of a disk, from T0 to T1), recovery, shut-out (revoked, and left running), retired,
 	// stayed (though ordered out), episode, stuck, panic, end or restless (if the moves then never came to rest);
 	// or, from T0 to T1 in the opening, flood, outage, silence, demand, rescue or lie (by a stolen box, to some sites).

@@ -48,7 +48,7 @@ func (t *trial) giveUp(d dice) {
 	doomed := write(names[3:], others)
 	t.do(&Op{Kind: "delete", Name: names[2]}, pick(d, others), extras{})
 	sleep(d, 5, 7)
-	t.all(append(slices.Clone(others), chosen), t.net.kill)
+	t.all(t.trustedBoxes, t.net.kill)
 	if !t.recordRecovery(chosen) {
 		return
 	}

@@ -28,6 +28,7 @@ type trial struct {
 	origin       *origin
 	library      *library
 	trustedBoxes []*box
+	hiddenSites  []string
 	goodLink     string
 	readersKey   s3Key
 	firstApp     map[string]int
@@ -58,7 +59,10 @@ func (t *trial) run() (err error) {
 	cleanUpWith(t.net.close)
 	everyBox := t.net.Boxes // those that will be retired too
 	t.trustedBoxes = t.net.where(func(b *box) bool { return !b.Ordinary })
-	setup := Setup{Seed: t.seed, Command: strings.Join(os.Args[1:], " "), Sites: map[string]string{}, Trusted: namesOf(t.trustedBoxes)}
+	if t.nat {
+		t.hiddenSites = t.sitesWithNoTrustedBox()
+	}
+	setup := Setup{Seed: t.seed, Command: strings.Join(os.Args[1:], " "), Sites: map[string]string{}, Trusted: namesOf(t.trustedBoxes), Hidden: t.hiddenSites}
 	for _, b := range t.net.Boxes {
 		setup.Sites[b.Name] = b.Site
 	}
@@ -72,6 +76,10 @@ func (t *trial) run() (err error) {
 		return err
 	}
 	t.watchMachine()
+	if t.nat && !t.putOnWires() {
+		t.keepLogs(everyBox)
+		return errors.New("the boxes did not come back behind NAT")
+	}
 	if err := t.stock(); err != nil {
 		return err
 	}
@@ -95,7 +103,7 @@ func (t *trial) run() (err error) {
 	time.Sleep(12 * time.Second)
 	t.playEpisodes(dice{rand.New(rand.NewPCG(t.seed, 0))})
 	time.Sleep(12 * time.Second)
-	t.printOrders()
+	t.printMechanisms()
 	t.over.Store(true)
 	t.clients.Wait()
 	fmt.Printf("%6.1f s  reading everything back\n", t.rec.now())
@@ -124,6 +132,8 @@ func (t *trial) stock() error {
 		t.net.ask(b, "PATCH", "/v1/buckets/"+pinnedBucket, map[string]any{"pinned_ranges": true}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+liveBucket, map[string]any{"expire_after_ms": liveLease * 1000}, nil)/100 == 2 &&
 		t.makeReadersKey(b) &&
+		t.giveRidersRanges(b) &&
+		t.do(t.put(countedName, d), b, extras{}).acked() &&
 		t.release(t.firstApp, b).acked() &&
 		t.deployRules(d).acked() &&
 		t.do(t.put(tombstoneName, d), b, extras{}).acked() &&

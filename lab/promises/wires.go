@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,20 +17,52 @@ import (
 // acceptPause follows a failure to accept a connection.
 const acceptPause = 50 * time.Millisecond
 
-// wires carry what boxes send each other, on its way to dev's relay, and so can make the cuts that dev can't.
-// A box is put on them by its --proxy.
+// wires carry what boxes send each other, on its way to dev's relay, and so can make the cuts that dev can't,
+// turn away connections as NAT does, and give a box another address. A box is put on them by its --proxy.
 type wires struct {
-	sites map[string]string                          // by the address at which a box is dialled
-	holds atomic.Pointer[func(from, to string) bool] // by site; nil for no cut
+	hidden  []string                                   // the sites that take no connection from outside
+	sockets sync.Map                                   // by the address at which a box is now dialled
+	eras    map[string]*atomic.Int32                   // by site: how often its router has forgotten its connections
+	holds   atomic.Pointer[func(from, to string) bool] // by site; nil for no cut
 }
 
-func newWires(boxes []*box) *wires {
-	w := &wires{sites: map[string]string{}}
+// A socket is where a box really listens.
+type socket struct {
+	site    string
+	address netip.AddrPort
+}
+
+func newWires(boxes []*box, hidden []string) *wires {
+	w := &wires{hidden: hidden, eras: map[string]*atomic.Int32{}}
 	for _, b := range boxes {
-		w.sites[b.flag("--advertise")] = b.Site
+		address := netip.MustParseAddrPort(b.flag("--advertise"))
+		w.sockets.Store(address, socket{site: b.Site, address: address})
+		w.eras[b.Site] = &atomic.Int32{}
 	}
 	return w
 }
+
+// putOnWires restarts every box on the wires, unless that has been done, and reports whether the network is whole.
+func (t *trial) putOnWires() bool {
+	if t.wires != nil {
+		return true
+	}
+	t.wires = newWires(t.net.Boxes, t.hiddenSites)
+	t.restartWith(t.net.Boxes, "--proxy", func(b *box) string { return t.wires.open(b.Site, b.flag("--proxy")) })
+	return t.mend()
+}
+
+// readdress gives a box's next address. Nothing answers at its last any more.
+func (w *wires) readdress(b *box) string {
+	old := netip.MustParseAddrPort(b.flag("--advertise"))
+	next := netip.AddrPortFrom(old.Addr().Next(), old.Port())
+	listening, _ := w.sockets.LoadAndDelete(old)
+	w.sockets.Store(next, listening)
+	return next.String()
+}
+
+// forget silently ends every connection between a site and the others. New ones work.
+func (w *wires) forget(site string) { w.eras[site].Add(1) }
 
 // open gives a SOCKS5 address that stands for a box's own proxy.
 func (w *wires) open(site, proxy string) string {
@@ -70,20 +103,35 @@ func (w *wires) connect(near net.Conn, site, proxy string) {
 	if _, err := io.ReadFull(near, request); err != nil {
 		return
 	}
-	dialled := w.sites[netip.AddrPortFrom(netip.AddrFrom4([4]byte(request[4:8])), binary.BigEndian.Uint16(request[8:])).String()]
-	w.await(site, dialled)
+	found, exists := w.sockets.Load(netip.AddrPortFrom(netip.AddrFrom4([4]byte(request[4:8])), binary.BigEndian.Uint16(request[8:])))
+	dialled, _ := found.(socket)
+	if !exists || dialled.site != site && slices.Contains(w.hidden, dialled.site) {
+		io.Copy(io.Discard, near) // no answer, until the caller gives up
+		return
+	}
+	copy(request[4:8], dialled.address.Addr().AsSlice())
+	w.await(site, dialled.site)
+	era := func() int32 { return w.eras[site].Load() + w.eras[dialled.site].Load() }
+	opened := era()
+	isForgotten := func() bool { return site != dialled.site && era() != opened }
 	far.Write(request)
-	go w.carry(far, near, site, dialled)
-	w.carry(near, far, dialled, site)
+	var both sync.WaitGroup
+	both.Go(func() { w.carry(far, near, site, dialled.site, isForgotten) })
+	w.carry(near, far, dialled.site, site, isForgotten)
+	both.Wait()
 }
 
-// carry holds bytes, and the news of a close, for as long as their direction is cut.
-func (w *wires) carry(to, from net.Conn, fromSite, toSite string) {
-	defer to.Close()
+// carry holds bytes, and the news of a close, for as long as their direction is cut. It drops both once the connection is forgotten.
+func (w *wires) carry(to, from net.Conn, fromSite, toSite string, isForgotten func() bool) {
 	for buffer := make([]byte, 8<<10); ; {
 		n, readErr := from.Read(buffer)
 		w.await(fromSite, toSite)
+		if isForgotten() {
+			io.Copy(io.Discard, from)
+			return
+		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			to.Close()
 			return
 		}
 	}

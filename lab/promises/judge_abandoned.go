@@ -1,0 +1,71 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"sort"
+)
+
+// leastStep is how many writes of a name must be in line at a box for it to commit them in one step.
+const leastStep = 4
+
+// judgeAbandoned holds a put that got no answer against the version that it replaced. No fault excuses it.
+// numbered has the acknowledged writes of every name, highest number first.
+func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
+	const closedIn = 1 // second, since a request that times out is closed in the background
+	if op.Status != 0 || op.Torn || op.InParts {
+		return
+	}
+	left := op.T1
+	if !op.Hurried {
+		left += closedIn
+	}
+	j.checked["fenced"]++
+	v := j.versionOf(op)
+	if v == nil {
+		return
+	}
+	for _, undone := range j.versions[op.Name] {
+		rival := undone.writer
+		if undone.number >= v.number || rival == nil || rival.Status == 0 && rival.Box == op.Box {
+			continue
+		}
+		witness := rival
+		if rival.T0 <= left {
+			witness = begunAfter(left, undone, numbered)
+		}
+		if witness == nil {
+			continue
+		}
+		under := broken
+		if rival.T0 <= left && rival.Box == op.Box && j.putsAtItsBox(op) >= leastStep {
+			under = limitOneStep
+		}
+		j.fail("fenced", under, op, "it became v%d, over v%d from %s, though v%d was only sent %.3f s after its client left",
+			v.number, undone.number, rival.Box, min(witness.Version, undone.number), witness.T0-op.T1)
+		return
+	}
+}
+
+// begunAfter finds a write that began after that time, and yet comes before a version in the ledger. So the version was committed later still.
+func begunAfter(at float64, v *version, numbered []*Op) *Op {
+	if v.acked <= at {
+		return nil
+	}
+	before := numbered[sort.Search(len(numbered), func(i int) bool { return numbered[i].Version < v.number }):]
+	if i := slices.IndexFunc(before, func(op *Op) bool { return op.T0 > at }); i >= 0 {
+		return before[i]
+	}
+	return nil
+}
+
+// putsAtItsBox counts the versions of a put's name that its box took, and had not answered when the put ended.
+func (j *judge) putsAtItsBox(op *Op) (count int) {
+	for _, v := range j.versions[op.Name] {
+		if v.writer != nil && v.writer.Box == op.Box && v.began() < op.T1 && v.acked > op.T1 {
+			count++
+		}
+	}
+	return count
+}
