@@ -323,11 +323,12 @@ func (t *trial) watchMachine() {
 }
 
 // idleTicks adds up the idle time of the cores that this process may use.
+// Time at a low priority counts too: a runaway service takes only what the boxes leave.
 func idleTicks() (ticks int) {
 	status, _ := os.ReadFile("/proc/self/status")
 	stat, _ := os.ReadFile("/proc/stat")
 	allowed := regexp.MustCompile(`Cpus_allowed_list:\s*(\S+)`).FindSubmatch(status)
-	for _, core := range regexp.MustCompile(`(?m)^cpu(\d+) \d+ \d+ \d+ (\d+) (\d+)`).FindAllStringSubmatch(string(stat), -1) {
+	for _, core := range regexp.MustCompile(`(?m)^cpu(\d+) \d+ (\d+) \d+ (\d+) (\d+)`).FindAllStringSubmatch(string(stat), -1) {
 		number := func(text string) int {
 			n, _ := strconv.Atoi(text)
 			return n
@@ -335,7 +336,7 @@ func idleTicks() (ticks int) {
 		for span := range strings.SplitSeq(string(allowed[1]), ",") {
 			first, last, _ := strings.Cut(span, "-")
 			if n := number(core[1]); n >= number(first) && n <= max(number(first), number(last)) {
-				ticks += number(core[2]) + number(core[3])
+				ticks += number(core[2]) + number(core[3]) + number(core[4])
 			}
 		}
 	}
