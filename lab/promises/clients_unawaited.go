@@ -34,11 +34,20 @@ func (t *trial) quitter(d dice) {
 	t.briefly(func() { t.do(op, other, extras{}) })
 }
 
+const throngedFolder = plainBucket + "/thronged/"
+
 // A throng writes one new name at one box, fast enough for a line to form there. Some leave without an answer, and one goes to another box.
+// Each that leaves then deletes a name of its own at the leader. That is the quickest write, and its number shows what was yet to be committed.
 func (t *trial) throng(d dice) {
-	name := fmt.Sprint(plainBucket, "/thronged/", t.serial.Add(1))
+	name := fmt.Sprint(throngedFolder, t.serial.Add(1))
 	b := t.publisherBox(d)
-	for i := range 3 + d.IntN(10) {
+	leader := t.net.voters()[0]
+	count := 3 + d.IntN(10)
+	witnesses := series(name+"-witness%d", count/2+1)
+	if slices.ContainsFunc(witnesses, func(witness string) bool { return !t.do(t.put(witness, d), leader, extras{}).acked() }) {
+		return
+	}
+	for i := range count {
 		d := t.dice()
 		t.clients.Go(func() {
 			sleep(d, 0, 0.05)
@@ -47,6 +56,7 @@ func (t *trial) throng(d dice) {
 				t.do(t.put(name, d), t.writerBox(d), extras{})
 			case i%2 == 0:
 				t.sendAndHangUp(name, 1, b, d.seconds(0, 0.5), d)
+				t.do(&Op{Kind: "delete", Name: witnesses[i/2]}, leader, extras{})
 			default:
 				t.do(t.put(name, d), b, extras{})
 			}

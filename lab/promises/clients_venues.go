@@ -29,12 +29,13 @@ func (t *trial) giveRidersRanges(b *box) bool {
 	})
 }
 
-// A traveller asks any box for the list of boxes, from the address of some site's riders.
+// A traveller asks for the list of boxes from the address of some site's riders, at any box that is not behind another site's NAT.
 func (t *trial) traveller(d dice) {
 	op := &Op{Kind: "boxes", RiderOf: pick(d, t.net.sites)}
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: t.ridersAddress(op.RiderOf)}}
 	client := &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
-	t.listBoxes(op, t.readerBox(d), client)
+	inReach := t.net.where(func(b *box) bool { return b.Site == op.RiderOf || !slices.Contains(t.hiddenSites, b.Site) })
+	t.listBoxes(op, t.anyBox(d, inReach), client)
 }
 
 // listBoxes records which boxes one says are ready.

@@ -2,7 +2,10 @@
 
 package main
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // judgeFeatures holds the requests that have rules of their own.
 func (j *judge) judgeFeatures() {
@@ -25,7 +28,7 @@ func (j *judge) judgeFeatures() {
 				j.fail("rights", broken, op, "that is beyond the rights of %s", op.Style)
 			}
 		case "put":
-			if op.Hurried {
+			if op.Hurried && !strings.HasPrefix(op.Name, throngedFolder) {
 				j.judgeHurried(op)
 			}
 		case "leased":
