@@ -256,7 +256,7 @@ func (t *trial) keep(op *Op) *Op {
 	if op.Kind == "put" && op.acked() {
 		t.disks.mark(op.ID)
 		t.library.get(op.Sent).kept.Store(true)
-		if !isLive(op.Name) {
+		if !isLive(op.Name) && op.Name != countedName {
 			t.mu.Lock()
 			t.saved = append(t.saved, op)
 			t.mu.Unlock()
