@@ -96,7 +96,8 @@ Three changes then went in together with those pipes. The calls had come late be
 | --- | --- | --- | --- |
 | before the shortcut, at a load average of 60 | 1,500 to 1,700 | 0 of 2 | 11 to 18 |
 | with it, at 90 | 1,700 to 1,800 | 0 of 3 | 3 to 9 |
+| with it, in a later run of all the attacks | 2,100 | 0 of 1 | 2 or 3 |
 | with it, at 30 to 60 | 2,300 to 2,800 | 6 of 6 | 0 or 1 |
 
 No rider on a kept connection failed in any run. Those who still can are inside the burst, in its first 0.2 s, and wait for the box to get through it.
-`TLS unread answers` failed 2 runs of 7 in the same way. Newest first would only choose other riders to fail, and was not built.
+`TLS unread answers` failed 2 runs of 8 in the same way. On eight cores, as `lab/faults/attacks` gives each lane, both passed 4 of 4 with no rider failed, at a load average of 70 to 100. Newest first would only choose other riders to fail, and was not built.
