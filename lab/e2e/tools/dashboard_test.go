@@ -140,7 +140,8 @@ func TestTheReferenceListsExactlyTheMetricsThatABoxHas(t *testing.T) {
 	metrics := string(harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body)
 	for _, match := range regexp.MustCompile(`(?m)^# TYPE tidewater_(\w+) (\w+)`).FindAllStringSubmatch(metrics, -1) {
 		exported = append(exported, match[1])
-		if strings.HasSuffix(match[1], "_total") != (match[2] == "counter") {
+		saysHistogram := regexp.MustCompile("(?m)^\\| `" + match[1] + `\b[^|]*\| Histogram`).Match(reference)
+		if strings.HasSuffix(match[1], "_total") != (match[2] == "counter") || saysHistogram != (match[2] == "histogram") {
 			t.Errorf("%s is a %s", match[1], match[2])
 		}
 	}
