@@ -10,6 +10,7 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [changed-tests](changed-tests.md): whether tests that were changed are as strict as before
 - [changed-tests-format-4](changed-tests-format-4.md): the same, for the tests that were replaced with data format 4
 - [changed-tests-doors-and-copysets](changed-tests-doors-and-copysets.md): the same, for the new ports, copysets, the store and expiry by tick
+- [changed-tests-venues](changed-tests-venues.md): the same, for venues, NAT and grouped writes
 - the same for [the bugs' fixes](../bugs/README.md), by area: [the catalogue](changed-tests-catalogue.md), [histories](changed-tests-histories.md),
   [the voters](changed-tests-voters.md), [freshness](changed-tests-freshness.md), [repair](changed-tests-repair.md),
   [the ports](changed-tests-doors.md) and [the tools](changed-tests-tools.md)
