@@ -41,7 +41,7 @@ func environment(r *http.Request, name object.Name, pathInfo string, bodyBytes i
 	if strings.ContainsRune(pathInfo, 0) {
 		return nil, object.Refuse(object.Malformed, "a path may not have a zero byte")
 	}
-	var env []byte
+	env := make([]byte, 0, usualHeaderBytes)
 	set := func(variable, value string) {
 		env = append(env, variable...)
 		env = append(env, '=')

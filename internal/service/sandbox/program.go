@@ -144,12 +144,14 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		return outcome, err
 	}
 	// A caller that hangs up doesn't end the call: replacing a worker costs more than most calls do.
-	limited, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), guest.MaxRunTime, errTimeLimit)
-	defer cancel()
-	if deadline, ok := ctx.Deadline(); ok {
-		limited, cancel = context.WithDeadline(limited, deadline)
-		defer cancel()
+	end := time.Now().Add(guest.MaxRunTime)
+	cause := errTimeLimit
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(end) {
+		end = deadline
+		cause = context.DeadlineExceeded
 	}
+	limited, cancel := context.WithDeadlineCause(context.WithoutCancel(ctx), end, cause)
+	defer cancel()
 	done, stderr, err := w.exchange(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
 	outcome.Stdout = done.Stdout
 	outcome.Stderr = stderr
