@@ -37,3 +37,15 @@ The greeter, by `h2load --h1 -c 1`, with three boxes and the client on two cores
 | The environment is handed over whole. wazero copies its settings for each variable. | 192, 220 | 206, 227 |
 | The pipes are read and written without telling Go's scheduler. | 140, 122 | 123, 110 |
 | One watchdog timer for a worker, and not one for each call. | 97, 113 | 92, 104 |
+
+Later runs there, at a busier time, gave 115 to 193 µs, against 271 to 310 before. The aim of 150 is missed on a quiet virtual machine with the client on a core of its own.
+The likely cause is that each of a call's four hops must then wake an idle core. These are three alternate runs, with the boxes on two cores:
+
+| | before | after |
+| --- | --- | --- |
+| one call at a time, µs | 601, 494, 434 | 334, 346, 325 |
+| calls a second, 16 at a time | 2,376, 2,760, 3,161 | 3,641, 3,961, 4,387 |
+| hits a second, thousands | 40, 42, 48 | 41, 48, 48 |
+| hits with a query, which have no ready answer | 35, 45, 43 | 38, 38, 37 |
+| the same on eight cores | 45, 56, 52 | 42, 55, 54 |
+| publishes a second, with rivals for each name | 79, 87, 90 | 87, 89, 91 |
