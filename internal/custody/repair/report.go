@@ -24,6 +24,13 @@ const reportAfter = 15 * time.Second
 // dialAfter is how long a box has had things to report when it dials the leader, in case a relay is dropping its letters.
 const dialAfter = 2*custody.ShortestGrace - reportAfter
 
+// dialStagger is this box's further wait, so that in a large network a leader that is only late is not dialled by thousands at once.
+func (rp *Repairer) dialStagger() time.Duration {
+	const perBox = 25 * time.Millisecond
+	boxes := uint64(len(rp.cfg.Ledger.Roster().Members()))
+	return time.Duration(roster.Score(rp.self.Box, 0)%(boxes+1)) * perBox
+}
+
 // A report is a KindCustodyReport request: what a box would have the leader know. The leader takes its word only about itself.
 type report struct {
 	// Silent are the holders that it can't hear, each with a copyset that the two share.
@@ -68,7 +75,7 @@ func (rp *Repairer) reportToLeader(ctx context.Context) {
 			continue
 		}
 		// Either is repeated if it fails.
-		if time.Since(settled) < dialAfter {
+		if time.Since(settled) < dialAfter+rp.dialStagger() {
 			_ = rp.writeToLeader(ctx, peer.KindCustodyReport, r, probeTimeout)
 		} else {
 			_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout)

@@ -32,6 +32,8 @@ const (
 	silenceBackoff = 32
 	// probesPerTick bounds the cost of watching however many co-holders there are. With more, each is asked less often.
 	probesPerTick = 32
+	// reportedPerTick more go to boxes that have been reported to the leader. A large cut has hundreds, whose graces run only while they are probed.
+	reportedPerTick = 128
 	// maxSilenceStep is the most silence that one failed probe proves. The rest may be this box's own pause.
 	maxSilenceStep = 6 * time.Second
 	// coHolderMemory is how long a box's flapping is held against it, and how long one that shares nothing any more is remembered.
@@ -84,6 +86,10 @@ type coHolder struct {
 }
 
 func (co *coHolder) silent() bool { return co != nil && !co.lastMiss.IsZero() }
+
+func (co *coHolder) isReported() bool {
+	return co.reported.After(co.heard) && time.Since(co.reported) < lookIntoFor
+}
 
 // recentFlaps counts the flaps that are held against it in its present silence.
 func (co *coHolder) recentFlaps() int {
@@ -167,12 +173,18 @@ func (rp *Repairer) coHoldersDue() (boxes []roster.Box) {
 		}
 	}
 	slices.SortFunc(due, func(a, b *coHolder) int { return a.next.Compare(b.next) })
-	sent := 0
+	usualLeft := probesPerTick
+	reportedLeft := reportedPerTick
 	for _, co := range due {
-		if !rp.isOutOfReach(co.box) { // nothing is sent to one that is
-			sent++
+		left := &usualLeft
+		if co.isReported() && !rp.recordedSilent[co.box] {
+			left = &reportedLeft
 		}
-		if sent <= probesPerTick && !rp.isGone(co.box) {
+		isFree := rp.isOutOfReach(co.box) // nothing is sent to one that is
+		if !isFree {
+			*left--
+		}
+		if (isFree || *left >= 0) && !rp.isGone(co.box) {
 			co.isProbing = true
 			boxes = append(boxes, co.box)
 		}
@@ -275,7 +287,7 @@ func (rp *Repairer) missedLocked(co *coHolder) {
 	if co.silent() {
 		co.silence += min(time.Since(co.lastMiss), maxSilenceStep)
 	}
-	if co.reported.After(co.heard) && time.Since(co.reported) < lookIntoFor {
+	if co.isReported() {
 		co.silence = max(co.silence, reportAfter)
 	}
 	co.lastMiss = time.Now()
