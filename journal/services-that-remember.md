@@ -49,3 +49,6 @@ The likely cause is that each of a call's four hops must then wake an idle core.
 | hits with a query, which have no ready answer | 35, 45, 43 | 38, 38, 37 |
 | the same on eight cores | 45, 56, 52 | 42, 55, 54 |
 | publishes a second, with rivals for each name | 79, 87, 90 | 87, 89, 91 |
+
+A second set of runs there gave 257 to 295 µs, where a plain hit took 126 to 142. [Polling the pipes for 150 µs before sleeping](poll-workers-pipes.patch) was built, and not kept:
+it gave 244 to 323 µs for 60% more CPU, which reads need. It did raise 16 callers' rate from about 5,100 to 7,200 a second.
