@@ -25,6 +25,7 @@ Six boxes in three sites, up to 80 ms apart, on one machine: `go test -v ./lab/e
 | --- | --- |
 | 20,000 votes in 20 s, with a host and then the leader killed, on six cores | all counted once, in 267 objects; median 479 ms, p99 1.3 s with retries |
 | 120 increments of one name at once, at six boxes, on two cores | all counted, in 2.4 s |
+| 2,700 increments of one name by 180 callers at three boxes, under the race detector | all 200 with no retry, and all counted, in 12 s |
 | 50 scans of one ticket at once, three times | one admitted each time |
 
 ## A tiny call
