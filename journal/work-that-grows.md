@@ -12,7 +12,7 @@ Most of them hardly show among 400 boxes, where a third of all pairs are connect
 | The best of a publisher's eight working copysets took nearly every publish. | One box got 58 to 82% of the new versions. | The eight take equal turns, and each is the best of four. | 18 to 19%. After a bulk load the fullest disk has 1.21 times the median, against 1.23. |
 | Orders could not be relayed, and are renewed less often than an idle connection is closed. | The busiest publisher made 104 to 131 handshakes a second, with an 80th of the target's reads. | Orders and their chunks are relayed. | 9 when calm. Its charged CPU fell from about 25% of a core to 17%. |
 | Each box audited first the holder of most of its demand copies. | 496 reading boxes made 92 handshakes a second at one box. | That holder is drawn at random, in proportion. | Shown by a unit test. |
-| In a cut, the leader's 32 probes a second went mostly to healthy co-holders. | Last copies were repaired after 70 s. From 45 s reporters dialled the leader, up to 325 a second. | Reported boxes have probes of their own, and those dials are staggered. | Repaired by 35 s. At most 112 handshakes a second until 50 s. |
+| In a cut, the leader's 32 probes a second went mostly to healthy co-holders. | Last copies were repaired after 70 s. From 45 s reporters dialled the leader, up to 325 a second. | Reported boxes have probes of their own, and those dials are staggered. | Repaired by 35 s. At most 112 handshakes a second in the cut, and 211 at the heal. |
 | Moves and reports dialled the leader, and keepers surveyed each reassigned copyset alone. | After deaths, work among 1,000 was up to 1.56 times that among 250. | Signed letters, which are relayed; one survey for many copysets. | 1.42, and 1.41 with a live stream. The limit is 1.5. The two were not run apart. |
 
 The second matters because new versions are what every site fetches next. In a fifth of the target's reads, sites first ask for the busiest publisher's
