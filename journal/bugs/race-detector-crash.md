@@ -8,8 +8,8 @@
 it at once. A test with none of our code crashes inside the detector too, at `-cpu 8` and not at `-cpu 1`: in one bubble, eight goroutines
 each start a timer of a millisecond, sleep for as long, and then receive from it, 20,000 times.
 
-**Fix.** The ledger's tests came to crash in three runs of three. So `.ci/run` gives each of them a process with one thread, where that can't happen, and
-then runs them all on many threads without the detector. It runs any other package again if the detector crashed, and no test failed, panicked or raced, twice at most.
+**Fix.** The ledger's tests, and later the mesh's, came to crash in three runs of three. So `.ci/run` gives each of them a process with one thread, where that can't happen, and
+then runs them all on many threads without the detector. It does the same for any other package if the detector crashed there, and no test failed, panicked or raced.
 
 **Cost.** The time of those runs.
 
