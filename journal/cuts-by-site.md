@@ -61,6 +61,7 @@ A heal frees hundreds together, and their bytes would fill a station's uplink fo
 
 The client is sent `102` twice a second. That is dangerous if this box is the sick one, since the client would stay with
 it. So it stops if the box has lost its disk, reaches none of its site-mates, or has been behind them for 3 s.
+The JavaScript client's `get` never asks a box to hold a read, since `fetch` hides interim answers.
 
 ## Round trips
 A site's gateway measures another site, and tells its site-mates. Saving the table on disk would have been less code,

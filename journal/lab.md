@@ -105,6 +105,8 @@ false alarm.
 - *Silence for 1 s* counts in the middle of an answer too, or a box that was paused there would cost 30 s.
 - *A refusal* 10 s after a publish is a failed read, not a broken promise, unless it is a probe's. An overloaded machine
   must not be able to convict a system of lying.
+- *Patience.* The client sends `Prefer: wait=27, processing` to every system. The caches hold a miss through a cut by their configuration, and
+  Tidewater only for a client that asks. Without the header those reads would be prompt 503s, and count as failed.
 - *Peak memory* is reset each second, so that a phase doesn't inherit the preload's.
 
 ## The preload, and clearing up

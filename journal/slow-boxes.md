@@ -97,5 +97,7 @@ The first twenty or so each paid about 80 ms for the race, until probes had cond
 - Testing a disk twice before reporting took longer than the fault.
 - A price of a quarter of the usual load did not keep publishes off one slow box of four, since the other three are then a third over.
 
+A straggler is probed with as many bytes as it was late with, since a thin link answers a ping promptly.
+
 The fetch machine still remembers who has ignored it, and silence is still timed by the queues that answers meet. The first catches a box that answers probes and withholds chunks.
 The second decides what is out of reach, where a mistake gives an old version.
