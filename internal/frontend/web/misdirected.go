@@ -32,6 +32,9 @@ func isOrder(method, urlPath string) bool {
 	case "/v1/tokens", "/v1/invitations", "/v1/boxes", "/v1/drain":
 		return method == http.MethodDelete
 	}
-	isDisk, _ := path.Match("/v1/boxes/*/disk", urlPath) // the pattern is well formed
-	return urlPath == "/v1/certificate" || isDisk && method == http.MethodPut
+	isDisk, _ := path.Match("/v1/boxes/*/disk", urlPath) // the patterns are well formed
+	isSecret, _ := path.Match("/v1/buckets/*/secrets/*", urlPath)
+	return urlPath == "/v1/certificate" ||
+		urlPath == "/v1/fork" && method == http.MethodDelete ||
+		(isDisk || isSecret) && method == http.MethodPut
 }

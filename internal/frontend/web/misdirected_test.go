@@ -13,7 +13,8 @@ func TestAnOrderAtThePortForObjectsIsRefusedAndPublishesNothing(t *testing.T) {
 	r.asAdmin("PUT", "/v1/certificate", `{"key": "secret"}`).want(400)
 	r.asAdmin("PUT", "/v1/retention/menus", `{"keep_days": 1}`).want(400)
 	r.asAdmin("PUT", "/v1/boxes/quay-1/disk", `{"bytes": 1}`).want(400)
-	for _, path := range []string{"/v1/certificate", "/v1/boxes/quay-1", "/v1/tokens/TW1", "/v1/drain/quay-1", "/v1/invitations/AB12"} {
+	r.asAdmin("PUT", "/v1/buckets/shop/secrets/key", `{"value": "aGk="}`).want(400)
+	for _, path := range []string{"/v1/certificate", "/v1/boxes/quay-1", "/v1/tokens/TW1", "/v1/drain/quay-1", "/v1/invitations/AB12", "/v1/fork"} {
 		r.asAdmin("DELETE", path, "").want(400)
 	}
 	if box.Position() != 0 {
