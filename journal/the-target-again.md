@@ -37,3 +37,9 @@ That was the broken promise. But the boxes had left no room for it, and three ca
 - **The busiest publisher had no room for kept copies,** so each publish waited for another keeper to fetch it: [work-that-grows](work-that-grows.md).
 
 The second run asks whether those mends answer questions 1 and 2, on the same workload, seed and number of machines.
+
+## The second 400 broke no promise
+
+At `68fb47c8` the failed reads, the probes and the publishes were inside their limits, and the waits were not: 39 ms when calm, 369 at the restart and 516 at the heal.
+So questions 1 and 2 have their answer, which is no, and 4,000 boxes won't reach 25 ms either. Question 3 is still open, and is the one on which the last whole run failed.
+The simulation found five things that grow only beyond 400 boxes, and it can't see what costs only CPU. So the whole target is run once, with this build.
