@@ -123,6 +123,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if !newest.Stale {
 		c.Newest = newest.Record.Version
 	}
+	c.KnowsPowers = s.powersOf(name) != nil
 	// Only now, when the client can't make the call last any longer.
 	if !s.calls.take(name.Bucket()) {
 		return errTooManyCalls

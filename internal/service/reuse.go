@@ -76,20 +76,31 @@ type keptAnswer struct {
 	bytes   int
 }
 
-// answers are those that a box may give again, by a hash of a version of a service and a URL.
-type answers struct {
-	mu sync.Mutex
-	// kept has an empty list for a URL whose last answer could not be shared, so that its callers don't wait for each other.
-	kept  *simplelru.LRU[object.Hash, []*keptAnswer]
-	bytes int
-	// making has the URLs for which a call is running. Each has a channel, which is closed when that ends, if anybody is waiting.
-	making map[object.Hash]chan struct{}
+// A keptURL is what a box has of one URL's answers, the newest first.
+type keptURL struct {
+	variants      []*keptAnswer
+	wasLastShared bool
 }
 
+// answers are those that a box may give again, by a hash of a version of a service and a URL.
+type answers struct {
+	mu    sync.Mutex
+	kept  *simplelru.LRU[object.Hash, keptURL]
+	bytes int
+	// sharers are the services whose last 200 to a GET could be shared.
+	sharers *simplelru.LRU[object.Name, struct{}]
+	// making has the answers for which a call is running. Each has a channel, which is closed when that ends.
+	making map[making]chan struct{}
+}
+
+// making names an answer before it is made, by what the last one at its URL varied by.
+type making struct{ url, variant object.Hash }
+
 func newAnswers() *answers {
-	a := &answers{making: map[object.Hash]chan struct{}{}}
-	a.kept, _ = simplelru.NewLRU(maxKeptURLs, func(_ object.Hash, variants []*keptAnswer) { // fails only for a size below one
-		for _, k := range variants {
+	a := &answers{making: map[making]chan struct{}{}}
+	a.sharers, _ = simplelru.NewLRU[object.Name, struct{}](maxRoutes, nil) // fails only for a size below one
+	a.kept, _ = simplelru.NewLRU(maxKeptURLs, func(_ object.Hash, url keptURL) {
+		for _, k := range url.variants {
 			a.bytes -= k.bytes
 		}
 	})
@@ -104,17 +115,19 @@ func (a *answers) reuse(ctx context.Context, c *call, service *object.Record, ja
 	}
 	url := c.urlHash(service)
 	for mayWait := method == http.MethodGet; ; mayWait = false {
-		kept, rival, isMaker := a.find(url, c, jar, mayWait)
+		kept, rival, mine := a.find(url, c, jar, mayWait)
 		if kept != nil {
 			r = kept.result
 			r.Age = max(time.Since(kept.made), 1)
 			return r, true
 		}
 		if rival == nil {
-			if method == http.MethodGet {
-				defer func() { a.finish(url, newKeptAnswer(c, service, r), isMaker, r.Reason != object.NotNow) }()
+			defer a.release(mine)
+			r = run()
+			if method == http.MethodGet && r.Reason != object.NotNow {
+				a.note(url, c, r, newKeptAnswer(c, service, r), mine != nil)
 			}
-			return run(), false
+			return r, false
 		}
 		select {
 		case <-rival:
@@ -125,59 +138,76 @@ func (a *answers) reuse(ctx context.Context, c *call, service *object.Record, ja
 }
 
 // find gives an answer that will do, or else a rival to wait for. With neither, the caller may have become the one that others wait for.
-func (a *answers) find(url object.Hash, c *call, jar *session.Jar, mayWait bool) (_ *keptAnswer, rival <-chan struct{}, isMaker bool) {
+func (a *answers) find(url object.Hash, c *call, jar *session.Jar, mayWait bool) (_ *keptAnswer, rival <-chan struct{}, mine *making) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	variants, known := a.kept.Get(url)
-	for _, k := range variants {
+	kept, known := a.kept.Get(url)
+	for _, k := range kept.variants {
 		if time.Now().Before(k.expires) && k.variant == c.variantHash(k.varies) && k.result.Basis.covers(c.Name, jar) {
-			return k, nil, false
+			return k, nil, nil
 		}
 	}
-	if !mayWait || known && len(variants) == 0 {
-		return nil, nil, false
+	// To wait in vain doubles a call's time, so it takes a reason. A service with powers has one from the start: its upstream, or the ledger, pays for each run.
+	isLikelyShared := kept.wasLastShared || !known && (c.KnowsPowers || a.sharers.Contains(c.Name))
+	if !mayWait || !isLikelyShared {
+		return nil, nil, nil
 	}
-	ended, isBeingMade := a.making[url]
-	if isBeingMade && ended == nil {
-		ended = make(chan struct{})
+	wanted := making{url: url}
+	if len(kept.variants) > 0 {
+		wanted.variant = c.variantHash(kept.variants[0].varies)
 	}
-	a.making[url] = ended
-	return nil, ended, !isBeingMade
+	if ended, isBeingMade := a.making[wanted]; isBeingMade {
+		return nil, ended, nil
+	}
+	a.making[wanted] = make(chan struct{})
+	return nil, nil, &wanted
 }
 
-// finish follows a GET that was run. made is nil unless its answer can be shared, and isTypical unset if that says nothing of the next.
-func (a *answers) finish(url object.Hash, made *keptAnswer, isMaker, isTypical bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	var waiters chan struct{}
-	if isMaker {
-		waiters = a.making[url]
-		delete(a.making, url)
-	}
-	if waiters != nil {
-		close(waiters)
-	}
-	if made == nil && (waiters == nil || !isTypical) {
+// release wakes those who wait for an answer. It takes nil for none.
+func (a *answers) release(made *making) {
+	if made == nil {
 		return
 	}
-	older, _ := a.kept.Peek(url)
-	var variants []*keptAnswer
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	close(a.making[*made])
+	delete(a.making, *made)
+}
+
+// note follows a GET that was run. made is nil unless its answer can be shared, and wasAwaitable is set if that was expected.
+func (a *answers) note(url object.Hash, c *call, r result, made *keptAnswer, wasAwaitable bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	kept := keptURL{wasLastShared: made != nil}
 	if made != nil {
-		variants = append(variants, made)
+		kept.variants = append(kept.variants, made)
+		a.sharers.Add(c.Name, struct{}{})
+	} else if a.sharers.Contains(c.Name) && r.isOK() {
+		a.sharers.Remove(c.Name)
 	}
-	for _, k := range older {
-		if len(variants) < maxVariants && time.Now().Before(k.expires) && (made == nil || k.variant != made.variant) {
-			variants = append(variants, k)
+	older, known := a.kept.Peek(url)
+	if made == nil && !known && !wasAwaitable {
+		return
+	}
+	for _, k := range older.variants {
+		if len(kept.variants) < maxVariants && time.Now().Before(k.expires) && (made == nil || k.variant != made.variant) {
+			kept.variants = append(kept.variants, k)
 		}
 	}
 	a.kept.Remove(url)
-	a.kept.Add(url, variants)
-	for _, k := range variants {
+	a.kept.Add(url, kept)
+	for _, k := range kept.variants {
 		a.bytes += k.bytes
 	}
 	for a.bytes > maxKeptBytes {
 		a.kept.RemoveOldest()
 	}
+}
+
+// isOK reports whether the service answered with 200.
+func (r result) isOK() bool {
+	response, err := parseResponse(r.Stdout)
+	return err == nil && response.status == http.StatusOK
 }
 
 // newKeptAnswer gives nil for a result that may not be given to anybody else.
