@@ -37,6 +37,9 @@ const (
 	unmeasuredRTT = time.Second
 )
 
+var errMayHaveWritten = object.Refuse(object.NotNow,
+	"no trusted box confirmed the call, and it may have been written, whole; a retry with the same Idempotency-Key counts once")
+
 // A call is a request, made ready to run on any box.
 type call struct {
 	Name       object.Name    `cbor:"1,keyasint"`
@@ -110,7 +113,13 @@ type route struct {
 }
 
 // dispatch runs a call here or on another box.
-func (s *Services) dispatch(ctx context.Context, c call) (result, api.Source) {
+func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Source) {
+	mayHaveWritten := false
+	defer func() { // A host knows only that its own try wrote nothing.
+		if mayHaveWritten && last.Reason != 0 && last.Reason != object.KeyReused {
+			last = last.refused(errMayHaveWritten)
+		}
+	}()
 	self := s.Net.Self()
 	var avoid []roster.Box
 	fitsMessage := len(c.Env)+len(c.Stdin) <= maxForwardedBytes
@@ -147,6 +156,7 @@ func (s *Services) dispatch(ctx context.Context, c call) (result, api.Source) {
 		}
 		if mayHaveRun {
 			failure = r
+			mayHaveWritten = mayHaveWritten || powers.MayWrite()
 		}
 		c.Start = c.Start || !s.mayRun(c.Name) // this box is no last resort
 		avoid = append(avoid, host.Box)

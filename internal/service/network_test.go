@@ -156,7 +156,15 @@ func (v view) Confirm(context.Context, func() bool) error {
 	return nil
 }
 
-func (view) Bucket(string) object.Bucket { return object.Bucket{} }
+// writableBucket is the only one whose services have powers.
+const writableBucket = "till"
+
+func (view) Bucket(name string) object.Bucket {
+	if name == writableBucket {
+		return object.Bucket{Powers: &object.Powers{Writable: []string{"s/"}}}
+	}
+	return object.Bucket{}
+}
 
 func (view) Recovered() bool { return true }
 
