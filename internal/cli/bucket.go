@@ -36,7 +36,7 @@ func bucket(in *invocation) *cobra.Command {
 	// Keeps out whoever has no token or signed link. Off, since every rider then needs a link. Turn it on for paid content. The gain
 	// was not measured; the check takes 303 to 357 ns, against 52 to 55 for a public read: journal/private-buckets.md.
 	private := flags.Bool("private", false, "let it be read only with a token or a signature")
-	public := flags.Bool("public", false, "let anyone read it")
+	public := flags.Bool("public", false, "let anyone read it; without --writable, that includes the prefixes that are no longer writable")
 	// Serves an existing server's files with no import. Off, since any rider can then make the network fetch and keep a file. Turn it
 	// on while content still lives on that server. The gain was not measured: journal/origins.md.
 	origin := flags.String("origin", "", "fetch keys that were never published from this URL")

@@ -49,11 +49,11 @@ func secret(in *invocation) *cobra.Command {
 
 // printPowers adds a table of the buckets whose services have any.
 func printPowers(w io.Writer, buckets map[string]object.BucketReport) {
-	heading := "\nSERVICES OF\tMAY WRITE\tMAY FETCH\tHAVE SECRETS\n"
+	heading := "\nSERVICES OF\tMAY WRITE\tMAY FETCH\tHAVE SECRETS\tONCE WROTE (PRIVATE UNTIL --public)\n"
 	list := func(items []string) string { return cmp.Or(strings.Join(items, ","), "-") }
 	for _, name := range slices.Sorted(maps.Keys(buckets)) {
-		if b := buckets[name]; len(b.Writable)+len(b.AllowFetch)+len(b.Secrets) > 0 {
-			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\n", heading, name, list(b.Writable), list(b.AllowFetch), list(b.Secrets))
+		if b := buckets[name]; len(b.Writable)+len(b.AllowFetch)+len(b.Secrets)+len(b.OnceWritable) > 0 {
+			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\n", heading, name, list(b.Writable), list(b.AllowFetch), list(b.Secrets), list(b.OnceWritable))
 			heading = ""
 		}
 	}

@@ -179,6 +179,9 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return explainDeploy(c.Key, reason)
 	case c.Op == catalog.OpTransact:
 		return object.Refuse(reason, "bucket %s changed during a transaction, so nothing was written", c.Key)
+	case c.Op == catalog.OpConfigure && reason == object.TooLarge && c.Bucket.Secret == nil:
+		return object.Refuse(reason, "a bucket keeps at most %d prefixes private that are no longer writable; "+
+			"remove what is secret in those, and open them with: tidewater bucket %s --public", object.MaxOnceWritable, c.Key)
 	case c.Op == catalog.OpConfigure && reason == object.TooLarge:
 		return object.Refuse(reason, "a bucket may have at most %d secrets; remove one first", object.MaxSecrets)
 	case reason == object.NotNow:

@@ -50,6 +50,8 @@ type Bucket struct {
 	Purges Purges `cbor:"31,keyasint,omitempty" json:"-"`
 	// Powers are its services', or nil if they have none.
 	Powers *Powers `cbor:"161,keyasint,omitempty" json:"-"`
+	// OnceWritable are prefixes that services may no longer write, and that are still private. It must not be modified.
+	OnceWritable []string `cbor:"162,keyasint,omitempty" json:"once_writable,omitempty"`
 }
 
 // A BucketReport is a bucket's settings, and how full it is.
@@ -139,6 +141,7 @@ func (b Bucket) With(c BucketChange) Bucket {
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none
 	}
+	b.OnceWritable = b.onceWritableAfter(c)
 	b.Powers = b.Powers.with(c)
 	b.Fallback = strings.TrimPrefix(b.Fallback, "/")
 	b.Origin = strings.TrimRight(b.Origin, "/")

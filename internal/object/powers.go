@@ -10,6 +10,8 @@ import (
 const (
 	maxWritable   = 16
 	maxAllowFetch = 32
+	// MaxOnceWritable bounds a Bucket's OnceWritable.
+	MaxOnceWritable = 64
 	// MaxSecrets is for one bucket. MaxSecretBytes holds a private key and its certificates.
 	MaxSecrets         = 32
 	MaxSecretBytes     = 16 << 10
@@ -39,7 +41,11 @@ func (p *Powers) MayFetch() bool { return p != nil && len(p.AllowFetch) > 0 }
 
 // IsWritable reports whether a key is under a writable prefix.
 func (p *Powers) IsWritable(key string) bool {
-	return p != nil && slices.ContainsFunc(p.Writable, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	return p != nil && isUnder(key, p.Writable)
+}
+
+func isUnder(key string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // LeadsToWritable reports whether a folder, which is "" or ends in a slash, is a writable prefix or has one in it. Such a folder always exists.
@@ -50,11 +56,30 @@ func (p *Powers) LeadsToWritable(folder string) bool {
 // IsPrivate reports whether one of the bucket's names is read only with a token or a signature.
 // "BUCKET/" stands for a listing of them all, and so is private if any is.
 func (b *Bucket) IsPrivate(name Name) bool {
-	return b.Private || b.Powers.MayWrite() && (name.Key() == "" || b.Powers.IsWritable(name.Key()))
+	return b.Private || b.HasPrivate() && (name.Key() == "" || b.Powers.IsWritable(name.Key()) || isUnder(name.Key(), b.OnceWritable))
 }
 
 // HasPrivate reports whether any of its names is.
-func (b *Bucket) HasPrivate() bool { return b.Private || b.Powers.MayWrite() }
+func (b *Bucket) HasPrivate() bool {
+	return b.Private || b.Powers.MayWrite() || len(b.OnceWritable) > 0
+}
+
+// onceWritableAfter keeps a prefix private when a change leaves it out, as is easily done in adding another.
+// Only a change that makes the bucket public, and names no writable prefixes, opens those.
+func (b *Bucket) onceWritableAfter(c BucketChange) (prefixes []string) {
+	if c.Writable == nil && c.Private != nil && !*c.Private {
+		return nil
+	}
+	if c.Writable == nil {
+		return b.OnceWritable
+	}
+	for _, prefix := range sortedSet(slices.Concat(b.OnceWritable, cmp.Or(b.Powers, &Powers{}).Writable)) {
+		if !slices.Contains(*c.Writable, prefix) {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
+}
 
 // ChangesPowers reports whether a change names any of a bucket's Powers.
 func (c BucketChange) ChangesPowers() bool {

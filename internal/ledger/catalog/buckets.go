@@ -52,7 +52,7 @@ func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.bucke
 
 func (s *step) configure(name string, change object.BucketChange) object.Reason {
 	b := s.buckets.byName[name].WithAt(change, s.Mark.Position)
-	if b.Powers != nil && len(b.Powers.Secrets) > object.MaxSecrets {
+	if b.Powers != nil && len(b.Powers.Secrets) > object.MaxSecrets || len(b.OnceWritable) > object.MaxOnceWritable {
 		return object.TooLarge
 	}
 	for _, host := range b.Hosts {

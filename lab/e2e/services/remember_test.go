@@ -117,6 +117,7 @@ func TestServicesThatWrite(t *testing.T) {
 
 	n.expect(n.insist(0, script+"mv,s/hello.wasm,s/planted.wasm", "plant"), "ok")
 	n.command("bucket", "app", "--writable", "")
+	n.command("bucket", "app", "--public")
 	harness.Within(t, harness.VisibleIn, "the prefix is public", func() error { return n.Boxes[0].Get("app/s/planted.wasm").Has(http.StatusOK) })
 	harness.Must(t, n.insist(0, "app/s/planted.wasm", "").Refuses(http.StatusNotFound))
 }
