@@ -69,6 +69,10 @@ func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Tar
 	if isHiddenPage || fe.cfg.Gate.Admit(own.Name, l.proof) != nil {
 		return own
 	}
+	// Nor may a rule that leads from a public path tell which private names exist.
+	if rewritten, isRewritten := at.Rewritten(&target); isRewritten && !fe.cfg.Gate.IsPrivate(own.Name) && fe.cfg.Gate.Admit(rewritten.Name, l.proof) != nil {
+		return rewritten
+	}
 	return target
 }
 

@@ -118,6 +118,14 @@ func (s *Site) CallBy(route rules.Route) (t Target, isCall bool) {
 	return Target{Kind: Call, Name: object.Name(stem + ".wasm"), Since: s.Since, Route: route}, true
 }
 
+// Rewritten is where a target's rule would lead if the file that it names existed. It reports false if no rewrite applies.
+func (s *Site) Rewritten(t *Target) (Target, bool) {
+	if t.Route.Status != rules.Rewrite || t.Kind != Fallback && t.Kind != Missing && t.Kind != Withheld {
+		return Target{}, false
+	}
+	return Target{Kind: Fallback, Name: s.Document(pathOf(t.Route)), Since: s.Since, Route: t.Route}, true
+}
+
 func pathOf(route rules.Route) string {
 	path, _ := url.PathUnescape(strings.TrimPrefix(route.Path, "/")) // the rules have escaped it
 	return path
