@@ -3,7 +3,7 @@
 An independent check, by a model that wrote none of these changes, of whether each existing test, judge and limit is as strict as at 0bd2fc86.
 It read every line of:
 
-    git diff --diff-filter=MD 0bd2fc86 b40852c2 -- '*_test.go' lab
+    git diff --diff-filter=MD 0bd2fc86 4a23e101 -- '*_test.go' lab .ci
 
 No test was deleted, and no deadline, seed or bound on a result was loosened. The fault check and `lab/promises` were read, and not run.
 
@@ -12,12 +12,14 @@ No test was deleted, and no deadline, seed or bound on a result was loosened. Th
 | test | how | verdict |
 | --- | --- | --- |
 | `TestTheReferenceListsExactlyTheMetricsThatABoxHas` | It no longer told a gauge from a histogram. | Needless, and restored. |
-| The fault check's judge, only with `-nat` | Two sites behind NAT count as parted unless a routed box reaches both. | Needed: they have no other path. |
+| Both checks' judges, only with `-nat` | Two sites behind NAT count as parted unless a routed box reaches both. | Needed: they have no other path. |
 | Five fault tests, only with `-nat` | Two have more sites, and are skipped if over half are behind NAT. Two write only through trusted boxes, and one reads copies with an observer's token. | Needed: a box behind NAT is ordinary. Three sites always stay routed, so a test of three has no NAT. |
 | `lab/faults/check -packets` | It runs a network for every two cores, where it ran 24. | Left. Its boxes are less starved, but so are its links. |
 | The strangers' attacks, and the flood in `lab/promises` | A small `/proc/meminfo` replaces `GOMEMLIMIT`. | Left. The collector takes less CPU from riders, and the same bound on memory is harder to keep. |
 | The lab's audit of disks' use | It rests 19 times as long as it worked, where it rested 9. | Left. Each walk is cheaper, but it was not measured whether a brief excess is as likely to be seen. |
 | `lab/scale` | Disks grow with the publishes, and are never sized for under ten objects a box. | Left. CI's run has the same disks. |
+| `fenced`, in `lab/promises` | It excuses a rival at the same box that timed out, and not only one that hung up. | Left: the contract orders those by their connections. It now also finds a rival that began earlier and was committed later. |
+| The mesh's tests in CI | The race detector sees them on one thread. They run on many without it. | Needed: [the detector crashes](../bugs/race-detector-crash.md). |
 
 ## As strict, or stricter
 
@@ -32,6 +34,8 @@ No test was deleted, and no deadline, seed or bound on a result was loosened. Th
 | "give --advertise" | No flag is no longer an error, so it gives `0.0.0.0`. |
 | The starved box and the largest flood | They fail where they were skipped. |
 | A shed read; `lab/scale`'s verdict | The first also bounds the wait, and the second also judges publishes. |
+| The rest of `lab/promises` | Drains are ordered at another box, and a runaway service no longer counts as a starved machine. A breach within a group of writes is filed under a limit, and still fails the run. |
+| `TestServicesThatWrite` | It needs `--public` to open a prefix that was writable, since that now stays private. |
 | `lab/layers` | Pure packages may import `net/netip`, which does no I/O. |
 
 ## The tests that were said to be restored
