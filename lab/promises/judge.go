@@ -120,7 +120,6 @@ const (
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
 	limitTwoVoters  = "GUARANTEES, assumptions: revocations can leave two voters"
-	limitOneStep    = "reference/writing: writes that commit in one step keep their order, though a client leaves meanwhile"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.

@@ -7,9 +7,6 @@ import (
 	"sort"
 )
 
-// leastStep is how many writes of a name must be in line at a box for it to commit them in one step.
-const leastStep = 4
-
 // judgeAbandoned holds a put that got no answer against the version that it replaced. No fault excuses it.
 // numbered has the acknowledged writes of every name, highest number first.
 func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
@@ -38,11 +35,7 @@ func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
 		if witness == nil {
 			continue
 		}
-		under := broken
-		if rival.T0 <= left && rival.Box == op.Box && j.putsAtItsBox(op) >= leastStep {
-			under = limitOneStep
-		}
-		j.fail("fenced", under, op, "it became v%d, over v%d from %s, though v%d was only sent %.3f s after its client left",
+		j.fail("fenced", broken, op, "it became v%d, over v%d from %s, though v%d was only sent %.3f s after its client left",
 			v.number, undone.number, rival.Box, min(witness.Version, undone.number), witness.T0-op.T1)
 		return
 	}
@@ -58,14 +51,4 @@ func begunAfter(at float64, v *version, numbered []*Op) *Op {
 		return before[i]
 	}
 	return nil
-}
-
-// putsAtItsBox counts the versions of a put's name that its box took, and had not answered when the put ended.
-func (j *judge) putsAtItsBox(op *Op) (count int) {
-	for _, v := range j.versions[op.Name] {
-		if v.writer != nil && v.writer.Box == op.Box && v.began() < op.T1 && v.acked > op.T1 {
-			count++
-		}
-	}
-	return count
 }

@@ -61,7 +61,7 @@ var venuePlants = []plant{
 	planted("visible", broken, "two hidden sites don't meet at the one box that is left", refusesBehindNAT("a0")),
 	planted("fenced", broken, "an abandoned put replaces what was committed after it left", leavesALine(1, "a0", 300.2)),
 	planted("fenced", broken, "or several such at another box", leavesALine(3, "b0", 300.2)),
-	planted("fenced", limitOneStep, "or several in its own line", leavesALine(3, "a0", 300.2)),
+	planted("fenced", broken, "or several in its own line", leavesALine(3, "a0", 300.2)),
 }
 
 func TestRightAnswersInVenuesAreNotBlamed(t *testing.T) {
