@@ -38,6 +38,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 ### Placement
 
 - [standing-orders](standing-orders.md): live bytes travel while they are being saved
+- [first-fill](first-fill.md): what an empty disk should fetch, and what that costs
 - [steps](steps.md): learning which name lies next to which
 - [full-disks-and-finishes](full-disks-and-finishes.md): three regressions traced; a price for a request; starts that share lanes
 - [trains-and-tiles](trains-and-tiles.md): harder days; a clip follows its train; what each byte ahead of demand buys
@@ -46,6 +47,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 - [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
 - [cost-of-a-read](cost-of-a-read.md): ready answers, the memory cache, and the distance to the roofline
+- [quiet-box](quiet-box.md): the CPU of a box with few readers
+- [restarts-and-reads](restarts-and-reads.md): an order as one more source, and ports that open late
 - [express-lane](express-lane.md): a hit at about nginx's rate. **Replaced** by front-door.
 - [http-door](http-door.md): the HTTP frontend's costs and traps. **Replaced** for plain reads by express-lane.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
@@ -87,6 +90,9 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 ### Between boxes
 
 - [slow-boxes](slow-boxes.md): one service time for each peer, and outliers lose their roles
+- [nat](nat.md): homes, dialling back and splices, and why no holes are punched
+- [metered-sites](metered-sites.md): a venue that pays only for its own readers
+- [work-that-grows](work-that-grows.md): what 4,000 simulated boxes did that 400 did not
 - [trust](trust.md): joining, and what a stolen box can do
 - [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
@@ -109,12 +115,15 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [site-rules](site-rules.md): headers, redirects and a page for 404 as part of a release; watching; a service's own path
 - [lost-bytes](lost-bytes.md): a deploy asks the holders before it counts a file as saved
 - [quotas](quotas.md): a rider who fills the disks through an origin; eviction in the ledger, and purges
+- [services-that-remember](services-that-remember.md): transactions in the ledger, appends, secrets and fetches
 - [services](services.md): WebAssembly in worker processes, which follows its callers
 - [s3](s3.md): the protocol, without a library
 
 ### For operators
 
 - [steering](steering.md): how a rider finds a box that is ready
+- [finding-the-venue](finding-the-venue.md): riders who skip its resolver, and a zone that can be delegated
+- [top](top.md), [drain-from-anywhere](drain-from-anywhere.md): seeing and running the network from one place
 - [console](console.md): seeing a network that has no centre
 - [layout](layout.md): a tree that shows the design, and one way to count and to ask
 - [systemd](systemd.md): the unit, run for real
@@ -139,6 +148,9 @@ The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first comm
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
+- [the-target-again](the-target-again.md): two runs of 400 boxes, and the collapse of 4,000
+- [the-stall-in-a-site](the-stall-in-a-site.md): why slow reads never left their site
+- [past-scale](past-scale.md): the large runs of earlier builds
 - [four-thousand](four-thousand.md): the first whole run at full size, the one box that collapsed in it, and what else nearly failed
 - [large-runs](large-runs.md): making a run on hundreds of machines dependable
 - [h2-riders](h2-riders.md): a connection for each client, by TLS and HTTP/2, for every system

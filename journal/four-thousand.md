@@ -1,6 +1,6 @@
 # Four thousand boxes
 
-The fifth attempt was the first to play its whole workload, and it failed. [SCALE.md](../docs/SCALE.md) has its figures and commands.
+The fifth attempt was the first to play its whole workload, and it failed. [past-scale](past-scale.md) has its figures.
 Its build, 1d4db6b, had passed 400 real boxes, and a cut among 4,000 in simulated time.
 
 ## What failed
