@@ -67,6 +67,8 @@ func (l *Ledger) HeadersOf(bucket string, release object.Version) (text string, 
 // explainDeploy puts the refusal of a release into words.
 func explainDeploy(bucket string, reason object.Reason) error {
 	switch reason {
+	case object.Conflict:
+		return object.Refuse(reason, "the release has a file under a writable prefix of bucket %s, so nothing changed; deploy the folder without it", bucket)
 	case object.NotNow:
 		return object.Refuse(reason, "bucket %s was given another release meanwhile, so this one was not made; try again", bucket)
 	case object.NoRoom:

@@ -48,6 +48,23 @@ func isUnder(key string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
+// CheckReleased refuses a release's key if it is writable, or each deploy and rollback would undo what services had written there.
+func (p *Powers) CheckReleased(key string) error {
+	if !p.IsWritable(key) {
+		return nil
+	}
+	return Refuse(Conflict, "the release has %s, which is under a writable prefix and would replace what services write, so nothing changed; "+
+		"deploy the folder without it, and give it a value with: tidewater put", key)
+}
+
+// CheckRelease is CheckReleased for each of some files.
+func (p *Powers) CheckRelease(files []Record) (err error) {
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = p.CheckReleased(files[i].Name.Key())
+	}
+	return err
+}
+
 // LeadsToWritable reports whether a folder, which is "" or ends in a slash, is a writable prefix or has one in it. Such a folder always exists.
 func (p *Powers) LeadsToWritable(folder string) bool {
 	return p != nil && slices.ContainsFunc(p.Writable, func(prefix string) bool { return strings.HasPrefix(prefix, folder) })

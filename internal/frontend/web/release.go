@@ -125,7 +125,13 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 	if err != nil {
 		return done, err
 	}
-	parsed, err := rules.Parse(offered.Rules, fe.cfg.Catalog.Bucket(bucket).Hosts)
+	settings := fe.cfg.Catalog.Bucket(bucket)
+	for _, file := range files {
+		if err := settings.Powers.CheckReleased(file.Key); err != nil {
+			return done, err
+		}
+	}
+	parsed, err := rules.Parse(offered.Rules, settings.Hosts)
 	if err == nil {
 		err = parsed.CheckFiles(files)
 	}

@@ -38,6 +38,9 @@ func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.
 	if len(release.Files) == 0 {
 		return done, object.Refuse(object.ConditionFailed, "every file of the earlier release has been removed, so nothing changed; --restore-removed brings them back")
 	}
+	if err := fe.cfg.Catalog.Bucket(bucket).Powers.CheckRelease(release.Files); err != nil {
+		return done, err
+	}
 	for _, name := range release.Removed {
 		done.Removed = append(done.Removed, name.Key())
 	}

@@ -77,10 +77,13 @@ func (s *step) deploy(c Command) Result {
 	if len(plan.files) != len(plan.steps) {
 		return Result{Refused: object.ConditionFailed}
 	}
+	if settings.Powers.CheckRelease(plan.files) != nil {
+		return Result{Refused: object.Conflict}
+	}
 
 	dropped := map[object.Name][]object.Record{} // by stem
 	for _, file := range plan.current {
-		if _, stays := slices.BinarySearchFunc(plan.files, file, byName); !stays {
+		if _, stays := slices.BinarySearchFunc(plan.files, file, byName); !stays && !settings.Powers.IsWritable(file.Name.Key()) {
 			if newest, _ := before(&s.View, file.Name, anyVersion); newest.Stored == file.Version {
 				s.Put(due, dueKey(s.Time.ElapsedMs, newest), []byte(present))
 				dropped[file.Name.Stem()] = append(dropped[file.Name.Stem()], newest)

@@ -81,3 +81,17 @@ func TestAReceiptRefusesARepeatForAnHourAndThenGoesWithItsAnswers(t *testing.T) 
 	s.keeps(1)
 	s.answers(call(3), 0)
 }
+
+func TestAReleaseNeitherReplacesNorDropsAWritableName(t *testing.T) {
+	s := &site{Catalog: open(t), t: t}
+	s.order(Command{Op: OpFormat, Format: Format4})
+	s.answers(s.deploy(s.stage("index.html", 1), s.stage("s/stock", 10), s.stage("s/untouched", 10)), 0)
+	s.configure(object.BucketChange{Writable: &[]string{"s/"}})
+	s.answers(s.transact(object.Transaction{Files: []object.Version{s.stage("s/stock", 9)}}), 0)
+	s.answers(s.deploy(s.stage("index.html", 2), s.stage("s/stock", 10)), object.Conflict)
+	s.serves(map[string]int64{"index.html": 1, "s/stock": 9, "s/untouched": 10})
+	s.answers(s.deploy(s.stage("index.html", 3)), 0)
+	s.answers(s.rollback("back"), object.Conflict)
+	s.wait(25 * time.Hour)
+	s.serves(map[string]int64{"index.html": 3, "s/stock": 9, "s/untouched": 10})
+}

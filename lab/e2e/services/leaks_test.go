@@ -2,6 +2,7 @@ package services_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,10 @@ func TestNoDoorTellsAStrangerWhetherAWritableNameExists(t *testing.T) {
 		"_redirects": []byte("/en/* /:splat 200\n/cy/* /:splat 200!\n"),
 		"index.html": []byte("home"),
 	}), "app")
+	refusal, err := harness.Run(t, "deploy", harness.WriteFolder(t, map[string][]byte{"s/card": []byte("blank")}), "app", "--dir", n.Dir)
+	if err == nil || !strings.Contains(refusal, "s/card, which is under a writable prefix") {
+		t.Errorf("a deploy over a writable name said %q (%v)", refusal, err)
+	}
 	for _, writable := range []string{"s/", "votes/", ""} {
 		n.command("bucket", "app", "--writable", writable)
 		harness.AwaitVisible(t, n.Boxes, n.Box("s0-0").Publish("app/mark", []byte("after "+writable)), time.Now())
