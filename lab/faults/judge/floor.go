@@ -25,7 +25,8 @@ func (j *judge) floor(w *Write) {
 		return boxes
 	}
 	if w.To < until {
-		j.require(Saved, Whole(on(w.To, w.To-w.From)), w.To, "%v had floor copies only on %v", w, on(w.To, 0))
+		seen := on(w.To, w.To-w.From)
+		j.require(Saved, Whole(seen) || Whole(append(seen, j.releasedDuringLook(w, until)...)), w.To, "%v had floor copies only on %v", w, on(w.To, 0))
 	}
 	for _, h := range held {
 		gone := h.Possible.To + time.Nanosecond
@@ -123,4 +124,27 @@ func (j *judge) repair(w *Write, lost Holding, until time.Duration, on func(t, l
 		j.require(Repaired, mended, allowed.To, "%v lost its copy on %s at %.1f s, and at %.1f s was only on %v",
 			w, lost.Box, lost.Possible.To.Seconds(), allowed.To.Seconds(), on(allowed.To, 0))
 	}
+}
+
+// releasedDuringLook lists the boxes that the look at a new version's copies reached only after its release. The kernel must have
+// reported each one's copy before that look read the others, and its going only once the release had begun.
+func (j *judge) releasedDuringLook(w *Write, released time.Duration) (boxes []string) {
+	held := j.holdings[w]
+	looked := w.To
+	for _, h := range held {
+		if h.Possible.has(w.To) {
+			looked = max(looked, h.Certain.From)
+		}
+	}
+	cameInTime := map[string]bool{}
+	for _, c := range j.Changes {
+		switch {
+		case len(held) == 0 || c.Write != held[0].Write || slices.ContainsFunc(held, func(h Holding) bool { return h.Box == c.Box }):
+		case c.Came:
+			cameInTime[c.Box] = c.At <= looked
+		case cameInTime[c.Box] && c.At >= released && released <= looked:
+			boxes = append(boxes, c.Box)
+		}
+	}
+	return boxes
 }
