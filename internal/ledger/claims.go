@@ -34,27 +34,20 @@ type claims struct {
 
 // proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
 // a position for the box to catch up with, and the request's turn has come.
-func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
 	switch {
 	case c.Op == catalog.OpTransact:
 		return l.proposeTransaction(ctx, c)
 	case c.Fence == nil:
 		l.claims.end(c.Request()) // it may be a call-off
 		return l.proposeVetted(ctx, c)
-	case c.Fence.Group != nil && c.Op == catalog.OpPublish:
-		return l.groups.join(ctx, c, l.proposeGroup)
 	}
-	return l.takeTurn(ctx, c, func() (voting.Receipt, error) { return l.proposeVetted(ctx, c) })
-}
-
-// takeTurn calls propose for a fenced request, once no rival has an earlier claim, unless it would be turned back.
-func (l *Ledger) takeTurn(ctx context.Context, c catalog.Command, propose func() (voting.Receipt, error)) (receipt voting.Receipt, err error) {
 	if l.claims.hasRival(c) {
 		err = l.claims.awaitTurn(ctx, c)
 	}
 	isTurnedBack := l.catalog.WouldTurnBack(c)
 	if err == nil && !isTurnedBack {
-		receipt, err = propose()
+		receipt, err = l.proposeVetted(ctx, c)
 		_, hasResult := l.catalog.Result(c.Until, c.Request())
 		isTurnedBack = !hasResult
 	}

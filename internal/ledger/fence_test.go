@@ -3,13 +3,11 @@ package ledger_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -173,44 +171,6 @@ func TestAChangeThatIsOvertakenAndLosesItsLeaderStillTakesEffectIfItsClientWaits
 	}
 }
 
-// A queuedClient waits in its box's line, as one at a door does.
-type queuedClient struct {
-	*writes.Turn
-	committed object.Version
-}
-
-func (c *queuedClient) Committed(v object.Version) {
-	c.committed = v
-	c.Turn.Committed(v)
-}
-
-func TestAFarBoxPublishesOneNameAHundredTimesASecondInOrderWithNoGrowingLine(t *testing.T) {
-	simulate(t, fiveBoxes, func(n *network) {
-		n.SetRTT(oneFarSite)
-		box := n.at("s4-0")
-		queue := writes.New(box)
-		versions := make([]object.Version, 500)
-		var clients sync.WaitGroup
-		for i := range versions {
-			turn := queue.Join(n.Context(), page)
-			clients.Go(func() {
-				defer turn.Done()
-				began := time.Now()
-				rec, err := box.publish(page, object.Condition{Sender: turn})
-				if took := time.Since(began); err != nil || took > time.Second/2 {
-					n.Errorf("write %d got %v after %v", i, err, took)
-				}
-				versions[i] = rec.Version
-			})
-			time.Sleep(time.Second / 100)
-		}
-		clients.Wait()
-		if !slices.IsSorted(versions) {
-			n.Errorf("they became versions %v", versions)
-		}
-	})
-}
-
 // contend has some clients at each box write one name with no pause, and gives the longest that any waited.
 func contend(n *network, perBox int, beside func()) time.Duration {
 	const lasts = 10 * time.Second
@@ -218,17 +178,11 @@ func contend(n *network, perBox int, beside func()) time.Duration {
 	var longest time.Duration
 	var clients sync.WaitGroup
 	end := time.Now().Add(lasts)
-	queues := map[*run]*writes.Queue{}
-	for _, box := range n.all {
-		queues[n.at(box)] = writes.New(n.at(box))
-	}
 	for i := range len(n.all) * perBox {
 		clients.Go(func() {
 			for began := time.Now(); began.Before(end); began = time.Now() {
-				box := n.at(n.all[i/perBox])
-				c := &queuedClient{Turn: queues[box].Join(n.Context(), page)}
-				rec, err := box.publish(page, object.Condition{Sender: c})
-				c.Done()
+				c := &client{box: n.at(n.all[i/perBox])}
+				rec, err := c.box.publish(page, object.Condition{Sender: c})
 				if err != nil || c.committed != rec.Version {
 					n.Errorf("it got version %d and %v, and its sender was told of %d", rec.Version, err, c.committed)
 				}
@@ -256,7 +210,12 @@ func TestNearBoxesThatKeepWritingANameDoNotStarveAFarOne(t *testing.T) {
 		t.Run(fmt.Sprint(perBox, " at each"), func(t *testing.T) {
 			simulate(t, fiveBoxes, func(n *network) {
 				n.SetRTT(oneFarSite)
-				if longest := contend(n, perBox, func() {}); longest > time.Second {
+				// A version takes a round trip to the leader and one among the voters. Each client may go first once, and each box twice more.
+				var round time.Duration
+				for _, site := range []roster.Site{"s0", "s1", "s2", "s3", "s4"} {
+					round += oneFarSite("s0", site) + oneFarSite("s0", "s1")
+				}
+				if longest := contend(n, perBox, func() {}); longest > max(time.Second, time.Duration(perBox+2)*round) {
 					n.Errorf("a write waited %v", longest)
 				}
 			})

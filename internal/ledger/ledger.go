@@ -124,7 +124,6 @@ type Ledger struct {
 	callOffs    callOffs
 	orders      openOrders
 	claims      claims
-	groups      groups
 	writers     writers
 	savers      *savers
 	adopting    chan struct{} // full while the leader answers a holder

@@ -61,8 +61,6 @@ type modelWrite struct {
 
 	phase                     phase
 	isSeenToHaveLeft, isWoken bool
-	// group has a bit for each write that was in its group when that formed.
-	group uint8
 }
 
 type modelBox struct {
@@ -78,8 +76,6 @@ type world struct {
 	length uint8
 	// hasOverlap is set once the writes are seen not to be one client's, sent one after another.
 	hasOverlap bool
-	// isBusy has any two writes in line go as a group.
-	isBusy bool
 }
 
 // at gives the number of the write that became a version.
@@ -139,9 +135,6 @@ func (v view) IsWaitingAt(position object.Version) bool {
 func (v view) call(step func(*Turn)) {
 	box := v.writes[v.number].box
 	q := New(v)
-	if v.isBusy {
-		q.leastGroup = 2
-	}
 	if last := v.boxes[box].lastCommit; last != 0 && v.without != remembersLastCommit {
 		maker := view{world: v.world, number: v.at(last), without: v.without}
 		isAnswered := v.writes[maker.number].isAnswered && v.without != sparesAnswered
@@ -158,16 +151,8 @@ func (v view) call(step func(*Turn)) {
 	for i, t := range turns {
 		m := &v.writes[i]
 		m.isSeenToHaveLeft = t.hasLeft.Load()
-		if i == v.number || v.without != waitsForCommits {
+		if i == v.number {
 			m.phase = t.phase
-		}
-		if t.group == nil {
-			m.group = 0
-		}
-		for j, other := range turns {
-			if t.group != nil && t.group.Size > 0 && other.group != nil {
-				m.group |= 1 << j
-			}
 		}
 		m.isWoken = m.phase == inLine && (m.isWoken || len(t.woken) > 0 && v.without != wakesNext)
 	}
@@ -185,9 +170,6 @@ func (v view) turnOf(q *Queue, number int) *Turn {
 	if number == v.number || v.without != waitsForCommits {
 		t.phase = m.phase
 	}
-	if m.group != 0 {
-		t.group = new(object.Group)
-	}
 	return t
 }
 
@@ -200,8 +182,8 @@ type exploration struct {
 }
 
 // explore stops at the first world that has a fault.
-func explore(without rule, start world) (worlds int, faults []string) {
-	e := &exploration{without: without, seen: map[world]struct{}{}, todo: []world{start}, faults: map[string]bool{}}
+func explore(without rule) (worlds int, faults []string) {
+	e := &exploration{without: without, seen: map[world]struct{}{}, todo: []world{{}}, faults: map[string]bool{}}
 	for len(e.todo) > 0 && len(e.faults) == 0 {
 		w := e.todo[len(e.todo)-1]
 		e.todo = e.todo[:len(e.todo)-1]
@@ -293,12 +275,11 @@ func (e *exploration) apply(w *world, i int) {
 	m := &w.writes[i]
 	fence := object.Fence{Position: object.Version(m.fence)}
 	m.fence = 0
-	followsInGroup := w.length > 0 && w.at(w.length) < i && m.group&(1<<w.at(w.length)) != 0
-	if !fence.Admits(recordAt(w.length)) && !followsInGroup && e.without != ledgerTestsFence {
+	if !fence.Admits(recordAt(w.length)) && e.without != ledgerTestsFence {
 		m.stage = accepted
 		return
 	}
-	if m.hasLeft && w.length > m.leftAt && !followsInGroup {
+	if m.hasLeft && w.length > m.leftAt {
 		e.judgeLateWrite(w, i, w.at(w.length))
 	}
 	w.length++
@@ -346,17 +327,7 @@ func (e *exploration) judgeEnd(w world) {
 
 func TestInNoOrderOfEventsAtTwoBoxesDoesAnAbandonedWriteUndoALaterOne(t *testing.T) {
 	t.Parallel()
-	worlds, faults := explore("", world{})
-	t.Logf("%d states", worlds)
-	if len(faults) > 0 {
-		t.Error(faults)
-	}
-}
-
-// The one thing more that a group allows is that a write replaces another of its group which arrived before it.
-func TestInNoOrderOfEventsDoesAWriteThatWasAbandonedInAGroupUndoALaterOne(t *testing.T) {
-	t.Parallel()
-	worlds, faults := explore("", world{isBusy: true})
+	worlds, faults := explore("")
 	t.Logf("%d states", worlds)
 	if len(faults) > 0 {
 		t.Error(faults)
@@ -370,7 +341,7 @@ func TestTheModelOfTwoBoxesFailsWithoutAnyOneRule(t *testing.T) {
 	} {
 		t.Run(string(without), func(t *testing.T) {
 			t.Parallel()
-			worlds, faults := explore(without, world{})
+			worlds, faults := explore(without)
 			t.Logf("after %d states: %v", worlds, faults)
 			if len(faults) == 0 {
 				t.Error("nothing went wrong")

@@ -50,13 +50,3 @@ func nextToCommit(turns []*Turn) *Turn {
 	}
 	return cmp.Or(awaited, unanswered)
 }
-
-// awaitedInLine lists the first of a name's writes that could go as a group.
-func awaitedInLine(turns []*Turn) (awaited []*Turn) {
-	for _, t := range turns {
-		if t.phase == inLine && !t.hasLeft.Load() && len(awaited) < object.MaxGroup {
-			awaited = append(awaited, t)
-		}
-	}
-	return awaited
-}

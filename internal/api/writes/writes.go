@@ -8,15 +8,13 @@
 //   - A client that has left gives the last position at which its connection was seen open. Its write may also replace this box's
 //     unanswered write from an earlier place.
 //
-// So of writes that are proposed together only one can pass, and a box commits those of a name one at a time. Only when a line
-// builds up do those whose clients wait go as a group, which the leader commits in one step, in the order of their arrival.
+// So of writes that are proposed together only one can pass, and a box commits those of a name one at a time.
 //
 // model_test.go goes through every order of events at two boxes.
 package writes
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -34,8 +32,6 @@ const (
 	rememberedNames = 16_384
 	// awaitTime is how long a write may wait for others before its commit. Its saved bytes have 30 s in all.
 	awaitTime = 20 * time.Second
-	// leastGroup is how many awaited writes must be in line to go as a group. Fewer take under half a second in turn, from a far box.
-	leastGroup = 4
 )
 
 // A Catalog is the box's copy of the ledger.
@@ -46,8 +42,7 @@ type Catalog interface {
 
 // A Queue has the writes that are in progress at one box.
 type Queue struct {
-	catalog    Catalog
-	leastGroup int
+	catalog Catalog
 
 	mu          sync.Mutex
 	open        map[object.Name][]*Turn
@@ -57,7 +52,7 @@ type Queue struct {
 // New makes a Queue. A box has one for all its ports.
 func New(catalog Catalog) *Queue {
 	lastCommits, _ := simplelru.NewLRU[object.Name, commit](rememberedNames, nil) // fails only for a size below one
-	return &Queue{catalog: catalog, leastGroup: leastGroup, open: map[object.Name][]*Turn{}, lastCommits: lastCommits}
+	return &Queue{catalog: catalog, open: map[object.Name][]*Turn{}, lastCommits: lastCommits}
 }
 
 // A Turn is one write of one name. It is that write's object.Sender.
@@ -70,9 +65,8 @@ type Turn struct {
 	hasLeft atomic.Bool
 	// woken has a token when the write may have become the next to commit.
 	woken chan struct{}
-	// phase and group are under the queue's lock.
+	// phase is under the queue's lock.
 	phase phase
-	group *object.Group
 }
 
 // Join begins a write for the request whose context is client. Call Done when it has ended.
@@ -130,19 +124,10 @@ func (t *Turn) Fence(giveUp <-chan struct{}) (object.Fence, error) {
 // look gives the write's fence, or refuses it, or puts it in line.
 func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	q := t.queue
-	q.mu.Lock()
-	fence.Group = t.group // before the look, so that no group has both a write and one that was sent after its client left
-	q.mu.Unlock()
 	fence.Position = q.catalog.Position()
 	fence.IsAwaited = t.isWaitingAt(fence.Position)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.group != nil && fence.IsAwaited {
-		return fence, fence.Group != t.group, nil
-	}
-	if t.group != nil {
-		t.leaveLineLocked()
-	}
 	t.phase = max(t.phase, inLine)
 	isNext := nextToCommit(q.open[t.name]) == t
 	if !fence.IsAwaited {
@@ -190,31 +175,16 @@ func (t *Turn) Committed(version object.Version) {
 
 func (t *Turn) leaveLineLocked() {
 	t.phase = notInLine
-	t.group = nil
 	t.queue.wakeNextLocked(t.name)
 }
 
 func (q *Queue) wakeNextLocked(name object.Name) {
 	next := nextToCommit(q.open[name])
-	if next == nil || next.phase == committing {
+	if next == nil {
 		return
 	}
-	next.wake()
-	awaited := awaitedInLine(q.open[name])
-	if len(awaited) < q.leastGroup {
-		return
-	}
-	id := rand.Uint64()
-	for rank, t := range awaited {
-		t.phase = committing
-		t.group = &object.Group{ID: id, Rank: rank, Size: len(awaited)}
-		t.wake()
-	}
-}
-
-func (t *Turn) wake() {
 	select {
-	case t.woken <- struct{}{}:
+	case next.woken <- struct{}{}:
 	default:
 	}
 }

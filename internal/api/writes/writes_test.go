@@ -53,12 +53,12 @@ func TestAWriteWaitsOnlyForACommitOfItsNameAndNotForEver(t *testing.T) {
 	})
 }
 
-func TestAFewAwaitedWritesOfOneNameCommitOneAtATimeInTheOrderOfTheirArrival(t *testing.T) {
+func TestWritesOfOneNameWhoseClientsWaitCommitInTheOrderOfTheirArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := New(apitest.New())
 		began := time.Now()
 		var clients sync.WaitGroup
-		for place := range time.Duration(leastGroup) {
+		for place := range time.Duration(10) {
 			turn := q.Join(t.Context(), "live/scores")
 			clients.Go(func() {
 				defer turn.Done()

@@ -94,7 +94,6 @@ func (c *coder) command(m *Command) {
 	c.draft(&m.Record)
 	if fence := optional(c, &m.Fence); fence != nil {
 		number(c, &fence.Position)
-		number(c, &fence.Preceding)
 	}
 	number(c, &m.Until)
 	number(c, &m.Op)

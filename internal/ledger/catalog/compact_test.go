@@ -59,9 +59,6 @@ func TestEveryFieldOfAPublishOutlastsItsCompactEntryAndRow(t *testing.T) {
 			c.Record.Holders = nil
 		}
 		want := commandOf(wire.Encode(c))
-		if want.Fence != nil {
-			want.Fence.Group = nil // which is for the leader alone
-		}
 		entry := c.Entry(Format4)
 		if got := commandOf(entry); !chain.IsCompact(entry) || !reflect.DeepEqual(got, want) {
 			t.Fatalf("the entry of %+v reads as %+v", want, got)

@@ -79,7 +79,7 @@ func (s *step) passFence(c *Command, replaced object.Record) bool {
 	if s.Format < Format4 || c.Fence == nil {
 		return true
 	}
-	if !c.Fence.Follows(replaced, s.Mark.Position) && !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c, replaced) {
+	if !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c, replaced) {
 		return false
 	}
 	if c.Op != OpPublish && !c.isRelease() {

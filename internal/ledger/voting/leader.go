@@ -46,8 +46,7 @@ type probe struct {
 }
 
 type proposal struct {
-	// entries go into the log with nothing between them, and index is the last one's.
-	entries []raftpb.Entry
+	command []byte
 	term    uint64 // unless zero, the only one in which it may be appended
 	index   uint64
 	outcome chan Receipt // closed without a receipt if its fate is unknown
@@ -61,23 +60,19 @@ type Receipt struct {
 	Term   uint64     `cbor:"-"`
 }
 
-// Propose puts a command in the log, and any others straight after it, if this box leads. After an error they may still be committed.
-func (v *Voter) Propose(ctx context.Context, c catalog.Command, others ...catalog.Command) (Receipt, error) {
-	return v.ProposeAfter(ctx, Receipt{}, c, others...)
+// Propose puts a command in the log, if this box leads. After an error it may still be committed.
+func (v *Voter) Propose(ctx context.Context, c catalog.Command) (Receipt, error) {
+	return v.ProposeAfter(ctx, Receipt{}, c)
 }
 
 // ProposeAfter is Propose, unless another box may have led since this one gave a receipt.
-func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Command, others ...catalog.Command) (Receipt, error) {
+func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Command) (Receipt, error) {
 	notLeading := object.Refuse(object.NotNow, "%s does not lead the ledger", v.Net.Self().Box)
 	n := v.node.Load()
 	if n == nil {
 		return Receipt{}, notLeading
 	}
-	p := &proposal{term: earlier.Term, outcome: make(chan Receipt, 1)}
-	format := v.Replica.Catalog.Summary().Format
-	for _, command := range append([]catalog.Command{c}, others...) {
-		p.entries = append(p.entries, raftpb.Entry{Data: command.Entry(format)})
-	}
+	p := &proposal{command: c.Entry(v.Replica.Catalog.Summary().Format), term: earlier.Term, outcome: make(chan Receipt, 1)}
 	queue := n.proposals
 	if c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke {
 		defer v.leavers.add(c.Member.Box, c.Op)()
@@ -118,9 +113,9 @@ func (n *node) propose(first *proposal) {
 	if len(batch) == 0 {
 		return
 	}
-	var entries []raftpb.Entry
-	for _, p := range batch {
-		entries = append(entries, p.entries...)
+	entries := make([]raftpb.Entry, len(batch))
+	for i, p := range batch {
+		entries[i].Data = p.command
 	}
 	if n.leaderState == nil || n.raft.Step(raftpb.Message{Type: raftpb.MsgProp, From: n.disk.id, Entries: entries}) != nil {
 		abandon(batch)
@@ -137,13 +132,11 @@ func abandon(proposals []*proposal) {
 
 // place learns where the last batch went. It was the last thing appended before these entries came out.
 func (lead *leaderState) place(entries []raftpb.Entry) {
-	end := len(entries)
-	for _, p := range slices.Backward(lead.unplaced) {
-		if end < len(p.entries) {
-			return
-		}
-		p.index = entries[end-1].Index
-		end -= len(p.entries)
+	if len(entries) < len(lead.unplaced) {
+		return
+	}
+	for i, e := range entries[len(entries)-len(lead.unplaced):] {
+		lead.unplaced[i].index = e.Index
 	}
 	lead.accepted = append(lead.accepted, lead.unplaced...)
 	lead.unplaced = nil
