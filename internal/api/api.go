@@ -217,4 +217,6 @@ type Upload struct {
 	Encoded object.Encoded
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
 	Permit func() error
+	// Patience is how much longer than usual the saved bytes are kept for their commit, since Permit may wait that long.
+	Patience time.Duration
 }

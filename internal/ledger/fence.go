@@ -76,10 +76,14 @@ func (l *Ledger) withFence(ctx context.Context, c catalog.Command) (_ catalog.Co
 	return c, nil
 }
 
-// tellSender gives a write's client the version that it has become, if any.
+// tellSender gives a write's client the version that it has become, or zero if the ledger has refused it.
 func (l *Ledger) tellSender(c catalog.Command) {
 	result, hasResult := l.catalog.Result(c.Until, c.Request())
-	if c.Condition.Sender != nil && hasResult && result.Refused == 0 {
+	switch {
+	case c.Condition.Sender == nil || !hasResult:
+	case result.Refused != 0:
+		c.Condition.Sender.Committed(0)
+	default:
 		c.Condition.Sender.Committed(result.Position)
 	}
 }

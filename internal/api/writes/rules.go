@@ -50,3 +50,13 @@ func nextToCommit(turns []*Turn) *Turn {
 	}
 	return cmp.Or(awaited, unanswered)
 }
+
+// awaitedInLine counts the writes that will each need a commit. Unanswered ones need only one between them.
+func awaitedInLine(turns []*Turn) (count int) {
+	for _, t := range turns {
+		if t.phase != notInLine && !t.hasLeft.Load() {
+			count++
+		}
+	}
+	return count
+}

@@ -30,8 +30,12 @@ import (
 const (
 	// rememberedNames, of about 200 bytes each, have their last commit remembered. To forget one can only refuse a write.
 	rememberedNames = 16_384
-	// awaitTime is how long a write may wait for others before its commit. Its saved bytes have 30 s in all.
+	// awaitTime is how long a write waits in a line that stands still. Its saved bytes have 30 s, and its Patience.
 	awaitTime = 20 * time.Second
+	// maxLine is how many writes of one name, whose clients wait, can be in line. A far box commits that many in half a minute.
+	maxLine = 256
+	// turnTime is what a write allows for each that is ahead of it. A turn takes a round trip to the leader, and one of each rival box's.
+	turnTime = 2 * time.Second
 )
 
 // A Catalog is the box's copy of the ledger.
@@ -65,8 +69,12 @@ type Turn struct {
 	hasLeft atomic.Bool
 	// woken has a token when the write may have become the next to commit.
 	woken chan struct{}
-	// phase is under the queue's lock.
+	// ahead is how many of its name's writes were open when it came.
+	ahead int
+	// phase and movedAt are under the queue's lock.
 	phase phase
+	// movedAt is when the ledger last decided one of the box's writes of this name.
+	movedAt time.Time
 }
 
 // Join begins a write for the request whose context is client. Call Done when it has ended.
@@ -75,9 +83,13 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	t := &Turn{queue: q, name: name, peer: peer, place: peer.Place(), ended: make(chan struct{}), woken: make(chan struct{}, 1)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	t.ahead = len(q.open[name])
 	q.open[name] = append(q.open[name], t)
 	return t
 }
+
+// Patience is how much longer than usual the write's saved bytes must be kept, for it to reach the front of its line.
+func (t *Turn) Patience() time.Duration { return time.Duration(min(t.ahead, maxLine)) * turnTime }
 
 // Done ends the write, whatever has become of it.
 func (t *Turn) Done() {
@@ -97,14 +109,13 @@ func (t *Turn) Await() error {
 	if t.name.IsPlaylist() {
 		t.awaitSegments()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), awaitTime)
-	defer cancel()
-	_, err := t.Fence(ctx.Done())
+	_, err := t.Fence(nil)
 	return err
 }
 
 // Fence implements object.Sender.
 func (t *Turn) Fence(giveUp <-chan struct{}) (object.Fence, error) {
+	began := time.Now()
 	for {
 		fence, mustWait, err := t.look()
 		if !mustWait {
@@ -112,13 +123,25 @@ func (t *Turn) Fence(giveUp <-chan struct{}) (object.Fence, error) {
 		}
 		select {
 		case <-t.woken:
+			continue
+		case <-time.After(t.timeLeft(began)):
+			if t.timeLeft(began) > 0 {
+				continue
+			}
 		case <-giveUp:
-			t.queue.mu.Lock()
-			t.leaveLineLocked()
-			t.queue.mu.Unlock()
-			return fence, object.Refuse(object.NotNow, "other writes of %s took too long, so this one had no effect; try again", t.name)
 		}
+		t.queue.mu.Lock()
+		t.leaveLineLocked()
+		t.queue.mu.Unlock()
+		return fence, object.Refuse(object.NotNow, "other writes of %s took too long, so this one had no effect; try again", t.name)
 	}
+}
+
+// timeLeft is how much longer a wait lasts, unless the line moves.
+func (t *Turn) timeLeft(began time.Time) time.Duration {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return awaitTime - min(time.Since(began), time.Since(t.movedAt))
 }
 
 // look gives the write's fence, or refuses it, or puts it in line.
@@ -128,6 +151,9 @@ func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	fence.IsAwaited = t.isWaitingAt(fence.Position)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if t.phase == notInLine && fence.IsAwaited && awaitedInLine(q.open[t.name]) >= maxLine {
+		return fence, false, object.Refuse(object.NotNow, "%d writes of %s are already in line at this box, so this one had no effect; try again", maxLine, t.name)
+	}
 	t.phase = max(t.phase, inLine)
 	isNext := nextToCommit(q.open[t.name]) == t
 	if !fence.IsAwaited {
@@ -163,12 +189,16 @@ func (t *Turn) errOvertaken() error {
 // Committed implements object.Sender.
 func (t *Turn) Committed(version object.Version) {
 	q := t.queue
-	isAnswered := t.peer.IsWaitingAt(version)
+	isAnswered := version != 0 && t.peer.IsWaitingAt(version)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if last, _ := q.lastCommits.Peek(t.name); version > last.version {
 		name := object.Name(strings.Clone(string(t.name))) // or it would keep its request's whole line
 		q.lastCommits.Add(name, commit{version: version, place: t.place, isAnswered: isAnswered})
+	}
+	now := time.Now()
+	for _, other := range q.open[t.name] {
+		other.movedAt = now
 	}
 	t.leaveLineLocked()
 }

@@ -73,3 +73,54 @@ func TestWritesOfOneNameWhoseClientsWaitCommitInTheOrderOfTheirArrival(t *testin
 		clients.Wait()
 	})
 }
+
+func TestAFullLineServesEveryWaiterWhileItMovesAndRefusesOneMoreAtOnce(t *testing.T) {
+	for outcome, step := range map[string]object.Version{"each commits": 1, "each fails its condition": 0} {
+		t.Run(outcome, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				q := New(apitest.New())
+				began := time.Now()
+				var clients sync.WaitGroup
+				for place := range maxLine {
+					turn := q.Join(t.Context(), "live/scores")
+					clients.Go(func() {
+						defer turn.Done()
+						err := turn.Await()
+						if waited := time.Since(began); err != nil || waited != time.Duration(place)*turnTime || waited > turn.Patience() {
+							t.Errorf("write %d got %v after %v, with patience for %v", place, err, waited, turn.Patience())
+						}
+						time.Sleep(turnTime)
+						turn.Committed(step * object.Version(place+1))
+					})
+					synctest.Wait()
+				}
+				err := q.Join(t.Context(), "live/scores").Await()
+				if waited := time.Since(began); waited > 0 || err == nil || object.AsRefusal(err).Reason != object.NotNow {
+					t.Errorf("a write past the bound got %v after %v", err, waited)
+				}
+				clients.Wait()
+			})
+		})
+	}
+}
+
+func TestCommitsThatGetNoAnswerDoNotKeepALineWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := New(apitest.New())
+		began := time.Now()
+		var clients sync.WaitGroup
+		for range 100 {
+			turn := q.Join(t.Context(), "live/scores")
+			clients.Go(func() {
+				defer turn.Done()
+				if turn.Await() == nil {
+					time.Sleep(3 * time.Second)
+				}
+			})
+		}
+		clients.Wait()
+		if took := time.Since(began); took > awaitTime+3*time.Second {
+			t.Errorf("the last was refused after %v", took)
+		}
+	})
+}

@@ -43,6 +43,8 @@ type upload struct {
 	draft  object.Record
 	ticket ledger.Ticket
 	intent []byte // signed
+	// patience is as in api.Upload.
+	patience time.Duration
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
 	// chunksHeld is how much of the body is read before any is sent.
@@ -58,7 +60,7 @@ type upload struct {
 }
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
-	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
+	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), patience: in.Patience, outcomes: map[roster.Member]error{}}
 	u.draft = object.Record{
 		Name:        in.Name,
 		ContentType: in.ContentType,
@@ -117,7 +119,7 @@ func (u *upload) completeDraft() (err error) {
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [md5.Size]byte(u.body.md5.Sum(nil))
 	}
-	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
+	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + u.patience + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
 	u.intent, err = u.cfg.Ledger.SignIntent(u.draft, u.ticket)
 	return err
 }

@@ -44,11 +44,13 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	}
 
 	await := func() error { return nil }
+	var patience time.Duration
 	if !staged && version == 0 { // staging changes no name, and a release names its version
 		turn := fe.cfg.Writes.Join(r.Context(), name)
 		defer turn.Done()
 		condition.Sender = turn
 		await = turn.Await
+		patience = turn.Patience()
 	}
 	permit := func() error {
 		if err := await(); err != nil {
@@ -67,7 +69,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit})
+		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit, Patience: patience})
 	} else {
 		rec, err = fe.remove(ctx, w, r, grant, removal{name: name, version: version, condition: condition, permit: permit})
 	}
