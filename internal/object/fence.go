@@ -16,6 +16,6 @@ type Sender interface {
 	// Fence is called before the write is proposed, and again whenever the ledger has turned it back. It may wait, until
 	// giveUp is closed. An error ends the write.
 	Fence(giveUp <-chan struct{}) (Fence, error)
-	// Committed gives the version that the write has become, before that is acknowledged.
+	// Committed gives the version that the write has become, before that is acknowledged, or zero if the ledger has refused it.
 	Committed(Version)
 }
