@@ -109,6 +109,7 @@ func (u *upload) save(ctx context.Context) error {
 	fill := func(ctx context.Context, to roster.Member) error { return u.fill(ctx, to, source) }
 	holders, err = u.gather(ctx, holders, u.draft.Size, step{run: fill, bytes: u.draft.Size, grace: syncGrace})
 	u.draft.Holders = custody.Boxes(holders)
+	u.onePiece = nil // the commit may have long to wait
 	return err
 }
 

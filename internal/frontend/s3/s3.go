@@ -261,7 +261,12 @@ func (c *call) admit(u intake.Upload) (err error) {
 }
 
 // permit is the last step before a request changes anything.
-func (c *call) permit() error { return c.permitIn(c.turn) }
+func (c *call) permit() error {
+	if c.turn != nil && c.turn.Patience() > 0 {
+		c.pass.Shrink()
+	}
+	return c.permitIn(c.turn)
+}
 
 // permitIn is permit for one of the objects that a request changes. turn may be nil.
 func (c *call) permitIn(turn *writes.Turn) error {

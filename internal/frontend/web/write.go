@@ -52,7 +52,10 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		await = turn.Await
 		patience = turn.Patience()
 	}
-	permit := func() error {
+	permit := func(pass *intake.Pass) error {
+		if patience > 0 {
+			pass.Shrink()
+		}
 		if err := await(); err != nil {
 			return err
 		}
@@ -69,7 +72,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Permit: permit, Patience: patience})
+		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Patience: patience}, permit)
 	} else {
 		rec, err = fe.remove(ctx, w, r, grant, removal{name: name, version: version, condition: condition, permit: permit})
 	}
@@ -122,7 +125,7 @@ type removal struct {
 	name      object.Name
 	version   object.Version
 	condition object.Condition
-	permit    func() error
+	permit    func(*intake.Pass) error
 }
 
 func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, order removal) (object.Record, error) {
@@ -131,7 +134,7 @@ func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.R
 		return object.Record{}, err
 	}
 	defer pass.Leave()
-	if err := order.permit(); err != nil {
+	if err := order.permit(pass); err != nil {
 		return object.Record{}, err
 	}
 	if order.version == 0 {
@@ -140,7 +143,7 @@ func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.R
 	return fe.cfg.Publisher.Release(ctx, order.name, order.version)
 }
 
-func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload) (_ object.Record, err error) {
+func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload, permit func(*intake.Pass) error) (_ object.Record, err error) {
 	if r.ContentLength > object.MaxBytes {
 		return object.Record{}, reply.TooLarge()
 	}
@@ -156,6 +159,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 		return object.Record{}, err
 	}
 	defer pass.Leave()
+	u.Permit = func() error { return permit(pass) }
 	u.Size = r.ContentLength
 	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
 	return fe.cfg.Publisher.Publish(ctx, u)

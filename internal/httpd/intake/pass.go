@@ -45,6 +45,20 @@ func (p *Pass) Body(from io.Reader) io.Reader {
 	return body{pass: p, from: from}
 }
 
+// Shrink gives back the memory that the body took. It is for an upload that is saved, and must now wait for
+// other writes of its name. Otherwise one long line would keep its token's other names at the gate.
+func (p *Pass) Shrink() {
+	if p == nil {
+		return
+	}
+	g := p.door.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !p.hasLeft {
+		g.books.shrink(p.claim, savedBytes+p.upload.DecodedBytes)
+	}
+}
+
 // Leave gives up all that the upload holds. Call it before the handler returns.
 func (p *Pass) Leave() {
 	if p == nil {

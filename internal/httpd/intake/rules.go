@@ -10,6 +10,8 @@ const (
 	baseBytes         = 256 << 10
 	bodyCopies        = 4
 	mostBufferedBytes = 2 << 20
+	// savedBytes is what an upload still takes once its holders have the body.
+	savedBytes = 32 << 10
 	// memoryBytes is for all the uploads that are being read: one token's share is 32 large ones, or 280 small.
 	memoryBytes = 96 << 20
 	// shareToRest is how much of anything a token may hold, for each part that it leaves. One
@@ -124,6 +126,14 @@ func (b *books) leave(c *claim) {
 		b.memory.add(c.memoryShare(), -c.memoryBytes)
 		b.addDisk(c, -c.diskBytes)
 	}
+}
+
+// shrink lowers the memory of a claim that has been met, and admits whoever then can be.
+func (b *books) shrink(c *claim, toBytes int64) {
+	b.memory.add(c.memoryShare(), -c.memoryBytes)
+	c.memoryBytes = toBytes
+	b.memory.add(c.memoryShare(), toBytes)
+	b.advance()
 }
 
 // grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads still fit the quota.

@@ -1,0 +1,26 @@
+package intake
+
+import "testing"
+
+func TestUploadsThatAreSavedAndInLineKeepNoOthersAtTheGate(t *testing.T) {
+	for _, size := range []int64{100, -1} {
+		b := newBooks(1 << 30)
+		claims := make([]*claim, 1000)
+		for i := range claims {
+			claims[i] = &claim{token: "encoder", memoryBytes: memoryFor(size), admitted: make(chan struct{})}
+			b.join(claims[i])
+		}
+		for i, c := range claims {
+			if !c.isAdmitted() {
+				t.Fatalf("an upload of %d bytes waits for %d that are saved", size, i)
+			}
+			b.shrink(c, savedBytes)
+		}
+		for _, c := range claims {
+			b.leave(c)
+		}
+		if b.memory.free != memoryBytes || len(b.memory.byToken) > 0 {
+			t.Errorf("when all have left, the books have %+v", b.memory)
+		}
+	}
+}
