@@ -71,15 +71,35 @@ To the letter, the rule needs a look at each client *after* the version below it
 | design | 200 at the leader's box | 200 at the farthest | 16 at each of five | what an abandoned write can replace |
 | --- | --- | --- | --- | --- |
 | Exempt a box's own (0bd2fc86) | 637, 0.23 s | 488, 0.35 s | 285, 0.51 s | any that was committing with it |
-| Always one at a time (c9351d93) | 45, 4.4 s | 10, 20 s, and 6 refused | 19, 4.4 s | nothing |
-| **One at a time, or a group if four are in line** | 392, 0.31 s | 334, 0.42 s | 137, 0.73 s | only those of its group that arrived before it |
+| **Always one at a time** (c9351d93) | 45, 4.4 s | 10, 20 s, and 6 refused | 19, 4.4 s | nothing |
+| One at a time, or a group if four are in line (cb3eea6d) | 392, 0.31 s | 334, 0.42 s | 137, 0.73 s | only those of its group that arrived before it |
 
-The second is exact, but starves publishers that wait, and 0.1.0 could publish one name 100 times a second. The third is exact for up to four writes at a box.
-Beyond that, a client that leaves while its group is on its way still has the effect that it would have had with an instant commit.
-`leastGroup` in `api/writes` chooses between them. The leader appends a group with nothing between its entries, so a record needs no mark of it.
+Groups were taken first, for their speed. An independent check then saw a put in a group replace versions that were committed after its client had left.
+The rule has no such exception, and it comes before speed, so groups were removed. [The patch](write-fence-groups.patch) undoes the commit
+"Commit a name's writes one at a time, however long the line". The cost is real: 0.1.0 could publish one name 100 times a second.
+
+As first built, one at a time starved writers. These changes mend that:
+
+| fault | change |
+| --- | --- |
+| A write gave up after 20 s, though its line moved. | The 20 s run from the ledger's last decision on the line, a 412 included. A commit that gets no answer is no movement. |
+| Saved bytes had a ticket for 30 s. | A ticket has 2 s more for each write ahead. It is signed into the holders' intent, so it is not renewed. An orphan of a full line is kept up to 9 minutes. |
+| The line had no bound. | 256 awaited writes. Unanswered ones don't count, since they share a commit and the last must not be lost. |
+| Two full lines held all of a token's memory for uploads, and another name waited 9.3 s. | A saved write with others ahead of it keeps only 32 KiB of its claim. |
+
+The same network on seven busy cores, once each, with every PUT sent at once:
+
+| PUTs of one name | answers | the slowest |
+| --- | --- | --- |
+| 100 at the leader's box | all 201 | 2.6 s |
+| 100 at the farthest | all 201 | 11.2 s |
+| the same, with 150 ms of delay on its cable | all 201 | 41 s |
+| 16 at each of five | all 201 | 5.6 s |
+| 300 at the farthest | 259 got 201, and 41 got 503 | 30 s, and 0.6 s for a 503 |
+| 250 there with `If-None-Match: *` | one 201, and 249 got 412 | 29 s |
 
 ## What checks it
 
 [The model](../internal/api/writes/model_test.go) has three writes and two boxes, and drives the real `Queue` through 365,000 states, with no excuse. It fails without any one of
-nine rules. A second run lets any two writes form a group. A look is one step in it, and it has no failed commits, deploys or claims.
+nine rules. A look is one step in it, and it has no failed commits, deploys or claims.
 `internal/ledger/fence_test.go` has those, and `internal/httpd/server/writes_linux_test.go` has real sockets.

@@ -25,7 +25,7 @@ No test was deleted, and no deadline, seed or bound on a result was loosened. Th
 
 | test | change |
 | --- | --- |
-| The model of writes | It has lost its excuse for writes that commit together. A second run, with groups, excuses only a write that replaces an earlier arrival of its own group. The contract has no such excuse. |
+| The model of writes | It has lost its excuse for writes that commit together. A second run had an excuse for groups, and went with them. So did the test of 100 writes a second at a far box. The limit on a far box's wait among rivals is again reckoned in round trips, where with groups it was 1 s. |
 | `TestAWriteWaitsOnlyForACommitOfItsName…`, `TestAShareOfNewRequestsPasses…` | Their rules changed. Each still tests both sides of its rule. |
 | The ledger's tests of rival writes | They go through a box's real queue, with the same bounds. |
 | Two tests of a keeper's first copy | 1 MB in place of 200 KB, so that the keeper still fetches. A new test has 200 KB. |
