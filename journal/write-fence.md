@@ -75,8 +75,8 @@ To the letter, the rule needs a look at each client *after* the version below it
 | One at a time, or a group if four are in line (cb3eea6d) | 392, 0.31 s | 334, 0.42 s | 137, 0.73 s | only those of its group that arrived before it |
 
 Groups were taken first, for their speed. An independent check then saw a put in a group replace versions that were committed after its client had left.
-The rule has no such exception, and it comes before speed, so groups were removed. [The patch](write-fence-groups.patch) undoes the commit
-"Commit a name's writes one at a time, however long the line". The cost is real: 0.1.0 could publish one name 100 times a second.
+The rule has no such exception, and it comes before speed, so groups were removed. [The patch](write-fence-groups.patch) puts them back.
+The cost is real: 0.1.0 could publish one name 100 times a second.
 
 As first built, one at a time starved writers. These changes mend that:
 
@@ -85,7 +85,7 @@ As first built, one at a time starved writers. These changes mend that:
 | A write gave up after 20 s, though its line moved. | The 20 s run from the ledger's last decision on the line, a 412 included. A commit that gets no answer is no movement. |
 | Saved bytes had a ticket for 30 s. | A ticket has 2 s more for each write ahead. It is signed into the holders' intent, so it is not renewed. An orphan of a full line is kept up to 9 minutes. |
 | The line had no bound. | 256 awaited writes. Unanswered ones don't count, since they share a commit and the last must not be lost. |
-| Two full lines held all of a token's memory for uploads, and another name waited 9.3 s. | A saved write with others ahead of it keeps only 32 KiB of its claim. |
+| Two full lines held all of a token's memory for uploads, and another name waited 9.3 s. | A saved write under 512 KiB with others ahead of it keeps only its size and 32 KiB, and that wait was 0.25 s. Larger ones keep their whole claim. |
 
 The same network on seven busy cores, once each, with every PUT sent at once:
 

@@ -45,7 +45,7 @@ func (p *Pass) Body(from io.Reader) io.Reader {
 	return body{pass: p, from: from}
 }
 
-// Shrink gives back the memory that the body took. It is for an upload that is saved, and must now wait for
+// Shrink gives back the memory for sending the body on. It is for an upload that is saved, and must now wait for
 // other writes of its name. Otherwise one long line would keep its token's other names at the gate.
 func (p *Pass) Shrink() {
 	if p == nil {
@@ -55,7 +55,7 @@ func (p *Pass) Shrink() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !p.hasLeft {
-		g.books.shrink(p.claim, savedBytes+p.upload.DecodedBytes)
+		g.books.shrink(p.claim, savedBytes+p.upload.Size+p.upload.DecodedBytes)
 	}
 }
 

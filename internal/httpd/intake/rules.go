@@ -10,7 +10,7 @@ const (
 	baseBytes         = 256 << 10
 	bodyCopies        = 4
 	mostBufferedBytes = 2 << 20
-	// savedBytes is what an upload still takes once its holders have the body.
+	// savedBytes is what an upload still takes once its holders have the body, beside the one copy that a text keeps here.
 	savedBytes = 32 << 10
 	// memoryBytes is for all the uploads that are being read: one token's share is 32 large ones, or 280 small.
 	memoryBytes = 96 << 20
@@ -129,7 +129,11 @@ func (b *books) leave(c *claim) {
 }
 
 // shrink lowers the memory of a claim that has been met, and admits whoever then can be.
+// A long one stays as it is, or it would move into the share that playlists need.
 func (b *books) shrink(c *claim, toBytes int64) {
+	if !c.isShort() {
+		return
+	}
 	b.memory.add(c.memoryShare(), -c.memoryBytes)
 	c.memoryBytes = toBytes
 	b.memory.add(c.memoryShare(), toBytes)

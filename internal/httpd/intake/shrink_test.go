@@ -2,8 +2,8 @@ package intake
 
 import "testing"
 
-func TestUploadsThatAreSavedAndInLineKeepNoOthersAtTheGate(t *testing.T) {
-	for _, size := range []int64{100, -1} {
+func TestShortUploadsThatAreSavedAndInLineKeepNoOthersAtTheGate(t *testing.T) {
+	for _, size := range []int64{100, 32 << 10} {
 		b := newBooks(1 << 30)
 		claims := make([]*claim, 1000)
 		for i := range claims {
@@ -14,7 +14,7 @@ func TestUploadsThatAreSavedAndInLineKeepNoOthersAtTheGate(t *testing.T) {
 			if !c.isAdmitted() {
 				t.Fatalf("an upload of %d bytes waits for %d that are saved", size, i)
 			}
-			b.shrink(c, savedBytes)
+			b.shrink(c, savedBytes+size)
 		}
 		for _, c := range claims {
 			b.leave(c)
