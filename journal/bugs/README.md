@@ -12,8 +12,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
-| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could | in part | `TestKnownIssueRefusalsTakeTheCPUThatReadsNeed` |
-| [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB | in part | `TestStrangersDoNotStopTheRidersOfAStarvedBox` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
@@ -21,8 +19,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history | no | `TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
-| [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off | no | none |
+| [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 35 s to get over a flood | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
 
 ## Ended with the new door, copysets and catalogue
@@ -30,6 +27,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | bug | what went wrong |
 | --- | --- |
 | [announcement-is-capped](announcement-is-capped.md) | a box with over 16,384 unnamed copies tells readers of only the newest |
+| [audit-clears-a-newer-suspicion](audit-clears-a-newer-suspicion.md) | a keeper's audit could end a suspicion that arose while it ran |
 | [crowd-shuts-newcomers-out](crowd-shuts-newcomers-out.md) | a starved box kept refusing the same riders, while the rest could not even connect |
 | [cut-off-box-refuses-a-public-bucket](cut-off-box-refuses-a-public-bucket.md) | a client stops at the 401 of a box that has not heard that a bucket is public |
 | [dead-holder-never-replaced-above-90-percent](dead-holder-never-replaced-above-90-percent.md) | with the other disks over 90% full, a dead holder was never replaced |
@@ -39,18 +37,22 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [drain-fills-its-last-recipients](drain-fills-its-last-recipients.md) | a drain in a nearly full network stopped, though the other disks had room between them |
 | [go-client-stays-at-a-dead-box](go-client-stays-at-a-dead-box.md) | the Go client went on writing to a dead box while another was well |
 | [go-reads-stay-on-a-dead-h2-connection](go-reads-stay-on-a-dead-h2-connection.md) | over HTTPS, a Go client never left a box that hung |
+| [goodput-falls-in-a-flood](goodput-falls-in-a-flood.md) | starved boxes in a flood sometimes serve less than half of what they could |
+| [h2-unread-on-a-starved-box](h2-unread-on-a-starved-box.md) | unread HTTP/2 answers took a starved box past 300 MB |
+| [hung-keeper-never-answers](hung-keeper-never-answers.md) | a publish at a trusted box whose sync hung got no answer |
 | [publish-flood](publish-flood.md) | an honest import took a trusted box to 1.4 GB, or failed half of its readers |
 | [repair-late-behind-a-second-loss](repair-late-behind-a-second-loss.md) | versions stayed on two copies for two minutes after a wiped box was back |
 | [reset-streams-of-one-name-have-no-order](reset-streams-of-one-name-have-no-order.md) | of abandoned HTTP/2 writes of one name that opened together, the last may be dropped |
+| [signed-read-is-evicted](signed-read-is-evicted.md) | at a full port, a read that has shown a token can be broken off |
+| [slow-sync-falls-behind](slow-sync-falls-behind.md) | a box whose syncs took 200 ms fell seconds behind a quiet ledger |
 | [snapshot-needs-a-trusted-box](snapshot-needs-a-trusted-box.md) | a box that the log has left behind can't catch up with an ordinary site-mate |
+| [stand-in-paces-what-nobody-wants](stand-in-paces-what-nobody-wants.md) | a fourth floor copy stayed for minutes after a heal |
 | [thinning-link-wastes-a-snapshot](thinning-link-wastes-a-snapshot.md) | when a link thins during a snapshot, most of what crosses it for minutes is thrown away |
 | [unread-calls-pass-the-memory-bound](unread-calls-pass-the-memory-bound.md) | callers who don't read a service's answers can take a box past 300 MB |
-| [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box |
-| [slow-sync-falls-behind](slow-sync-falls-behind.md) | a box whose syncs took 200 ms fell seconds behind a quiet ledger |
-| [wiped-holder-refills-at-leisure](wiped-holder-refills-at-leisure.md) | a wiped box took over 60 s to refill, if its copysets had former holders |
-| [hung-keeper-never-answers](hung-keeper-never-answers.md) | a publish at a trusted box whose sync hung got no answer |
 | [wiped-box-drops-a-query](wiped-box-drops-a-query.md) | a box that was catching up gave an origin's answer for no query |
-| [audit-clears-a-newer-suspicion](audit-clears-a-newer-suspicion.md) | a keeper's audit could end a suspicion that arose while it ran |
+| [wiped-holder-refills-at-leisure](wiped-holder-refills-at-leisure.md) | a wiped box took over 60 s to refill, if its copysets had former holders |
+| [write-stays-at-a-failed-handshake](write-stays-at-a-failed-handshake.md) | a Go write whose TLS handshake fails is called unsure, and tries no other box |
+| [wrong-clock-misses-a-412](wrong-clock-misses-a-412.md) | a box with a wrong clock served an S3 range just after an overwrite |
 
 ## Ended with format 4
 
