@@ -96,13 +96,14 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if waited >= patience && l.isQueued(box, asked) {
 			return waited + liveness.Turn
 		}
-		if waited >= patience/4 && l.isRehoming(box) { // early enough for its probes to tell
-			return max(patience+rehomeTime, activePeerFactor*patience)
+		allowed := patience
+		if waited >= patience/4 { // early enough for its probes to tell
+			allowed += l.rehomingTime(box, asked)
 		}
 		if active() {
-			return activePeerFactor * patience
+			return max(allowed, activePeerFactor*patience)
 		}
-		return patience
+		return allowed
 	})
 	defer cancel()
 

@@ -143,7 +143,8 @@ func (m *Mesh) watchLocked(c *connection) {
 	count(&w.calling, activity.Calling || retired || c.link.alive.Suspect())
 	count(&w.noticed, activity.Noticed || w.noticed > 0)
 	count(&w.unanswered, activity.Pinged)
-	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks {
+	// All of a silent home's splices are tried at once, idle or not, since reads wait for new ones only at the onset.
+	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks || c.spliced && m.suspectLocked(c.home) {
 		c.Ping()
 	}
 	if w.unanswered >= suspectTicks && !retired {
