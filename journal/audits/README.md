@@ -15,4 +15,5 @@ were designed is in [the journal](../README.md#checking-the-promises).
   [the voters](changed-tests-voters.md), [freshness](changed-tests-freshness.md), [repair](changed-tests-repair.md),
   [the ports](changed-tests-doors.md) and [the tools](changed-tests-tools.md)
 - [outside-check-streams](outside-check-streams.md): its runs with live streams, HTTP/2, graceful stops and slow boxes
+- [outside-check-venues](outside-check-venues.md): its runs with half of the sites behind NAT, and with lines of writes
 - [services-that-remember](services-that-remember.md): five bugs, and a check that transactions are serialisable under faults
