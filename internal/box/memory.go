@@ -19,6 +19,8 @@ const (
 	// Chunks that are read often may take one part in cacheShare of the memory that is left after ownBytes.
 	cacheShare = 4
 	ownBytes   = 256 << 20
+	// Go's runtime collects sooner, and gives pages back, to stay within runtimePercent of the box's memory. The program's code needs some of the rest.
+	runtimePercent = 80
 
 	// A box that allocates less than quietBytes in trimEvery has no reads to delay.
 	trimEvery  = 5 * time.Second
@@ -37,6 +39,7 @@ func (b *box) wireMemory() error {
 	b.delivery.Fetcher.Cache.LimitMemory((memory.Limit() - ownBytes) / cacheShare)
 	b.add("memory", b.trimMemory)
 	if b.cfg.PaceCollector {
+		debug.SetMemoryLimit(memory.Limit() / 100 * runtimePercent)
 		b.add("collector", tune.PaceCollector)
 	}
 	return nil
