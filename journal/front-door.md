@@ -101,3 +101,8 @@ Three changes then went in together with those pipes. The calls had come late be
 
 No rider on a kept connection failed in any run. Those who still can are inside the burst, in its first 0.2 s, and wait for the box to get through it.
 `TLS unread answers` failed 2 runs of 8 in the same way. On eight cores, as `lab/faults/attacks` gives each lane, both passed 4 of 4 with no rider failed, at a load average of 70 to 100. Newest first would only choose other riders to fail, and was not built.
+
+## The collector must know the limit too
+
+The ports were sized to the machine, but Go's runtime knew of no limit without `GOMEMLIMIT`. On a machine of 300 MB, the attack of HTTP/2 bodies that stop
+took a box to 356 and 362 MB in 2 runs of 10. With a soft limit of 80%, and no other change, the most in 16 runs was 248. Its cost in CPU was not measured.
