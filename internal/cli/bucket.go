@@ -54,9 +54,10 @@ func bucket(in *invocation) *cobra.Command {
 	// journal/never-backwards.md.
 	noCookie := flags.Bool("no-cookie", false, "set no session cookie, though a browser may then be served a mix of two releases")
 	cookie := flags.Bool("cookie", false, "set the session cookie, as a new bucket does")
-	// Ends every splice of two versions by a tool that sends no If-Match, however slow its download. Off, since Debian's aws can then download
-	// no large object that was ever overwritten. Turn it on where a wrong file is worse than none: journal/s3-reads.md.
-	pinnedRanges := flags.Bool("pinned-ranges", false, "have S3 refuse a signed range without If-Match or versionId, of a name that has had another version; =false ends that")
+	pinnedRanges := flags.Bool("pinned-ranges", true, "have S3 refuse a signed range without If-Match or versionId, of a name that has had another version; with =false, a download may join two versions")
+	// Keeps publishes going when the trusted disks are full. Off, since a version with no trusted copy is lost with three ordinary boxes.
+	// Turn it on for what can be made again, such as live video. The gain was not measured: journal/keepers.md.
+	allowUnkept := flags.Bool("allow-unkept", false, "acknowledge a publish though no trusted box has room for it; undo it with --allow-unkept=false")
 	// Let the bucket's services keep state and call other servers. Off, since any caller can then fill the bucket or load that server, and
 	// the services no longer run on ordinary boxes. Turn them on for a service that needs them: journal/services-that-remember.md.
 	writable := flags.StringArray("writable", nil, "let the bucket's services write the keys that begin with this, which become private; repeat it to give all of several")
@@ -81,6 +82,7 @@ func bucket(in *invocation) *cobra.Command {
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
 			PinnedRanges:  given(cmd, "pinned-ranges", *pinnedRanges),
+			AllowUnkept:   given(cmd, "allow-unkept", *allowUnkept),
 			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
 			Writable:      given(cmd, "writable", *writable),
 			AllowFetch:    given(cmd, "allow-fetch", *allowFetch),
@@ -92,7 +94,9 @@ func bucket(in *invocation) *cobra.Command {
 				return err
 			}
 			if len(args) == 1 {
-				buckets = map[string]object.BucketReport{args[0]: buckets[args[0]]}
+				report, hasSettings := buckets[args[0]]
+				report.PinnedRanges = report.PinnedRanges || !hasSettings
+				buckets = map[string]object.BucketReport{args[0]: report}
 			}
 		case len(args) == 0:
 			return fmt.Errorf("usage: %s", cmd.UseLine())
@@ -135,8 +139,11 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		if b.IgnoreQuery {
 			access += ",ignore-query"
 		}
-		if b.PinnedRanges {
-			access += ",pinned-ranges"
+		if !b.PinnedRanges {
+			access += ",unpinned-ranges"
+		}
+		if b.AllowUnkept {
+			access += ",allow-unkept"
 		}
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()

@@ -42,8 +42,12 @@ type Bucket struct {
 	Index string `cbor:"7,keyasint,omitempty" json:"index,omitempty"`
 	// CORS says which other origins' pages may use the bucket. With no rule, any may. It must not be modified.
 	CORS []CORSRule `cbor:"8,keyasint,omitempty" json:"cors,omitempty"`
-	// PinnedRanges has S3 refuse a tool's later range that names no version, of any name that has had more than one.
-	PinnedRanges bool `cbor:"60,keyasint,omitempty" json:"pinned_ranges,omitempty"`
+	// UnpinnedRanges has S3 serve a tool's later range that names no version, though the name has had more than one.
+	UnpinnedRanges bool `cbor:"201,keyasint,omitempty" json:"-"`
+	// Format4Pinned has no effect. Entries of format 4 set it, and their rows must have the same bytes on every box.
+	Format4Pinned bool `cbor:"60,keyasint,omitempty" json:"-"`
+	// AllowUnkept lets a publish be acknowledged when no trusted box has room for its bytes.
+	AllowUnkept bool `cbor:"202,keyasint,omitempty" json:"allow_unkept,omitempty"`
 	// QuotaBytes bounds the bucket's kept versions, unless it is zero. See Quota.
 	QuotaBytes int64 `cbor:"30,keyasint,omitempty" json:"quota_bytes,omitempty"`
 	// Purges are never shown, since a private bucket's names are in them.
@@ -57,6 +61,7 @@ type Bucket struct {
 // A BucketReport is a bucket's settings, and how full it is.
 type BucketReport struct {
 	Bucket
+	PinnedRanges bool `json:"pinned_ranges"`
 	// UsedBytes count toward LimitBytes, which is its quota or the default one, or zero for none.
 	UsedBytes  int64 `json:"used_bytes,omitempty"`
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
@@ -110,7 +115,9 @@ type BucketChange struct {
 	ExpiryName    *string   `cbor:"6,keyasint,omitzero" json:"expiry_name,omitempty"`
 	Index         *string   `cbor:"7,keyasint,omitzero" json:"index,omitempty"`
 	NoCookie      *bool     `cbor:"9,keyasint,omitzero" json:"no_cookie,omitempty"`
-	PinnedRanges  *bool     `cbor:"60,keyasint,omitzero" json:"pinned_ranges,omitempty"`
+	PinnedRanges  *bool     `cbor:"201,keyasint,omitzero" json:"pinned_ranges,omitempty"`
+	Format4Pinned *bool     `cbor:"60,keyasint,omitzero" json:"-"`
+	AllowUnkept   *bool     `cbor:"202,keyasint,omitzero" json:"allow_unkept,omitempty"`
 	QuotaBytes    *int64    `cbor:"30,keyasint,omitzero" json:"quota_bytes,omitempty"`
 	// CORS is a list even when it is empty: a nil one would be encoded as no change.
 	CORS *[]CORSRule `cbor:"8,keyasint,omitzero" json:"cors,omitempty"`
@@ -119,6 +126,9 @@ type BucketChange struct {
 	AllowFetch *[]string `cbor:"162,keyasint,omitzero" json:"allow_fetch,omitempty"`
 	Secret     *Secret   `cbor:"163,keyasint,omitzero" json:"-"`
 }
+
+// NeedsFormat5 reports whether the change has a setting that a box of the ledger's format 4 would ignore.
+func (c BucketChange) NeedsFormat5() bool { return c.PinnedRanges != nil || c.AllowUnkept != nil }
 
 // With is the bucket after a change.
 func (b Bucket) With(c BucketChange) Bucket {
@@ -136,7 +146,11 @@ func (b Bucket) With(c BucketChange) Bucket {
 	set(&b.ExpiryName, c.ExpiryName)
 	set(&b.Index, c.Index)
 	set(&b.NoCookie, c.NoCookie)
-	set(&b.PinnedRanges, c.PinnedRanges)
+	if c.PinnedRanges != nil {
+		b.UnpinnedRanges = !*c.PinnedRanges
+	}
+	set(&b.Format4Pinned, c.Format4Pinned)
+	set(&b.AllowUnkept, c.AllowUnkept)
 	set(&b.QuotaBytes, c.QuotaBytes)
 	if c.CORS != nil {
 		b.CORS = append([]CORSRule(nil), *c.CORS...) // which is nil for none

@@ -17,7 +17,7 @@ func (fe *Frontend) buckets(*http.Request) (any, error) {
 
 func (fe *Frontend) report(bucket string, settings object.Bucket) object.BucketReport {
 	used, limit := fe.cfg.Ledger.Usage(bucket)
-	report := object.BucketReport{Bucket: settings, UsedBytes: used, LimitBytes: limit}
+	report := object.BucketReport{Bucket: settings, PinnedRanges: !settings.UnpinnedRanges, UsedBytes: used, LimitBytes: limit}
 	if powers := settings.Powers; powers != nil {
 		report.Writable = powers.Writable
 		report.AllowFetch = powers.AllowFetch

@@ -3,30 +3,46 @@ package s3
 import (
 	"net/http"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
 // refuseUnpinnedRange ends a download in parts that a publish may have overtaken. Some tools send nothing that ties a part to the
-// version which they began, so such a request is also a new reader's. No memory at the box could tell the two apart.
-func (c *call) refuseUnpinnedRange(served *object.Record) error {
-	ifMatch := c.r.Header.Get("If-Match")
-	isPinned := ifMatch != "" && ifMatch != "*" || c.r.Header.Get("If-Range") != "" || c.query.Has("versionId")
-	if isPinned || !c.signedInHeader {
+// version which they began, so such a request is also a new reader's. No memory or clock at the box could tell the two apart.
+func (c *call) refuseUnpinnedRange(answer *api.Answer) error {
+	served := &answer.Record
+	if !c.isUnpinnedLaterRange(served) || c.Catalog.Bucket(c.bucket).UnpinnedRanges {
 		return nil
+	}
+	if !c.hasOtherVersions(served) && !answer.Stale && !c.isPublishersRead() {
+		// The first part may have come from a box that is ahead of this one. A box that is cut off must go on serving, and says so.
+		_, err := api.Confirm(c.ctx, c.Catalog)
+		answer.Stale = err != nil
+	}
+	if !c.hasOtherVersions(served) {
+		return nil
+	}
+	return object.Refuse(object.ConditionFailed, "%s has had other versions, so this range could join two of them. Send If-Match or versionId, as newer tools do; "+
+		"or download it in one request, as aws s3api get-object does; or accept the risk with: tidewater bucket %s --pinned-ranges=false", c.name, c.bucket)
+}
+
+// isUnpinnedLaterRange reports whether a tool asks for a part other than the first, and doesn't say of which version.
+func (c *call) isUnpinnedLaterRange(served *object.Record) bool {
+	ifMatch := c.r.Header.Get("If-Match")
+	isPinned := ifMatch != "" && ifMatch != "*" || c.r.Header.Get("If-Range") != "" || c.namesVersion()
+	if isPinned || !c.signedInHeader {
+		return false
 	}
 	status, span := c.decide("", served)
-	if status != http.StatusPartialContent || span.Offset == 0 {
-		return nil
-	}
+	return status == http.StatusPartialContent && span.Offset > 0
+}
+
+func (c *call) namesVersion() bool {
+	version, _ := parseVersionID(c.query.Get("versionId"))
+	return version != 0
+}
+
+func (c *call) hasOtherVersions(served *object.Record) bool {
 	newest, _ := c.Catalog.Newest(c.name)
-	if newest.Version < served.Version { // which the box was lent
-		newest = *served
-	}
-	switch {
-	case newest.Previous != 0 && c.Catalog.Bucket(c.bucket).PinnedRanges:
-		return object.Refuse(object.ConditionFailed, "%s has had other versions, and its bucket pins ranges: send If-Match or versionId with this one", c.name)
-	case c.Catalog.IsRecent(newest, newest.RangeWindow()):
-		return object.Refuse(object.ConditionFailed, "%s has just been replaced, so this range may be meant for another version; begin again in 8 s, or send If-Match", c.name)
-	}
-	return nil
+	return served.Previous != 0 || newest.Version > served.Version
 }

@@ -24,8 +24,9 @@ func overwritten(t *testing.T, age time.Duration) (r rig, old, newest *sdk.PutOb
 	return r, old, r.put("tiles", "bbbb")
 }
 
-func TestAnyBoxEndsADownloadInTheEightSecondsAfterALongStandingVersionIsReplaced(t *testing.T) {
-	r, _, _ := overwritten(t, time.Minute)
+func TestAnyBoxRefusesABareLaterRangeHoweverLongAgoItsNameWasOverwritten(t *testing.T) {
+	r, _, _ := overwritten(t, time.Second)
+	r.box.Pass(10 * time.Minute)
 	ordinary := at(t, r.box, nil)
 	for _, box := range []rig{r, at(t, r.box, []byte(secret)), ordinary} {
 		for _, span := range []string{"2-3", "2-", "-1"} {
@@ -35,20 +36,15 @@ func TestAnyBoxEndsADownloadInTheEightSecondsAfterALongStandingVersionIsReplaced
 	anyVersion := r.part("2-")
 	anyVersion.IfMatch = new("*")
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, anyVersion))
-	r.box.Pass(8 * time.Second)
-	r.reads(r.part("2-"), "bb")
-	ordinary.reads(r.part("2-"), "bb")
 }
 
-func TestNeitherAFurtherPublishNorAReleaseEndsThoseEightSeconds(t *testing.T) {
+func TestABareLaterRangeIsRefusedThoughTheEarlierVersionWasReleased(t *testing.T) {
 	r, old, _ := overwritten(t, time.Minute)
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("tiles"), VersionId: old.VersionId}))
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("tiles")}))
 	r.box.Pass(time.Second)
 	r.put("tiles", "cccc")
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
-	r.box.Pass(7 * time.Second)
-	r.reads(r.part("2-"), "cc")
 }
 
 func TestAReadThatCannotBeSplicedIsNeverRefusedAfterAnOverwrite(t *testing.T) {
@@ -82,14 +78,14 @@ func TestAPlayersRangeIsServedJustAfterAnOverwrite(t *testing.T) {
 	}
 }
 
-func TestRangesOfANameThatChangesAllTheTimeAreServedAtOnce(t *testing.T) {
-	r, _, _ := overwritten(t, 50*time.Second)
+func TestABucketThatDoesNotPinRangesServesThemJustAfterAnOverwrite(t *testing.T) {
+	r, _, _ := overwritten(t, time.Minute)
+	must(0, r.box.Configure(r.ctx, "clips", object.BucketChange{PinnedRanges: new(false)}))
 	r.reads(r.part("2-"), "bb")
 }
 
-func TestABucketThatPinsRangesRefusesThemForAsLongAsANameHasHadAnotherVersion(t *testing.T) {
+func TestABareLaterRangeIsServedUntilItsNameHasASecondVersion(t *testing.T) {
 	r := newRig(t)
-	must(0, r.box.Configure(r.ctx, "clips", object.BucketChange{PinnedRanges: new(true)}))
 	r.put("tiles", "aaaa")
 	r.reads(r.part("2-"), "aa")
 	r.put("tiles", "bbbb")

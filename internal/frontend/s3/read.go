@@ -102,7 +102,7 @@ func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
 	}
 	refusal := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
 	if refusal == nil && err == nil {
-		refusal = c.refuseUnpinnedRange(&answer.Record)
+		refusal = c.refuseUnpinnedRange(&answer)
 	}
 	if refusal != nil {
 		return discard(answer, refusal)
