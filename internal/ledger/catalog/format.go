@@ -12,8 +12,10 @@ type Format uint8
 const (
 	// Format4 is the first that an entry begins.
 	Format4 Format = 4
+	// Format5 changes what some entries do. A rule asks for it by the Format of its step or Summary.
+	Format5 Format = 5
 	// NewestFormat is the latest that this build knows. A box takes no entry from a later one.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )
 
 // BeginFormat is the command that begins a format. It does nothing if that, or a later one, has begun already.

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 )
 
-// BeforeFormat has a function called before the replica stores anything of a later format than it has, and so
+// BeforeFormat has a function called before the replica stores anything of the newest format, and so
 // before any other box can get that from it. The function must not call the replica.
 func (r *Replica) BeforeFormat(prepare func()) {
 	r.mu.Lock()
@@ -25,7 +25,7 @@ func (r *Replica) admitFormatLocked(f catalog.Format) error {
 		r.reportOutdated.Do(func() { r.slog.Error("this box has stopped following the ledger", "err", err) })
 		return err
 	}
-	if r.beforeFormat != nil {
+	if f == catalog.NewestFormat && r.beforeFormat != nil {
 		r.beforeFormat()
 	}
 	return nil

@@ -22,7 +22,7 @@ type stored struct {
 
 func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format, commit := range map[int]string{1: "5201550", 2: "903b918", 3: formatThree} {
+	for format, commit := range map[int]string{1: "5201550", 2: "903b918", 3: formatThree, 4: formatFour} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			old := buildCommit(t, commit)

@@ -23,9 +23,8 @@ func TestAnOrdinaryBoxsFileInDoubtIsAdoptedAndTheUsualCommandsReadAndReleaseIt(t
 		os.Mkdir(filepath.Dir(path), 0o700),
 		os.WriteFile(path, content, 0o600),
 		os.WriteFile(path+".name", []byte("6 maps/a+b\n"), 0o600)))
-	for _, b := range n.Boxes {
-		replace(b, harness.Binary(t))
-	}
+	n.Stop()
+	n.StartAgainOf(harness.Binary(t))
 
 	b := n.Boxes[0]
 	var found []harness.Found

@@ -12,8 +12,11 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// formatThree is the last commit that wrote disks of format 3, and the only one that can run beside this build.
-const formatThree = "1134512f"
+// These are the last commits that wrote disks of formats 3 and 4. Only the second can run beside this build.
+const (
+	formatThree = "1134512f"
+	formatFour  = "d7303520"
+)
 
 // buildRelease builds this checkout under a release's number.
 func buildRelease(t *testing.T, version string) string { return buildIn(t, "../../..", version) }
