@@ -31,7 +31,7 @@ const (
 type Refusal struct {
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
-	// Version is the deletion's, if that is why a name was not found.
+	// Version is the deletion's, if that is why a name was refused.
 	Version uint64 `json:"-"`
 	// Stale is set if the name may have been published since that deletion, unknown to the box, or may no longer redirect to what was refused, or be private.
 	Stale bool `json:"-"`
@@ -115,6 +115,12 @@ func final(err error) bool {
 	}
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Status < http.StatusInternalServerError && !refusal.Stale
+}
+
+// isDenial reports whether a refusal is what a name has come to, and so has a place among its versions. An origin's takedown may be a 403.
+func isDenial(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && (refusal.Status == http.StatusNotFound || refusal.Version != 0 && refusal.Status < http.StatusInternalServerError)
 }
 
 // A localError is this machine's own, such as a full disk.

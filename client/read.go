@@ -135,7 +135,7 @@ func (r *read) run(ctx context.Context) error {
 	for range rounds {
 		err := r.client.failOver(ctx, boxes, r.attempt)
 		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
-		isStaleDeletion := errors.Is(err, ErrStale) && errors.Is(err, ErrNotFound)
+		isStaleDeletion := errors.Is(err, ErrStale) && isDenial(err)
 		if !isStaleDeletion || r.client.note(r.deleted, r.deletion) {
 			return err
 		}
@@ -166,7 +166,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		return r.startAgain(fmt.Errorf("version %d was no longer there to resume", r.info.Version))
 	case resuming && resp.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return r.startAgain(errors.New("the box has a shorter version"))
-	case errors.Is(err, ErrNotFound) && r.opts.Version == 0 && !r.client.note(name, sightingOf(resp)):
+	case isDenial(err) && r.opts.Version == 0 && !r.client.note(name, sightingOf(resp)):
 		return errOvertaken
 	case errors.Is(err, ErrStale):
 		r.deleted = name

@@ -310,3 +310,14 @@ func TestAReadOfAPublicBucketLeavesABoxThatStillTakesItForPrivate(t *testing.T) 
 		t.Error(err)
 	}
 }
+
+func TestAnOriginsTakedownCountsAsSeen(t *testing.T) {
+	rider := clientOf(t, serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(headerVersion, "5")
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	_, _, err := rider.Get(t.Context(), "clips/goal", ReadOptions{})
+	if seen := rider.Seen("clips/goal"); err == nil || seen != 5 {
+		t.Errorf("the client has seen version %d, after: %v", seen, err)
+	}
+}

@@ -35,6 +35,11 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 		for turn := 0; ctx.Err() == nil; turn++ {
 			began := time.Now()
 			now, err := c.poll(ctx, name, opts)
+			// Something else may show the Client a newer version while the caller has this one.
+			polled := c.Seen(name)
+			if now.Name == name && now.Version != 0 {
+				polled = min(polled, now.Version)
+			}
 			isNews := err == nil && succeeds(now, shown)
 			switch {
 			case ctx.Err() != nil:
@@ -55,7 +60,7 @@ func (c *Client) Watch(ctx context.Context, name string, opts WatchOptions) iter
 			if err != nil || now.Stale {
 				box = boxes[turn%len(boxes)]
 			}
-			if !c.awaitNewer(ctx, box, name, opts) {
+			if !c.awaitNewer(ctx, box, name, polled, opts) {
 				sleepUntil(ctx, began.Add(minPollInterval))
 			} else if !isNews {
 				sleepUntil(ctx, began.Add(firstPause))
@@ -83,16 +88,16 @@ func (c *Client) poll(ctx context.Context, name string, opts WatchOptions) (Info
 	return found, err
 }
 
-// awaitNewer has a box hold a request until it has a newer version or deletion than any seen, and reports whether it does.
+// awaitNewer has a box hold a request until it has a newer version or deletion than was polled, and reports whether it does.
 // A failure needs no handling, since the next poll finds a box that works.
-func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, opts WatchOptions) bool {
+func (c *Client) awaitNewer(ctx context.Context, box *url.URL, name string, polled uint64, opts WatchOptions) bool {
 	ctx, cancel := context.WithTimeout(ctx, watchWait+c.cfg.Patience)
 	defer cancel()
 	req, err := newRequest(ctx, http.MethodHead, box, name, nil, nil)
 	if err != nil {
 		return false
 	}
-	wanted := c.Seen(name) + 1
+	wanted := polled + 1
 	req.URL.RawQuery = opts.Signature
 	req.Header.Set(headerMinVersion, strconv.FormatUint(wanted, 10))
 	req.Header.Set("Prefer", fmt.Sprintf("wait=%d", watchWait/time.Second))

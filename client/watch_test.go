@@ -73,3 +73,22 @@ func TestAWatchFollowsAFolderToAnotherIndexOfTheSameRelease(t *testing.T) {
 		t.Errorf("the watch told of %q", told)
 	}
 }
+
+func TestAWatchWaitsForTheVersionAfterItsOwnLastWhateverElseItsClientHasSeen(t *testing.T) {
+	var newest atomic.Uint64
+	newest.Store(1)
+	rider := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		if wanted := r.Header.Get(headerMinVersion); r.Header.Get("Prefer") != "" && wanted != "2" {
+			t.Errorf("the watch waited for version %s", wanted)
+		}
+		w.Header().Set(headerVersion, strconv.FormatUint(newest.Load(), 10))
+		w.Header().Set("Content-Length", "0")
+	}))
+	for info := range rider.Watch(t.Context(), "transit/board", WatchOptions{}) {
+		if info.Version == 2 {
+			return
+		}
+		newest.Store(2)
+		rider.Remember("transit/board", 2)
+	}
+}

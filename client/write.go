@@ -84,6 +84,17 @@ func (c *Client) Delete(ctx context.Context, name string) (uint64, error) {
 	})
 }
 
+// DeleteExisting is Delete, but fails with ErrConditionFailed if the ledger finds nothing to delete.
+func (c *Client) DeleteExisting(ctx context.Context, name string) (uint64, error) {
+	return c.write(ctx, name, 0, http.StatusNoContent, nil, func(box *url.URL) (*http.Request, error) {
+		req, err := newRequest(ctx, http.MethodDelete, box, name, nil, nil)
+		if err == nil {
+			req.Header.Set("If-Match", "*")
+		}
+		return req, err
+	})
+}
+
 // Release gives up one version for good, which frees its disk. Releasing the newest deletes the name.
 func (c *Client) Release(ctx context.Context, name string, version uint64) error {
 	if version == 0 {

@@ -100,12 +100,15 @@ export class Tidewater {
       const beganMs = performance.now();
       let stale = false;
       let news;
+      let looked = Infinity;
       try {
         // A browser's cache would otherwise hide a new version for as long as its publisher allows.
         const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
         stale = head.result.stale;
+        looked = head.result.version;
         if (head.identity !== shown) {
           const whole = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
+          looked = whole.result.version;
           if (whole.identity !== shown) news = whole;
         }
       } catch (error) {
@@ -115,6 +118,7 @@ export class Tidewater {
         stale = !isAbsent || error.stale;
         if (isAbsent && shown !== null) news = null;
       }
+      const polled = Math.min(this.#newest(name), looked); // something else may show this client a newer one meanwhile
       if (news !== undefined) {
         shown = news && news.identity;
         yield news && news.result;
@@ -123,16 +127,15 @@ export class Tidewater {
       const boxes = this.#inOrder();
       const box = boxes[stale ? turn % boxes.length : 0];
       const mayHold = this.#held < MAX_HELD || globalThis.location === undefined || box.startsWith("https:");
-      const isNewer = (mayHold || stale) && (await this.#awaitNewer(box, name, path, signal, mayHold));
+      const isNewer = (mayHold || stale) && (await this.#awaitNewer(box, name, polled + 1, path, signal, mayHold));
       if (!isNewer || news === undefined) await sleep(beganMs + (isNewer ? FIRST_PAUSE_MS : LEAST_LOOK_MS) - performance.now());
     }
   }
 
-  /** Has a box hold a request until it has a newer version or deletion than any seen, and says whether it does. Without mayHold, it only asks. */
-  async #awaitNewer(box, name, path, signal, mayHold) {
+  /** Has a box hold a request until it has a version or deletion as new as is wanted, and says whether it does. Without mayHold, it only asks. */
+  async #awaitNewer(box, name, wanted, path, signal, mayHold) {
     signal?.throwIfAborted();
     if (mayHold) this.#held++;
-    const wanted = this.#newest(name) + 1;
     const headers = mayHold ? { "Tidewater-Min-Version": String(wanted), Prefer: `wait=${WAIT_S}` } : {};
     try {
       const { response } = await fetchWhole(box + path, { method: "HEAD", cache: "no-store", headers }, WAIT_S * 1000 + this.#patienceMs, signal);
@@ -241,7 +244,8 @@ export class Tidewater {
     if (response.ok && exact && version !== Number(exact)) {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
     }
-    if (response.ok || response.status === 404) {
+    const isDenial = response.status === 404 || (version > 0 && response.status < 500); // an origin's takedown may be a 403
+    if (response.ok || isDenial) {
       if (exact) this.#note(name, version);
       else if (!this.#see(name, sightingOf(response, version), stale, sentTag)) throw new Behind(name, version);
     }

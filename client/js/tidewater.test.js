@@ -376,3 +376,22 @@ test("a watch follows a folder to another index of the same release, gives each 
   const watch = new Tidewater([only.url], patient).watch("f/", { signal: AbortSignal.timeout(30_000) });
   for (const text of ["first", "second", "third"]) assert.equal((await watch.next()).value.text(), text);
 });
+
+test("an origin's takedown counts as seen", async (t) => {
+  const only = await box(t, refuse(403, { "Tidewater-Version": 5 }), serve(4), serve(6));
+  const tidewater = new Tidewater([only.url], patient);
+  await assert.rejects(tidewater.get("b/k"), { status: 403 });
+  assert.equal((await tidewater.get("b/k")).version, 6);
+});
+
+test("a watch waits for the version after its own last, whatever else its client has seen", async (t) => {
+  let newest = 1;
+  const only = await box(t, (response) => serve(newest)(response));
+  const tidewater = new Tidewater([only.url], patient);
+  const watch = tidewater.watch("b/k");
+  await watch.next();
+  newest = 2;
+  await tidewater.get("b/k");
+  assert.equal((await watch.next()).value.version, 2);
+  assert.equal(only.asked.find((r) => r.headers.prefer).headers["tidewater-min-version"], "2");
+});
