@@ -46,7 +46,7 @@ func namesOf(leaf *x509.Certificate) []string {
 
 // check refuses a pair that riders' clients would, as far as can be told without knowing whom they trust.
 func check(chainPEM, keyPEM []byte, now time.Time) (tls.Certificate, error) {
-	pair, err := tls.X509KeyPair(chainPEM, keyPEM)
+	pair, err := parsePair(chainPEM, keyPEM)
 	if err != nil {
 		return pair, object.Refuse(object.Malformed, "that is not a certificate and its key, both in PEM: %v", err)
 	}

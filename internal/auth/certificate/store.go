@@ -39,12 +39,12 @@ type Store struct {
 
 // Open reads the files.
 func Open(files Files, log *slog.Logger) (*Store, error) {
-	own, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	own, err := loadPair(files.Cert, files.Key)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{files: files, log: log, own: &own, loaded: time.Now()}
-	if shared, err := tls.LoadX509KeyPair(files.Kept, files.Kept); err == nil { // otherwise it is fetched again
+	if shared, err := loadPair(files.Kept, files.Kept); err == nil { // otherwise it is fetched again
 		s.shared.Store(&shared)
 	}
 	return s, nil
@@ -97,7 +97,7 @@ func (s *Store) fromFiles() *tls.Certificate {
 	defer s.mu.Unlock()
 	if time.Since(s.loaded) >= reloadEvery {
 		s.loaded = time.Now()
-		if next, err := tls.LoadX509KeyPair(s.files.Cert, s.files.Key); err != nil {
+		if next, err := loadPair(s.files.Cert, s.files.Key); err != nil {
 			s.log.Warn("can't read the TLS certificate again, and will keep the old one", "err", err)
 		} else {
 			s.own = &next
