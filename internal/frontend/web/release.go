@@ -133,7 +133,7 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 	}
 	parsed, err := rules.Parse(offered.Rules, settings.Hosts)
 	if err == nil {
-		err = parsed.CheckFiles(files)
+		err = parsed.CheckFiles(files, settings.IndexKey())
 	}
 	if err != nil {
 		return done, err

@@ -17,6 +17,8 @@ type Header struct{ Name, Value string }
 type headerBlock struct {
 	// lines are in the file's order, and merged is what they come to if no other path matches.
 	lines, merged []Header
+	// lastLine is that of the last header, if there is one.
+	lastLine line
 	// hasPlaceholders is set if a value takes something from the path.
 	hasPlaceholders bool
 }
@@ -82,11 +84,33 @@ func (r *Rules) addHeadersLine(l line) error {
 	}
 	last := &r.headers.rules[len(r.headers.rules)-1]
 	block := &last.action
+	block.lastLine = l
 	block.lines = append(block.lines, h)
 	block.merged = merge(block.merged, h)
 	if expand(h.Value, last.path.valuesIn(last.path.example()), escapePath) != h.Value {
 		block.hasPlaceholders = true
 		return checkColons(h.Value)
+	}
+	return nil
+}
+
+// checkWrappedValues refuses a path that looks like the rest of the value above it, as a policy's source does.
+// The headers below it would go to that path, and be lost to the one that they were written under.
+func (r *Rules) checkWrappedValues() error {
+	for i := 1; i < len(r.headers.rules); i++ {
+		above := &r.headers.rules[i-1]
+		path := r.headers.rules[i].line
+		if len(above.action.lines) == 0 {
+			continue
+		}
+		isIndented := path.indent > above.line.indent && path.indent >= above.action.lastLine.indent
+		isSource := isAbsolute(path.text) && !strings.HasSuffix(withoutComment(path.text), "*")
+		lastHeader := above.action.lines[len(above.action.lines)-1]
+		followsPolicy := strings.Contains(lastHeader.Name, "-Policy") && path.number == above.action.lastLine.number+1
+		if isIndented || isSource && followsPolicy {
+			return path.refuse(errors.New("this would begin a new path, and take the headers below it. " +
+				"A value has one line; if this is a path, put an empty line before it, and don't indent it"))
+		}
 	}
 	return nil
 }

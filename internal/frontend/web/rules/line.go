@@ -19,6 +19,8 @@ type line struct {
 	file   string
 	number int
 	text   string
+	// indent is how many spaces and tabs came before the text.
+	indent int
 }
 
 // linesOf yields every line but blank ones and comments. A byte order mark may begin any line of files that were joined.
@@ -33,6 +35,7 @@ func linesOf(file, text string) iter.Seq[line] {
 		for raw := range strings.Lines(text) {
 			number++
 			l := line{file: file, number: number, text: strings.TrimFunc(raw, isMargin)}
+			l.indent = len(raw) - len(strings.TrimLeft(raw, " \t"))
 			isComment := strings.HasPrefix(l.text, "#") && l.check() == nil
 			if l.text != "" && !isComment && !yield(l) {
 				return

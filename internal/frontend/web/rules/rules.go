@@ -5,6 +5,7 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/object"
@@ -31,7 +32,7 @@ func Parse(files object.RuleFiles, hosts []string) (*Rules, error) {
 	}
 	r, err := parse(files)
 	if err == nil {
-		err = r.checkLoops(hosts)
+		err = cmp.Or(r.checkWrappedValues(), r.checkLoops(hosts))
 	}
 	if err != nil {
 		return nil, err
@@ -66,21 +67,35 @@ func parse(files object.RuleFiles) (r *Rules, first error) {
 }
 
 // CheckFiles refuses a release with a file that a rule is meant to hide. Rules hold only at host names,
-// so it could still be read under the bucket's name at any box.
-func (r *Rules) CheckFiles(files []object.File) error {
+// so it could still be read under the bucket's name at any box. index is the document that stands for a folder.
+func (r *Rules) CheckFiles(files []object.File, index string) error {
 	for _, hiding := range r.redirects.rules {
 		if !hiding.action.force || hiding.action.status < firstRefusal {
 			continue
 		}
 		for _, file := range files {
-			path := "/" + file.Key
-			if path != hiding.action.rest && hiding.path.matchPath(path, nil) {
+			paths := pathsTo(file.Key, index)
+			isHidden := slices.ContainsFunc(paths, func(path string) bool { return hiding.path.matchPath(path, nil) })
+			if isHidden && !slices.Contains(paths, hiding.action.rest) {
 				return hiding.line.refuse(fmt.Errorf("this would not hide %s, which anyone could read at a box's own URL; "+
 					"leave it out of the folder. %s", file.Key, usePrivateBucket))
 			}
 		}
 	}
 	return nil
+}
+
+// pathsTo gives every path that may lead to a file: its own, its clean URL's and its folder's.
+func pathsTo(key, index string) []string {
+	own := "/" + key
+	paths := []string{own}
+	if page, isPage := strings.CutSuffix(own, ".html"); isPage {
+		paths = append(paths, page, page+"/")
+	}
+	if folder, isIndex := strings.CutSuffix(own, "/"+index); isIndex {
+		paths = append(paths, folder, folder+"/")
+	}
+	return paths
 }
 
 // checkSize names the line at which the files pass their limit.

@@ -153,15 +153,20 @@ func TestAPasswordThatAnEarlierBuildStoredIsLeftOutAndTheOtherRulesHold(t *testi
 }
 
 func TestARuleThatOnlySeemsToHideAFileIsRefused(t *testing.T) {
-	files := []object.File{{Key: "404.html"}, {Key: "drafts/plan.html"}}
+	files := []object.File{{Key: "404.html"}, {Key: "drafts/plan.html"}, {Key: "staff/index.html"}}
 	for rule, isRefused := range map[string]bool{
-		"/drafts/* /404.html 404!": true,
-		"/drafts/* /404.html 403!": true,
-		"/gone/* /404.html 410!":   false,
-		"/404.html /404.html 404!": false,
-		"/* /404.html 404":         false,
+		"/drafts/* /404.html 404!":     true,
+		"/drafts/* /404.html 403!":     true,
+		"/drafts/plan /404.html 404!":  true,
+		"/drafts/plan/ /404.html 404!": true,
+		"/staff /404.html 404!":        true,
+		"/staff/ /404.html 404!":       true,
+		"/404 /404 404!":               false,
+		"/gone/* /404.html 410!":       false,
+		"/404.html /404.html 404!":     false,
+		"/* /404.html 404":             false,
 	} {
-		err := parse(t, object.RuleFiles{Redirects: rule}).CheckFiles(files)
+		err := parse(t, object.RuleFiles{Redirects: rule}).CheckFiles(files, "index.html")
 		if (err != nil) != isRefused {
 			t.Errorf("%s: %v", rule, err)
 		}
@@ -216,6 +221,24 @@ https://preview.app.example/line/:name
 		host, path, _ := strings.Cut(request, "/")
 		if got := fmt.Sprint(r.HeadersAt(host, "/"+path)); got != want {
 			t.Errorf("%q has %s, want %s", request, got, want)
+		}
+	}
+}
+
+func TestAWrappedValueIsNotTakenForAPath(t *testing.T) {
+	const policy = "Content-Security-Policy: script-src 'self'\n"
+	for text, isRefused := range map[string]bool{
+		"/*\n  " + policy + "    https://cdn.example\n": true,
+		"/*\n\t" + policy + "\t/csp-report\n":           true,
+		"/*\n" + policy + "https://cdn.example/a.js\n":  true,
+		"/*\n  " + policy + "https://app.example/*\n":   false,
+		"/*\n  " + policy + "\nhttps://app.example/a\n": false,
+		"  /*\n    " + policy + "  /about\n":            false,
+		"/*\n    " + policy + "  /about\n":              false,
+	} {
+		_, err := rules.Parse(object.RuleFiles{Headers: text + "  X-Frame-Options: DENY\n"}, nil)
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "_headers:3") {
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }
