@@ -54,5 +54,6 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(recoveryCommands()...)
 	root.AddCommand(cli.Commands(defaultDevDir)...)
+	cli.ReadNumbersAsDecimal(root)
 	return root
 }

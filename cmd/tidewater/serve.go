@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,8 +50,11 @@ the box has joined, so the same command always starts it again.`,
 				return err
 			}
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			if diskMB > math.MaxInt64/int64(megabyte) {
+				return fmt.Errorf("--disk-mb is in millions of bytes, and %d is too many", diskMB)
+			}
 			cfg.DiskBytes = diskMB * megabyte
-			cfg.JoinToken = cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN"))
+			cfg.JoinToken = strings.TrimSpace(cmp.Or(cfg.JoinToken, os.Getenv("TIDEWATER_JOIN_TOKEN")))
 			if n := os.Getenv("TIDEWATER_WARM_PEERS"); n != "" && !cmd.Flags().Changed("warm-peers") {
 				if err := cmd.Flags().Set("warm-peers", n); err != nil {
 					return err

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/object"
@@ -69,9 +67,9 @@ func bucket(in *invocation) *cobra.Command {
 		if *expireAfter != 0 && *expireAfter < time.Millisecond {
 			return errors.New("--expire-after takes a time such as 5m, or 0 for never")
 		}
-		quotaBytes, err := humanize.ParseBytes(*quota)
-		if err != nil || quotaBytes > math.MaxInt64 {
-			return fmt.Errorf("--quota takes a size such as 500MB or 2GiB, or 0, and %q is not one", *quota)
+		quotaBytes, err := parseSize("quota", *quota)
+		if err != nil {
+			return err
 		}
 		change := object.BucketChange{
 			Hosts:         given(cmd, "host", *hosts),
@@ -83,7 +81,7 @@ func bucket(in *invocation) *cobra.Command {
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
 			PinnedRanges:  given(cmd, "pinned-ranges", *pinnedRanges),
 			AllowUnkept:   given(cmd, "allow-unkept", *allowUnkept),
-			QuotaBytes:    given(cmd, "quota", int64(quotaBytes)),
+			QuotaBytes:    given(cmd, "quota", quotaBytes),
 			Writable:      given(cmd, "writable", *writable),
 			AllowFetch:    given(cmd, "allow-fetch", *allowFetch),
 		}

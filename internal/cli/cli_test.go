@@ -130,15 +130,84 @@ func TestLsShowsAStaleListingAndFails(t *testing.T) {
 	}
 }
 
-func TestRmAndGetDoNotTakeAStaleDeletionForFinal(t *testing.T) {
-	for _, verb := range []string{"rm", "get"} {
-		_, err := run(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Tidewater-Version", "5")
-			w.Header().Set("Tidewater-Stale", "1")
-			w.WriteHeader(http.StatusNotFound)
-		}, verb, "menus/north")
-		if !errors.Is(err, client.ErrStale) {
-			t.Errorf("%s gave: %v", verb, err)
+func TestGetDoesNotTakeAStaleDeletionForFinal(t *testing.T) {
+	_, err := run(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Version", "5")
+		w.Header().Set("Tidewater-Stale", "1")
+		w.WriteHeader(http.StatusNotFound)
+	}, "get", "menus/north")
+	if !errors.Is(err, client.ErrStale) {
+		t.Errorf("get gave: %v", err)
+	}
+}
+
+func TestRmReportsWhatTheLedgerDidWhateverAReadSays(t *testing.T) {
+	for _, ofRead := range []int{http.StatusNotFound, http.StatusUnauthorized} {
+		for ofLedger, want := range map[int]string{
+			http.StatusNoContent:          "deleted menus/north at version 5",
+			http.StatusPreconditionFailed: "there is no menus/north",
+			http.StatusServiceUnavailable: client.ErrUnsure.Error(),
+		} {
+			output, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Tidewater-Version", "5")
+				switch {
+				case r.Method != http.MethodDelete:
+					w.WriteHeader(ofRead)
+				case r.Header.Get("If-Match") == "*":
+					w.WriteHeader(ofLedger)
+				default:
+					w.WriteHeader(http.StatusNoContent)
+				}
+			}, "rm", "menus/north")
+			if said := fmt.Sprint(output, err); !strings.Contains(said, want) || (err == nil) != (ofLedger == http.StatusNoContent) {
+				t.Errorf("with %d for a read, and %d from the ledger, rm said: %s", ofRead, ofLedger, said)
+			}
+		}
+	}
+}
+
+func TestCommandsPassOverABoxThatIsOutOfTouch(t *testing.T) {
+	_, file := folderWithFile(t)
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet || r.URL.Path == "/menus/north" {
+			t.Errorf("the box that is cut off was sent %s %s", r.Method, r.URL)
+		}
+		w.Header().Set("Tidewater-Stale", "1")
+		fmt.Fprintln(w, "ok")
+	}))
+	defer cutOff.Close()
+	for _, args := range [][]string{{"get", "menus/north"}, {"rm", "menus/north"}, {"put", "menus/north", file}, {"token", "revoke", "TW1"}} {
+		_, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/healthz" {
+				fmt.Fprintln(w, "ok")
+				return
+			}
+			w.WriteHeader(http.StatusTeapot)
+		}, append(args, "--url", cutOff.URL, "--admin-url", cutOff.URL)...)
+		if !strings.Contains(fmt.Sprint(err), "teapot") {
+			t.Errorf("%q did not end with the second box's answer: %v", args, err)
+		}
+	}
+}
+
+func TestATokenWithALastNewlineIsSent(t *testing.T) {
+	output, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"objects": [{"name": %q}]}`, r.Header.Get("Authorization"))
+	}, "ls", "--token", "key\r\n")
+	if err != nil || !strings.Contains(output, "Bearer key") {
+		t.Errorf("ls gave %v, and printed: %s", err, output)
+	}
+}
+
+func TestASizeIsReadAsItWasMeantOrRefused(t *testing.T) {
+	const refused = -1
+	for text, want := range map[string]int64{"0": 0, "0GB": 0, "010GB": 10e9, "1.5 GB": 1.5e9, "1,5GB": refused, "1,500MB": refused, "0.5": refused, "9EiB": refused} {
+		got, err := parseSize("quota", text)
+		if err != nil {
+			got = refused
+		}
+		if got != want {
+			t.Errorf("%q is %d, not %d", text, got, want)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (in *invocation) findNetwork() error {
 	if in.dir != "" || in.box != "" {
 		return errors.New("--dir and --box choose among dev's boxes, so they don't go with a URL")
 	}
-	in.token = cmp.Or(in.token, os.Getenv("TIDEWATER_TOKEN"))
+	in.token = strings.TrimSpace(cmp.Or(in.token, os.Getenv("TIDEWATER_TOKEN")))
 	return nil
 }
 
@@ -101,7 +101,7 @@ func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 	if len(in.urls) == 0 {
 		return nil, errors.New("this command needs --url, the address at which a box serves objects")
 	}
-	cfg.Boxes = in.urls
+	cfg.Boxes = inTouchFirst(in.urls, "/-/boxes", http.Header{})
 	cfg.Token = in.token
 	return client.New(cfg)
 }
@@ -116,6 +116,9 @@ func (in *invocation) admin(ctx context.Context, method, path string, order, res
 func (in *invocation) adminWithin(ctx context.Context, limit time.Duration, method, path string, order, result any) error {
 	err := errors.New("this command needs --admin-url, the address of a box's admin port")
 	var stale *staleAnswer
+	if method != http.MethodGet {
+		in.adminURLs = inTouchFirst(in.adminURLs, "/v1/retention", http.Header{"Authorization": {"Bearer " + in.token}})
+	}
 	for _, base := range in.adminURLs {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		err = in.adminAt(ctx, base, method, path, order, result)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -153,15 +154,10 @@ func rm(in *invocation) *cobra.Command {
 			return in.say(map[string]any{"name": name, "released": version},
 				"released version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
 		}
-		// A box records a deletion of any name, so a slip of the finger would look like success.
-		_, err = c.Head(cmd.Context(), name, client.ReadOptions{})
-		if errors.Is(err, client.ErrStale) {
-			return in.advise(fmt.Errorf("nothing was deleted, though %s may exist: %w", name, client.ErrStale))
-		}
-		if errors.Is(err, client.ErrNotFound) {
+		deletion, err := deleteIfThere(cmd.Context(), c, name)
+		if errors.Is(err, client.ErrConditionFailed) {
 			return fmt.Errorf("there is no %s to delete; see: tidewater ls", name)
 		}
-		deletion, err := c.Delete(cmd.Context(), name)
 		if err != nil {
 			return in.advise(err)
 		}
@@ -169,4 +165,16 @@ func rm(in *invocation) *cobra.Command {
 			"deleted %s at version %d; its earlier versions are kept until --version, or the bucket's retention rule or expiry, releases them", name, deletion)
 	}
 	return cmd
+}
+
+// deleteIfThere leaves it to the ledger to say that a name doesn't exist, since a plain deletion of a mistyped one would succeed.
+// A name that is listed needs no condition, which would wait for its origin, and so hold up a takedown while that is down.
+func deleteIfThere(ctx context.Context, c *client.Client, name string) (uint64, error) {
+	for newest, err := range c.Versions(ctx, name) {
+		if err == nil && !newest.Deleted {
+			return c.Delete(ctx, name)
+		}
+		break
+	}
+	return c.DeleteExisting(ctx, name)
 }

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// touchTimeout is how long a box has to say whether it is in touch. It may ask its neighbours first.
+const touchTimeout = 3 * time.Second
+
+// inTouchFirst moves to the front the first box whose answer at a path has no stale mark. A write can't move on
+// once it has been sent, and a stale read is an answer, so the box is chosen before either.
+func inTouchFirst(bases []string, path string, header http.Header) []string {
+	ask := func(base string) bool { return isInTouch(strings.TrimSuffix(base, "/")+path, header) }
+	if len(bases) < 2 || ask(bases[0]) {
+		return bases
+	}
+	inTouch := make([]bool, len(bases))
+	var asking sync.WaitGroup
+	for i := 1; i < len(bases); i++ {
+		asking.Go(func() { inTouch[i] = ask(bases[i]) })
+	}
+	asking.Wait()
+	first := max(0, slices.Index(inTouch, true))
+	return slices.Concat(bases[first:], bases[:first])
+}
+
+func isInTouch(url string, header http.Header) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), touchTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	req.Header = header
+	resp, err := adminClient.Do(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	return resp.StatusCode < http.StatusInternalServerError && resp.Header.Get("Tidewater-Stale") == ""
+}
