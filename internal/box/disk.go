@@ -23,16 +23,19 @@ var (
 	errEmptied    = errors.New("the ledger's files have gone from the data directory")
 )
 
-// openLedger starts a ledger whose files are beyond use again from nothing. That is a lost disk, which the voters allow for.
+// openLedger sets aside whatever stands in the place of the ledger's folder. That is a lost disk, which the voters allow for.
 func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
 	if isDangling(cfg.Dir) {
 		return nil, fmt.Errorf("%s is a link to a folder that is not there; mount its volume, or remove the link if that is lost", cfg.Dir)
 	}
-	l, err := ledger.Open(cfg)
-	if !durable.Damaged(err) || durable.SetAside(cfg.Dir) != nil {
-		return l, err
+	err := durable.Insist(b.cfg.DataDir, func() error { return os.MkdirAll(cfg.Dir, 0o700) })
+	if errors.Is(err, durable.ErrCorrupt) {
+		b.log.Warn("the ledger's folder is damaged, so it is set aside, and will be fetched again", "err", err)
+		err = durable.SetAside(cfg.Dir)
 	}
-	b.log.Warn("the ledger's files are damaged, and will be fetched again", "err", err)
+	if err != nil {
+		return nil, err
+	}
 	return ledger.Open(cfg)
 }
 

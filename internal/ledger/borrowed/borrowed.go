@@ -89,16 +89,16 @@ func Open(dir string, register Register) (*Store, error) {
 		writeFile: durable.WriteFile,
 		names:     map[object.Name]entry{},
 	}
-	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Damaged(err) {
+	files, err := readUnlessCorrupt(filepath.Dir(dir), dir, os.ReadDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var useless []string
 	isDamaged := false
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
-		data, err := os.ReadFile(path)
-		if err != nil && !durable.Damaged(err) {
+		data, err := readUnlessCorrupt(dir, path, os.ReadFile)
+		if err != nil {
 			return nil, err
 		}
 		e, ok := decode(data)
@@ -123,6 +123,18 @@ func Open(dir string, register Register) (*Store, error) {
 		_ = os.Remove(path) // if it stays, it is passed over again
 	}
 	return s, nil
+}
+
+// readUnlessCorrupt gives no error for a path, in a folder, that is shown to be damaged.
+func readUnlessCorrupt[T any](dir, path string, read func(string) (T, error)) (content T, err error) {
+	err = durable.Insist(dir, func() (err error) {
+		content, err = read(path)
+		return err
+	})
+	if errors.Is(err, durable.ErrCorrupt) {
+		return content, nil
+	}
+	return content, err
 }
 
 // isLoansFile is false for what a write that was cut short has left. Nothing was answered by that.

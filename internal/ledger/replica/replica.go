@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -25,6 +27,7 @@ import (
 const CatalogFile = "catalog.db"
 
 const (
+	logDir = "log"
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
 	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs an fsync.
@@ -43,6 +46,7 @@ type Replica struct {
 	// Flushed is raised when the catalogue may have saved a checkpoint.
 	Flushed Signal
 
+	dir         string
 	log         *chain.Log
 	slog        *slog.Logger
 	flushWanted chan struct{} // asks for a flush
@@ -68,9 +72,27 @@ type Replica struct {
 	reportOutdated sync.Once
 }
 
-// Open opens or creates the replica in dir.
-func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) (*Replica, error) {
+// Open opens or creates the replica in dir. One that is shown to be damaged is set aside, and opens empty. No other error changes a file.
+func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) (r *Replica, _ error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	damage := durable.Insist(dir, func() (err error) {
+		r, err = open(dir, progress, signer, log)
+		return err
+	})
+	if !errors.Is(damage, durable.ErrCorrupt) {
+		return r, damage
+	}
+	log.Warn("the ledger's files are damaged, so they are set aside, and will be fetched again", "err", damage)
+	if err := startOver(dir, progress); err != nil {
+		return nil, fmt.Errorf("set the damaged ledger in %s aside: %w", dir, err)
+	}
+	return open(dir, progress, signer, log)
+}
+
+func open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) (*Replica, error) {
+	if err := checkUnmoved(dir); err != nil {
 		return nil, err
 	}
 	cat, err := catalog.Open(filepath.Join(dir, CatalogFile))
@@ -82,12 +104,13 @@ func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		Signer:      signer,
 		Moved:       new(Signal),
 		Reorganised: new(Signal),
+		dir:         dir,
 		slog:        log,
 		flushWanted: make(chan struct{}, 1),
 		mu:          make(timedMutex, 1),
 	}
 	r.Lease = newLease(r.Moved)
-	r.log, err = chain.OpenLog(filepath.Join(dir, "log"), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
+	r.log, err = chain.OpenLog(filepath.Join(dir, logDir), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
 	}
@@ -271,7 +294,9 @@ func (r *Replica) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { r.Lease.watch(ctx) })
 	wg.Go(func() {
+		aside, _ := SetAside(r.dir) // what is not listed stays
 		for failing := false; sleep.Tick(ctx, progressEvery); {
+			aside = slices.DeleteFunc(aside, r.removeIfOvertaken)
 			err := r.saveProgress()
 			if err != nil && !failing {
 				r.slog.Warn("can't record how far the ledger has got", "err", err)

@@ -49,14 +49,36 @@ func (s *Service) fetchPages(ctx context.Context, box roster.Box, o offer, pages
 }
 
 func (s *Service) fetchPage(ctx context.Context, box roster.Box, o offer, page tables.Hash, asked time.Time) fetched {
-	a, err := s.ask(ctx, box, question{Page: page})
+	data, err := s.askForPage(ctx, box, page)
 	if err != nil {
 		return fetched{err: err}
 	}
-	if sha256.Sum256(a.Page) != page {
-		return fetched{err: fmt.Errorf("page %x from %s does not match its hash", page[:8], box)}
-	}
-	came := arrival{source: box, bytes: len(a.Page), asked: asked, came: time.Now()}
+	came := arrival{source: box, bytes: len(data), asked: asked, came: time.Now()}
 	defer s.progressed.Raise()
-	return fetched{arrival: came, err: s.missed(o, s.store.Receive(page, a.Page))}
+	return fetched{arrival: came, err: s.missed(o, s.store.Receive(page, data))}
+}
+
+func (s *Service) askForPage(ctx context.Context, box roster.Box, page tables.Hash) ([]byte, error) {
+	a, err := s.ask(ctx, box, question{Page: page})
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(a.Page) != page {
+		return nil, fmt.Errorf("page %x from %s does not match its hash", page[:8], box)
+	}
+	return a.Page, nil
+}
+
+// refetch gets a page of this box's own catalogue that has been damaged, or nil.
+func (s *Service) refetch(page tables.Hash) []byte {
+	for _, box := range s.sourcesAndVoters() {
+		ctx, cancel := context.WithTimeout(context.Background(), refetchTime)
+		data, err := s.askForPage(ctx, box, page)
+		cancel()
+		if err == nil {
+			s.Log.Warn("a page of the catalogue was damaged, and has been fetched again", "from", box)
+			return data
+		}
+	}
+	return nil
 }

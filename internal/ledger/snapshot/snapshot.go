@@ -80,6 +80,7 @@ func New(c Config) *Service {
 	s.source.Store(new(roster.Box))
 	s.gaveUpAt.Store(new(time.Time))
 	s.forgetSources()
+	s.store.MendFrom(s.refetch)
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
 }

@@ -22,6 +22,8 @@ const (
 	askGap = 100 * time.Millisecond
 	// A source that has failed is left alone for failedTime.
 	failedTime = 2 * time.Second
+	// refetchTime is allowed for a dial and one page, while readers wait.
+	refetchTime = 3 * time.Second
 )
 
 var errNoSource = object.Refuse(object.NotNow, "no box within reach can give a snapshot")
@@ -37,6 +39,16 @@ func (s *Service) choose(tried []roster.Box) roster.Box {
 		sources = append(sources, s.Spares()...)
 	}
 	return s.firstUsable(sources, tried...)
+}
+
+// sourcesAndVoters lists the usual sources and then the voters, but none that seems to be down.
+func (s *Service) sourcesAndVoters() (boxes []roster.Box) {
+	for _, box := range slices.Concat(s.Sources(), s.Replica.Catalog.Summary().VoterSet.Voters()) {
+		if box != s.Net.Self().Box && !slices.Contains(boxes, box) && !s.Net.Link(box).Suspect {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
 }
 
 func (s *Service) firstUsable(boxes []roster.Box, except ...roster.Box) roster.Box {

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"errors"
 	"slices"
 
 	"harborline.example/tidewater/internal/ledger/tables/packs"
@@ -9,7 +10,9 @@ import (
 // Page returns a page for another store, or nil if this one doesn't have it.
 func (s *Store) Page(page Hash) []byte {
 	data, err := s.disk.Packs.Read(page)
-	_ = s.stopIfDamaged(err) // after any other error, the asker turns elsewhere
+	if err != nil && !errors.Is(err, packs.ErrAbsent) {
+		s.mendUnawaited(page) // the asker turns elsewhere
+	}
 	return data
 }
 
@@ -26,7 +29,7 @@ func (s *Store) Expect(m Manifest) (missing []Hash, _ error) {
 	for _, page := range pages {
 		s.expected[page] = true
 	}
-	return slices.DeleteFunc(pages, s.disk.Packs.Has), s.stopIfDamaged(err)
+	return slices.DeleteFunc(pages, s.disk.Packs.Has), s.mendAfter(err)
 }
 
 // pagesKnownOf gives a checkpoint's lists and, if they are all here, its other pages too.
@@ -68,7 +71,7 @@ func (s *Store) Adopt(m Manifest, swapped func(*View)) error {
 		err = s.commit(c)
 	}
 	if err != nil {
-		return s.stopIfDamaged(err)
+		return s.mendAfter(err)
 	}
 	s.mu.Lock()
 	s.beginAt(c)

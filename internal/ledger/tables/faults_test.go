@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // stocked is an open Store whose disk has an older value of each row too.
@@ -67,11 +69,12 @@ func TestRotUnderARunningStoreStopsItAndNeverMisleadsIt(t *testing.T) {
 			ended <- ""
 		}()
 		why := <-ended
-		if _, err := os.Stat(s.path); (why == "") != (err == nil) {
-			t.Errorf("it stopped for %q, and the root gives %v", why, err)
+		if why == "" {
+			continue
 		}
-		if why != "" {
-			stops++
+		stops++
+		if _, err := Open(copyOf(t, s.path)); !errors.Is(err, durable.ErrCorrupt) {
+			t.Errorf("it stopped for %q, and the next start gives %v", why, err)
 		}
 	}
 	if stops < 10 {
@@ -86,12 +89,44 @@ func TestADamagedStoreOpensWholeOrEmptyAndIsMendedFromAnother(t *testing.T) {
 	for range 100 {
 		path := copyOf(t, sound.path)
 		spoil(t, path, random)
-		s := openAt(t, path)
+		s := openOrSalvage(t, path)
 		if found := rowsOf(s); len(found) > 0 && !maps.Equal(found, want) {
 			t.Fatalf("it has %d rows of %d, or wrong ones", len(found), len(want))
 		}
 		catchUp(t, s, sound)
 		check(t, s.Close())
+	}
+}
+
+func openOrSalvage(t *testing.T, path string) *Store {
+	s, err := Open(path)
+	if !errors.Is(err, durable.ErrCorrupt) {
+		check(t, err)
+		return s
+	}
+	check(t, Salvage(path, path+".next"))
+	return openAt(t, path+".next")
+}
+
+func TestRotUnderARunningStoreIsMendedFromAnotherWithNoStop(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	sound, _ := stocked(t, filepath.Join(t.TempDir(), "tables.db"))
+	defer sound.Close()
+	fetched := 0
+	for range 20 {
+		s, want := stocked(t, filepath.Join(t.TempDir(), "tables.db"))
+		s.MendFrom(func(page Hash) []byte {
+			fetched++
+			return sound.Page(page)
+		})
+		spoil(t, s.path, random)
+		if !maps.Equal(rowsOf(s), want) {
+			t.Error("it gave wrong rows")
+		}
+		check(t, s.Close())
+	}
+	if fetched == 0 {
+		t.Error("no damage was met")
 	}
 }
 
@@ -113,14 +148,14 @@ func TestOneRottenBitCostsOnePage(t *testing.T) {
 	numbered(0, 20_000, "a").saveIn(t, sound)
 	path := copyOf(t, sound.path)
 	flipMiddle(t, filesOf(path)[0])
-	s := openAt(t, path)
+	s := openOrSalvage(t, path)
 	defer s.Close()
 	if fetched := catchUp(t, s, sound); fetched == 0 || fetched > 300<<10 {
 		t.Errorf("it fetched %d bytes", fetched)
 	}
 }
 
-// This ends a real process, since a panic must get past a server's recover.
+// This ends a real process, since a server's recover must not keep it going.
 func TestRotEndsTheProcess(t *testing.T) {
 	if path := os.Getenv("TABLES_ROT"); path != "" {
 		s, _ := stocked(t, path)
@@ -138,7 +173,7 @@ func TestRotEndsTheProcess(t *testing.T) {
 	child := exec.Command(os.Args[0], "-test.run", t.Name())
 	child.Env = append(os.Environ(), "TABLES_ROT="+path)
 	said, err := child.CombinedOutput()
-	if _, aside := os.Stat(path + ".damaged"); err == nil || aside != nil || !strings.Contains(string(said), "start the box again") {
+	if err == nil || strings.Contains(string(said), "panic") || !strings.Contains(string(said), "start the box again") {
 		t.Errorf("the process gave %v, and said %.300s", err, said)
 	}
 }

@@ -15,6 +15,19 @@ func PacksOf(path string) string { return path + ".packs" }
 // Remove deletes a store that is closed.
 func Remove(path string) error { return errors.Join(os.Remove(path), os.RemoveAll(PacksOf(path))) }
 
+// Salvage makes an empty store that need not fetch the pages which are still sound in a damaged one. That is left as it is.
+func Salvage(damaged, path string) error {
+	s, err := Open(path)
+	if err != nil {
+		return err
+	}
+	files, _ := os.ReadDir(PacksOf(damaged)) // whatever can't be listed or linked is fetched
+	for _, file := range files {
+		_ = os.Link(filepath.Join(PacksOf(damaged), file.Name()), filepath.Join(PacksOf(path), file.Name()))
+	}
+	return s.Close()
+}
+
 // Move puts one closed store in place of another. A crash leaves either of them there, whole.
 func Move(from, to string) error {
 	files, err := os.ReadDir(PacksOf(from))

@@ -67,13 +67,13 @@ func (s *Store) Flush() error {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	for range s.Unsaved() {
-		err := s.saveNext()
+		err := s.mendAfter(s.saveNext())
 		if err != nil { // the room may be what it lacks
 			s.saved.Store(new((*s.saved.Load())[:1]))
 		}
 		s.freePages()
 		if err != nil {
-			return fmt.Errorf("flush %s: %w", s.path, s.stopIfDamaged(err))
+			return fmt.Errorf("flush %s: %w", s.path, err)
 		}
 	}
 	return nil

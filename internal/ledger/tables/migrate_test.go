@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
+
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // earlierFile writes rows as formats 1 to 3 did.
@@ -34,8 +36,13 @@ func earlierFile(t *testing.T, rows model) (path string) {
 	return path
 }
 
+// rowsAt gives none for a store that is found damaged.
 func rowsAt(t *testing.T, path string) model {
-	s := openAt(t, path)
+	s, err := Open(path)
+	if errors.Is(err, durable.ErrCorrupt) {
+		return nil
+	}
+	check(t, err)
 	defer s.Close()
 	return rowsOf(s)
 }
@@ -80,7 +87,7 @@ func TestAnEarlierBuildsRottenFileIsNeverBelievedInPart(t *testing.T) {
 }
 
 // One flipped bit can turn a page's first child into the page itself, and bbolt then never returns.
-func TestAnEarlierBuildsFileWithALoopIsSetAside(t *testing.T) {
+func TestAnEarlierBuildsFileWithALoopIsFoundDamaged(t *testing.T) {
 	const (
 		flags      = 8
 		firstChild = 24
@@ -94,8 +101,7 @@ func TestAnEarlierBuildsFileWithALoopIsSetAside(t *testing.T) {
 		}
 	}
 	check(t, os.WriteFile(path, content, 0o600))
-	found := rowsAt(t, path)
-	if _, err := os.Stat(path + ".damaged"); err != nil || len(found) > 0 {
-		t.Errorf("it has %d rows, and the file that was set aside gives %v", len(found), err)
+	if _, err := Open(path); !errors.Is(err, durable.ErrCorrupt) {
+		t.Errorf("opening it gives %v", err)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// rootMagic begins the root file. The hash of the rest follows.
 	rootMagic = "tidewater tables 1\n"
 	// checkedAtStartBytes of the newest pages are read at a start, which is under a second of cheap flash.
-	// Damage in the rest is found when it is read, which costs a restart.
+	// Damage in the rest is found when it is read.
 	checkedAtStartBytes = 64 << 20
 )
 
@@ -43,32 +43,22 @@ func (s *Store) commit(c checkpoint) error {
 	})
 }
 
-// load finds the checkpoint on the disk, and leaves an empty one if there is no sound one.
+// load finds the checkpoint on the disk, or gives a new store an empty one.
 func (s *Store) load() (checkpoint, error) {
-	c, err := s.read()
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && !errors.Is(err, packs.ErrDamaged):
-	case errors.Is(err, packs.ErrDamaged) || errors.Is(err, boltfile.ErrDamaged):
-		s.disk.Packs.Unload()
-		if err := durable.SetAside(s.path); err != nil {
-			return checkpoint{}, err
-		}
-	default:
-		return c, err
-	}
-	return checkpoint{}, s.commit(checkpoint{})
-}
-
-func (s *Store) read() (checkpoint, error) {
 	data, err := readRoot(s.path)
-	if errors.Is(err, errNotARoot) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && s.disk.Packs.HasStrays():
+		return checkpoint{}, fmt.Errorf("%w: %w", durable.ErrCorrupt, err)
+	case errors.Is(err, fs.ErrNotExist):
+		return checkpoint{}, s.commit(checkpoint{})
+	case errors.Is(err, errNotARoot):
 		return s.migrate()
-	} else if err != nil {
+	case err != nil:
 		return checkpoint{}, err
 	}
 	body := data[min(len(data), sha256.Size):]
 	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) {
-		return checkpoint{}, packs.ErrDamaged
+		return checkpoint{}, durable.ErrCorrupt
 	}
 	r, err := wire.DecodeRow[root](body)
 	if err == nil {
@@ -81,7 +71,7 @@ func (s *Store) read() (checkpoint, error) {
 	if err != nil {
 		return checkpoint{}, err
 	}
-	return c, s.checkNewest(c)
+	return c, s.check(c)
 }
 
 var errNotARoot = errors.New("the file is not a root")
@@ -99,9 +89,6 @@ func readRoot(path string) ([]byte, error) {
 	} else if err == nil {
 		data, err = io.ReadAll(file)
 	}
-	if durable.Damaged(err) {
-		err = fmt.Errorf("%w: %w", packs.ErrDamaged, err)
-	}
 	return data, err
 }
 
@@ -118,10 +105,13 @@ func (s *Store) open(m Manifest) (checkpoint, error) {
 	return c, nil
 }
 
-func (s *Store) checkNewest(c checkpoint) error {
+// check reads the newest pages, or all if the last run was stopped by one.
+func (s *Store) check(c checkpoint) error {
+	_, err := os.Stat(suspectFile(s.path))
+	isSuspect := err == nil
 	checked := 0
 	for _, page := range slices.Backward(c.pages()) {
-		if checked >= checkedAtStartBytes {
+		if checked >= checkedAtStartBytes && !isSuspect {
 			break
 		}
 		data, err := s.disk.Packs.Read(page)
@@ -130,6 +120,7 @@ func (s *Store) checkNewest(c checkpoint) error {
 		}
 		checked += len(data)
 	}
+	_ = os.Remove(suspectFile(s.path)) // if it stays, the next start is only slower
 	return nil
 }
 

@@ -26,8 +26,9 @@ type Store struct {
 	home durable.Home
 	disk segment.Disk
 
-	stopping sync.Once
-	halt     func(why string)
+	mending sync.Mutex
+	fetch   atomic.Pointer[func(Hash) []byte]
+	halt    func(why string)
 
 	// diskMu is taken before mu, by whatever changes the pages, or reads them for long.
 	diskMu sync.Mutex
@@ -42,15 +43,15 @@ type Store struct {
 }
 
 // Open opens or creates a Store, and migrates an earlier build's. It fails if another process has it open.
-// One that is damaged opens empty, which loses nothing, since every box has the same tables.
+// One that is damaged gives durable.ErrCorrupt, and is left as it is.
 func Open(path string) (*Store, error) {
 	folder, err := packs.Open(PacksOf(path))
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{path: path, home: durable.HomeOf(path), halt: func(why string) { panic(why) }}
+	s := &Store{path: path, home: durable.HomeOf(path), halt: exit}
 	s.disk.Packs = folder
-	s.disk.Failed = s.stop
+	s.disk.Failed = s.mend
 	found, err := s.load()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), folder.Close())

@@ -16,9 +16,27 @@ import (
 
 func oldDiskPath(dir string) string { return filepath.Join(dir, "old-disk") }
 
-// noteOldDisk reports whether the disk is known to be old. It must be called before the replica takes any entry, or the seat is opened.
-func (v *Voter) noteOldDisk() bool {
-	rotted, _ := frames.HasRotted(seatPath(v.Dir)) // openSeat meets the same error
+// openDisk finds out whether the disk is old, and then opens the seat. It must be called before the replica takes any entry.
+func (v *Voter) openDisk() error {
+	var rotted bool
+	err := durable.Insist(v.Dir, func() (err error) {
+		rotted, err = frames.HasRotted(seatPath(v.Dir))
+		return err
+	})
+	isUnreadable := errors.Is(err, durable.ErrCorrupt)
+	if err != nil && !isUnreadable && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	v.diskIsOld = v.Net.Self().Trusted && v.noteOldDisk(rotted || isUnreadable)
+	if isUnreadable {
+		return durable.SetAside(seatPath(v.Dir))
+	}
+	v.disk, err = openSeat(v.Dir)
+	return err
+}
+
+// noteOldDisk reports whether the disk is known to be old.
+func (v *Voter) noteOldDisk(rotted bool) bool {
 	if rotted {
 		v.Log.Warn("the file of this box's seat is damaged, so its disk counts as an old one")
 	} else if v.Replica.Position() >= v.Replica.Reached() {

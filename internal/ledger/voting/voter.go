@@ -79,10 +79,7 @@ type Voter struct {
 // Open makes a Voter, and registers its handlers.
 func Open(c Config) (*Voter, error) {
 	v := &Voter{Config: c, opened: time.Now(), nextID: newSeatID(), sync: (*seatDisk).sync}
-	v.diskIsOld = c.Net.Self().Trusted && v.noteOldDisk()
-	var err error
-	v.disk, err = openSeat(c.Dir)
-	if err != nil {
+	if err := v.openDisk(); err != nil {
 		return nil, err
 	}
 	v.isNoted = v.disk != nil && !v.diskIsOld && v.disk.matchesNote(c.NoteDir)

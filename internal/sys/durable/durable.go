@@ -3,6 +3,8 @@ package durable
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 )
@@ -24,10 +26,9 @@ func Rename(from, to string) error {
 	return SyncDir(filepath.Dir(to))
 }
 
-// SetAside frees a damaged file's or folder's name, and keeps it for whoever wants to look, in place of any kept before.
+// SetAside frees a damaged file's or folder's name, and keeps it for whoever wants to look, beside any kept before.
 func SetAside(path string) error {
-	_ = os.RemoveAll(path + ".damaged") // if this matters, the rename will say so
-	return Rename(path, path+".damaged")
+	return Rename(path, fmt.Sprintf("%s.damaged-%016x", path, rand.Uint64()))
 }
 
 // WriteFile replaces a small file atomically and durably. Only its owner can read it.

@@ -13,11 +13,16 @@ func FileAtFault(err error) bool {
 	return err != nil && !isAny(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR, fs.ErrClosed)
 }
 
-// Damaged reports whether an error means that a file is beyond use, as opposed to forbidden, or on a disk that is full
-// or read-only. Those an operator can put right, and they tend to strike many boxes at once.
+// Damaged reports whether an error may mean that a file is beyond use, as opposed to forbidden, or on a disk that is full
+// or read-only. It may also pass: Insist finds out.
 func Damaged(err error) bool {
 	const corrupt = syscall.Errno(117) // EUCLEAN, which only Linux names
-	return isAny(err, syscall.EIO, corrupt, syscall.EBADMSG, syscall.ELOOP, syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST)
+	return isAny(err, syscall.EIO, corrupt, syscall.EBADMSG) || isWrongKind(err)
+}
+
+// isWrongKind reports whether an error means that something else stands in a file's or a folder's place.
+func isWrongKind(err error) bool {
+	return isAny(err, syscall.ELOOP, syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST)
 }
 
 func isAny(err error, kinds ...error) bool {

@@ -13,6 +13,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	berrors "go.etcd.io/bbolt/errors"
+
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // rowCounter is the table, with no rows of its own, whose sequence number counts the rows of all the others.
@@ -24,29 +26,26 @@ const lockTimeout = 2 * time.Second
 // leastBytes is the four pages with which bbolt begins a file.
 const leastBytes = 4 * 4096
 
-// ErrDamaged means that the file can't be believed.
-var ErrDamaged = errors.New("the file is damaged")
-
 // Read shows visit every row in order, with its table as the key's first byte. They count only if it returns nil: a row whose
-// key or page has rotted would be missing, and its version would pass for released. Any error but ErrDamaged is not the file's fault.
+// key or page has rotted would be missing, and its version would pass for released. Any error but durable.ErrCorrupt is not the file's fault.
 func Read(path string, visit func(key, value []byte)) (err error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil || info.Size() == 0: // an empty one was about to be made
 		return err
 	case info.Size() < leastBytes:
-		return ErrDamaged
+		return durable.ErrCorrupt
 	}
 	// bbolt trusts its pages, and follows a rotten one out of its mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+			err = fmt.Errorf("%w: %v", durable.ErrCorrupt, cause)
 		}
 	}()
 	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, ReadOnly: true})
 	if errors.Is(err, berrors.ErrInvalid) || errors.Is(err, berrors.ErrChecksum) || errors.Is(err, berrors.ErrVersionMismatch) {
-		return errors.Join(ErrDamaged, err)
+		return errors.Join(durable.ErrCorrupt, err)
 	} else if err != nil {
 		return fmt.Errorf("opening %s (is a box already using it?): %w", path, err)
 	}
@@ -60,7 +59,7 @@ func Read(path string, visit func(key, value []byte)) (err error) {
 	return db.View(func(tx *bolt.Tx) error {
 		rows := &rowCheck{tx: tx, visit: visit}
 		if !pagesFormATree(file, tx, rows) || rows.found != rows.want {
-			return ErrDamaged
+			return durable.ErrCorrupt
 		}
 		return nil
 	})

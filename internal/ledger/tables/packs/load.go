@@ -27,13 +27,12 @@ type pageIndex struct {
 	Offset, Bytes uint32
 }
 
-// Load finds the pages of the last Index that was committed. After an error the Folder has no pages.
+// Load finds the pages of the last Index that was committed. After an error the Folder is fit only to be closed.
 func (f *Folder) Load(index Index) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	for _, listed := range index {
 		if err := f.loadLocked(listed); err != nil {
-			f.unloadLocked()
 			return err
 		}
 	}
@@ -42,8 +41,8 @@ func (f *Folder) Load(index Index) error {
 
 func (f *Folder) loadLocked(listed packIndex) error {
 	p, err := f.openLocked(listed.Name)
-	if errors.Is(err, fs.ErrNotExist) || durable.Damaged(err) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", durable.ErrCorrupt, err)
 	} else if err != nil {
 		return err
 	}
@@ -51,7 +50,7 @@ func (f *Folder) loadLocked(listed packIndex) error {
 	p.synced = true
 	for _, page := range listed.Pages {
 		if int64(page.Offset)+int64(page.Bytes) > p.bytes {
-			return fmt.Errorf("%s is cut short: %w", p.name, ErrDamaged)
+			return fmt.Errorf("%s is cut short: %w", p.name, durable.ErrCorrupt)
 		}
 		f.noteLocked(page.Hash, place{pack: p, offset: page.Offset, bytes: page.Bytes})
 	}
@@ -72,25 +71,6 @@ func (f *Folder) openLocked(name string) (*pack, error) {
 	f.bytes.Add(p.bytes)
 	f.strays = slices.DeleteFunc(f.strays, func(stray string) bool { return stray == name })
 	return p, nil
-}
-
-// Unload undoes Load, when a page has proved damaged. Salvage can then find the sound ones.
-func (f *Folder) Unload() {
-	f.writing.Lock()
-	defer f.writing.Unlock()
-	f.unloadLocked()
-}
-
-func (f *Folder) unloadLocked() {
-	f.mu.Lock()
-	clear(f.places)
-	f.mu.Unlock()
-	for _, p := range f.packs {
-		_ = p.file.Close() // it was only read
-		f.strays = append(f.strays, p.name)
-	}
-	f.packs = nil
-	f.bytes.Store(0)
 }
 
 // Salvage reads the packs that no Index named at the start, as a crash or damage leaves them. Each page

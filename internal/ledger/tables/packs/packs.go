@@ -33,12 +33,17 @@ const (
 	lockGap     = 50 * time.Millisecond
 )
 
-var (
-	// ErrAbsent means that no pack has a page.
-	ErrAbsent = errors.New("no such page is kept")
-	// ErrDamaged means that the disk no longer has what was written.
-	ErrDamaged = errors.New("a page is damaged")
-)
+// ErrAbsent means that no pack has a page.
+var ErrAbsent = errors.New("no such page is kept")
+
+// An UnreadableError is about a page that is kept, and whose bytes the disk did not give.
+type UnreadableError struct {
+	Page Hash
+	Err  error
+}
+
+func (e *UnreadableError) Error() string { return fmt.Sprintf("read page %x: %v", e.Page[:8], e.Err) }
+func (e *UnreadableError) Unwrap() error { return e.Err }
 
 // A Hash names a page. It is the page's SHA-256.
 type Hash = [sha256.Size]byte
@@ -78,9 +83,6 @@ type Folder struct {
 
 // Open opens or creates a Folder, which has no pages until Load. It fails if another process has it open.
 func Open(path string) (*Folder, error) {
-	if info, err := os.Stat(path); err == nil && !info.IsDir() {
-		_ = os.Remove(path) // if this fails, so does what follows
-	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -115,6 +117,13 @@ func lock(dir *os.File) error {
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir.Name(), name) }
 
+// HasStrays reports whether there are packs that no Index has named.
+func (f *Folder) HasStrays() bool {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return len(f.strays) > 0
+}
+
 // Bytes is the room that the packs take.
 func (f *Folder) Bytes() int64 { return f.bytes.Load() }
 
@@ -139,10 +148,10 @@ func (f *Folder) ReadAt(page Hash, part []byte, offset uint32) error {
 		case err == nil:
 			return nil
 		case errors.Is(err, os.ErrClosed): // the page has just been moved, or dropped
-		case err == io.EOF || durable.Damaged(err):
-			return fmt.Errorf("read %s: %w: %w", at.pack.name, ErrDamaged, err)
+		case err == io.EOF:
+			return &UnreadableError{Page: page, Err: durable.ErrCorrupt}
 		default:
-			return err
+			return &UnreadableError{Page: page, Err: err}
 		}
 	}
 }
@@ -158,7 +167,7 @@ func (f *Folder) Read(page Hash) ([]byte, error) {
 		return nil, err
 	}
 	if sha256.Sum256(data) != page {
-		return nil, fmt.Errorf("read %s: %w", at.pack.name, ErrDamaged)
+		return nil, &UnreadableError{Page: page, Err: durable.ErrCorrupt}
 	}
 	return data, nil
 }
@@ -170,6 +179,17 @@ func (f *Folder) Put(page Hash, data []byte) error {
 	if f.Has(page) {
 		return nil
 	}
+	return f.putLocked(page, data)
+}
+
+// Replace is Put for a page whose kept bytes are damaged.
+func (f *Folder) Replace(page Hash, data []byte) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.putLocked(page, data)
+}
+
+func (f *Folder) putLocked(page Hash, data []byte) error {
 	at, err := f.appendLocked(data)
 	if err == nil {
 		f.noteLocked(page, at)

@@ -82,8 +82,9 @@ func (s *Segment) add(p *page) {
 // A Disk is where segments are read and written.
 type Disk struct {
 	Packs *packs.Folder
-	// Failed is told of a block that can't be read, and must not return: a row that is not found says that a version was released.
-	Failed func(error)
+	// Failed is told of a page with a block that can't be read, which is tried again when it returns.
+	// A reader never goes on without: a row that is not found says that a version was released.
+	Failed func(packs.Hash)
 
 	cache [cachedBlocks]atomic.Pointer[cachedBlock]
 }
@@ -115,12 +116,8 @@ func (d *Disk) Open(lists []packs.Hash) (*Segment, error) {
 
 func (d *Disk) read(p *page, at extent) block {
 	data := make([]byte, at.Bytes)
-	err := d.Packs.ReadAt(p.Hash, data, at.Offset)
-	if err == nil && crc32.Checksum(data, castagnoli) != at.Checksum {
-		err = packs.ErrDamaged
-	}
-	if err != nil {
-		d.Failed(err)
+	for d.Packs.ReadAt(p.Hash, data, at.Offset) != nil || crc32.Checksum(data, castagnoli) != at.Checksum {
+		d.Failed(p.Hash)
 	}
 	return parseBlock(data)
 }

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+// A history that can't be used may still be the only one. So it is moved, whole, into a folder of its own, where a recovery can find it.
+
+const (
+	// asideName has how far the box had got, and a random number.
+	asideName = "aside-%016x-%08x"
+	// movingDir has the files until they have all been moved.
+	movingDir = "moving-aside"
+)
+
+// SetHistoryAside leaves a replica that is closed empty, and keeps its files. reached is how far its box had got.
+func SetHistoryAside(dir string, reached object.Version) error {
+	_, err := moveAside(dir, reached)
+	return err
+}
+
+func moveAside(dir string, reached object.Version) (aside string, _ error) {
+	moving := filepath.Join(dir, movingDir)
+	if err := os.MkdirAll(moving, 0o700); err != nil {
+		return "", err
+	}
+	for _, name := range []string{CatalogFile, tables.PacksOf(CatalogFile), logDir} {
+		err := durable.Rename(filepath.Join(dir, name), filepath.Join(moving, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	aside = filepath.Join(dir, fmt.Sprintf(asideName, uint64(reached), rand.Uint32()))
+	return aside, durable.Rename(moving, aside)
+}
+
+// checkUnmoved fails if a crash has left the files half moved.
+func checkUnmoved(dir string) error {
+	_, err := os.Lstat(filepath.Join(dir, movingDir))
+	switch {
+	case err == nil:
+		return fmt.Errorf("the ledger was being set aside: %w", durable.ErrCorrupt)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	}
+	return err
+}
+
+// startOver sets a damaged history aside, and keeps its sound pages within reach of the empty one that follows.
+func startOver(dir string, p Progress) error {
+	progress, _ := openProgress(p, 0) // with no record, any history of the first epoch counts as later
+	defer progress.close()
+	aside, err := moveAside(dir, progress.read().Written)
+	if err != nil {
+		return err
+	}
+	return tables.Salvage(filepath.Join(aside, CatalogFile), filepath.Join(dir, CatalogFile))
+}
+
+// SetAside lists the histories that have been set aside in a replica's folder. Each is a folder of the same form.
+func SetAside(dir string) (found []string, _ error) {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, file := range files {
+		if _, isAside := reachedBy(file.Name()); isAside {
+			found = append(found, filepath.Join(dir, file.Name()))
+		}
+	}
+	return found, err
+}
+
+func reachedBy(aside string) (reached object.Version, isAside bool) {
+	_, err := fmt.Sscanf(filepath.Base(aside), asideName, &reached, new(uint32))
+	return reached, err == nil
+}
+
+// removeIfOvertaken deletes a history that was set aside, once a leader has confirmed one that has all of it.
+// A forced recovery may have given some of it up, so it is kept for good after one.
+func (r *Replica) removeIfOvertaken(aside string) (removed bool) {
+	reached, _ := reachedBy(aside)
+	position := r.Position()
+	isOvertaken := position >= reached && object.Epoch(position) == object.Epoch(reached) && r.Catalog.Summary().Origin != 0
+	return isOvertaken && r.Lease.Within(LeaseTime) && os.RemoveAll(aside) == nil
+}
