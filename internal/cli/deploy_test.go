@@ -59,8 +59,8 @@ func TestADeployWhoseOfferWentUnansweredNeverSaysThatNothingChanged(t *testing.T
 func TestAnOfferThatItsBoxDiedOnMayHaveHappened(t *testing.T) {
 	var offers atomic.Int32
 	dying := httptest.NewUnstartedServer(nil)
-	dying.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if offers.Add(1) > 1 {
+	dying.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && offers.Add(1) > 1 {
 			dying.Listener.Close()
 			panic(http.ErrAbortHandler)
 		}

@@ -101,7 +101,7 @@ func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 	if len(in.urls) == 0 {
 		return nil, errors.New("this command needs --url, the address at which a box serves objects")
 	}
-	cfg.Boxes = inTouchFirst(in.urls, "/-/boxes", http.Header{})
+	cfg.Boxes = inTouchFirst(in.urls, "/-/boxes?fresh", http.Header{})
 	cfg.Token = in.token
 	return client.New(cfg)
 }

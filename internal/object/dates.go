@@ -23,6 +23,13 @@ type Dating struct {
 	RangeWindowMs int64
 }
 
+// A Source is the version that an S3 copy read as its name's newest. It is zero for any other copy.
+type Source struct {
+	_       struct{} `cbor:",toarray"`
+	Name    Name
+	Version Version
+}
+
 // DatedAfter is the record as it follows the name's newest, which is zero if there is none.
 //
 // Its Date is when its upload began, as at Amazon, since a tool that syncs takes any older file to have been sent. But it is always

@@ -207,13 +207,14 @@ func (c *call) listVersions() error {
 		if !l.add("Version", c.encode(key), rec) {
 			break
 		}
+		// Each key's first record was its newest as it was listed. That of the marker's key was on an earlier page.
+		isLatest := key != lastKey && key != keyMarker
 		lastKey = key
 		lastVersion = ""
 		if rec != nil {
-			newest, _ := c.Catalog.Newest(rec.Name)
 			entry := &l.Entries[len(l.Entries)-1]
 			entry.VersionID = reply.Decimal(rec.Version)
-			entry.IsLatest = new(rec.Version == newest.Version)
+			entry.IsLatest = &isLatest
 			lastVersion = entry.VersionID
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 func (c *call) beginUpload() (err error) {
 	algorithm := c.r.Header.Get("X-Amz-Checksum-Algorithm")
-	plan := parts.Plan{Name: c.name, FullChecksum: c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT" || algorithm == "CRC64NVME"}
+	plan := parts.Plan{Token: c.grant.ID, Name: c.name, FullChecksum: c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT" || algorithm == "CRC64NVME"}
 	plan.ContentType, plan.Meta, err = c.meta()
 	if err != nil {
 		return err

@@ -22,10 +22,11 @@ type Directory interface {
 
 // serveBoxes answers /-/boxes. A client takes a list that names no bucket to mean that it is not at a site's host name,
 // and goes by that for a minute. So a box makes sure of it, as before a 404, and marks the list stale if it can't.
+// With ?fresh it does so whenever it is out of touch.
 func (fe *Frontend) serveBoxes(w http.ResponseWriter, r *http.Request) {
 	host := api.HostIn(r.Host)
 	couldBeASite := object.IsHostName(host) && !fe.cfg.Boxes.Owns(host)
-	if couldBeASite && !fe.confirmHost(r) {
+	if couldBeASite && !fe.confirmHost(r) || r.URL.Query().Has("fresh") && !fe.cfg.Catalog.Fresh(r.Context()) {
 		w.Header().Set(reply.HeaderStale, "1")
 	}
 	fe.tellSite(w, r)

@@ -29,9 +29,9 @@ const (
 	MaxNumber = 10_000
 	// idleLimit is how long an upload outlives its last request.
 	idleLimit = time.Hour
-	// maxUploads and maxParts bound the memory that unfinished uploads take, to a few megabytes.
-	maxUploads = 1000
-	maxParts   = 2 * MaxNumber
+	// maxUploads and maxParts bound the memory that unfinished uploads take, to a few megabytes. See isFairShare.
+	maxUploads = 2000
+	maxParts   = 4 * MaxNumber
 )
 
 // A Budget is the box's room for object bytes.
@@ -43,7 +43,9 @@ type Budget interface {
 
 // A Plan is what an upload will publish.
 type Plan struct {
-	ID          string
+	ID string
+	// Token is the ID of the one that began the upload.
+	Token       string
 	Name        object.Name
 	ContentType string
 	Meta        map[string]string
@@ -120,7 +122,7 @@ func (s *Store) Begin(plan Plan) (string, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.uploads) >= maxUploads {
+	if own, _ := s.heldByLocked(plan.Token); !isFairShare(own, len(s.uploads), maxUploads) {
 		return "", errCrowded()
 	}
 	plan.ID = rand.Text()
@@ -166,10 +168,23 @@ func (s *Store) fitsLocked(u *upload, part Part) error {
 	if part.Size > object.MaxBytes || total > object.MaxBytes {
 		return reply.TooLarge()
 	}
-	if s.parts >= maxParts {
+	if _, own := s.heldByLocked(u.Token); !isFairShare(own, s.parts, maxParts) {
 		return errCrowded()
 	}
 	return nil
+}
+
+// isFairShare lets a token take one more only while it has fewer than are left, so that it always leaves some for another.
+func isFairShare(own, taken, most int) bool { return own < most-taken }
+
+func (s *Store) heldByLocked(token string) (uploads, parts int) {
+	for _, u := range s.uploads {
+		if u.Token == token {
+			uploads++
+			parts += len(u.parts)
+		}
+	}
+	return uploads, parts
 }
 
 func (s *Store) write(part *Part, body io.Reader) error {
@@ -320,5 +335,5 @@ func (s *Store) discard(part Part) {
 }
 
 func errCrowded() error {
-	return fault.New(http.StatusServiceUnavailable, "SlowDown", "this box has too many unfinished uploads; complete or abort some")
+	return fault.New(http.StatusServiceUnavailable, "SlowDown", "this key has its share of this box's unfinished uploads; complete or abort some")
 }
