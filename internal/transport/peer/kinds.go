@@ -142,6 +142,8 @@ const (
 	KindKeep
 	KindChallenge
 	KindFloorLost
+	KindHold
+	KindReadHeld
 )
 
 // Lost and found.
@@ -167,7 +169,7 @@ func (k Kind) Part() string {
 		return "mesh"
 	case k < KindStage:
 		return "ledger"
-	case k < KindHave || k >= KindKeptSurvey && k <= KindFloorLost:
+	case k < KindHave || k >= KindKeptSurvey && k <= KindReadHeld:
 		return "custody"
 	case k < KindServiceCall:
 		return "placement"
