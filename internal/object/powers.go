@@ -71,9 +71,19 @@ func (p *Powers) LeadsToWritable(folder string) bool {
 }
 
 // IsPrivate reports whether one of the bucket's names is read only with a token or a signature.
-// "BUCKET/" stands for a listing of them all, and so is private if any is.
+// "BUCKET/" stands for a listing of them all, and so is private if any is. So is a name that the bucket's origin may take for a private one.
 func (b *Bucket) IsPrivate(name Name) bool {
-	return b.Private || b.HasPrivate() && (name.Key() == "" || b.Powers.IsWritable(name.Key()) || isUnder(name.Key(), b.OnceWritable))
+	if b.Private || !b.HasPrivate() {
+		return b.Private
+	}
+	if name.Key() == "" || b.Powers.IsWritable(name.Key()) || isUnder(name.Key(), b.OnceWritable) {
+		return true
+	}
+	return b.Origin != "" && mayBeUnder(b.Canonical(name).Key(), b.privatePrefixes())
+}
+
+func (b *Bucket) privatePrefixes() []string {
+	return slices.Concat(b.OnceWritable, cmp.Or(b.Powers, &Powers{}).Writable)
 }
 
 // HasPrivate reports whether any of its names is.
@@ -90,7 +100,7 @@ func (b *Bucket) onceWritableAfter(c BucketChange) (prefixes []string) {
 	if c.Writable == nil {
 		return b.OnceWritable
 	}
-	for _, prefix := range sortedSet(slices.Concat(b.OnceWritable, cmp.Or(b.Powers, &Powers{}).Writable)) {
+	for _, prefix := range sortedSet(b.privatePrefixes()) {
 		if !slices.Contains(*c.Writable, prefix) {
 			prefixes = append(prefixes, prefix)
 		}

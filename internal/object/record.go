@@ -86,8 +86,10 @@ type Origin struct {
 	Purged Version `cbor:"4,keyasint,omitempty"`
 	// EncodedBytes counts toward the bucket's quota, in the entries that have it. Set it no more: not every build reads it.
 	EncodedBytes int64 `cbor:"5,keyasint,omitempty"`
-	// Server is a hash of the URL of the origin that gave ETag and LastModified. An earlier build left it zero.
+	// Server is a hash of the URL of the origin that gave the answer. An earlier build left it zero.
 	Server uint64 `cbor:"6,keyasint,omitempty"`
+	// IsShareable is set from the ledger's format 5 on. Before that, an answer that set a cookie was published if it had a max-age.
+	IsShareable bool `cbor:"7,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

@@ -67,7 +67,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		t.BeginRun()
 		answer, written, err := t.Replay(ctx)
 		if written != 0 || err != nil {
-			f.noteWritten(written)
+			f.noteWritable(written)
 			return attempt{Outcome: sandbox.Outcome{Stdout: append([]byte(replayHeader), answer...)}, files: f, err: err}, nil
 		}
 		arbiter, isReady := s.readyArbiter(h)
@@ -124,19 +124,15 @@ func (a attempt) settle(ctx context.Context) error {
 		return a.err
 	}
 	changes := transact.Changes{Files: a.Files, Removed: a.Removed, Appends: a.Appends}
-	keys := changes.Keys()
-	if slices.ContainsFunc(keys, func(key string) bool { return !guest.IsKey(key) || !f.powers.IsWritable(key) }) {
+	if slices.ContainsFunc(changes.Keys(), func(key string) bool { return !guest.IsKey(key) || !f.powers.IsWritable(key) }) {
 		return object.Refuse(object.ServiceFailed, "the service wrote to a name that is too long, or not writable, so nothing was written")
 	}
 	written, err := f.transaction.Commit(ctx, changes, a.Stdout)
-	for _, key := range keys {
-		f.note(object.Name(f.bucket+"/"+key), written)
+	if written != 0 {
+		f.noteWritable(written)
 	}
 	return err
 }
-
-// noteWritten is for writes whose names are no longer known.
-func (f *files) noteWritten(version object.Version) { f.note(object.Name(f.bucket+"/"), version) }
 
 // idempotencyKey is nil if the request has none.
 func (c *call) idempotencyKey() *transact.Key {

@@ -30,9 +30,15 @@ type files struct {
 	services *Services
 	bucket   string
 	// jar is all that the client has seen. Its Shown is what this call has come across.
-	jar   session.Jar
-	lost  session.Lost
-	stale bool
+	jar  session.Jar
+	lost session.Lost
+	// told is the part of that which the client may know of, by its right to the service and by mayReadAll.
+	told       session.Versions
+	service    object.Name
+	mayReadAll bool
+	// hasUsedHidden is set once the call has looked for or written any other name, whatever it found.
+	hasUsedHidden bool
+	stale         bool
 	// refreshBy is when the call stops waiting for its bucket's origin.
 	refreshBy time.Time
 	// newest is the highest version that the call has come across, deletions included.
@@ -54,26 +60,6 @@ type files struct {
 	unread          []object.Name
 	fetchedAhead    int
 	hasOpenedListed bool
-}
-
-// note is for a writable name. Its record is a link, but no release's, and so says nothing of the bucket's other names.
-func (f *files) note(name object.Name, version object.Version) {
-	f.jar.Shown.Note(name, version)
-	f.newest = max(f.newest, version)
-}
-
-func (f *files) noteRecord(record *object.Record) {
-	f.jar.Shown.NoteRecord(record)
-	f.newest = max(f.newest, record.Version)
-}
-
-// highest is at or above all that the client has seen, and is being shown.
-func (f *files) highest() object.Version { return max(f.jar.Seen.Highest(), f.newest) }
-
-// shown is for the client's box, which will set the cookies and may not have got as far as this one.
-func (f *files) shown() string {
-	f.services.Network.MarkOwn(&f.jar.Shown)
-	return f.jar.Shown.Text()
 }
 
 // subfolder is the name under which a listing's entry is noted. It counts as in the folder above, so that the
@@ -105,7 +91,12 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	if q.Op != guest.Read {
 		q.Version = 0
 	}
-	f.basis.add(name)
+	if !f.isHidden(name) {
+		f.basis.add(name)
+	}
+	if !f.mayLookAt(name) {
+		return guest.FileAnswer{Failed: true}
+	}
 	answer, err := f.read(ctx, name, q)
 	if err == nil {
 		return answer
@@ -117,13 +108,12 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	}
 	if refusal.Reason != object.NotFound || q.Op == guest.Read {
 		if ctx.Err() == nil {
-			f.refusal = object.Refuse(object.NotNow, "the service needs %s, which can't be read here now: %v", name, err)
+			f.refusal = f.errUnreadable(name, err)
 		}
 		return guest.FileAnswer{Failed: true}
 	}
-	f.jar.Shown.Note(name, refusal.Version)
+	f.note(name, refusal.Version)
 	f.stale = f.stale || refusal.Stale
-	f.newest = max(f.newest, refusal.Version)
 	if q.Op == guest.Open && !f.mayBeAFolder(name) {
 		return guest.FileAnswer{Missing: true}
 	}
@@ -176,6 +166,9 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	} else {
 		f.jar.Bound(&query)
 		f.lost.Bound(&query)
+		if f.services.Gate.IsPrivate(name) {
+			f.jar.BoundPrivate(&query)
+		}
 	}
 	answer, err := f.services.Reader.Open(ctx, query)
 	if err != nil {
@@ -212,9 +205,13 @@ func (f *files) reaches(ctx context.Context, position object.Version) bool {
 // as it does if it has only the key by which S3 tools mark an empty one.
 func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAnswer {
 	f.basis.HasMore = true
+	if !f.mayLookAt(object.Name(prefix)) {
+		return guest.FileAnswer{Failed: true}
+	}
+	f.hasUsedHidden = f.hasUsedHidden || f.isHidden(object.Name(f.bucket+"/")) // a private prefix may lie below
 	// The client may have seen any name that would be listed, so the box must have heard of all that it has.
-	if highest := f.highest(); !f.reaches(ctx, highest) {
-		f.refusal = object.Refuse(object.NotNow, "the service lists %s, and this box has not yet heard of version %d", prefix, highest)
+	if !f.reaches(ctx, f.highest()) {
+		f.refusal = object.Refuse(object.NotNow, "the service lists a folder, and this box has not yet heard of all that its client has seen")
 		return guest.FileAnswer{Failed: true}
 	}
 	var entries []string
@@ -231,7 +228,7 @@ func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAn
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 && lost.MayHideEntries() {
-			f.refusal = object.Refuse(object.NotNow, "the service lists %s, where this client may have seen a version that was given up when the ledger was recovered; it must read that name once it is published again, or forget its cookies", prefix)
+			f.refusal = object.Refuse(object.NotNow, "the service lists a folder where this client may have seen a version that was given up when the ledger was recovered; it must read that name once it is published again, or forget its cookies")
 			return guest.FileAnswer{Failed: true}
 		}
 		if len(page) == 0 {

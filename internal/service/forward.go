@@ -64,6 +64,8 @@ type call struct {
 	IsHandedOver bool `cbor:"162,keyasint,omitempty"`
 	// Rest is set when Stdin is only the start.
 	Rest *answerRef `cbor:"163,keyasint,omitempty"`
+	// MayReadAll is set if the client has shown a right to all of the bucket's private names.
+	MayReadAll bool `cbor:"164,keyasint,omitempty"`
 }
 
 // query asks for the service's module, within the client's bounds.
@@ -371,7 +373,7 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 		c.Rest = nil
 	}
 	r := s.runOrReuse(ctx, from, c)
-	r.Private = s.Gate.IsPrivate(c.Name)
+	r.Private = r.Private || s.Gate.IsPrivate(c.Name)
 	if r.Reason != 0 {
 		r.AsOf = s.Catalog.Position() // a refusal may tell of a version that was never read
 	}

@@ -124,6 +124,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		c.Newest = newest.Record.Version
 	}
 	c.KnowsPowers = s.powersOf(name) != nil
+	c.MayReadAll = s.Gate.MayReadAll(name.Bucket(), proof)
 	// Only now, when the client can't make the call last any longer.
 	if !s.calls.take(name.Bucket()) {
 		return errTooManyCalls

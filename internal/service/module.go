@@ -29,7 +29,8 @@ func idOf(rec object.Record) moduleID {
 }
 
 // IsModule reports whether a version may be a service, and not a .wasm file for browsers. In doubt it says yes.
-func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error) {
+// asked finds the version if it is an origin's answer to a query.
+func (s *Services) IsModule(ctx context.Context, rec object.Record, asked api.Spelling) (bool, error) {
 	if !isService(rec.Name) || rec.Size > guest.MaxModuleBytes {
 		return false, nil
 	}
@@ -37,7 +38,7 @@ func (s *Services) IsModule(ctx context.Context, rec object.Record) (bool, error
 		return is, nil
 	}
 	head := object.Span{Length: min(rec.Size, headBytes)}
-	answer, err := s.Reader.Open(ctx, api.Query{Name: rec.Name, Version: rec.Version, Span: func(object.Record) object.Span { return head }})
+	answer, err := s.Reader.Open(ctx, api.Query{Name: rec.Name, Version: rec.Version, Asked: asked, Span: func(object.Record) object.Span { return head }})
 	if err != nil {
 		return false, err
 	}

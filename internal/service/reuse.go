@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -247,7 +248,7 @@ func (r response) sharedLifetime() time.Duration {
 // Another box made the variables, so none is assumed to agree with another.
 func (c *call) urlHash(service *object.Record) object.Hash {
 	version := binary.BigEndian.AppendUint64(slices.Concat(service.Root[:], []byte(service.Name), []byte{0}), uint64(service.Version))
-	return c.hashOf(version, func(name []byte) bool {
+	return c.hashOf(strconv.AppendBool(version, c.MayReadAll), func(name []byte) bool {
 		switch string(name) {
 		case "REQUEST_METHOD", "SERVER_PROTOCOL", "REMOTE_ADDR", "REMOTE_PORT", "CONTENT_TYPE", siteVariable:
 			return false

@@ -109,6 +109,8 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	newFiles := func() *files {
 		f := &files{services: s, bucket: c.Name.Bucket(), powers: powers, jar: jar, lost: c.Lost, refreshBy: time.Now().Add(originWait)}
 		f.jar.Shown = session.Versions{}
+		f.service = c.Name
+		f.mayReadAll = c.MayReadAll
 		f.basis.Position = s.Catalog.Position()
 		if err == nil {
 			f.noteRecord(&v.record)
@@ -149,9 +151,10 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 // conclude makes a call's last attempt its result.
 func (s *Services) conclude(h *hosted, v *version, a attempt) result {
 	f := a.files
-	r := result{Stdout: a.Stdout, Version: v.record.Version, Stale: f.stale, Shown: f.shown(), AsOf: f.newest}
+	r := result{Stdout: a.Stdout, Version: v.record.Version, Stale: f.stale, Shown: f.shown(), AsOf: f.asOf()}
 	if a.isShared {
 		r.Basis = new(f.basis)
+		r.Basis.HasMore = f.basis.HasMore || f.hasUsedHidden
 	}
 	if a.err != nil {
 		r = r.refused(a.err)
@@ -321,9 +324,12 @@ func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Prog
 	if record.Tags == transact.ModuleTags {
 		return nil, sandbox.NoService("it was written by a service")
 	}
+	if record.Origin != nil { // where any visitor may have put it
+		return nil, sandbox.NoService("it came from the bucket's origin, and only what a publisher has published is run")
+	}
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	isModule, err := s.IsModule(ctx, record)
+	isModule, err := s.IsModule(ctx, record, api.Spelling{})
 	if err != nil {
 		return nil, err
 	}

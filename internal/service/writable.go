@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/service/transact"
@@ -34,6 +33,9 @@ func (f *files) hasFile(name object.Name) bool {
 }
 
 func (f *files) answerInTransaction(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
+	if !f.mayLookAt(object.Name(f.bucket + "/" + q.Path)) {
+		return guest.FileAnswer{Failed: true}
+	}
 	find := f.findWritable
 	if q.Op == guest.List {
 		find = f.listWritable
@@ -54,7 +56,7 @@ func (f *files) look(ctx context.Context, key string, aspect object.Aspect) (tra
 	if f.listed > transact.MaxListed {
 		return found, transact.ErrListedTooMany
 	}
-	f.note(object.Name(f.bucket+"/"+key), found.Newest)
+	f.noteWritable(found.Newest)
 	return found, err
 }
 
@@ -66,20 +68,14 @@ func (f *files) findWritable(ctx context.Context, q guest.FileQuestion) (guest.F
 	if err != nil {
 		return guest.FileAnswer{Missing: true}, nil
 	}
-	f.basis.add(name)
 	file, err := f.look(ctx, q.Path, object.FileVersion)
 	if err != nil {
 		return guest.FileAnswer{}, err
 	}
-	bounds := api.Query{Name: name}
-	f.lost.Bound(&bounds)
 	switch {
-	case file.Newest < bounds.MinVersion:
-		return guest.FileAnswer{}, object.Refuse(object.NotNow, "this client has seen a version of a file that was given up when the ledger was recovered; it must forget its cookies")
 	case !file.Exists:
 		folder, err := f.look(ctx, q.Path+"/", object.FolderExists)
 		isFolder := folder.Exists || f.powers.LeadsToWritable(q.Path+"/")
-		f.basis.HasMore = f.basis.HasMore || folder.Listed > 0
 		return guest.FileAnswer{Dir: isFolder, Missing: !isFolder}, err
 	case file.Version == 0: // it has no version to ask for the rest by
 		return guest.FileAnswer{Size: int64(len(file.Bytes)), Window: file.Bytes}, nil
@@ -89,8 +85,8 @@ func (f *files) findWritable(ctx context.Context, q guest.FileQuestion) (guest.F
 	}
 	q.Version = uint64(file.Version)
 	answer, err := f.read(ctx, name, q)
-	if err != nil { // whose text has the name, which is private
-		return answer, object.Refuse(object.NotNow, "the service needs a file that can't be read here now; nothing was written")
+	if err != nil {
+		return answer, f.errUnreadable(name, err)
 	}
 	return answer, nil
 }

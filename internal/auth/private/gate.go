@@ -174,16 +174,28 @@ func (g *Gate) MaySee(by access.Grant, name object.Name) error {
 	return by.MayPublish(name.Bucket())
 }
 
+// MayReadAll reports whether a bucket has private names, and a proof covers all of them.
+func (g *Gate) MayReadAll(bucket string, p api.Proof) bool {
+	all := object.Name(bucket + "/")
+	if !g.IsPrivate(all) {
+		return false
+	}
+	_, err := g.admit(all, p)
+	return err == nil
+}
+
+// A ModuleTest tells a service's module, which a link calls and never fetches. The record answers a read that was spelt so.
+type ModuleTest func(context.Context, object.Record, api.Spelling) (bool, error)
+
 // Guard is the Reader for every frontend: one that forgets to pass a request's proof on reads nothing private.
-// isModule tells a service's module, which a link calls and never fetches.
-func (g *Gate) Guard(next api.Reader, isModule func(context.Context, object.Record) (bool, error)) api.Reader {
+func (g *Gate) Guard(next api.Reader, isModule ModuleTest) api.Reader {
 	return &guard{Gate: g, next: next, isModule: isModule}
 }
 
 type guard struct {
 	*Gate
 	next     api.Reader
-	isModule func(context.Context, object.Record) (bool, error)
+	isModule ModuleTest
 }
 
 // reconsider is for a read that has been refused. The bucket may be public by now, or the token new, so a box that has just started
@@ -230,7 +242,7 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 	}
 	if refusal == nil && err == nil && byLink {
 		var module bool
-		module, refusal = g.isModule(ctx, answer.Record)
+		module, refusal = g.isModule(ctx, answer.Record, q.Asked)
 		if module {
 			refusal = object.Refuse(object.Forbidden, "a link calls a service, at /-/run/%s, and does not fetch its module", q.Name)
 		}

@@ -179,7 +179,7 @@ func TestNorDoesOneThatHearsThatALinkHasEnded(t *testing.T) {
 		n.position = 7
 		return api.Answer{First: []byte("secret")}, nil
 	})
-	noModule := func(context.Context, object.Record) (bool, error) { return false, nil }
+	noModule := func(context.Context, object.Record, api.Spelling) (bool, error) { return false, nil }
 	if answer, err := g.Guard(catchUp, noModule).Open(t.Context(), api.Query{Name: "paid/a", Proof: signed(t, g, "paid/")}); err == nil {
 		t.Errorf("it answered %q", answer.First)
 	}
@@ -197,7 +197,7 @@ func TestNorDoesOneThatWasLentASecret(t *testing.T) {
 
 func BenchmarkGuard(b *testing.B) {
 	g, n := newGate()
-	reader := g.Guard(readerFunc(func() (api.Answer, error) { return api.Answer{}, nil }), func(context.Context, object.Record) (bool, error) { return false, nil })
+	reader := g.Guard(readerFunc(func() (api.Answer, error) { return api.Answer{}, nil }), func(context.Context, object.Record, api.Spelling) (bool, error) { return false, nil })
 	q := api.Query{Name: "paid/final/7.ts", Proof: signed(b, g, "paid/final/")}
 	for name, public := range map[string]bool{"public": true, "signed": false} {
 		b.Run(name, func(b *testing.B) {

@@ -56,6 +56,17 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 	return !catalog.Fresh(ctx), nil
 }
 
+// queryFor is the part of the request's query that a redirect passes on. No link goes to a named host, nor anything from a private path.
+func (a *ask) queryFor(host string, isPrivate bool) string {
+	switch {
+	case host == "":
+		return a.rawQuery
+	case isPrivate:
+		return ""
+	}
+	return withoutParameters(a.rawQuery, func(name string) bool { return name == private.Parameter })
+}
+
 // sendRedirect has browsers ask again each time, even for a 301, or a rollback could not take it back.
 func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lookup) {
 	if a.target.Kind == site.Slash {
@@ -71,9 +82,8 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	}
 	isPrivate := fe.cfg.Gate.IsPrivate(a.site.Document(a.path))
 	query := to.Query
-	mayLeakLink := isPrivate && to.Host != ""
-	if query == "" && a.rawQuery != "" && !mayLeakLink {
-		query = "?" + a.rawQuery
+	if query == "" {
+		query = withParameter("", a.queryFor(to.Host, isPrivate))
 	}
 	add("Location", to.Host+to.Path+query+to.Fragment)
 	if isPrivate {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/web/site"
@@ -54,6 +55,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Target {
 	wantsPage := func() bool { return acceptsHTML(from.Joined("Accept", ",")) }
 	target := at.Resolve(a.path, wantsPage, func(name object.Name) site.File { return fe.look(name, l) })
+	target.Passed = slices.DeleteFunc(target.Passed, func(f site.File) bool { return fe.isHidden(f.Name, l) })
 	if _, isCall := target.Route.Call(at.Bucket); isCall || target.Kind == site.Slash {
 		call, isCall := at.CallBy(at.Route(a.path))
 		if isCall && (target.Kind == site.Call || fe.isWritable(target.Name)) {
@@ -65,20 +67,27 @@ func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Tar
 	}
 	// A link that covers the fallback and not the route must not learn whether the route exists. Reading that refuses it.
 	own := at.Own(a.path)
-	isHiddenPage := target.Kind == site.Slash && fe.cfg.Gate.Admit(target.Name, l.proof) != nil
-	if isHiddenPage || fe.cfg.Gate.Admit(own.Name, l.proof) != nil {
+	if fe.isHidden(own.Name, l) {
 		return own
 	}
-	// Nor may a rule that leads from a public path tell which private names exist.
-	if rewritten, isRewritten := at.Rewritten(&target); isRewritten && !fe.cfg.Gate.IsPrivate(own.Name) && fe.cfg.Gate.Admit(rewritten.Name, l.proof) != nil {
+	// A rule that leads to a hidden name is refused, whether or not that exists.
+	if rewritten, isRewritten := at.Rewritten(&target); isRewritten && fe.isHidden(rewritten.Name, l) {
 		return rewritten
 	}
 	return target
 }
 
+func (fe *Frontend) isHidden(name object.Name, l *lookup) bool {
+	return fe.cfg.Gate.Admit(name, l.proof) != nil
+}
+
 // look finds a name in the catalogue. It exists too if the box has been lent it, or the client has seen it at a position that was given up.
+// One that the client may not read has never existed, so nothing in an answer can depend on it.
 func (fe *Frontend) look(name object.Name, l *lookup) site.File {
 	rec, known := fe.cfg.Catalog.Newest(name)
+	if fe.isHidden(name, l) { // by settings that are at least as new as the record
+		return site.File{Name: name}
+	}
 	f := site.File{Name: name, Version: rec.Version}
 	if known && !rec.Deleted {
 		f.Exists = true
@@ -129,6 +138,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	fe.tellOrigin(a, &l.query)
 	err = fe.confirmJar(ctx, l)
 	fe.boundBySite(a, l, position)
+	if l.proof.Cookies != "" && l.query.Version == 0 && (fe.cfg.Gate.IsPrivate(a.target.Name) || fe.hasPassedPrivate(&a.target)) {
+		l.jar.BoundPrivate(&l.query)
+	}
 	l.query.Proof = l.proof
 	if a.takesInterims() {
 		l.query.Interim, _ = w.(api.Interim)
@@ -147,6 +159,10 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		l.answer, err = fe.openInPlace(ctx, a, l)
 	}
 	return err
+}
+
+func (fe *Frontend) hasPassedPrivate(t *site.Target) bool {
+	return slices.ContainsFunc(t.Passed, func(f site.File) bool { return fe.cfg.Gate.IsPrivate(f.Name) })
 }
 
 // openInPlace answers a path that has no file of its own, as far as the catalogue knows.

@@ -102,19 +102,30 @@ func directivesIn(rec *object.Record) directives {
 	return directives(rec.Meta[object.MetaCacheControl])
 }
 
+// invitesSharing reports whether the directives are aimed at shared caches. A max-age may be meant for one reader's browser.
+func (d directives) invitesSharing() bool { return d.has("public") || d.has("s-maxage") }
+
+// mayBeOneReaders reports whether a record may have come with a cookie, which was not kept. It is not served until the origin has sent it again.
+func mayBeOneReaders(rec *object.Record) bool {
+	if rec.Origin.IsShareable {
+		return false
+	}
+	d := directivesIn(rec)
+	return d.has("max-age") && !d.invitesSharing()
+}
+
 // whyNotShared says what marks an answer as meant for one reader alone, or gives "".
-// An answer that sets a cookie may hold that session's secrets too, unless its origin says that it can be cached.
+// An answer that sets a cookie may hold that session's secrets too, unless its origin says that it is for everyone.
 func whyNotShared(status int, h http.Header) string {
 	d := directivesOf(h)
 	toCDNs := directivesToCDNs(h)
-	_, hasMaxAge := d.maxAge()
 	switch {
 	case d.has("private") || toCDNs.has("private"):
 		return "marks it private"
 	case d.has("no-store") || toCDNs.has("no-store"):
 		return "marks it no-store"
-	case len(h["Set-Cookie"]) > 0 && !d.has("public") && !hasMaxAge && status != http.StatusNotModified: // a 304 has nothing of its own to share
-		return "sets a cookie with it, and neither marks it public nor gives it a max-age"
+	case len(h["Set-Cookie"]) > 0 && !d.invitesSharing() && status != http.StatusNotModified: // a 304 has nothing of its own to share
+		return "sets a cookie with it, and neither marks it public nor gives it an s-maxage"
 	}
 	return ""
 }

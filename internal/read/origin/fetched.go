@@ -15,6 +15,9 @@ func (r *Reader) Fetched() api.Reader { return fetched{r} }
 type fetched struct{ all *Reader }
 
 func (f fetched) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if q.Version != 0 {
+		return f.all.Open(ctx, q)
+	}
 	answer, err := f.all.open(ctx, q, (*Reader).mayHaveFetched)
 	if err != nil && isAbsence(object.AsRefusal(err)) {
 		missing := *object.AsRefusal(err)

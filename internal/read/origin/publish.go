@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -21,7 +22,7 @@ import (
 func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds time.Duration) (_ object.Record, err error) {
 	old := p.old
 	u := api.Upload{Name: p.name, Condition: p.untouched()}
-	fetch := object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged, Server: p.server()}
+	fetch := object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged, Server: p.server(), IsShareable: p.format >= catalog.Format5}
 	fetch.ETag, fetch.LastModified = validatorsOf(from.Header)
 	u.Origin = new(fetch)
 	u.ContentType, u.Meta, err = keptHeaders(from.Header, r.cfg.Ledger.Now())

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -25,7 +26,9 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 	// A purge may have ended a publisher's deletion of the key, whose version a query's answer must then pass.
 	mayBeOutranked := p.present() && q.name.HasQuery() && old.Origin.Purged < q.purged
 	p.intact = p.present() && !mayBeOutranked && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
-	if p.intact {
+	if p.intact && mayBeOneReaders(&old) {
+		p.intact = q.format < catalog.Format5 // from then on, a new version can say that it has been checked
+	} else if p.intact {
 		p.conditions = conditions(r.lastFetchOf(old), p.server(), q.purged)
 	}
 	answer, err := r.request(ctx, p)

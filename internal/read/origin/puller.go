@@ -62,7 +62,7 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, request pullReq
 // verdictOn asks the origin about a name, unless the ledger or an earlier answer still holds.
 func (r *Reader) verdictOn(ctx context.Context, q question, by asker) (verdict, error) {
 	settled := max(r.publishersVersion(q.name), r.publishersVersion(q.name.WithoutQuery()), q.hiddenBy)
-	if settled != 0 {
+	if settled != 0 || q.mayClimb {
 		return verdict{Version: settled, Purged: q.purged}, nil
 	}
 	rec, known := r.cfg.Ledger.Newest(q.name)

@@ -16,7 +16,13 @@ type question struct {
 	purged object.Version
 	// hiddenBy is a publisher's write or deletion of a name that the origin may take this one for, if there is one. The origin then has no say.
 	hiddenBy object.Version
+	// mayClimb is set if the origin may take the name for one in another folder, where its reader may have no right.
+	mayClimb bool
+	// format is the ledger's. An answer from before an upgrade may have been judged by other rules.
+	format catalog.Format
 }
+
+func (q question) isHidden() bool { return q.hiddenBy != 0 || q.mayClimb }
 
 // questionFor is about the name that answers a read. A publisher's record of a key answers for all its queries.
 func (r *Reader) questionFor(read *api.Query) question {
@@ -54,7 +60,8 @@ func (r *Reader) questionOf(request pullRequest) (question, error) {
 }
 
 func (r *Reader) questionIn(bucket *object.Bucket, name object.Name, target string) question {
-	q := question{name: name, target: target, purged: bucket.Purges.Latest(name.Key())}
+	q := question{name: name, target: target, purged: bucket.Purges.Latest(name.Key()), format: r.cfg.Ledger.Format()}
+	q.mayClimb = object.MayClimb(name.WithoutQuery().Key())
 	path, query := cutAtAny(target, "?")
 	aliases := []object.Name{bucket.Canonical(name), name}
 	if strings.ContainsAny(path, ambiguous) {

@@ -35,13 +35,18 @@ func (r *Reader) openVersion(ctx context.Context, q api.Query) (api.Answer, erro
 
 // openVersionAs finds a version among the answers to a question, or else among the key's own.
 func (r *Reader) openVersionAs(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
-	if asked.name.HasQuery() && asked.hiddenBy == 0 {
+	if asked.name.HasQuery() && !asked.isHidden() {
 		answer, err := r.openAs(ctx, q, asked.name)
 		if err == nil || object.AsRefusal(err).Reason != object.NotFound {
 			return answer, err
 		}
 	}
-	return r.cfg.Next.Open(ctx, q)
+	answer, err := r.cfg.Next.Open(ctx, q)
+	if err == nil && asked.mayClimb && answer.Record.Origin != nil {
+		discard(&answer)
+		return api.Answer{}, errHidden(q.Name, asked, &answer, nil)
+	}
+	return answer, err
 }
 
 // openAs reads one of a key's stored names, and answers under the key's own.
@@ -142,9 +147,9 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 		}
 		// A box that was behind catches up only as it reads.
 		now := r.questionFor(&q)
-		if now.hiddenBy != 0 && isOriginsToSay(&answer, err) && r.publishersVersion(q.Name) == 0 {
+		if now.isHidden() && isOriginsToSay(&answer, err) && r.publishersVersion(q.Name) == 0 {
 			discard(&answer)
-			return api.Answer{}, errHidden(q.Name, now.hiddenBy, &answer, err)
+			return api.Answer{}, errHidden(q.Name, now, &answer, err)
 		}
 		if now != asked || r.hasFallenDue(asked, newest.Version, v) {
 			if err != nil || round < maxFetches-1 || now.name != asked.name {
@@ -170,12 +175,16 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 	return api.Answer{}, object.Refuse(object.NotNow, "%s made way for other objects, or was purged, as soon as it was fetched; try again, or raise the bucket's quota", q.Name)
 }
 
-// errHidden is the 404 of a name whose canonical form is a publisher's. It is as stale as what the read found.
-func errHidden(name object.Name, by object.Version, found *api.Answer, err error) error {
+// errHidden is the 404 of a name that the origin is not asked for. It is as stale as what the read found.
+func errHidden(name object.Name, asked question, found *api.Answer, err error) error {
+	why := " is another spelling of a name that a publisher has written or deleted"
+	if asked.mayClimb {
+		why = ` has what some servers take for ".."`
+	}
 	return &object.Refusal{
 		Reason:  object.NotFound,
-		Detail:  string(name) + " is another spelling of a name that a publisher has written or deleted, so the origin is not asked for it",
-		Version: by,
+		Detail:  string(name) + why + ", so the origin is not asked for it",
+		Version: asked.hiddenBy,
 		Stale:   found.Stale || err != nil && object.AsRefusal(err).Stale,
 	}
 }
@@ -190,7 +199,7 @@ func (r *Reader) dated(answer api.Answer, asked question, v verdict, isOverdue b
 		newest, _ := r.cfg.Ledger.Newest(asked.name)
 		isOverdue = isOverdue || newest.Version > rec.Version
 	}
-	if isOverdue && directivesIn(rec).forbidsStale() {
+	if isOverdue && !mayServeStale(rec) {
 		discard(&answer)
 		return api.Answer{}, object.Refuse(object.NotNow, "this box can't reach the newest %s, and its origin forbids an older one; try again, or try another box", rec.Name)
 	}
@@ -201,6 +210,10 @@ func (r *Reader) dated(answer api.Answer, asked question, v verdict, isOverdue b
 	answer.Age = ageOf(rec, left)
 	answer.Stale = answer.Stale || isOverdue
 	return answer, nil
+}
+
+func mayServeStale(rec *object.Record) bool {
+	return !directivesIn(rec).forbidsStale() && !mayBeOneReaders(rec)
 }
 
 // hasFallenDue reports whether a box has heard, since it took a name's version for fresh, of another that is overdue.
@@ -221,13 +234,13 @@ func (r *Reader) meantToBeMissing(name object.Name) bool {
 // The verdict has a Version only if the read must wait for that one.
 func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v verdict, stale bool, err error) {
 	rec, known := r.cfg.Ledger.Newest(q.name)
-	if q.hiddenBy != 0 || known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
+	if q.isHidden() || known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
 		return verdict{}, false, nil
 	}
 	forWrite := read.ForCondition
 	in := r.asked.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) { return r.ask(ctx, q, forWrite) })
 	hasCopy := known && !rec.Deleted
-	if hasCopy && !forWrite && !directivesIn(&rec).forbidsStale() {
+	if hasCopy && !forWrite && mayServeStale(&rec) {
 		v, err = in.awaitBriefly(ctx, read.RefreshBy)
 		if err != nil {
 			return verdict{}, true, nil
@@ -250,7 +263,7 @@ func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v ve
 
 // freshFor is how much longer a record stands for what the origin has, going by its own fetch alone.
 func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
-	if rec.Origin.LifetimeMs == 0 || rec.Origin.Purged < q.purged {
+	if rec.Origin.LifetimeMs == 0 || rec.Origin.Purged < q.purged || mayBeOneReaders(&rec) {
 		return 0 // whichever box's clock is ahead
 	}
 	age := r.cfg.Ledger.Now().Sub(time.UnixMilli(rec.PublishedUnixMs))

@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
@@ -20,20 +22,7 @@ func normalise(u *url.URL) (*url.URL, bool) {
 	normal := plain.ResolveReference(&plain)
 	normal.Host = strings.ToLower(normal.Host)
 	normal.Path = cmp.Or(normal.Path, "/")
-	return normal, !mayClimb(normal.Path)
-}
-
-// mayClimb reports whether a decoded path has what some servers take for "..": beside an escaped slash or a backslash,
-// with parameters or a space after it, or escaped twice.
-func mayClimb(path string) bool {
-	again := strings.NewReplacer("%2e", ".", "%2f", "/", "%5c", "/", `\`, "/").Replace(strings.ToLower(path))
-	for segment := range strings.SplitSeq(again, "/") {
-		name, _, _ := strings.Cut(segment, ";")
-		if strings.TrimFunc(name, func(r rune) bool { return r <= ' ' }) == ".." {
-			return true
-		}
-	}
-	return false
+	return normal, !object.MayClimb(normal.Path)
 }
 
 // isAllowed reports whether a normal URL is one of some, or below one. "/api" covers "/api/stops", and not "/apiary".

@@ -38,6 +38,7 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 		"private-login":  {"Cache-Control": {"private"}, "Location": {"/login;session=secret"}},
 		"public-cookie":  {"Set-Cookie": {"session=secret"}, "Cache-Control": {"public"}},
 		"lasting-cookie": {"Set-Cookie": {"session=secret"}, "Cache-Control": {"max-age=60"}},
+		"shared-cookie":  {"Set-Cookie": {"session=secret"}, "Cache-Control": {"s-maxage=60"}},
 		"moved":          {"Location": {"/static/new%20place?a=b"}},
 		"emigrated":      {"Location": {"https://elsewhere.test/a"}},
 		"dir/index.html": {"Location": {"./"}},
@@ -74,7 +75,7 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 	n.settle()
 
 	t.Run("an answer for one reader is not published", func(t *testing.T) {
-		for _, key := range []string{"private", "no-store", "cookie", "private-login"} {
+		for _, key := range []string{"private", "no-store", "cookie", "lasting-cookie", "private-login"} {
 			harness.Must(t, box.Get("old/"+key).Refuses(http.StatusBadGateway))
 			if a := box.Get("-/versions/old/"+key, "Authorization", "Bearer "+n.Token); !strings.Contains(string(a.Body), `"objects":[]`) {
 				t.Errorf("%s: %s", a.Request, a.Body)
@@ -82,7 +83,7 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 		}
 	})
 	t.Run("a public one is published without its cookie", func(t *testing.T) {
-		for _, key := range []string{"public-cookie", "lasting-cookie"} {
+		for _, key := range []string{"public-cookie", "shared-cookie"} {
 			a := box.Get("old/" + key)
 			harness.Must(t, says(a, []byte(key)))
 			if strings.Contains(fmt.Sprint(a.Header), "secret") {

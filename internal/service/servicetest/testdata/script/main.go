@@ -44,6 +44,11 @@ func do(verb, key, value string) (string, error) {
 	case "get":
 		text, err := os.ReadFile(path)
 		return string(text), err
+	case "glance": // it answers alike, but looks at a second file only if the first exists
+		_, err := os.Stat(path)
+		if err == nil && value != "" {
+			os.Stat("/objects/" + value)
+		}
 	case "put":
 		return write(path, os.O_TRUNC, value)
 	case "push":
