@@ -49,8 +49,10 @@ type Record struct {
 	Tags string `cbor:"15,keyasint,omitempty"`
 	// Multipart is the S3 upload that made the version, by which a repeat of its completion is recognised.
 	Multipart string `cbor:"16,keyasint,omitempty"`
-	// BeganUnixMs is when an S3 upload began, or the date of the version that it copies. The ledger turns it into Dating.
+	// BeganUnixMs is when an S3 upload began. The ledger turns it into Dating.
 	BeganUnixMs int64 `cbor:"17,keyasint,omitempty"`
+	// Copied is set in the entry of an S3 copy. The ledger uses it for Dating, and doesn't keep it.
+	Copied *Source `cbor:"210,keyasint,omitempty"`
 	// Dating is nil until the record is committed, and in one from before format 4.
 	Dating *Dating `cbor:"60,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
