@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // For errors.Is.
@@ -59,9 +60,13 @@ func (r *Refusal) Is(target error) bool {
 }
 
 // RefusalOf reads the Refusal in an answer from any of a box's ports. It gives nil for a success.
+// A 4xx that no box gave says nothing of the request, and so counts as a 502.
 func RefusalOf(resp *http.Response) error {
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return nil
+	}
+	if resp.StatusCode >= http.StatusBadRequest && resp.StatusCode < http.StatusInternalServerError && !isFromBox(resp) {
+		return &Refusal{Status: http.StatusBadGateway, Detail: "the answer was " + resp.Status + ", but from a proxy or another server, and not from a box"}
 	}
 	var r Refusal
 	if json.NewDecoder(io.LimitReader(resp.Body, maxRefusalBytes)).Decode(&r) != nil || r.Detail == "" {
@@ -71,6 +76,11 @@ func RefusalOf(resp *http.Response) error {
 	r.Version = versionOf(resp)
 	r.Stale = isStale(resp)
 	return &r
+}
+
+func isFromBox(resp *http.Response) bool {
+	isProblem := strings.HasPrefix(resp.Header.Get("Content-Type"), "application/problem+json")
+	return isProblem || versionOf(resp) != 0 || resp.Header.Get("Tidewater-Source") != ""
 }
 
 // Do sends a request to any of a box's ports, and returns the answer only if it has one of the statuses that mean

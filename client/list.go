@@ -69,7 +69,8 @@ func (p page) readAs(listed string) (name string, ok bool) {
 	if p.site == "" {
 		return listed, true
 	}
-	return strings.CutPrefix(listed, p.site+"/")
+	name, ok = strings.CutPrefix(listed, p.site+"/")
+	return name, ok && !strings.HasSuffix(name, "/") // such a path leads to its folder's index
 }
 
 // keepFromGoingBack refuses a page with a version that the Client has seen replaced, since a box that is in touch will soon
@@ -77,7 +78,8 @@ func (p page) readAs(listed string) (name string, ok bool) {
 func (c *Client) keepFromGoingBack(p *page) error {
 	isReplaced := func(info Info) bool {
 		name, ok := p.readAs(info.Name)
-		return ok && info.Version < c.Seen(name)
+		// A box that has heard of what was seen has nothing older. At a site, a path may have led to another key.
+		return ok && max(info.Version, p.position) < c.Seen(name)
 	}
 	if p.stale {
 		p.Objects = slices.DeleteFunc(p.Objects, isReplaced)

@@ -65,15 +65,22 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 		return Info{}, err
 	}
 	partial := filepath.Join(filepath.Dir(path), ".tidewater-"+rand.Text())
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o666)
+	mode := os.FileMode(0o666)
+	if replaced != nil {
+		mode = 0o600 // until it has that one's permissions
+	}
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, mode)
 	if err != nil {
 		return Info{}, err
 	}
 	defer os.Remove(partial)
 	defer file.Close()
 	if replaced != nil {
-		_ = file.Chmod(replaced.Mode().Perm()) // some file systems have no permissions to keep
 		keepOwner(file, replaced)
+		if err := keepACL(partial, path); err != nil {
+			return Info{}, fmt.Errorf("keeping the access control list of %s: %w", path, err)
+		}
+		_ = file.Chmod(replaced.Mode().Perm()) // some file systems have no permissions to keep
 	}
 	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: file, empty: func() error { return file.Truncate(0) }}
 	if err := r.run(ctx); err != nil {
@@ -98,7 +105,8 @@ func destination(path string) (string, os.FileInfo, error) {
 	return target, existing, err
 }
 
-// Head describes the version that Get would read. It draws no copy toward the client.
+// Head describes the newest version that a box knows of, which counts as seen, though in a cut its bytes may be out of reach.
+// It draws no copy toward the client.
 func (c *Client) Head(ctx context.Context, name string, opts ReadOptions) (Info, error) {
 	r := read{client: c, method: http.MethodHead, name: name, opts: opts, to: io.Discard, empty: func() error { return nil }}
 	if err := r.run(ctx); err != nil {

@@ -321,3 +321,30 @@ func TestAnOriginsTakedownCountsAsSeen(t *testing.T) {
 		t.Errorf("the client has seen version %d, after: %v", seen, err)
 	}
 }
+
+func TestAProxysOwn404IsNoAnswer(t *testing.T) {
+	proxy := serving(t, http.NotFound)
+	box := serving(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(headerVersion, "5") })
+	if _, info, err := clientOf(t, proxy, box).Get(t.Context(), "menus/north", ReadOptions{}); info.Version != 5 {
+		t.Errorf("the read did not move on: %v", err)
+	}
+	if _, err := clientOf(t, proxy).Delete(t.Context(), "menus/north"); !errors.Is(err, ErrUnsure) || errors.Is(err, ErrNotFound) {
+		t.Errorf("a write that its box may have died on gave: %v", err)
+	}
+}
+
+func TestAFoldersMarkerIsNotTakenForItsIndex(t *testing.T) {
+	for _, marker := range []int{4, 6} {
+		rider := clientOf(t, serving(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(headerBucket, "app")
+			w.Header().Set(headerPosition, "6")
+			fmt.Fprintf(w, `{"objects": [{"name": "app/docs/", "version": %d}]}`, marker)
+		}))
+		rider.Remember("docs/", 5)
+		for _, err := range rider.List(t.Context(), "app/") {
+			if seen := rider.Seen("docs/"); err != nil || seen != 5 {
+				t.Errorf("with a marker of version %d, the path was seen at %d: %v", marker, seen, err)
+			}
+		}
+	}
+}

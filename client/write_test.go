@@ -18,7 +18,10 @@ import (
 )
 
 func serving(t *testing.T, handler http.HandlerFunc) string {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/problem+json") // as a box's refusal has
+		handler(w, r)
+	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }

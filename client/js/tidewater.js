@@ -100,15 +100,18 @@ export class Tidewater {
       const beganMs = performance.now();
       let stale = false;
       let news;
-      let looked = Infinity;
+      let looked; // the newest version that this turn found, whatever else shows this client a newer one meanwhile
+      let isOwn = false;
       try {
         // A browser's cache would otherwise hide a new version for as long as its publisher allows.
-        const head = await this.#read(name, { signature, signal }, { method: "HEAD", cache: "no-store" });
+        const head = await this.#read(name, { signature, signal, isPeek: true }, { method: "HEAD", cache: "no-store" });
         stale = head.result.stale;
         looked = head.result.version;
+        isOwn = head.isOwn;
         if (head.identity !== shown) {
           const whole = await this.#read(name, { signature, signal }, { method: "GET", cache: "no-cache" });
-          looked = whole.result.version;
+          looked = Math.max(looked, whole.result.version);
+          stale ||= whole.result.stale;
           if (whole.identity !== shown) news = whole;
         }
       } catch (error) {
@@ -118,7 +121,7 @@ export class Tidewater {
         stale = !isAbsent || error.stale;
         if (isAbsent && shown !== null) news = null;
       }
-      const polled = Math.min(this.#newest(name), looked); // something else may show this client a newer one meanwhile
+      const polled = isOwn ? looked : this.#newest(name);
       if (news !== undefined) {
         shown = news && news.identity;
         yield news && news.result;
@@ -153,7 +156,8 @@ export class Tidewater {
     return [...new Set([this.#favoured, this.#given[0], ...this.#mates, ...this.#given, ...this.#others])];
   }
 
-  async #read(name, { version, signature, signal }, request) {
+  /** A peek is not handed to the caller, so its version doesn't count as seen: in a cut, its bytes may be out of reach. */
+  async #read(name, { version, signature, signal, isPeek }, request) {
     const path = pathOf(name, { version, signature });
     if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
@@ -172,11 +176,11 @@ export class Tidewater {
           const seenAt = (url) => (version ? {} : this.#headersFor(nameAt(url, box, name)));
           const answer = await fetchFollowing(box + path, { ...request, ...insistence }, seenAt, this.#patienceMs << round, signal);
           for (const { url, deletion } of answer.redirects) this.#note(nameAt(url, box, name), deletion);
-          judge = () => this.#judge(nameOf(answer, box, name), version, answer);
+          judge = () => this.#judge(nameOf(answer, box, name), version, answer, isPeek);
           // Nothing is awaited from here to the return, so no other read can slip in between.
           const result = judge();
           if (box !== favoured) this.#favoured = box; // or it would undo a discovery that has ended meanwhile
-          return { result, identity: identityOf(answer, box, name) };
+          return { result, identity: identityOf(answer, box, name), isOwn: nameOf(answer, box, name) === name };
         } catch (error) {
           if (isFinal(error)) throw error;
           if (error instanceof Refusal && error.status < 500) staleRefusal = judge;
@@ -223,37 +227,37 @@ export class Tidewater {
    * Remembers an answer, and says whether it is the latest of its name. At a site, a name may stand for several objects in turn.
    * A lower version must be another object's, and not an old one in a cut: so the box must have been in touch, or have known what was seen.
    */
-  #see(name, now, stale, sentTag) {
+  #see(name, now, stale, sentTag, isPeek) {
     const earlier = this.#latest(name);
     const isJudged = !stale || (sentTag !== undefined && sentTag === earlier.tag);
     if (now.rank < earlier.rank || (now.version < earlier.version && !isJudged)) {
       return now.version === earlier.version && now.file === earlier.file; // boxes may differ on since when it has led to the same file
     }
+    if (isPeek) return true;
     if (now.version !== earlier.version) this.#seen.set(name, now.version);
     if (now.tag) this.#sightings.set(name, now);
     return true;
   }
 
-  #judge(name, exact, { response, bytes, redirects, sentTag }) {
+  #judge(name, exact, { response, bytes, redirects, sentTag }, isPeek) {
     const text = () => new TextDecoder().decode(bytes);
     // A site's fallback may have the number of the file that it stands in for, so then the deletion is the answer.
     const deletion = response.headers.get("Tidewater-Deletion");
     const version = Number(deletion ?? response.headers.get("Tidewater-Version")); // a deletion's, in a 404
     const stale = redirects.some((redirect) => redirect.stale) || isStale(response);
-    if (response.ok && !(response.status === 200 && version > 0)) throw new Error(`${response.url} does not answer like a Tidewater box`);
+    const isProblem = response.headers.get("Content-Type") === "application/problem+json";
+    const isFromBox = response.ok ? response.status === 200 && version > 0 : isProblem || version > 0 || response.headers.has("Tidewater-Source");
+    if (response.status < 500 && !isFromBox) throw new Error(`${response.url} does not answer like a Tidewater box`);
     if (response.ok && exact && version !== Number(exact)) {
       throw new Refusal(400, `version ${version} was given for version ${exact}; a site's host name has only the newest, so use a box's own URL`);
     }
     const isDenial = response.status === 404 || (version > 0 && response.status < 500); // an origin's takedown may be a 403
     if (response.ok || isDenial) {
       if (exact) this.#note(name, version);
-      else if (!this.#see(name, sightingOf(response, version), stale, sentTag)) throw new Behind(name, version);
+      else if (!this.#see(name, sightingOf(response, version), stale, sentTag, isPeek && response.ok && !deletion)) throw new Behind(name, version);
     }
     if (deletion) throw new Refusal(404, `${name} was deleted`, stale);
-    if (!response.ok) {
-      const problem = bytes.length > 0 && response.headers.get("Content-Type") === "application/problem+json";
-      throw new Refusal(response.status, problem ? JSON.parse(text()).detail : `the answer was ${response.status}`, stale);
-    }
+    if (!response.ok) throw new Refusal(response.status, isProblem && bytes.length > 0 ? JSON.parse(text()).detail : `the answer was ${response.status}`, stale);
     return {
       bytes,
       version,
@@ -389,10 +393,8 @@ async function fetchWhole(url, request, patienceMs, signal) {
     }
     const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
     // Some browsers let a body end short without an error. An encoded one has been unpacked by now.
-    const length = response.headers.get("Content-Length");
-    if (length !== null && !response.headers.has("Content-Encoding") && bytes.length !== Number(length)) {
-      throw new Error("the transfer was broken off");
-    }
+    const length = response.headers.get(response.headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
+    if (length !== null && bytes.length !== Number(length)) throw new Error("the transfer was broken off");
     return { response, bytes, sentTag };
   } finally {
     clearTimeout(silence);

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import test from "node:test";
+import { gzipSync } from "node:zlib";
 import { Tidewater } from "./tidewater.js";
 
 /** Starts a box that answers its nth request with the nth script, and later ones with the last. */
@@ -394,4 +395,24 @@ test("a watch waits for the version after its own last, whatever else its client
   await tidewater.get("b/k");
   assert.equal((await watch.next()).value.version, 2);
   assert.equal(only.asked.find((r) => r.headers.prefer).headers["tidewater-min-version"], "2");
+});
+
+test("a watch gives the old version when the newest is out of reach", async (t) => {
+  const only = await box(t, (response) => serve(response.req.method === "HEAD" ? 2 : 1)(response));
+  const tidewater = new Tidewater([only.url], patient);
+  assert.equal((await tidewater.watch("b/k", { signal: AbortSignal.timeout(30_000) }).next()).value.version, 1);
+  assert.equal((await tidewater.get("b/k")).version, 1);
+});
+
+test("a proxy's own 404 is no answer", async (t) => {
+  const proxy = await box(t, refuse(404, { "Content-Type": "text/html" }));
+  const second = await box(t, serve(5));
+  assert.equal((await new Tidewater([proxy.url, second.url], patient).get("b/k")).version, 5);
+});
+
+test("a compressed body that ends short with no error is read again", async (t) => {
+  const headers = { "Tidewater-Version": 1, "Content-Encoding": "gzip", "Tidewater-Decoded-Length": 5 };
+  const packed = (text) => (response) => response.writeHead(200, headers).end(gzipSync(text));
+  const only = await box(t, packed("wh"), packed("whole"));
+  assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "whole");
 });

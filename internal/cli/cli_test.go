@@ -26,7 +26,10 @@ func run(t *testing.T, handler http.HandlerFunc, args ...string) (output string,
 }
 
 func runTo(t *testing.T, out io.Writer, handler http.HandlerFunc, args ...string) error {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/problem+json") // as a box's refusal has
+		handler(w, r)
+	}))
 	defer server.Close()
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(Commands(t.TempDir())...)

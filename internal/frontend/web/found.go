@@ -120,6 +120,7 @@ func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact b
 	set("Accept-Ranges", "bytes")
 	if answer.Encoding != object.Plain {
 		set("Content-Encoding", string(answer.Encoding))
+		set(reply.HeaderDecodedLength, strconv.FormatInt(rec.Size, 10))
 	}
 	set("Content-Type", rec.Type())
 	set("Content-Length", strconv.FormatInt(span.Length, 10))

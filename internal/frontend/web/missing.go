@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -74,6 +75,7 @@ func sendErrorPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, r
 	if page.Encoding != object.Plain {
 		add("Content-Encoding", string(page.Encoding))
 	}
+	add(reply.HeaderSource, string(cmp.Or(page.Source, api.FromBox))) // by which a client tells it from a proxy's own page
 	add("Content-Type", page.Record.Type())
 	add("Content-Length", strconv.FormatInt(page.Span.Length, 10))
 	add("Cache-Control", "no-store")

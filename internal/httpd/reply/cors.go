@@ -9,8 +9,11 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
+// HeaderDecodedLength goes with a compressed variant. Firefox lets such a body end short with no error.
+const HeaderDecodedLength = "Tidewater-Decoded-Length"
+
 // OwnHeaders are exposed by every rule, since the JavaScript client needs them.
-const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + ",Content-Encoding,ETag,Location"
+const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + "," + HeaderDecodedLength + ",Content-Encoding,ETag,Location"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"

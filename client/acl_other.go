@@ -1,0 +1,5 @@
+//go:build !linux
+
+package client
+
+func keepACL(path, replaced string) error { return nil }
