@@ -20,8 +20,6 @@ type Catalog interface {
 	Latest() time.Time
 	// Date is the voters' date. Until it is current it is only a lower bound, and Now may be a wrong clock's.
 	Date() (date time.Time, current bool)
-	// IsRecent reports whether a record may have been committed within a period of a few seconds, whichever clock is wrong.
-	IsRecent(r object.Record, period time.Duration) bool
 	// Forgotten is the version to give with a 404 for a name that has no record.
 	Forgotten(object.Name) object.Version
 	// Fresh reports whether the box has caught up with the ledger lately.

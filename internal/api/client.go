@@ -23,7 +23,7 @@ type Client interface {
 
 type clientKey struct{}
 
-// WithClient is for a port to attach a Client to a request's context.
+// WithClient is for a port to attach a Client to a request's context. That can change nothing until OnBehalf has named its caller.
 func WithClient(ctx context.Context, c Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, c)
 }

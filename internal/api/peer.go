@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidewater/internal/api/caller"
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -34,11 +36,20 @@ func (p Place) Before(other Place) bool {
 	return cmp.Or(p.Opened.Compare(other.Opened), p.Arrived.Compare(other.Arrived)) < 0
 }
 
-// CheckAwaited refuses a change of settings, or a release, whose client has left, given the request's own context.
-// A client that has given up, perhaps on a box that was paused, may since have had a later change confirmed.
-func CheckAwaited(ctx context.Context) error {
-	if !ClientOf(ctx).IsWaitingAt(0) {
-		return object.Refuse(object.NotNow, "the change was not made, since its client did not wait for the answer")
+// FenceOf looks at a client, given a position that was read before the call, and says what its request may replace.
+func FenceOf(peer Peer, position object.Version) object.Fence {
+	if peer.IsWaitingAt(position) {
+		return object.Fence{Position: position, IsAwaited: true}
 	}
-	return nil
+	return object.Fence{Position: peer.Fence()}
+}
+
+// OnBehalf names a request's client, who has shown a grant, as the caller of whatever is changed under the request's context.
+func OnBehalf(request context.Context, keyring *access.Keyring, grant access.Grant) context.Context {
+	peer := ClientOf(request)
+	return caller.With(request, caller.Caller{
+		Tokens: []string{grant.ID},
+		Fence:  func(position object.Version) object.Fence { return FenceOf(peer, position) },
+		Check:  func() error { return keyring.Recheck(grant) },
+	})
 }

@@ -20,6 +20,8 @@ const (
 	// An ordinary box may have an entry every ordinaryGap, and save up ordinaryBurst. An honest one needs one for a start and two for a drain.
 	ordinaryGap   = time.Second
 	ordinaryBurst = 16 * time.Second
+	// maxTokenIDBytes is more than any token's ID has.
+	maxTokenIDBytes = 32
 )
 
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
@@ -27,6 +29,10 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 	ticksAhead := ticksAheadFor(from)
 	if c.Until > l.catalog.Summary().Tick+ticksAhead {
 		return c, object.Refuse(object.NotNow, "a request of %s may last %d ticks at most", from.Box, ticksAhead)
+	}
+	// A voter's seat is taken away before the entry that sends it away, so that entry's own test would be too late.
+	if (c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke) && from.Trusted && l.catalog.HasRevokedToken(c) {
+		return c.Vetoed(object.Unauthenticated), nil
 	}
 	if from.Trusted {
 		return c, l.checkVoters(c)
@@ -36,7 +42,14 @@ func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, 
 	if !leading || !l.allowances.spend(from.Box, time.Now()) {
 		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
 	}
-	return catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: l.vouchFor(c.Member)}, nil
+	admitted := catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: l.vouchFor(c.Member)}
+	if admitted.TakesFence(l.Format()) {
+		admitted.Fence = c.Fence
+	}
+	if len(c.Tokens) == 1 && len(c.Tokens[0]) <= maxTokenIDBytes {
+		admitted.Tokens = c.Tokens
+	}
+	return admitted, nil
 }
 
 // ticksAheadFor is how long a box's requests may last.

@@ -70,6 +70,10 @@ func (q *callOffs) lastDone() <-chan struct{} {
 // proposeInOrder is propose, after every write that this box has given up on, and behind its client's fence.
 func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	if !needsOrder(c) {
+		c, err := l.withCaller(ctx, c)
+		if err != nil {
+			return voting.Receipt{}, err
+		}
 		return l.propose(ctx, c)
 	}
 	end, err := l.orders.awaitTurn(ctx, c)
@@ -92,7 +96,7 @@ func (l *Ledger) callOffOf(request catalog.Command) catalog.Command {
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,
 // an abort changes nothing, and an announcement is what a voter needs to get its seat back.
 func needsOrder(c catalog.Command) bool {
-	return c.Op != catalog.OpStage && !isFetch(c) && !isAbort(c.Condition) && c.Op != catalog.OpAnnounce
+	return c.Op != catalog.OpStage && !c.IsFetch() && !isAbort(c.Condition) && c.Op != catalog.OpAnnounce
 }
 
 // awaitCallOffs waits for those that there are now, as long as a write would for a leader.

@@ -35,10 +35,8 @@ type claims struct {
 // proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
 // a position for the box to catch up with, and the request's turn has come.
 func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
-	switch {
-	case c.Op == catalog.OpTransact:
-		return l.proposeTransaction(ctx, c)
-	case c.Fence == nil:
+	// A transaction always lets publishers have their turns, or a busy service at a near box would keep a far one from ever changing its names.
+	if c.Fence == nil && c.Op != catalog.OpTransact {
 		l.claims.end(c.Request()) // it may be a call-off
 		return l.proposeVetted(ctx, c)
 	}

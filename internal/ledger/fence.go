@@ -1,40 +1,52 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 )
 
-// errOvertaken hides the reason for a refusal that follows a proposal. That may be one which says that the write never happens,
-// and until the write has been called off, nobody can know so.
-var errOvertaken = object.Refuse(object.NotNow, "another write came first, and this one's client or token had gone by then")
+var errOvertaken = object.Refuse(object.NotNow, "another change came first, and this one's client may have given up by then; try again if it is still wanted")
 
-// proposeFenced proposes a command until the ledger has a Result for it, or its client is no longer there to give it a later fence.
+// proposeFenced proposes a command until the ledger has a Result for it, or its caller can give it no later fence.
 // If it fails after a proposal, it calls the command off.
 func (l *Ledger) proposeFenced(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	fenced, err := l.withFence(ctx, c)
+	fenced, err := l.withCaller(ctx, c)
 	if err != nil {
 		return voting.Receipt{}, err
 	}
 	for {
 		receipt, err := l.propose(ctx, fenced)
-		if err == nil && l.isSettled(fenced, receipt) {
+		if err != nil {
+			l.callOffs.add(l.callOffOf(c))
+			return receipt, err
+		}
+		if l.isSettled(fenced, receipt) {
 			return receipt, nil
 		}
-		if err == nil {
-			fenced, err = l.withFence(ctx, c)
-			if err == nil {
-				continue
-			}
-			err = errOvertaken
+		turnedBack := fenced.Fence.Position
+		fenced, err = l.withCaller(ctx, c)
+		if err != nil || fenced.Fence == nil || fenced.Fence.Position <= turnedBack {
+			return receipt, l.withdraw(ctx, c, cmp.Or(err, errOvertaken))
 		}
-		l.callOffs.add(l.callOffOf(c))
-		return receipt, err
 	}
+}
+
+// withdraw calls off a command that was turned back. A refusal which says that it never happens is passed on only once that is so.
+func (l *Ledger) withdraw(ctx context.Context, c catalog.Command, refusal error) error {
+	l.callOffs.add(l.callOffOf(c))
+	if object.AsRefusal(refusal).Reason == object.NotNow || l.awaitCallOffs(ctx) != nil {
+		return errOvertaken
+	}
+	result, _ := l.catalog.Result(c.Until, c.Request())
+	if result.Refused == 0 {
+		return errOvertaken
+	}
+	return refusal
 }
 
 // isSettled reports whether a proposal was not turned back.
@@ -44,36 +56,54 @@ func (l *Ledger) isSettled(c catalog.Command, receipt voting.Receipt) bool {
 	return c.Fence == nil || hasExpired || hasResult && result.Position <= receipt.Position
 }
 
-// withFence looks at a command's client, if it has one, and gives the command as it is to be proposed now.
-func (l *Ledger) withFence(ctx context.Context, c catalog.Command) (_ catalog.Command, err error) {
+// withCaller looks at a command's caller, and gives the command as it is to be proposed now. Every request passes through here.
+func (l *Ledger) withCaller(ctx context.Context, c catalog.Command) (_ catalog.Command, err error) {
 	sender := c.Condition.Sender
 	c.Condition.Sender = nil
+	who, isClient := callerOf(ctx, c)
 	var fence object.Fence
-	if sender != nil {
+	if sender != nil && c.Guard() == catalog.ByFence {
 		fence, err = sender.Fence(ctx.Done())
-		if err != nil {
-			return c, err
-		}
 	}
 	// This comes after the sender's wait, which may have been for a write that has now been given up.
-	if err := l.awaitCallOffs(ctx); err != nil {
+	if err == nil && needsOrder(c) {
+		err = l.awaitCallOffs(ctx)
+	}
+	if err != nil {
 		return c, err
 	}
-	isOrder := canBeUndone(c.Op) && proviso.Has(ctx)
-	if isOrder {
-		fence.Position = l.Position() // before the look, so the client was still waiting when the ledger had got this far
+	if sender == nil && c.Guard() >= catalog.ByFence {
+		fence = who.FenceAt(l.Position())
 	}
-	if err := checkProviso(ctx, c); err != nil {
+	if err := who.Verify(); err != nil {
 		return c, err
 	}
-	switch {
-	case sender == nil && !isOrder:
-	case l.Format() >= catalog.Format4:
+	if c.Guard() == catalog.ByWaiting && !fence.IsAwaited {
+		return c, caller.ErrLeft
+	}
+	c.Tokens = who.Tokens
+	if (isClient || sender != nil) && c.TakesFence(l.Format()) {
 		c.Fence = &fence
-	case sender != nil && !fence.IsAwaited:
-		c.Condition.Below = fence.Position + 1 // which every build tests
+		c.Basis = who.Basis
 	}
 	return c, nil
+}
+
+// callerOf is the context's caller, unless the command is of a kind that is always the box's own.
+func callerOf(ctx context.Context, c catalog.Command) (_ caller.Caller, isClient bool) {
+	if c.Guard() == catalog.Unguarded {
+		return caller.Caller{}, false
+	}
+	return caller.Of(ctx)
+}
+
+// mayRepeat reports whether a command that has had no answer may be sent again.
+func mayRepeat(ctx context.Context, c catalog.Command) bool {
+	who, _ := callerOf(ctx, c)
+	if c.Guard() == catalog.ByWaiting {
+		return who.VerifyAwaited() == nil
+	}
+	return true
 }
 
 // tellSender gives a write's client the version that it has become, or zero if the ledger has refused it.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/proviso"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -34,7 +34,7 @@ func (c *client) Fence(<-chan struct{}) (object.Fence, error) {
 
 func (c *client) Committed(v object.Version) { c.committed = v }
 
-func (c *client) context() context.Context { return proviso.With(c.box.net.Context(), c.check) }
+func (c *client) context() context.Context { return caller.Assuming(c.box.net.Context(), c.check) }
 
 // A change gives something one of two values, and a reading says which it has.
 type (

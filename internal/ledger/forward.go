@@ -31,7 +31,7 @@ const (
 var (
 	errTimedOut = object.Refuse(object.NotNow, "the ledger did not answer in time; the write may yet happen")
 	errNoLeader = object.Refuse(object.NotNow, "this box can't reach a leader of the ledger; reads go on, and `tidewater status` shows the voters")
-	// errNotRepeated hides the proviso's own refusal, which would say that the order never happens.
+	// errNotRepeated hides the caller's own refusal, which would say that the order never happens.
 	errNotRepeated = object.Refuse(object.NotNow, "the order's token or its client went before the ledger had answered; it may have happened")
 )
 
@@ -126,7 +126,7 @@ func (l *Ledger) propose(ctx context.Context, c catalog.Command) (voting.Receipt
 		mayRetry := due && replies == nil
 		if leader != "" && (leader != asked || mayRetry) {
 			// An order that is sent again has lost its place, and could land after those that were given since.
-			if asked != "" && checkProviso(ctx, c) != nil {
+			if asked != "" && !mayRepeat(ctx, c) {
 				return voting.Receipt{}, errNotRepeated
 			}
 			out := make(chan reply, 1)

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -26,26 +25,9 @@ type openOrder struct {
 	ended   chan struct{}
 }
 
-// canBeUndone reports whether a command is an order that an earlier one could undo. A revocation or a purge can't be.
-func canBeUndone(op catalog.Op) bool {
-	switch op {
-	case catalog.OpSet, catalog.OpConfigure, catalog.OpEnrol, catalog.OpDrain, catalog.OpRemove, catalog.OpAllow, catalog.OpDeploy:
-		return true
-	}
-	return false
-}
-
-// checkProviso applies to an order, and not to what only follows from one, such as a bucket's shrinking to its quota.
-func checkProviso(ctx context.Context, c catalog.Command) error {
-	if !canBeUndone(c.Op) {
-		return nil
-	}
-	return proviso.Check(ctx)
-}
-
 // awaitTurn returns once the earlier orders that could undo c have ended. Call end when c has, whatever the error.
 func (s *openOrders) awaitTurn(ctx context.Context, c catalog.Command) (end func(), err error) {
-	if !canBeUndone(c.Op) {
+	if c.Guard() != catalog.ByWaiting {
 		return func() {}, nil
 	}
 	c.ID = catalog.RequestID{}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/proviso"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -84,7 +84,7 @@ func TestAnOrderWhoseProvisoFailsWhileItWaitsIsNotProposed(t *testing.T) {
 		defer n.leaveInAStall(box, func(ctx context.Context) error { return l.Set(ctx, "colour", []byte("red")) })()
 		errRevoked := errors.New("revoked")
 		revokedAt := time.Now().Add(time.Second)
-		ctx := proviso.With(n.Context(), func() error {
+		ctx := caller.Assuming(n.Context(), func() error {
 			if time.Now().After(revokedAt) {
 				return errRevoked
 			}
@@ -104,7 +104,7 @@ func TestAnOrderWhoseProvisoHasFailedIsNotProposedToTheNextLeader(t *testing.T) 
 		l := n.at(box)
 		n.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != deposed || m.Kind != peer.KindLedgerPropose })
 		var isRevoked atomic.Bool
-		ctx := proviso.With(n.Context(), func() error {
+		ctx := caller.Assuming(n.Context(), func() error {
 			if isRevoked.Load() {
 				return object.Refuse(object.Unauthenticated, "revoked")
 			}

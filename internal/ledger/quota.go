@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
@@ -99,8 +100,6 @@ func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
 
 func addsRecord(c catalog.Command) bool { return c.Op == catalog.OpPublish || c.Op == catalog.OpStage }
 
-func isFetch(c catalog.Command) bool { return addsRecord(c) && c.Record.Origin != nil }
-
 // proposeFetch is the leader's. Only it sees every fetch that is on its way into the log, so it has the last word on the room
 // that is left. Fetches are too many to be vetted in turn: each counts those before it as if they had been taken.
 func (l *Ledger) proposeFetch(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
@@ -185,6 +184,7 @@ func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
 // shrinkToQuota finishes making way in a bucket. One entry evicts only so much, and it may stop at a variant whose version is
 // further on, having freed nothing. So each round has twice as many. It leaves what is fetched meanwhile to those who fetch it.
 func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
+	ctx = caller.Itself(ctx)
 	began := l.Position()
 	for entries := 1; ; entries = min(2*entries, maxShrinkEntries) {
 		before := l.catalog.Usage(bucket)

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"context"
-	"slices"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -18,28 +16,6 @@ func (l *Ledger) Transact(ctx context.Context, bucket string, t object.Transacti
 	now := object.Record{PublishedUnixMs: l.Now().UnixMilli()}
 	result, err := l.write(ctx, catalog.Command{Op: catalog.OpTransact, Key: bucket, Transaction: &t, Record: now})
 	return result.Position, err
-}
-
-// proposeTransaction is the leader's. It first lets the publishers who have claims to the transaction's names have their turns,
-// or a busy service at a near box would keep a far publisher from ever changing one.
-func (l *Ledger) proposeTransaction(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	l.claims.mu.Lock()
-	open := slices.Clone(l.claims.open)
-	l.claims.mu.Unlock()
-	for _, rival := range open {
-		isClaimed := func(r object.Read) bool {
-			return rival.target.Overlaps(catalog.Target{Scope: c.Key, Part: r.Subject.Key})
-		}
-		if c.Transaction == nil || !slices.ContainsFunc(c.Transaction.Reads, isClaimed) {
-			continue
-		}
-		select {
-		case <-rival.ended:
-		case <-ctx.Done():
-			return voting.Receipt{}, ctx.Err()
-		}
-	}
-	return l.proposeVetted(ctx, c)
 }
 
 // Receipt finds a call to a service that has taken effect under an Idempotency-Key.

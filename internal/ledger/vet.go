@@ -35,7 +35,7 @@ type candidate struct {
 
 // proposeVetted proposes a command, or its refusal if it fails a test that only the leader makes. See catalog.Vet.
 func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	if isFetch(c) {
+	if c.IsFetch() {
 		return l.proposeFetch(ctx, c)
 	}
 	c = l.dated(c)

@@ -79,6 +79,9 @@ func (l *Ledger) Configure(ctx context.Context, bucket string, change object.Buc
 	if (change.PinnedRanges != nil || change.IgnoreQuery != nil || change.ChangesPowers()) && l.Format() < catalog.Format4 {
 		return errUpgrading
 	}
+	if change.NeedsFormat5() && l.Format() < catalog.Format5 {
+		return errUpgrading
+	}
 	err := l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket, Bucket: change})
 	if err == nil {
 		return l.shrinkToQuota(ctx, bucket)
@@ -173,6 +176,10 @@ func explain(c catalog.Command, reason object.Reason) error {
 	switch {
 	case reason == 0:
 		return nil
+	case reason == object.Unauthenticated && len(c.Tokens) > 0:
+		return object.Refuse(reason, "the request's token was revoked before it took effect, so nothing changed")
+	case reason == object.NotNow && c.IsFetch():
+		return object.Refuse(reason, "%s is not yet published, since its bucket's origin has changed, or many of the origin's objects must make way; try again", c.Record.Name)
 	case c.Op == catalog.OpDismissForks:
 		return errNoFork
 	case c.Op == catalog.OpDeploy:

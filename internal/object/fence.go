@@ -11,6 +11,12 @@ type Fence struct {
 // Admits reports whether the write may replace a name's newest record.
 func (f Fence) Admits(newest Record) bool { return newest.Version <= f.Position }
 
+// A Basis is what a request has read, and does not write. Its Fence covers that too.
+type Basis struct {
+	Name    Name   `cbor:"1,keyasint,omitempty"`
+	Setting string `cbor:"2,keyasint,omitempty"`
+}
+
 // A Sender is the client of a write of one name, as the ledger needs to know it.
 type Sender interface {
 	// Fence is called before the write is proposed, and again whenever the ledger has turned it back. It may wait, until

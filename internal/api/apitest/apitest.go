@@ -212,11 +212,6 @@ func (b *Box) Regained(context.Context) error { return b.Lost }
 // Now implements api.Catalog.
 func (b *Box) Now() time.Time { return time.Now().Add(time.Duration(b.passed.Load())) }
 
-// IsRecent implements api.Catalog.
-func (b *Box) IsRecent(r object.Record, period time.Duration) bool {
-	return max(0, b.Now().Sub(time.UnixMilli(r.PublishedUnixMs))) < period
-}
-
 // Pass moves the box's date on.
 func (b *Box) Pass(d time.Duration) { b.passed.Add(int64(d)) }
 

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -179,7 +180,7 @@ func (p *publisher) discard(ctx context.Context, name object.Name, e object.Enco
 	var releases sync.WaitGroup
 	for _, v := range []object.Version{e.Brotli, e.Gzip} {
 		if v != 0 {
-			releases.Go(func() { _, _ = p.Release(context.WithoutCancel(ctx), name, v) })
+			releases.Go(func() { _, _ = p.Release(caller.Itself(context.WithoutCancel(ctx)), name, v) })
 		}
 	}
 	releases.Wait()

@@ -81,9 +81,14 @@ func (k *Keyring) MightPublish(id, bucket string) bool {
 
 // Revoked reports whether this box has heard that a token was revoked. It may not have heard of the token at all.
 func (k *Keyring) Revoked(id string) bool {
-	value, known := k.settings.Setting(settingPrefix + id)
+	value, _ := k.settings.Setting(settingPrefix + id)
+	return IsRevocation(value)
+}
+
+// IsRevocation reports whether a token's setting, which may be nil, says that it was revoked.
+func IsRevocation(setting []byte) bool {
 	var e entry
-	return known && cbor.Unmarshal(value, &e) == nil && e.Grant.Revoked
+	return setting != nil && cbor.Unmarshal(setting, &e) == nil && e.Grant.Revoked
 }
 
 // SecretKey finds the S3 secret for an access key. The grant holds only once a signature has been checked against it.

@@ -11,12 +11,12 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/httpd/reply"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
@@ -189,30 +189,29 @@ func (fe *Frontend) other(w http.ResponseWriter, r *http.Request) {
 	reply.Problem(w, object.Refuse(object.NotFound, "the admin port has no %s %s; docs/reference/api.md lists what it has", r.Method, r.URL.Path))
 }
 
-// order runs an order that could undo another. It is begun, and later proposed, only if its client is still there and its token still good.
+// order runs an order that could undo another. It is begun, and later proposed, only if its client is still there.
 func (fe *Frontend) order(work func(*http.Request) (any, error)) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		check := func() error {
-			_, refusal := fe.admit(access.Grant.MayAdminister, r)
-			return cmp.Or(refusal, api.CheckAwaited(r.Context()))
+	return fe.wholeOrder(func(r *http.Request) (any, error) {
+		who, _ := caller.Of(r.Context())
+		if err := who.VerifyAwaited(); err != nil {
+			return nil, err
 		}
-		ifAwaited := func(detached *http.Request) (any, error) {
-			if err := check(); err != nil {
-				return nil, err
-			}
-			return work(detached.WithContext(proviso.With(detached.Context(), check)))
-		}
-		fe.finalOrder(ifAwaited).ServeHTTP(w, r)
+		return work(r)
 	})
 }
 
-// finalOrder runs an order to the whole network to its end, whether or not its client stays. That suits a revocation, which is never too late.
-// The client chooses how long its body takes, so the token is checked after it, by a box that can tell whether it was revoked.
+// finalOrder runs an order whether or not its client stays. That suits a revocation, which is never too late.
 func (fe *Frontend) finalOrder(work func(*http.Request) (any, error)) http.Handler {
-	carryOut := fe.whenFresh(fe.answer(access.Grant.MayAdminister, work))
+	return fe.wholeOrder(func(r *http.Request) (any, error) { return work(r.WithContext(caller.Unattended(r.Context()))) })
+}
+
+// wholeOrder runs an order to the whole network to its end. The client chooses how long its body takes,
+// so the token is checked after it, by a box that can tell whether it was revoked.
+func (fe *Frontend) wholeOrder(work func(*http.Request) (any, error)) http.Handler {
+	detached := func(r *http.Request) (any, error) { return work(r.WithContext(context.WithoutCancel(r.Context()))) }
+	carryOut := fe.whenFresh(fe.answer(access.Grant.MayAdminister, detached))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
-		r = r.WithContext(context.WithoutCancel(r.Context()))
 		if err != nil {
 			reply.Problem(w, err)
 			return
@@ -225,7 +224,7 @@ func (fe *Frontend) finalOrder(work func(*http.Request) (any, error)) http.Handl
 // whenFresh lets a request through once the box can tell whether its token was revoked.
 func (fe *Frontend) whenFresh(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !fe.cfg.Ledger.AwaitFresh(r.Context()) {
+		if !fe.cfg.Ledger.AwaitFresh(context.WithoutCancel(r.Context())) {
 			reply.Problem(w, object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status"))
 			return
 		}
@@ -242,7 +241,7 @@ func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) (ac
 	return grant, cmp.Or(allowed(grant), fe.cfg.Gate.MaySee(grant, object.Name(r.PathValue("name"))))
 }
 
-// guard lets a request through if it is admitted.
+// guard lets a request through if it is admitted, and names its caller.
 func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		grant, err := fe.admit(allowed, r)
@@ -255,7 +254,7 @@ func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) h
 		if grant.MayMaintain(fe.cfg.Self.Box) == nil {
 			api.ClientOf(r.Context()).Vouch()
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(api.OnBehalf(r.Context(), fe.cfg.Keyring, grant)))
 	})
 }
 

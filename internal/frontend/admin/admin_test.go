@@ -9,8 +9,8 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
@@ -170,7 +170,8 @@ type queued struct {
 
 func (q queued) Set(ctx context.Context, _ string, _ []byte) error {
 	q.meanwhile()
-	return proviso.Check(ctx)
+	who, _ := caller.Of(ctx)
+	return who.VerifyAwaited()
 }
 
 func TestAnOrderThatWaitsEndsWithItsClientOrItsToken(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/roster"
@@ -28,7 +29,13 @@ func (fe *Frontend) routeDrain(method string, work func(context.Context, roster.
 	fe.mux.HandleFunc(method+" /v1/drain/{box}", func(w http.ResponseWriter, r *http.Request) {
 		box := roster.Box(r.PathValue("box"))
 		maintain := func(g access.Grant) error { return g.MayMaintain(box) }
-		answer := fe.answer(maintain, func(r *http.Request) (any, error) { return work(r.Context(), box) })
+		answer := fe.answer(maintain, func(r *http.Request) (any, error) {
+			who, _ := caller.Of(r.Context())
+			if err := who.VerifyAwaited(); err != nil {
+				return nil, err
+			}
+			return work(r.Context(), box)
+		})
 		fe.whenFresh(answer).ServeHTTP(w, r)
 	})
 }

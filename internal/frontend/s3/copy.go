@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -49,6 +50,14 @@ func (c *call) copyObject() error {
 	if ontoItself {
 		upload.Condition.OneOf = []object.Version{from.Record.Version} // or it would undo a write that came meanwhile
 	}
+	if ontoItself && !replaceTags {
+		c.ctx = caller.BasedOn(c.ctx, object.Basis{Setting: from.Record.TagsKey()}, func() error {
+			if c.tagsOf(&from.Record) != upload.Tags {
+				return object.Refuse(object.NotNow, "%s was tagged while it was being copied onto itself, so the copy had no effect; try again", c.name)
+			}
+			return nil
+		})
+	}
 	rec, err := c.publish(upload)
 	if err != nil && ontoItself && object.AsRefusal(err).Reason == object.ConditionFailed && !c.isConditional() {
 		return object.Refuse(object.NotNow, "%s was written while it was being copied onto itself, so the copy had no effect; try again", c.name)
@@ -71,7 +80,10 @@ func (c *call) sourceTags(rec *object.Record) (string, error) {
 // openSource reads what x-amz-copy-source names. Any bucket that the key may read will do.
 // It returns when the copy may go ahead. u says what will become of it.
 func (c *call) openSource(u intake.Upload) (*source, error) {
-	escaped, versionID, _ := strings.Cut(c.r.Header.Get(headerCopySource), "?versionId=")
+	escaped, versionID, namesVersion := strings.Cut(c.r.Header.Get(headerCopySource), "?versionId=")
+	if namesVersion && versionID == "" {
+		return nil, fault.Bad("InvalidArgument", "the versionId in x-amz-copy-source is empty")
+	}
 	path, err := url.PathUnescape(escaped)
 	if err != nil {
 		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source must be a URL-encoded bucket/key")

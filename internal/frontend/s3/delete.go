@@ -2,6 +2,8 @@ package s3
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -87,9 +89,10 @@ func (c *call) deleteObjects() error {
 	var order struct {
 		Quiet  bool
 		Object []struct {
-			Key, ETag string
-			VersionID string  `xml:"VersionId"`
-			Unknown   unknown `xml:",any"`
+			// Each is a list, so that an empty element, or a second one, can be told from none.
+			Key, ETag []string
+			VersionID []string `xml:"VersionId"`
+			Unknown   unknown  `xml:",any"`
 		}
 		Unknown unknown `xml:",any"`
 	}
@@ -101,6 +104,12 @@ func (c *call) deleteObjects() error {
 	}
 	for _, o := range order.Object {
 		order.Unknown = append(order.Unknown, o.Unknown...)
+		if max(len(o.Key), len(o.ETag), len(o.VersionID)) > 1 {
+			return fault.Bad("MalformedXML", "an Object has more than one Key, ETag or VersionId, so nothing was deleted")
+		}
+		if slices.Contains(o.ETag, "") || slices.Contains(o.VersionID, "") {
+			return fault.Bad("InvalidArgument", "an Object's ETag or VersionId is empty, so nothing was deleted")
+		}
 	}
 	if err := refuseUnknown(order.Unknown); err != nil {
 		return err
@@ -112,8 +121,9 @@ func (c *call) deleteObjects() error {
 	for i, o := range order.Object {
 		slots <- struct{}{}
 		removing.Go(func() {
-			turn := c.Writes.Join(c.r.Context(), object.Name(c.bucket+"/"+o.Key))
-			removals[i], errs[i] = c.remove(turn, o.Key, o.VersionID, o.ETag)
+			key := strings.Join(o.Key, "")
+			turn := c.Writes.Join(c.r.Context(), object.Name(c.bucket+"/"+key))
+			removals[i], errs[i] = c.remove(turn, key, strings.Join(o.VersionID, ""), strings.Join(o.ETag, ""))
 			turn.Done()
 			<-slots
 		})

@@ -124,15 +124,15 @@ func (c *call) serve() (err error) {
 	if err != nil {
 		return err
 	}
-	if !op.isRead() {
-		c.ctx = context.WithoutCancel(c.ctx) // a client may send a whole request, and leave
-		if op.changesObject() {
-			c.turn = c.Writes.Join(c.r.Context(), c.name)
-			defer c.turn.Done()
-		}
+	if !op.isRead() && op.changesObject() {
+		c.turn = c.Writes.Join(c.r.Context(), c.name)
+		defer c.turn.Done()
 	}
 	if err := c.authenticate(op.public()); err != nil {
 		return err
+	}
+	if !op.isRead() { // a client may send a whole request, and leave
+		c.ctx = context.WithoutCancel(api.OnBehalf(c.r.Context(), c.Keyring, c.grant))
 	}
 	if op.isRead() && c.grant.ID != "" {
 		reply.Signed(c.w)
@@ -146,6 +146,11 @@ func (c *call) serve() (err error) {
 	defer func() { c.pass.Leave() }()
 	if !op.public() && at != atRoot {
 		if err := c.enter(op); err != nil {
+			return err
+		}
+	}
+	if op.isRead() && !op.public() && at != atRoot {
+		if err := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket); err != nil {
 			return err
 		}
 	}

@@ -6,9 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -27,20 +26,21 @@ const (
 	maxExpiryDays = 100_000
 )
 
-// permitSetting comes before each change of a setting, and again when that has had its turn in the ledger.
-// So a request of several changes stops where its client leaves, since the rest could undo that client's next.
+// permitSetting comes before each change of a setting.
+// A request of several changes stops where its client leaves, since the rest could undo that client's next.
 func (c *call) permitSetting() error {
 	if err := c.permit(); err != nil {
 		return err
 	}
-	return api.CheckAwaited(c.r.Context())
+	who, _ := caller.Of(c.ctx)
+	return who.VerifyAwaited()
 }
 
 func (c *call) configure(change object.BucketChange) error {
 	if err := c.permitSetting(); err != nil {
 		return err
 	}
-	return c.Buckets.Configure(proviso.With(c.ctx, c.permitSetting), c.bucket, change)
+	return c.Buckets.Configure(caller.Assuming(c.ctx, c.checkACL), c.bucket, change)
 }
 
 // noContent ends a request that has succeeded with 204.

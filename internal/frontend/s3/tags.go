@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"net/url"
 	"slices"
@@ -9,9 +11,9 @@ import (
 	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/httpd/reply"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -22,6 +24,9 @@ const (
 	maxBucketTags    = 50
 	maxTagKeyRunes   = 128
 	maxTagValueRunes = 256
+
+	// retagTries is how many new versions of its name a tagging may lose to.
+	retagTries = 4
 
 	bucketTagsPrefix = "bucket-tags/"
 	// noTags stands for none where an empty setting would be no setting, and so bring back a record's own.
@@ -140,25 +145,48 @@ func (c *call) retag(tags string) error {
 	if err := c.catchUp(); err != nil {
 		return err
 	}
+	for range retagTries {
+		if err := c.retagOnce(tags); !errors.Is(err, errReplaced) {
+			return err
+		}
+	}
+	return object.Refuse(object.NotNow, "%s kept being replaced, so it was not tagged; try again, or name a versionId", c.name)
+}
+
+var errReplaced = object.Refuse(object.Conflict, "the version was replaced before it was tagged")
+
+// retagOnce sees to it that the version is still the one that the request names, or a copy onto itself could drop the tags.
+func (c *call) retagOnce(tags string) error {
 	rec, err := c.namedVersion()
 	if err != nil {
 		return err
 	}
-	if err := c.set(rec.TagsKey(), noTags+tags); err != nil {
+	ctx := caller.BasedOn(c.ctx, object.Basis{Name: rec.Name}, func() error {
+		if newest, _ := c.Catalog.Newest(rec.Name); newest.Version != rec.Version {
+			return errReplaced
+		}
+		return nil
+	})
+	if version, _ := parseVersionID(c.query.Get("versionId")); version != 0 {
+		ctx = c.ctx
+	}
+	if err := c.setUnder(ctx, rec.TagsKey(), noTags+tags); err != nil {
 		return err
 	}
 	// The ledger drops the setting with its version, unless that went first.
 	if _, still := c.Catalog.At(rec.Name, rec.Version); !still {
-		return c.Settings.Set(c.ctx, rec.TagsKey(), nil) // which can undo nothing, so needs no permit
+		return c.Settings.Set(caller.Itself(c.ctx), rec.TagsKey(), nil)
 	}
 	return nil
 }
 
-func (c *call) set(key, value string) error {
+func (c *call) set(key, value string) error { return c.setUnder(c.ctx, key, value) }
+
+func (c *call) setUnder(ctx context.Context, key, value string) error {
 	if err := c.permitSetting(); err != nil {
 		return err
 	}
-	return c.Settings.Set(proviso.With(c.ctx, c.permitSetting), key, []byte(value))
+	return c.Settings.Set(caller.Assuming(ctx, c.checkACL), key, []byte(value))
 }
 
 func (c *call) getBucketTags() error {

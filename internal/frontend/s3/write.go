@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
 	"harborline.example/tidewater/internal/httpd/intake"
@@ -160,4 +161,4 @@ func (c *call) newestOrOrigins(name object.Name) (object.Record, error) {
 }
 
 // catchUp returns once this box has every record that was acknowledged before the call.
-func (c *call) catchUp() error { return c.Settings.Set(c.ctx, barrierKey, nil) }
+func (c *call) catchUp() error { return c.Settings.Set(caller.Itself(c.ctx), barrierKey, nil) }

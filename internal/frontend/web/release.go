@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -43,9 +42,8 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		reply.WrongMethod(w, "POST")
 		return nil
 	}
-	ctx := context.WithoutCancel(r.Context())
 	kind, bucket, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
-	grant, err := fe.authenticate(r)
+	ctx, grant, err := fe.authenticateWriter(r)
 	if err != nil {
 		return err
 	}
@@ -84,7 +82,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	case kind == "rollback":
 		done, err = fe.rollBack(ctx, r, grant, bucket, request)
 	default:
-		done, err = fe.deploy(ctx, r.Context(), grant, bucket, offered, request)
+		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
 	if err != nil {
 		return err
@@ -119,7 +117,7 @@ func readManifest(body io.Reader) (offered manifest, err error) {
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.
-func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, bucket string, offered manifest, request string) (done deployment, err error) {
+func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
 	files := offered.Files
 	err = checkFiles(bucket, files)
 	if err != nil {
@@ -153,7 +151,7 @@ func (fe *Frontend) deploy(ctx, client context.Context, grant access.Grant, buck
 			RuleFiles:       offered.Rules,
 			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
 		}
-		done.Release, err = fe.cfg.Releaser.Deploy(fe.whileAwaited(ctx, client, grant), bucket, chosen, site, request, 0)
+		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
 	}
 	return done, err
 }

@@ -2,12 +2,15 @@ package web
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/object"
@@ -16,6 +19,8 @@ import (
 const (
 	// restageTime leaves the command, which waits 45 s, time for the census and the release. Its next try keeps what was saved.
 	restageTime = 20 * time.Second
+	// rollbackTries is how many removals of its files a rollback may lose to.
+	rollbackTries = 4
 	// maxRestaging is how many files one rollback saves again at once.
 	maxRestaging = 8
 	// maxLinksSearched bounds the search for a file among its name's versions. Only a publish by hand comes between two releases' links.
@@ -24,6 +29,27 @@ const (
 
 // rollBack makes the earlier release the next. A name that a publisher has removed stays so, unless the request says otherwise.
 func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.Grant, bucket, request string) (done deployment, err error) {
+	for range rollbackTries {
+		done, err = fe.tryRollback(ctx, r, grant, bucket, request)
+		if !errors.Is(err, errRemovedMeanwhile) {
+			return done, err
+		}
+	}
+	return done, object.Refuse(object.NotNow, "files of bucket %s kept being removed, so this box did not roll back; try again", bucket)
+}
+
+var errRemovedMeanwhile = object.Refuse(object.Conflict, "a file was removed during the rollback")
+
+// checkRemoved tests what a rollback assumes. If another release has come, the ledger refuses it for that, or knows it for a repeat.
+func (fe *Frontend) checkRemoved(bucket string, planned object.Release) error {
+	present, err := fe.cfg.Releaser.Earlier(bucket)
+	if present.Replaces == planned.Replaces && (err != nil || !slices.Equal(present.Removed, planned.Removed)) {
+		return errRemovedMeanwhile
+	}
+	return nil
+}
+
+func (fe *Frontend) tryRollback(ctx context.Context, r *http.Request, grant access.Grant, bucket, request string) (done deployment, err error) {
 	release, err := fe.cfg.Releaser.Earlier(bucket)
 	if err != nil {
 		return done, err
@@ -44,13 +70,13 @@ func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.
 	for _, name := range release.Removed {
 		done.Removed = append(done.Removed, name.Key())
 	}
-	done.Release, err = fe.deployAgain(ctx, r.Context(), grant, bucket, release, request)
+	done.Release, err = fe.deployAgain(ctx, grant, bucket, release, request)
 	return done, err
 }
 
 // deployAgain is held to the floor as a deploy is. But a rollback is wanted most when other things are
 // failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
-func (fe *Frontend) deployAgain(ctx, client context.Context, grant access.Grant, bucket string, release object.Release, request string) (object.Version, error) {
+func (fe *Frontend) deployAgain(ctx context.Context, grant access.Grant, bucket string, release object.Release, request string) (object.Version, error) {
 	candidates := make([][]object.Record, len(release.Files))
 	for i, file := range release.Files {
 		candidates[i] = append(candidates[i], file)
@@ -77,7 +103,8 @@ func (fe *Frontend) deployAgain(ctx, client context.Context, grant access.Grant,
 	if err := restaging.Wait(); err != nil {
 		return 0, err
 	}
-	return fe.cfg.Releaser.Deploy(fe.whileAwaited(ctx, client, grant), bucket, chosen, release.Rules, request, release.Replaces)
+	ctx = caller.Assuming(ctx, func() error { return fe.checkRemoved(bucket, release) })
+	return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
 }
 
 // restage saves a staged file's bytes as a new staged version, from whatever copy can be read.

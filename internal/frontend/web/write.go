@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -11,15 +10,13 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
 func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
-	ctx := context.WithoutCancel(r.Context()) // a client may send a whole request, and leave
-	grant, err := fe.authenticate(r)
+	ctx, grant, err := fe.authenticateWriter(r)
 	if err != nil {
 		return err
 	}
@@ -97,10 +94,13 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	return nil
 }
 
-// whileAwaited has the ledger make a release only while its client is waiting, and its token is good.
-// client is the request's own context, which ends when its client leaves.
-func (fe *Frontend) whileAwaited(ctx, client context.Context, grant access.Grant) context.Context {
-	return proviso.With(ctx, func() error { return cmp.Or(fe.cfg.Keyring.Recheck(grant), api.CheckAwaited(client)) })
+// authenticateWriter gives the context under which a request's changes are made. That does not end, since a client may send a whole request, and leave.
+func (fe *Frontend) authenticateWriter(r *http.Request) (context.Context, access.Grant, error) {
+	grant, err := fe.authenticate(r)
+	if err != nil {
+		return nil, grant, err
+	}
+	return context.WithoutCancel(api.OnBehalf(r.Context(), fe.cfg.Keyring, grant)), grant, nil
 }
 
 // checkWrite refuses a write whose method, version and condition don't go together.

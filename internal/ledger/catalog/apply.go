@@ -90,11 +90,17 @@ func (s *step) applyOnce(c Command) {
 		return
 	}
 	newest := replacedBy(&s.View, &c)
-	if s.passFence(&c, newest) {
-		result := s.request(c, newest)
-		result.Position = s.Mark.Position
-		s.Put(results, key, encodeRow(result))
+	result := Result{Refused: s.refusalAtGate(&c)}
+	switch {
+	case result.Refused != 0:
+		s.discardStaged(c.Transaction)
+	case s.passFence(&c, newest):
+		result = s.request(c, newest)
+	default:
+		return
 	}
+	result.Position = s.Mark.Position
+	s.Put(results, key, encodeRow(result))
 }
 
 func (s *step) apply(c Command) {

@@ -102,6 +102,10 @@ type Command struct {
 	Fork Fork `cbor:"68,keyasint,omitzero"`
 	// Fence, if set, may turn the request back, with no Result. See passFence.
 	Fence *object.Fence `cbor:"84,keyasint,omitempty"`
+	// Basis is tested with it.
+	Basis object.Basis `cbor:"15,keyasint,omitzero"`
+	// Tokens are the IDs of those that the request rests on. See refusalAtGate.
+	Tokens []string `cbor:"14,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.
@@ -136,7 +140,7 @@ func (c Command) Check(from roster.Member) error {
 	m := c.Member
 	leaving := m.Box == from.Box && (c.Op == OpDrain || c.Op == OpRemove)
 	switch {
-	case !c.Op.isRequest():
+	case gates[c.Op].guard == 0:
 		return object.Refuse(object.Malformed, "the ledger takes no request of kind %d", c.Op)
 	case c.Op == OpAnnounce && !sameCertificate(m, from):
 		return object.Refuse(object.Forbidden, "a box may announce only what its certificate says")

@@ -94,20 +94,40 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 			return release, ErrFileReleased
 		}
 		release.Files = append(release.Files, file)
-		if c.wasRemoved(file.Name) {
+		if c.wasRemoved(file) {
 			release.Removed = append(release.Removed, file.Name)
 		}
 	}
 	return release, nil
 }
 
-// wasRemoved reports whether a name's newest record is a publisher's deletion. The one that ends a dropped name's day is a link.
-func (c *Catalog) wasRemoved(name object.Name) bool {
-	newest, _ := c.Newest(name)
-	if !newest.Deleted || newest.Origin != nil {
+// wasRemoved reports whether a publisher has deleted a file's name since that last had the file, whatever it has published there since.
+// A later release calls a deletion off, unless it was this very file that was taken down.
+func (c *Catalog) wasRemoved(file object.Record) bool {
+	isDeployedSince := false
+	isTakenDown := false
+	for r, exists := c.Newest(file.Name); exists; r, exists = c.Before(file.Name, r.Version) {
+		switch {
+		case c.isPublishersDeletion(r) && !isDeployedSince:
+			return true
+		case r.Deleted:
+			isTakenDown = isTakenDown || c.isPublishersDeletion(r)
+		case object.SameFile(r, file):
+			return isTakenDown
+		default:
+			isTakenDown = false
+			isDeployedSince = isDeployedSince || r.Stored != 0
+		}
+	}
+	return false
+}
+
+// isPublishersDeletion is false for the deletion that ends a dropped name's day, which is a link.
+func (c *Catalog) isPublishersDeletion(r object.Record) bool {
+	if !r.Deleted || r.Origin != nil {
 		return false
 	}
-	_, hasOwnEntry := c.Lookup(newest.Version)
+	_, hasOwnEntry := c.Lookup(r.Version)
 	return hasOwnEntry
 }
 

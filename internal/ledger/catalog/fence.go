@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"strconv"
 
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -23,15 +22,15 @@ func (t Target) Overlaps(other Target) bool {
 	return t.Scope == other.Scope && (t.Part == other.Part || t.Part == "" || other.Part == "")
 }
 
-// Target is a name, a release's bucket, or an order's slot.
+// Target is a name, a whole bucket, or an order's slot.
 func (c Command) Target() Target {
 	switch {
-	case c.Op == OpPublish:
+	case c.Op == OpPublish || c.Op == OpRelease:
 		return Target{Scope: c.Record.Name.Bucket(), Part: c.Record.Name.Key()}
-	case c.isRelease():
-		return Target{Scope: c.Key}
+	case gates[c.Op].isOrder:
+		return Target{Scope: c.orderKey()}
 	}
-	return Target{Scope: c.orderKey()}
+	return Target{Scope: c.Key}
 }
 
 // orderKey is the setting that has the position of the last fenced order about the same setting, bucket or box.
@@ -42,9 +41,17 @@ func (c Command) orderKey() string {
 // WouldTurnBack reports whether a request that has no Result would be turned back now.
 func (c *Catalog) WouldTurnBack(request Command) (isTurnedBack bool) {
 	c.store.View(func(v *tables.View) {
-		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !fenceAdmits(v, c.Bucket(request.Key), request, replacedBy(v, &request))
+		view := c.fenceView(v)
+		view.replaced = replacedBy(v, &request)
+		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !view.admits(&request)
 	})
 	return isTurnedBack
+}
+
+// LastWritten is the position of a name's latest write. For a name that has been forgotten it may be higher.
+func (c *Catalog) LastWritten(name object.Name) (position object.Version) {
+	c.store.View(func(v *tables.View) { position = c.fenceView(v).lastWritten(name) })
+	return position
 }
 
 // replacedBy finds the newest record of a publish's name. That is the dearest search of all, so its fence and its condition share it.
@@ -55,23 +62,113 @@ func replacedBy(v *tables.View, c *Command) (newest object.Record) {
 	return newest
 }
 
-// fenceAdmits tests a request's Fence. bucket is the one that its Key names.
-func fenceAdmits(v *tables.View, bucket object.Bucket, c Command, replaced object.Record) bool {
-	if c.Fence == nil {
+// A fenceView is the catalogue as a fence is tested against it.
+type fenceView struct {
+	*tables.View
+	format  Format
+	buckets *bucketIndex
+	// replaced is what replacedBy gave for the request.
+	replaced object.Record
+}
+
+func (c *Catalog) fenceView(v *tables.View) fenceView {
+	return fenceView{View: v, format: c.Summary().Format, buckets: c.buckets.Load()}
+}
+
+func (v fenceView) admits(c *Command) bool {
+	g := gates[c.Op]
+	if c.Fence == nil || g.lastChange == nil || v.format < g.fencedFrom {
 		return true
 	}
-	isOvertaken := func(r object.Record) bool {
-		newest, _ := before(v, r.Name, anyVersion)
-		return !c.Fence.Admits(newest)
+	return max(g.lastChange(v, c), v.lastOfBasis(c.Basis)) <= c.Fence.Position
+}
+
+func (v fenceView) lastOfBasis(b object.Basis) (last object.Version) {
+	if v.format < Format5 {
+		return 0
 	}
-	switch {
-	case c.Op == OpPublish:
-		return c.Fence.Admits(replaced)
-	case c.isRelease():
-		return bucket.Release <= c.Fence.Position && !slices.ContainsFunc(filesOf(v, c.Key, c.Files), isOvertaken)
+	if b.Name != "" {
+		last = v.lastWritten(b.Name)
 	}
-	changed, _ := get[object.Version](v, settings, c.orderKey())
-	return changed <= c.Fence.Position
+	if b.Setting != "" {
+		last = max(last, v.lastOrder(&Command{Key: b.Setting}))
+	}
+	return last
+}
+
+func (v fenceView) lastWritten(name object.Name) object.Version {
+	newest, _ := before(v.View, name, anyVersion)
+	return v.lastWrittenGiven(name, &newest)
+}
+
+// lastWrittenGiven also counts the writes that a name's newest record doesn't show.
+func (v fenceView) lastWrittenGiven(name object.Name, newest *object.Record) object.Version {
+	if v.format < Format5 {
+		return newest.Version
+	}
+	if newest.Version == 0 {
+		forgotten, _ := get[object.Version](v.View, horizons, forgottenWriteKey(name.Bucket()))
+		return forgotten
+	}
+	return max(newest.Version, v.carriedBy(newest))
+}
+
+// carriedBy is the later release that has left a file's link standing, whether it kept the file or dropped it, or else zero.
+func (v fenceView) carriedBy(newest *object.Record) object.Version {
+	bucket := v.buckets.byName[newest.Name.Bucket()]
+	if newest.Stored == 0 || bucket.Release <= newest.Version || bucket.Powers.IsWritable(newest.Name.Key()) {
+		return 0
+	}
+	return bucket.Release
+}
+
+func (v fenceView) lastOfName(c *Command) object.Version {
+	return v.lastWrittenGiven(c.Record.Name, &v.replaced)
+}
+
+// lastUseOfVersion matters because releasing a name's newest version deletes the name, from any release that has it.
+func (v fenceView) lastUseOfVersion(c *Command) object.Version {
+	newest, _ := before(v.View, c.Record.Name, anyVersion)
+	if newest.Version != c.Record.Version {
+		return 0
+	}
+	return v.carriedBy(&newest)
+}
+
+func (v fenceView) lastOfFiles(bucket string, files Files) (last object.Version) {
+	for _, file := range filesOf(v.View, bucket, files) {
+		last = max(last, v.lastWritten(file.Name))
+	}
+	return last
+}
+
+func (v fenceView) lastOfRelease(c *Command) object.Version {
+	return max(v.buckets.byName[c.Key].Release, v.lastOfFiles(c.Key, c.Files))
+}
+
+func (v fenceView) lastOfTransaction(c *Command) object.Version {
+	if c.Transaction == nil {
+		return 0
+	}
+	last := v.lastOfFiles(c.Key, FilesOf(c.Transaction.Files))
+	for _, key := range c.Transaction.Removed {
+		last = max(last, v.lastWritten(object.Name(c.Key+"/"+key)))
+	}
+	return last
+}
+
+// lastTakedown is the latest of the deletions that a purge would end.
+func (v fenceView) lastTakedown(c *Command) (last object.Version) {
+	for _, key := range withheldUnder(v.View, c.Key+"/"+string(c.Value)) {
+		_, deletion := splitNameKey(key)
+		last = max(last, deletion)
+	}
+	return last
+}
+
+func (v fenceView) lastOrder(c *Command) object.Version {
+	changed, _ := get[object.Version](v.View, settings, c.orderKey())
+	return changed
 }
 
 // passFence reports whether a request may be carried out. If it may, it leaves the mark by which later ones are tested.
@@ -79,11 +176,28 @@ func (s *step) passFence(c *Command, replaced object.Record) bool {
 	if s.Format < Format4 || c.Fence == nil {
 		return true
 	}
-	if !fenceAdmits(&s.View, s.buckets.byName[c.Key], *c, replaced) {
+	view := fenceView{View: &s.View, format: s.Format, buckets: s.buckets, replaced: replaced}
+	if !view.admits(c) {
 		return false
 	}
-	if c.Op != OpPublish && !c.isRelease() {
+	if gates[c.Op].isOrder {
 		s.Put(settings, c.orderKey(), encodeRow(s.Mark.Position))
 	}
 	return true
+}
+
+// forgottenWriteKey is the row of horizons that has the latest write of any name that a bucket has forgotten. The horizon
+// itself won't do for a fence: each expiry brings that up to the present, which would turn back a live stream's next segment.
+func forgottenWriteKey(bucket string) string { return bucket + "\x00written" }
+
+// noteForgotten comes before the removal of a name's only record.
+func (s *step) noteForgotten(r *object.Record) {
+	if s.Format < Format5 {
+		return
+	}
+	key := forgottenWriteKey(r.Name.Bucket())
+	written, _ := get[object.Version](&s.View, horizons, key)
+	if r.Version > written {
+		s.Put(horizons, key, encodeRow(r.Version))
+	}
 }

@@ -31,6 +31,19 @@ func (c *Catalog) Withholds(r object.Record) (is bool) {
 	return is
 }
 
+// withheldUnder lists the keys of the withheld table whose names have a prefix.
+func withheldUnder(v *tables.View, prefix string) (keys []string) {
+	v.Ascend(withheld, prefix, func(key string, _ []byte) bool {
+		name, _ := splitNameKey(key)
+		if !strings.HasPrefix(string(name), prefix) {
+			return false
+		}
+		keys = append(keys, key)
+		return true
+	})
+	return keys
+}
+
 // purge carries out an OpPurge. It changes no pulled record, however many there are: readers compare theirs with the bucket's Purges.
 func (s *step) purge(bucket, prefix string) object.Reason {
 	b := s.buckets.byName[bucket]
@@ -40,17 +53,7 @@ func (s *step) purge(bucket, prefix string) object.Reason {
 	b.Purges = b.Purges.With(object.Purge{Prefix: prefix, At: s.Mark.Position})
 	s.putBucket(bucket, b)
 
-	var covered []string
-	from := bucket + "/" + prefix
-	s.Ascend(withheld, from, func(key string, _ []byte) bool {
-		name, _ := splitNameKey(key)
-		if !strings.HasPrefix(string(name), from) {
-			return false
-		}
-		covered = append(covered, key)
-		return true
-	})
-	for _, key := range covered {
+	for _, key := range withheldUnder(&s.View, bucket+"/"+prefix) {
 		s.Delete(withheld, key)
 		name, deletion := splitNameKey(key)
 		newest, _ := before(&s.View, name, anyVersion)

@@ -214,6 +214,7 @@ func (s *step) evict(r object.Record) {
 		s.fetchAgain(r)
 	} else {
 		s.Put(horizons, r.Name.Bucket(), encodeRow(s.Mark.Position))
+		s.noteForgotten(&r)
 		s.newest.forget(r.Name)
 	}
 	s.remove(r)

@@ -168,6 +168,7 @@ func (w *sweep) forgetIfSpent(deletion *object.Record) {
 // forget drops a name's only record. The bucket's horizon stands in from then on, for a deletion at some position.
 func (w *sweep) forget(r *object.Record, deletedAt object.Version) {
 	w.forgotten = max(w.forgotten, deletedAt)
+	w.noteForgotten(r)
 	w.newest.forget(r.Name)
 	w.drop(r)
 }

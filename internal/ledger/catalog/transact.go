@@ -21,9 +21,7 @@ func (s *step) transact(c Command) Result {
 	bucket := c.Key
 	files := filesOf(&s.View, bucket, FilesOf(t.Files))
 	if len(files) != len(t.Files) || !s.mayWrite(bucket, files, t.Removed) || !s.readsHold(bucket, t.Reads) || s.hasAnyReceipt(t.Receipts) {
-		for _, v := range append(slices.Clip(t.Files), t.Answers) {
-			s.discardVersion(v)
-		}
+		s.discardStaged(t)
 		return Result{Refused: object.Conflict}
 	}
 	for _, file := range files {
@@ -58,6 +56,16 @@ func (s *step) readsHold(bucket string, reads []object.Read) bool {
 		left -= found.Listed
 	}
 	return true
+}
+
+// discardStaged releases what was staged for a transaction, which may be nil.
+func (s *step) discardStaged(t *object.Transaction) {
+	if t == nil {
+		return
+	}
+	for _, v := range append(slices.Clip(t.Files), t.Answers) {
+		s.discardVersion(v)
+	}
 }
 
 func (s *step) discardVersion(v object.Version) {

@@ -9,9 +9,9 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"harborline.example/tidewater/internal/api/apitest"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3"
-	"harborline.example/tidewater/internal/ledger/proviso"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -23,7 +23,8 @@ type queued struct {
 
 func (q queued) Set(ctx context.Context, key string, value []byte) error {
 	q.meanwhile(key)
-	if err := proviso.Check(ctx); err != nil {
+	who, _ := caller.Of(ctx)
+	if err := who.VerifyAwaited(); err != nil {
 		return err
 	}
 	return q.Box.Set(ctx, key, value)
@@ -31,7 +32,8 @@ func (q queued) Set(ctx context.Context, key string, value []byte) error {
 
 func (q queued) Configure(ctx context.Context, bucket string, change object.BucketChange) error {
 	q.meanwhile(bucket)
-	if err := proviso.Check(ctx); err != nil {
+	who, _ := caller.Of(ctx)
+	if err := who.VerifyAwaited(); err != nil {
 		return err
 	}
 	return q.Box.Configure(ctx, bucket, change)

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"slices"
+
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Every request passes one gate as it is applied. Its Tokens must not have been revoked, and what it would
+// replace must be no newer than its Fence. A kind of request that has no row in gates is refused.
+
+// A Guard is what a kind of request needs of its caller.
+type Guard uint8
+
+const (
+	// Unguarded requests are the boxes' own, whoever's request gave rise to them.
+	Unguarded Guard = iota + 1
+	// ByToken is for those that can undo nothing.
+	ByToken
+	// ByFence requests also take effect after their client has left, unless they would undo a later change.
+	ByFence
+	// ByWaiting requests have a fence too, and are proposed only while their client waits.
+	ByWaiting
+)
+
+// A gate is how one kind of request is tested.
+type gate struct {
+	guard Guard
+	// lastChange is the position of the latest change that the request would undo. Every kind with a fence has one.
+	lastChange func(fenceView, *Command) object.Version
+	// fencedFrom is the format in which the kind was given its fence.
+	fencedFrom Format
+	// isOrder is set if it changes something that has no version, and so leaves a mark under its orderKey.
+	isOrder bool
+}
+
+var orderGate = gate{guard: ByWaiting, lastChange: fenceView.lastOrder, fencedFrom: Format4, isOrder: true}
+
+var gates = map[Op]gate{
+	OpPublish:       {guard: ByFence, lastChange: fenceView.lastOfName, fencedFrom: Format4},
+	OpRelease:       {guard: ByFence, lastChange: fenceView.lastUseOfVersion, fencedFrom: Format5},
+	OpPurge:         {guard: ByFence, lastChange: fenceView.lastTakedown, fencedFrom: Format5},
+	OpTransact:      {guard: ByFence, lastChange: fenceView.lastOfTransaction, fencedFrom: Format5},
+	OpDeploy:        {guard: ByWaiting, lastChange: fenceView.lastOfRelease, fencedFrom: Format4},
+	OpRollback:      {guard: ByWaiting, lastChange: fenceView.lastOfRelease, fencedFrom: Format4},
+	OpSet:           orderGate,
+	OpConfigure:     orderGate,
+	OpEnrol:         orderGate,
+	OpDrain:         orderGate,
+	OpRemove:        orderGate,
+	OpAllow:         orderGate,
+	OpDismissForks:  orderGate,
+	OpStage:         {guard: ByToken},
+	OpRevoke:        {guard: ByToken},
+	OpUninvite:      {guard: ByToken},
+	OpFormat:        {guard: ByToken},
+	OpAnnounce:      {guard: Unguarded},
+	OpForget:        {guard: Unguarded},
+	OpChangeCustody: {guard: Unguarded},
+}
+
+// Guard is zero for a kind of request that has no gate. A fetch from an origin is the box's own, and an abort changes nothing.
+func (c Command) Guard() Guard {
+	if c.IsFetch() || c.Condition.Absent && c.Condition.Present {
+		return Unguarded
+	}
+	return gates[c.Op].guard
+}
+
+// TakesFence reports whether a format tests the request's Fence.
+func (c Command) TakesFence(f Format) bool {
+	return c.Guard() >= ByFence && f >= gates[c.Op].fencedFrom
+}
+
+// IsFetch reports whether a request records what a bucket's origin has answered.
+func (c Command) IsFetch() bool {
+	return (c.Op == OpPublish || c.Op == OpStage) && c.Record.Origin != nil
+}
+
+// HasRevokedToken reports whether a request would be refused for one of its tokens.
+func (c *Catalog) HasRevokedToken(request Command) (has bool) {
+	c.store.View(func(v *tables.View) { has = hasRevokedToken(v, &request) })
+	return has
+}
+
+func hasRevokedToken(v *tables.View, c *Command) bool {
+	return slices.ContainsFunc(c.Tokens, func(id string) bool { return access.IsRevocation(v.Get(settings, object.TokenPrefix+id)) })
+}
+
+// refusalAtGate gives the reason for which a request can never be carried out, or zero.
+func (s *step) refusalAtGate(c *Command) object.Reason {
+	switch {
+	case s.Format < Format5:
+	case c.Guard() == 0:
+		return object.Malformed
+	case hasRevokedToken(&s.View, c):
+		return object.Unauthenticated
+	case c.IsFetch() && !c.Record.Origin.IsFrom(s.buckets.byName[c.Record.Name.Bucket()].Origin):
+		return object.NotNow
+	}
+	return 0
+}
