@@ -30,3 +30,6 @@ func (l *Ledger) First(prefix, after string) (object.Record, bool) {
 func (l *Ledger) Save(ctx context.Context, position object.Version) error {
 	return l.savers.await(ctx, position, l.config.Self.Box, nil)
 }
+
+// LastWritten is the position of a name's latest write, as a fence is tested against it.
+func (l *Ledger) LastWritten(name object.Name) object.Version { return l.catalog.LastWritten(name) }
