@@ -2,7 +2,6 @@ package web
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -24,8 +23,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 		reply.WrongMethod(w, http.MethodPost)
 		return nil
 	}
-	ctx := context.WithoutCancel(r.Context())
-	grant, err := fe.authenticate(r)
+	ctx, grant, err := fe.authenticateWriter(r)
 	if err != nil {
 		return err
 	}

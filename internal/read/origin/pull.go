@@ -193,7 +193,7 @@ func (r *Reader) withdraw(ctx context.Context, p attempt, v verdict, holds time.
 	if !p.present() {
 		return v, nil
 	}
-	deletion := object.Record{Name: p.name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged}}
+	deletion := object.Record{Name: p.name, Deleted: true, Origin: &object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged, Server: p.server()}}
 	rec, err := r.cfg.Ledger.Commit(ctx, deletion, p.untouched(), ledger.Ticket{})
 	v.Version = rec.Version
 	return v, err
