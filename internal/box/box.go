@@ -139,6 +139,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 	}()
 	// In the order of their dependence. They stop in the opposite order.
 	for _, wire := range []func() error{
+		func() error { return b.checkUpgrade(ctx) },
 		b.claimDataDir,
 		b.rememberProxy,
 		b.wireNetwork,

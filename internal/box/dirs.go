@@ -1,23 +1,29 @@
 package box
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/transport/mesh"
 )
 
 const (
 	// dataFormat is the version of everything under a data directory. Raise it when an older release would misread that.
-	dataFormat = 4
-	labelFile  = "label.json"
+	dataFormat = 5
+	// formerFormat is that of the release which can run beside this one. A directory keeps it until the ledger takes up the newest
+	// format, so that a box can go back until then.
+	formerFormat = dataFormat - 1
+	labelFile    = "label.json"
 	// labelSumBytes is how much of its hash a label keeps.
 	labelSumBytes = 8
 )
@@ -75,30 +81,75 @@ func lockDir(dir string) (*os.File, error) {
 }
 
 // claimDataDir checks the data directory's label, or gives it one.
-func (b *box) claimDataDir() error {
-	own := b.ownLabel()
+func (b *box) claimDataDir() error { return b.labelAtLeast(formerFormat) }
+
+// raiseLabel has older releases refuse the data directory.
+func (b *box) raiseLabel() error { return b.labelAtLeast(dataFormat) }
+
+func (b *box) labelAtLeast(format int) error {
 	found, err := b.checkLabel()
-	switch {
-	case err != nil || found == own:
+	if err != nil {
 		return err
-	case found.halfMatches(own):
-		_ = writeLabel(b.cfg.DataDir, own) // one half has rotted. If it can't be mended, the other still does
-		return nil
 	}
-	return writeLabel(b.cfg.DataDir, own) // before anything is written that an older release would misread
+	meant, isOwn := b.meantBy(found)
+	if !isOwn || meant.Format < format {
+		return writeLabel(b.cfg.DataDir, b.ownLabel(format)) // before anything is written that an older release would misread
+	}
+	if found != meant {
+		_ = writeLabel(b.cfg.DataDir, meant) // one half has rotted. If it can't be mended, the other still does
+	}
+	return nil
 }
 
-func (b *box) ownLabel() label { return newLabel(dataFormat, b.credentials.NetworkID(), b.self.Box) }
+func (b *box) ownLabel(format int) label {
+	return newLabel(format, b.credentials.NetworkID(), b.self.Box)
+}
+
+// meantBy gives the label of this box's, in a format that this release knows, of which at least half was found.
+func (b *box) meantBy(found label) (meant label, isOwn bool) {
+	for format := dataFormat; format > 0; format-- {
+		if own := b.ownLabel(format); found.halfMatches(own) {
+			return own, true
+		}
+	}
+	return label{}, false
+}
+
+// checkUpgrade keeps this release off a disk of before formerFormat while boxes of that time are running. It could not talk to them,
+// and they could no longer read the disk. Once a box of this release runs, the network has moved on without them.
+func (b *box) checkUpgrade(ctx context.Context) error {
+	found, err := b.checkLabel()
+	if meant, isOwn := b.meantBy(found); err != nil || !isOwn || meant.Format >= formerFormat {
+		return err
+	}
+	notes, err := b.credentials.Notes()
+	if err != nil {
+		return err
+	}
+	retired, current := mesh.Builds(ctx, b.credentials, b.dial, notes.Seeds)
+	if len(retired) > 0 && len(current) == 0 {
+		return fmt.Errorf("%v run 0.1.0 or earlier, beside which this release can't run: stop every box, and then start each on this one. Nothing in %s has been changed", retired, b.cfg.DataDir)
+	}
+	return nil
+}
 
 // checkLabel refuses a data directory that is not this box's, or is too new. The label is zero if there is none, or it is beyond reading.
 func (b *box) checkLabel() (found label, _ error) {
 	dir := b.cfg.DataDir
-	own := b.ownLabel()
-	data, err := os.ReadFile(filepath.Join(dir, labelFile))
-	switch {
-	case err != nil || json.Unmarshal(data, &found) != nil:
+	own := b.ownLabel(dataFormat)
+	var data []byte
+	err := durable.Insist(dir, func() (err error) {
+		data, err = os.ReadFile(filepath.Join(dir, labelFile))
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrCorrupt) {
+		return label{}, err
+	}
+	if json.Unmarshal(data, &found) != nil {
 		return label{}, nil
-	case found.halfMatches(own):
+	}
+	switch _, isOwn := b.meantBy(found); {
+	case isOwn:
 	case found.Format > own.Format:
 		return found, fmt.Errorf("%s is in format %d, and this release reads only up to %d: upgrade tidewater", dir, found.Format, own.Format)
 	case found.Network != own.Network:

@@ -37,14 +37,20 @@ func TestAnOlderFormatsLabelIsRaisedSoThatItsReleaseRefusesTheDisk(t *testing.T)
 	t.Parallel()
 	credentials := must(identity.Init(t.TempDir(), "depot-1", "depot", ""))
 	b := &box{cfg: Config{DataDir: t.TempDir()}, credentials: credentials, self: credentials.Self()}
-	if err := writeLabel(b.cfg.DataDir, newLabel(dataFormat-1, credentials.NetworkID(), b.self.Box)); err != nil {
+	if err := writeLabel(b.cfg.DataDir, b.ownLabel(formerFormat-1)); err != nil {
 		t.Fatal(err)
 	}
-	var found label
-	err := errors.Join(b.claimDataDir(), json.Unmarshal(must(os.ReadFile(filepath.Join(b.cfg.DataDir, labelFile))), &found))
-	if err != nil || found.Format != dataFormat {
-		t.Errorf("the label is %+v: %v", found, err)
+	expect := func(format int, after func() error) {
+		t.Helper()
+		var found label
+		err := errors.Join(after(), json.Unmarshal(must(os.ReadFile(filepath.Join(b.cfg.DataDir, labelFile))), &found))
+		if err != nil || found.Format != format {
+			t.Errorf("the label is %+v: %v", found, err)
+		}
 	}
+	expect(formerFormat, b.claimDataDir)
+	expect(dataFormat, b.raiseLabel)
+	expect(dataFormat, b.claimDataDir)
 }
 
 func TestABoxWhoseDiskIsEmptiedUnderItKeepsALedgerAgain(t *testing.T) {

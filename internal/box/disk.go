@@ -36,6 +36,7 @@ func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.RaiseLabel = b.raiseLabel
 	return ledger.Open(cfg)
 }
 

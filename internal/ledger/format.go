@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -53,39 +52,56 @@ func (l *Ledger) FinishUpgrade(ctx context.Context) error {
 		switch {
 		case b == olderBuild:
 			return object.Refuse(object.ConditionFailed, "%s is trusted, and runs an older build; upgrade it or stop it first", box)
-		case b == silentBuild && seated:
+		case b == silentBuild && seated && l.isRolling():
 			return object.Refuse(object.NotNow, "%s is a voter, and did not say which build it runs; start it on this one, or wait until it has lost its seat", box)
 		}
 	}
 	return l.submit(ctx, catalog.BeginFormat(catalog.NewestFormat, 0))
 }
 
-// watchUpgrade finishes an upgrade once every box has told this one, as the leader, that it runs the newest build.
+// isRolling reports whether boxes of the ledger's present format can run beside this build. If not, no silent box is worth waiting for.
+func (l *Ledger) isRolling() bool { return l.Format() == catalog.NewestFormat-1 }
+
+// leaveOlderBuilds keeps them from this box's disk, and from its connections.
+func (c Config) leaveOlderBuilds() error {
+	if c.RaiseLabel != nil {
+		if err := c.RaiseLabel(); err != nil {
+			return err
+		}
+	}
+	if c.ShutOutOlderBuilds != nil {
+		c.ShutOutOlderBuilds()
+	}
+	return nil
+}
+
+// watchUpgrade finishes an upgrade once every box has told this one, as the leader and in one survey, that it runs the newest build.
+// No earlier answer counts, since a box may have gone back.
 func (l *Ledger) watchUpgrade(ctx context.Context) {
-	upgraded := map[roster.Box]bool{}
+	var laggard roster.Box
 	for l.config.Self.Trusted && l.Format() < catalog.NewestFormat && sleep.Tick(ctx, surveyEvery) {
-		leads := l.catalog.Summary().VoterSet.Leader == l.config.Self.Box
-		if leads && l.surveyRest(ctx, upgraded) {
+		if l.catalog.Summary().VoterSet.Leader != l.config.Self.Box {
+			continue
+		}
+		laggard = l.findLaggard(ctx, laggard)
+		if laggard == "" {
 			_ = l.FinishUpgrade(ctx) // the next survey tries again
 		}
 	}
 }
 
-// surveyRest adds to the boxes that are known to be upgraded, and reports whether those are all.
-// It stops at the first few that are not, so waiting for one box costs little however many there are.
-func (l *Ledger) surveyRest(ctx context.Context, upgraded map[roster.Box]bool) bool {
-	rest := slices.DeleteFunc(slices.Clone(l.Roster().Members()), func(m roster.Member) bool { return upgraded[m.Box] })
-	for members := range slices.Chunk(rest, surveyedAtOnce) {
-		all := true
-		for i, b := range l.survey(ctx, members) {
-			upgraded[members[i].Box] = b == currentBuild
-			all = all && b == currentBuild
-		}
-		if !all {
-			return false
+// findLaggard gives a box that the upgrade must wait for, if there is any. It asks the last such box first, so waiting costs little.
+func (l *Ledger) findLaggard(ctx context.Context, last roster.Box) roster.Box {
+	lags := func(b build) bool { return b == olderBuild || b == silentBuild && l.isRolling() }
+	if _, isMember := l.Roster().Lookup(last); isMember && lags(l.askBuild(ctx, last)) {
+		return last
+	}
+	for members := range slices.Chunk(l.Roster().Members(), surveyedAtOnce) {
+		if i := slices.IndexFunc(l.survey(ctx, members), lags); i >= 0 {
+			return members[i].Box
 		}
 	}
-	return true
+	return ""
 }
 
 // survey asks some boxes which build they run.
@@ -107,11 +123,10 @@ func (l *Ledger) askBuild(ctx context.Context, box roster.Box) build {
 	ctx, cancel := context.WithTimeout(ctx, surveyWait)
 	defer cancel()
 	known, err := wire.Ask[catalog.Format](ctx, l.config.Net, box, peer.KindLedgerFormat, peer.Urgent, struct{}{})
-	_, refused := errors.AsType[*object.Refusal](err) // by a build that doesn't know the question
 	switch {
 	case err == nil && known >= catalog.NewestFormat:
 		return currentBuild
-	case err == nil || refused:
+	case err == nil:
 		return olderBuild
 	}
 	return silentBuild

@@ -91,6 +91,8 @@ type Config struct {
 	Cramped func() bool
 	// ShutOutOlderBuilds, if set, is called before any other box can learn from this one that the newest format has begun.
 	ShutOutOlderBuilds func()
+	// RaiseLabel, if set, must succeed before anything of the newest format is stored, which an older build would misread.
+	RaiseLabel func() error
 	// BootDate is where the date is kept through a restart. Its Uptime also shows when the machine has been suspended.
 	BootDate bootdate.Config
 	Log      *slog.Logger
@@ -141,9 +143,11 @@ func Open(c Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.BeforeFormat(c.ShutOutOlderBuilds)
-	if c.ShutOutOlderBuilds != nil && r.Catalog.Summary().Format == catalog.NewestFormat {
-		c.ShutOutOlderBuilds()
+	r.BeforeFormat(c.leaveOlderBuilds)
+	if r.Catalog.Summary().Format == catalog.NewestFormat {
+		if err := c.leaveOlderBuilds(); err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
 	}
 	r.Lease.Suspensions = suspension.NewMeter(c.BootDate.Uptime)
 	l := &Ledger{config: c, replica: r, catalog: r.Catalog, bootDate: bootdate.Open(c.BootDate), opened: time.Now()}
@@ -210,6 +214,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 		wg.Go(func() { part(ctx) })
 	}
 	wg.Go(func() { l.watchUpgrade(ctx) })
+	wg.Go(func() { l.attestCheckpoints(ctx) })
 	l.review(ctx)
 	return nil
 }
@@ -229,9 +234,9 @@ func (l *Ledger) Watch(changed func(Change)) { l.replica.Watch(changed) }
 
 // Fresh reports whether this box had everything that was committed a few seconds ago. It
 // returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
-// It is false while a fork's alarm stands, since the other branch may have newer versions.
+// It is false while a fork's alarm stands, or this box's catalogue differs from the voters', since the other may have newer versions.
 func (l *Ledger) Fresh(ctx context.Context) bool {
-	return l.replica.Lease.Fresh(ctx) && l.catalog.Alarm() == ""
+	return l.replica.Lease.Fresh(ctx) && !l.replica.Differs() && l.catalog.Alarm() == ""
 }
 
 // AwaitFresh is Fresh for a write, which is worth holding through an election, or for the moment after a heal.
@@ -266,6 +271,9 @@ func (l *Ledger) Advertised() object.Version { return l.follower.Advertised() }
 func (l *Ledger) Confirm(ctx context.Context, enough func() bool) error {
 	if err := l.follower.Confirm(ctx, enough); err != nil {
 		return err
+	}
+	if l.replica.Differs() {
+		return errUnagreed
 	}
 	return l.checkAlarm()
 }

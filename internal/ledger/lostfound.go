@@ -35,6 +35,8 @@ type Orphan struct {
 	Intent []byte `cbor:"1,keyasint,omitempty"`
 	// Unsigned is the holder's own description of a file that has none.
 	Unsigned *Unsigned `cbor:"2,keyasint,omitempty"`
+	// Disputed says that it was a version in the holder's catalogue, until that gave way to the attested one. Adopt sets it.
+	Disputed bool `cbor:"3,keyasint,omitempty"`
 }
 
 // An Unsigned is what a holder says of a file with no intent, such as one from before data format 4.
@@ -67,6 +69,10 @@ func (l *Ledger) Adopt(ctx context.Context, orphans []Orphan) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
+	for i, o := range orphans {
+		intent, isSigned := l.ReadIntent(o.Intent)
+		orphans[i].Disputed = isSigned && l.replica.IsDisputed(intent.Record.Upload)
+	}
 	leader := l.catalog.Summary().VoterSet.Leader
 	position, err := wire.Ask[object.Version](ctx, l.config.Net, leader, peer.KindLedgerAdopt, peer.Bulk, orphans)
 	if err != nil {
@@ -108,10 +114,12 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 	until := l.Ticket(requestLifetime).Until
 	var uploads []Provenance
 	var records []object.Record
+	disputed := map[object.UploadID]bool{}
 	mayTakeWord := l.allowUnsigned(holder)
 	for _, o := range orphans {
 		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
 			r := intent.Record
+			disputed[r.Upload] = o.Disputed && intent.Provenance().place().Position <= l.catalog.Summary().Attestation().First
 			r.Name = lostFoundName("", r.Name, intent.Provenance())
 			uploads = append(uploads, intent.Provenance())
 			records = append(records, r)
@@ -123,13 +131,17 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 	}
 	for i, fate := range l.Outcomes(uploads) {
 		c := catalog.Command{Op: catalog.OpAdopt, Record: records[i], Until: until, TicketUntil: uploads[i].Ticket.Until}
+		if disputed[c.Record.Upload] {
+			c.TicketUntil = 0 // so that this catalogue's refusal of it is passed over
+		}
 		c.Record.Version = 0
 		c.Record.Holders = []roster.Box{holder.Box}
 		c.Record.PublishedUnixMs = l.Now().UnixMilli()
 		if c.TicketUntil >= tick {
 			c.Until = min(c.Until, c.TicketUntil)
 		}
-		if _, isSettled := l.catalog.Settlement(c.Record.Upload, 0); fate.Outcome == Orphaned && !isSettled {
+		isOrphaned := fate.Outcome == Orphaned || fate.Outcome == Never && disputed[c.Record.Upload]
+		if _, isSettled := l.catalog.Settlement(c.Record.Upload, 0); isOrphaned && !isSettled {
 			adoptions = append(adoptions, c)
 		}
 	}

@@ -49,6 +49,7 @@ func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, Uploa
 // earliest ticket, at about 40 ms for 200,000, and through them all if any upload may be Orphaned.
 func (l *Ledger) Outcomes(uploads []Provenance) []Fate {
 	here := l.Here()
+	wasAgreed := l.replica.IsAgreed()
 	fates := make([]Fate, len(uploads))
 	l.findRecords(uploads, fates)
 	for i, p := range uploads {
@@ -60,7 +61,8 @@ func (l *Ledger) Outcomes(uploads []Provenance) []Fate {
 	if slices.ContainsFunc(fates, Fate.isWithoutRecord) {
 		l.findRecords(uploads, fates)
 	}
-	if l.catalog.Relate(here) != catalog.Ours { // the catalogue was replaced or closed, so the parts may not fit together
+	// If the catalogue was replaced or closed, the parts may not fit together. If it is not the network's, it proves nothing.
+	if l.catalog.Relate(here) != catalog.Ours || !wasAgreed || !l.replica.IsAgreed() {
 		for i, fate := range fates {
 			if fate.isWithoutRecord() {
 				fates[i] = Fate{}
@@ -111,6 +113,10 @@ func (l *Ledger) judge(p Provenance) Fate {
 	isUpToDate := l.HasLeader() // first, so that the rest is read of a catalogue that is at least that new
 	now := l.catalog.Summary()
 	relation := l.catalog.Relate(p.place())
+	isDisputed := l.replica.IsDisputed(p.Upload)
+	if isDisputed {
+		p.Ticket.Until = 0 // only an adoption settles it
+	}
 	if at, isSettled := l.catalog.Settlement(p.Upload, p.Ticket.Until); isSettled {
 		if rec, found := l.Lookup(at); found && rec.Upload == p.Upload {
 			return Fate{Outcome: Committed, Record: rec}
@@ -126,7 +132,7 @@ func (l *Ledger) judge(p Provenance) Fate {
 		// A box is given bytes only in a tenure that it has heard of. If it is up to date and has left that tenure short
 		// of the place, or never had it, there is no need to wait until its position passes a rival's, which could take days.
 		return orphanedIf(isUpToDate && now.Tenure.ID != p.Ticket.Tenure)
-	case !isOurs:
+	case !isOurs || isDisputed:
 		return Fate{Outcome: Orphaned}
 	case !hasEnded:
 		return Fate{Outcome: Pending}

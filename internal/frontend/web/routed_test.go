@@ -251,16 +251,6 @@ func TestABusyFolderDoesNotHoldBackAWholeSite(t *testing.T) {
 	behind.get("/docs/home.html", atSite).want(200)
 }
 
-func TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast(t *testing.T) {
-	r := newRig(t, apitest.New())
-	plain := r.publish("/app/clip", "clip").etag() // as at a box where an earlier build gave the host name
-	r.configure(object.BucketChange{Hosts: &[]string{"app.example"}})
-	got := r.get("/clip", atSite, "If-Range: "+plain, "Range: bytes=2-").want(206).wantBody("ip")
-	if got.etag() != plain {
-		t.Skipf("known bug: upgraded-boxes-tag-a-file-differently: the rest of %s comes as %s", plain, got.etag())
-	}
-}
-
 func TestABrowserIsNotLedBackToASiteWhoseHostNameWasTakenAway(t *testing.T) {
 	r := newSite(t)
 	r.publish("/app/docs/page", "the site's")

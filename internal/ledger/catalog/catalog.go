@@ -69,6 +69,8 @@ type Summary struct {
 	Upgraded bool `cbor:"78,keyasint,omitempty"`
 	// Ungrouped, unless zero, is the version from which records of before Format4 have yet to be put in copysets.
 	Ungrouped object.Version `cbor:"158,keyasint,omitempty"`
+	// Attested is the latest attestation, if there has been any. It is never modified.
+	Attested *Attestation `cbor:"190,keyasint,omitempty"`
 }
 
 // An enrolment outlasts its box's membership, so that a box that was sent away can't announce itself back in.

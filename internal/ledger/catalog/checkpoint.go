@@ -94,5 +94,21 @@ func (c *Catalog) cutNow() {
 	c.store.Update(func(edit *tables.Edit) { c.cutter.cut(edit, c.summary.Load(), edit.Cut) })
 }
 
-// Adopt durably replaces the catalogue with a verified checkpoint, whose pages are all in the Store.
-func (c *Catalog) Adopt(m tables.Manifest) error { return c.store.Adopt(m, c.load) }
+// Branch gives the catalogue of a verified checkpoint, whose pages are all in the Store. Entries may be applied to it before it is adopted.
+func (c *Catalog) Branch(m tables.Manifest) (*Catalog, error) {
+	store, err := c.store.Branch(m)
+	if err != nil {
+		return nil, err
+	}
+	branch := &Catalog{store: store, newest: newNewestCache()}
+	store.View(branch.load)
+	return branch, nil
+}
+
+// Adopt replaces the catalogue with a branch of it, durably as far as the branch's checkpoint.
+func (c *Catalog) Adopt(branch *Catalog) error {
+	return c.store.Adopt(branch.store, func(v *tables.View) {
+		c.load(v)
+		c.cutter = branch.cutter
+	})
+}

@@ -101,6 +101,7 @@ func (s *step) sweepSoon(bucket string) {
 // noteSetting follows any change of a setting.
 func (s *step) noteSetting(key string) {
 	s.lacksTags = false
+	s.noteAttestation(key)
 	s.venuesChanged = s.venuesChanged || strings.HasPrefix(key, VenuePrefix)
 	if bucket, isRule := strings.CutPrefix(key, RetentionPrefix); isRule {
 		s.sweepSoon(bucket)
@@ -120,7 +121,7 @@ func firstDue(v *tables.View, nowMs int64) (found string) {
 
 // NeedsSweep reports whether an OpSweep would have anything to do.
 func (c *Catalog) NeedsSweep() (needs bool) {
-	isHeld := c.ReleasesHeld() || c.Alarm() != ""
+	isHeld := c.ReleasesHeld() || c.Alarm() != "" || c.summary.Load().awaitsFirstAttestation()
 	c.store.View(func(v *tables.View) {
 		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, c.summary.Load().Time.ElapsedMs) != ""
 	})
@@ -129,7 +130,7 @@ func (c *Catalog) NeedsSweep() (needs bool) {
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.
 func (s *step) sweep() {
-	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.releasesHeld() {
+	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.releasesHeld() || s.awaitsFirstAttestation() {
 		return
 	}
 	firstChange := len(s.changes)

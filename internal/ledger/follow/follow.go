@@ -182,6 +182,9 @@ func (f *Follower) Parent() roster.Box {
 	return f.parent
 }
 
+// Snapshots is the service by which this box exchanges checkpoints.
+func (f *Follower) Snapshots() *snapshot.Service { return f.snapshots }
+
 // CatchingUp reports whether this box is fetching what it knows that it lacks.
 func (f *Follower) CatchingUp() bool { return f.pulling.Load() > 0 || f.snapshots.Busy() }
 

@@ -34,7 +34,7 @@ func (r *Replica) awaitFlush(ctx context.Context) bool {
 	var turn <-chan time.Time
 	for began := time.Now(); ctx.Err() == nil; {
 		switch unsaved := r.Catalog.Store().Unsaved(); {
-		case unsaved > 1 || unsaved == 1 && time.Since(began) < flushDelay:
+		case unsaved > 1 || unsaved == 1 && (time.Since(began) < flushDelay || !r.IsAgreed()):
 			return true
 		case unsaved == 1 && turn == nil:
 			turn = time.After(rand.N(flushDelay))
@@ -61,6 +61,9 @@ func (r *Replica) askForFlush() {
 func (r *Replica) flush() error {
 	defer r.Flushed.Raise()
 	err := r.Catalog.Store().Flush()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reviewLocked()
 	saved := r.Catalog.Store().Saved()
 	oldest := catalog.CheckpointOf(saved[len(saved)-1])
 	return errors.Join(err, r.log.Trim(oldest.Mark.Position))

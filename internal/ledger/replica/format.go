@@ -7,8 +7,8 @@ import (
 )
 
 // BeforeFormat has a function called before the replica stores anything of the newest format, and so
-// before any other box can get that from it. The function must not call the replica.
-func (r *Replica) BeforeFormat(prepare func()) {
+// before any other box can get that from it. The function must not call the replica. Its error is the disk's.
+func (r *Replica) BeforeFormat(prepare func() error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.beforeFormat = prepare
@@ -26,7 +26,7 @@ func (r *Replica) admitFormatLocked(f catalog.Format) error {
 		return err
 	}
 	if f == catalog.NewestFormat && r.beforeFormat != nil {
-		r.beforeFormat()
+		return r.Missed(r.Position()+1, r.beforeFormat())
 	}
 	return nil
 }

@@ -33,9 +33,10 @@ func formatEntry(position object.Version, f catalog.Format) []chain.Entry {
 func TestAReplicaPreparesForANewFormatBeforeItStoresTheEntry(t *testing.T) {
 	r := openEmpty(t)
 	var storedThen []int
-	r.BeforeFormat(func() {
+	r.BeforeFormat(func() error {
 		run, _ := r.log.Since(0, 1<<10)
 		storedThen = append(storedThen, len(run.Entries))
+		return nil
 	})
 	for position := range object.Version(2) {
 		if err := r.Commit(formatEntry(position+1, catalog.NewestFormat)); err != nil {

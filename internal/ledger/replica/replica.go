@@ -45,6 +45,8 @@ type Replica struct {
 	Moved, Reorganised *Signal
 	// Flushed is raised when the catalogue may have saved a checkpoint.
 	Flushed Signal
+	// Compared is raised when IsAgreed or Differs may have become true.
+	Compared Signal
 
 	dir         string
 	log         *chain.Log
@@ -68,7 +70,13 @@ type Replica struct {
 	mu       timedMutex // held while the history grows
 	watchers []func(catalog.Change)
 
-	beforeFormat   func() // guarded by mu
+	verdict  atomic.Int32
+	disputed disputed
+	// These two are guarded by mu. matched is the last attestation that the catalogue was found to match.
+	matched           catalog.Attestation
+	hasHiddenReleases bool
+
+	beforeFormat   func() error // guarded by mu
 	reportOutdated sync.Once
 }
 
@@ -110,11 +118,15 @@ func open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		mu:          make(timedMutex, 1),
 	}
 	r.Lease = newLease(r.Moved)
+	if err := r.disputed.load(dir); err != nil {
+		return nil, errors.Join(err, cat.Close())
+	}
 	r.log, err = chain.OpenLog(filepath.Join(dir, logDir), cat.Summary().Mark, func(run chain.Run) { r.apply(run.Entries) })
 	if err != nil {
 		return nil, errors.Join(err, cat.Close())
 	}
 	r.Write = r.log.Append
+	r.reviewLocked()
 	r.arrivals.note(r.Position())
 	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
@@ -234,6 +246,7 @@ func (r *Replica) apply(entries []chain.Entry) {
 	voterSet := r.Catalog.Summary().VoterSet.Changed
 	complete := r.Lease.Proven()
 	r.Catalog.Apply(entries, r.announce)
+	r.reviewLocked()
 	r.hearDate(complete)
 	r.arrivals.note(r.Position())
 	r.Moved.Raise()
@@ -246,6 +259,10 @@ func (r *Replica) apply(entries []chain.Entry) {
 }
 
 func (r *Replica) announce(c catalog.Change) {
+	if c.Released && !r.IsAgreed() {
+		r.hasHiddenReleases = true
+		return
+	}
 	for _, changed := range r.watchers {
 		changed(c)
 	}
@@ -263,18 +280,20 @@ func (r *Replica) Adopt(snapshot tables.Manifest) error {
 	if err := r.admitFormatLocked(checkpoint.Format); err != nil {
 		return err
 	}
+	branch, err := r.Catalog.Branch(snapshot)
+	if err != nil {
+		return err
+	}
 	r.Lease.expectAfterSnapshot() // before any read can see it
-	if err := r.Catalog.Adopt(snapshot); err != nil {
+	if err := r.Catalog.Adopt(branch); err != nil {
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	r.progress.advance(r.Origin(), position, position)
 	r.hearDate(time.Time{})
 	r.arrivals.note(position)
-	err := r.log.Restart(position)
-	r.announce(catalog.Change{Reset: true, Roster: true})
-	r.Moved.Raise()
-	r.Reorganised.Raise()
+	err = r.log.Restart(position)
+	r.noteReplacedLocked()
 	return err
 }
 

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const (
@@ -38,9 +36,7 @@ type offer struct {
 
 func (o offer) position() object.Version { return catalog.CheckpointOf(o.Manifest).Mark.Position }
 
-func claimOf(m tables.Manifest) chain.Claim {
-	return chain.Checkpointed(sha256.Sum256(wire.Encode(m)))
-}
+func claimOf(m tables.Manifest) chain.Claim { return chain.Checkpointed(m.Hash()) }
 
 // seals has those of a box's own checkpoints, by their claims.
 type seals struct {

@@ -112,7 +112,16 @@ func (s *Service) Run(ctx context.Context) {
 	var stuck object.Version
 	var tidy <-chan time.Time
 	for {
+		compared := s.Replica.Compared.Next()
 		select {
+		case <-compared:
+			if s.Replica.Differs() {
+				s.realign(ctx)
+			}
+			continue
+		case <-s.nextRealignment():
+			s.realign(ctx)
+			continue
 		case stuck = <-s.wanted:
 			s.catchUp(ctx, stuck)
 		case <-tidy:
@@ -129,7 +138,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// A question asks for a page, for a seal or, with neither, for an offer.
+// A question asks for a page, a seal or a manifest or, with none of those, for an offer.
 type question struct {
 	Page tables.Hash `cbor:"1,keyasint,omitzero"`
 	// After is a position that the offer must lie beyond.
@@ -137,7 +146,8 @@ type question struct {
 	// Follows says that the box is the asker's parent. No other keeps it waiting for an offer, so boxes don't wait in a ring.
 	Follows bool `cbor:"106,keyasint,omitempty"`
 	// SealAt is the position of a checkpoint whose seal is wanted.
-	SealAt object.Version `cbor:"107,keyasint,omitempty"`
+	SealAt   object.Version `cbor:"107,keyasint,omitempty"`
+	Manifest tables.Hash    `cbor:"108,keyasint,omitzero"`
 }
 
 type answer struct {
@@ -156,6 +166,8 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 		switch {
 		case q.SealAt != 0:
 			a = s.giveSeal(q.SealAt)
+		case q.Manifest != tables.Hash{}:
+			a = s.giveManifest(q.Manifest)
 		case q.Page != tables.Hash{}:
 			a, err = s.givePage(from.Box, q.Page)
 		default:
@@ -180,7 +192,7 @@ func (s *Service) giveOffer(asker roster.Box, q question) (answer, error) {
 		return answer{Offer: *target}, nil
 	}
 	for _, m := range s.store.Saved() {
-		if o := s.seals.offerOf(m); o.Seal != nil && o.position() > q.After {
+		if o := s.seals.offerOf(m); o.Seal != nil && o.position() > q.After && !s.Replica.Differs() {
 			return answer{Offer: o}, nil
 		}
 	}

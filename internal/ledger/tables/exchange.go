@@ -61,20 +61,30 @@ func (s *Store) ExpectOnly(m Manifest) bool {
 	return true
 }
 
-// Adopt durably replaces the store's rows with a checkpoint's, whose pages have all come.
+// Branch gives a store that begins at a checkpoint whose pages have all come. It can be read and changed, and then adopted, and nothing else.
+func (s *Store) Branch(m Manifest) (*Store, error) {
+	c, err := s.open(m)
+	if err != nil {
+		return nil, s.mendAfter(err)
+	}
+	branch := new(Store)
+	branch.beginAt(c)
+	branch.rows.disk = &s.disk
+	return branch, nil
+}
+
+// Adopt replaces the store's rows with a branch's, and saves the checkpoint at which that began.
 // It calls swapped before any reader sees them.
-func (s *Store) Adopt(m Manifest, swapped func(*View)) error {
+func (s *Store) Adopt(branch *Store, swapped func(*View)) error {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	c, err := s.open(m)
-	if err == nil {
-		err = s.commit(c)
-	}
-	if err != nil {
+	saved := branch.saved.Load()
+	if err := s.commit((*saved)[0]); err != nil {
 		return s.mendAfter(err)
 	}
 	s.mu.Lock()
-	s.beginAt(c)
+	s.saved.Store(saved)
+	s.rows = branch.rows
 	swapped(&s.rows)
 	s.mu.Unlock()
 	s.expected = nil

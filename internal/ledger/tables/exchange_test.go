@@ -23,7 +23,7 @@ func gather(t *testing.T, to, from *Store, mostBytes int) (bytes int) {
 func catchUp(t *testing.T, to, from *Store) (bytes int) {
 	t.Helper()
 	bytes = gather(t, to, from, math.MaxInt)
-	check(t, to.Adopt(from.Saved()[0], func(*View) {}))
+	check(t, adopt(to, from.Saved()[0]))
 	if !maps.Equal(rowsOf(to), rowsOf(from)) {
 		t.Fatal("it has other rows than its source")
 	}
@@ -62,7 +62,15 @@ func TestACheckpointThatLacksAPageIsNotAdopted(t *testing.T) {
 	numbered(0, 20_000, "a").saveIn(t, source)
 	s := open(t)
 	gather(t, s, source, 1<<20)
-	if s.Adopt(source.Saved()[0], func(*View) {}) == nil || len(rowsOf(s)) > 0 {
+	if adopt(s, source.Saved()[0]) == nil || len(rowsOf(s)) > 0 {
 		t.Error("it was adopted")
 	}
+}
+
+func adopt(s *Store, m Manifest) error {
+	branch, err := s.Branch(m)
+	if err != nil {
+		return err
+	}
+	return s.Adopt(branch, func(*View) {})
 }

@@ -221,7 +221,7 @@ func TestNothingIsWrittenOrLostWhileTheVolumeIsAway(t *testing.T) {
 	want.apply(change)
 
 	check(t, errors.Join(os.Rename(volume, volume+".away"), os.MkdirAll(PacksOf(s.path), 0o700)))
-	if s.Flush() == nil || s.Receive(Hash{1}, []byte("a page")) == nil || s.Adopt(s.Saved()[0], func(*View) {}) == nil {
+	if s.Flush() == nil || s.Receive(Hash{1}, []byte("a page")) == nil || adopt(s, s.Saved()[0]) == nil {
 		t.Error("it wrote what the volume's return would hide")
 	}
 	if !maps.Equal(rowsOf(s), want) {

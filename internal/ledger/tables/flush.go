@@ -1,12 +1,14 @@
 package tables
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 
 	"harborline.example/tidewater/internal/ledger/tables/packs"
 	"harborline.example/tidewater/internal/ledger/tables/segment"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // growth is how many times as large as all newer ones together a segment must be, to be left out of a merge.
@@ -25,6 +27,9 @@ type Manifest struct {
 	// Segments has the lists of each, the oldest first.
 	Segments [][]Hash `cbor:"2,keyasint,omitempty"`
 }
+
+// Hash names the checkpoint.
+func (m Manifest) Hash() Hash { return sha256.Sum256(wire.Encode(m)) }
 
 // A checkpoint is the rows as they were at a cut.
 type checkpoint struct {

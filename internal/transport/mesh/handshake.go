@@ -64,12 +64,16 @@ func (m *Mesh) ShutOutOlderBuilds() {
 	}
 }
 
-// baseConfig leaves all checking of certificates to VerifyConnection: boxes have names, not host names.
 func (m *Mesh) baseConfig() *tls.Config {
+	return configFor(m.cfg.Credentials, append(m.protocols(), laneProtocol, probeProtocol))
+}
+
+// configFor leaves all checking of certificates to its caller: boxes have names, not host names.
+func configFor(credentials *identity.Credentials, protocols []string) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         append(m.protocols(), laneProtocol, probeProtocol),
-		Certificates:       []tls.Certificate{*m.cfg.Credentials.Certificate()},
+		NextProtos:         protocols,
+		Certificates:       []tls.Certificate{*credentials.Certificate()},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		// What crosses the mesh is public content, and a post-quantum key share would double a handshake's bytes.

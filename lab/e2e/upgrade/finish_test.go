@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
+// surveyTime lets the leader look at the boxes' builds.
+const surveyTime = 3 * time.Second
+
 func TestAFinishedUpgradeShutsOutAnOldBoxUntilItIsUpgradedToo(t *testing.T) {
 	t.Parallel()
 	current := harness.Binary(t)
@@ -28,7 +31,7 @@ func TestAFinishedUpgradeShutsOutAnOldBoxUntilItIsUpgradedToo(t *testing.T) {
 		}
 		replace(b, current)
 	}
-	time.Sleep(3 * time.Second) // in which the leader looks at the boxes' builds
+	time.Sleep(surveyTime)
 	if upgrading, err := isUpgrading(n.Boxes[0]); err != nil || !upgrading {
 		t.Fatalf("the upgrade has ended by itself, though %s runs the old build: %v", laggard, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 			t.Parallel()
 			old := buildCommit(t, commit)
 			n := harness.StartDevOf(t, old, "--empty", "--sites", "3", "--boxes", "2")
+			first := n.Boxes[0]
+			oldArgv := slices.Clone(first.Argv)
 			s := fill(t, old, n.Boxes[0])
 			hasSites := format > 1
 			if hasSites {
@@ -36,6 +39,11 @@ func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 				runWith(t, old, n.Boxes[0], "deploy", page(t, "second"), "app")
 			}
 
+			if commit != formatFour {
+				early := n.Boxes[len(n.Boxes)-1]
+				early.Stop()
+				expectRefusal(t, early, harness.Binary(t), "stop every box")
+			}
 			n.Stop()
 			n.StartAgainOf(harness.Binary(t))
 			awaitFinished(t, n.Boxes[0])
@@ -51,6 +59,7 @@ func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 			}
 
 			n.Stop()
+			expectRefusal(t, &harness.Box{Name: first.Name, DataDir: first.DataDir, Argv: oldArgv}, old, "upgrade tidewater")
 			n.StartAgain()
 			s.check(t, n)
 		})
