@@ -31,6 +31,9 @@ type aCrowd struct {
 	answers int
 }
 
+// crowdPatience is long, since a crowd's own work shares the port's one thread. Fairness is judged by a count of answers.
+const crowdPatience = 5 * time.Minute
+
 func (c *aCrowd) Takes(string) bool { return true }
 
 func (c *aCrowd) TakeUp() time.Duration {
@@ -71,6 +74,7 @@ func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
 		io.WriteString(dial(t, s.Addr().String()), strings.Repeat(get("/"+strconv.Itoa(i)), requests))
 	}
 	s.slowRound = time.Hour // the port is not full, however slow the machine
+	s.timeouts.Header = crowdPatience
 	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()
@@ -104,6 +108,7 @@ func TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut(t *testing.T) {
 		go io.WriteString(conn, strings.Repeat(get("/"+strconv.Itoa(i)), requests))
 	}
 	s.slowRound = time.Hour // the port is not full, however slow the machine
+	s.timeouts.Header = crowdPatience
 	crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()
@@ -114,7 +119,7 @@ func TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut(t *testing.T) {
 		if answers > fairAnswers {
 			t.Errorf("the last of %d riders was heard only after %d answers to the others", riders, answers)
 		}
-	case <-time.After(2 * headerTimeout):
+	case <-time.After(crowdPatience):
 		t.Error("some riders were never heard")
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// A missed version is forgiven after forgivenAfter have come. Until then a box waits patiencePerRelay for each relay above it.
 	forgivenAfter    = 2
 	patiencePerRelay = 2 * time.Second
+	// mostPatience bounds that, since how deep a box is depends on the order in which the boxes joined.
+	mostPatience = 3 * patiencePerRelay
 )
 
 // committedLocked takes a record from the ledger. It is the only way by which a parcel's bytes come to be read.
@@ -120,7 +122,7 @@ func (o *Orders) blameParentLocked(r *order) {
 		r.firstMissed = now
 	}
 	r.owed = forgivenAfter
-	if now-r.firstMissed >= time.Duration(len(r.path)-1)*patiencePerRelay {
+	if now-r.firstMissed >= min(time.Duration(len(r.path)-1)*patiencePerRelay, mostPatience) {
 		r.owed = 0
 		for _, relay := range r.path { // it can't tell which is at fault
 			r.shunned[relay] = now

@@ -234,3 +234,23 @@ func TestNamesPublishedBeforeAnOrderMayStillBePrefetched(t *testing.T) {
 		}
 	})
 }
+
+func TestADeepBoxLeavesASilentParentAsSoonAsOneUnderThreeRelaysDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 8, 1)
+		o := w.boxes[7].orders
+		r := &order{root: w.boxes[0].net.Self(), shunned: map[roster.Box]time.Duration{}, isCalling: true}
+		for _, above := range w.boxes[:7] {
+			r.path = append(r.path, above.name())
+		}
+		for range 2 {
+			o.mu.Lock()
+			o.blameParentLocked(r)
+			o.mu.Unlock()
+			time.Sleep(3 * patiencePerRelay)
+		}
+		if len(r.shunned) == 0 {
+			t.Error("it still waits for its parent")
+		}
+	})
+}
