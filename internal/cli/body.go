@@ -122,9 +122,9 @@ func confirmUnchanged(file *os.File, opened os.FileInfo) error {
 	return nil
 }
 
-// looksUnchanged goes by size and time.
+// looksUnchanged goes by size and times.
 func looksUnchanged(before, now os.FileInfo) bool {
-	return now.Size() == before.Size() && now.ModTime().Equal(before.ModTime())
+	return now.Size() == before.Size() && now.ModTime().Equal(before.ModTime()) && changedAt(now) == changedAt(before)
 }
 
 // endsAt reports whether a file has exactly so many bytes. Those under /proc and /sys have not as many as their size.

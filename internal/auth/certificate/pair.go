@@ -3,6 +3,9 @@
 package certificate
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -70,10 +73,24 @@ func check(chainPEM, keyPEM []byte, now time.Time) (tls.Certificate, error) {
 	switch leaf := chain[0]; {
 	case len(namesOf(leaf)) == 0:
 		return pair, object.Refuse(object.Malformed, "the certificate names no host: clients look only at its subjectAltName")
+	case !suitsBrowsers(leaf.PublicKey):
+		return pair, object.Refuse(object.Malformed, "browsers need a key of P-256 or P-384, or of RSA with at least %d bits", leastRSABits)
 	case len(leaf.ExtKeyUsage) > 0 && !slices.ContainsFunc(leaf.ExtKeyUsage, serves):
 		return pair, object.Refuse(object.Malformed, "the certificate is not one for servers")
 	}
 	return pair, nil
+}
+
+const leastRSABits = 2048
+
+func suitsBrowsers(key any) bool {
+	switch key := key.(type) {
+	case *rsa.PublicKey:
+		return key.N.BitLen() >= leastRSABits
+	case *ecdsa.PublicKey:
+		return key.Curve == elliptic.P256() || key.Curve == elliptic.P384()
+	}
+	return false
 }
 
 // bundle is a chain and its key, in PKCS #8, as one PEM file.

@@ -1,6 +1,10 @@
 package certificate
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -37,6 +41,23 @@ func TestAChainIsTakenWholeOrRefused(t *testing.T) {
 		store, err := Open(Files{Cert: file, Key: file}, slog.Default())
 		if (err == nil) != (c.want > 0) || err == nil && len(store.own.Certificate) != c.want {
 			t.Errorf("%s: a box's own file is not taken whole or refused: %v", scenario, err)
+		}
+	}
+}
+
+func TestAKeyThatBrowsersCannotUseIsRefused(t *testing.T) {
+	for curve, isTaken := range map[elliptic.Curve]bool{elliptic.P224(): false, elliptic.P384(): true, elliptic.P521(): false} {
+		key, _ := ecdsa.GenerateKey(curve, rand.Reader)
+		self := &x509.Certificate{DNSNames: []string{"ride.example"}, NotAfter: time.Now().Add(time.Hour)}
+		leaf, leafErr := x509.CreateCertificate(rand.Reader, self, self, key.Public(), key)
+		private, keyErr := x509.MarshalPKCS8PrivateKey(key)
+		if leafErr != nil || keyErr != nil {
+			t.Fatal(leafErr, keyErr)
+		}
+		text := bundle([][]byte{leaf}, private)
+		_, err := check(text, text, time.Now())
+		if (err == nil) != isTaken {
+			t.Errorf("%s: %v", curve.Params().Name, err)
 		}
 	}
 }

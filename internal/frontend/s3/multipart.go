@@ -86,7 +86,8 @@ func (c *call) putPart() error {
 }
 
 func (c *call) abortUpload() error {
-	return c.noContent(c.Parts.Abort(c.name, c.query.Get("uploadId")))
+	neverPublished := func(plan *parts.Plan, _ map[int]parts.Part) error { return c.dispelDoubt(plan) }
+	return c.noContent(c.Parts.Finish(c.name, c.query.Get("uploadId"), neverPublished))
 }
 
 func (c *call) listParts() error {

@@ -54,7 +54,7 @@ func (op operation) changesObject() bool {
 	return op.level == atObject && (op.parameter == "" || op.method == http.MethodPost)
 }
 
-const readOptions = private.Parameter + " versionId response-cache-control response-content-disposition response-content-encoding " +
+const readOptions = private.Parameter + " versionId partNumber=1 response-cache-control response-content-disposition response-content-encoding " +
 	"response-content-language response-content-type response-expires"
 
 // operations is all of S3 that the frontend has. The first match is taken.

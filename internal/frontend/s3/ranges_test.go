@@ -92,3 +92,10 @@ func TestABareLaterRangeIsServedUntilItsNameHasASecondVersion(t *testing.T) {
 	r.box.Pass(10 * time.Minute)
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
 }
+
+func TestTheFirstPartOfAnObjectIsAllOfIt(t *testing.T) {
+	r, _, _ := overwritten(t, time.Minute)
+	first := r.getting("tiles")
+	first.PartNumber = new(int32(1))
+	r.reads(first, "bbbb")
+}

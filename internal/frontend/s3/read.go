@@ -29,6 +29,9 @@ func (c *call) getObject() (err error) {
 	if q.Version != 0 && q.Version < q.MinVersion {
 		return fault.Bad("InvalidArgument", "versionId is below %s", reply.HeaderMinVersion)
 	}
+	if c.query.Has("partNumber") && c.r.Header.Get("Range") != "" {
+		return fault.Bad("InvalidRequest", "send either partNumber or Range")
+	}
 	for parameter := range c.query {
 		// Anyone else could have a browser run an object as a page.
 		if strings.HasPrefix(parameter, "response-") && c.grant.MayPublish(c.bucket) != nil {
