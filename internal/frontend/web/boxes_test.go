@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -27,6 +28,16 @@ func TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites(t *test
 		frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://"+host+"/-/boxes", nil))
 		return got.Header().Get("Tidewater-Stale") != ""
 	}
+	for catalog, want := range map[api.Catalog]string{box: "", outOfTouch{Catalog: box}: "1"} {
+		got := httptest.NewRecorder()
+		frontendOf(box, func(cfg *web.Config) {
+			cfg.Catalog = catalog
+			cfg.Boxes = onlyBox("quay-1.example")
+		}).ServeHTTP(got, httptest.NewRequest("GET", "http://127.0.0.1/-/boxes?fresh", nil))
+		if mark := got.Header().Get("Tidewater-Stale"); mark != want {
+			t.Errorf("asked whether it is fresh, a %T marks its list %q", catalog, mark)
+		}
+	}
 	if isMarked(box, "new.example") {
 		t.Error("a box that is in touch marked its list")
 	}
@@ -36,3 +47,7 @@ func TestAListOfBoxesIsStaleWhereTheBoxMayNotKnowThatItsHostNameIsASites(t *test
 		}
 	}
 }
+
+type outOfTouch struct{ api.Catalog }
+
+func (outOfTouch) Fresh(context.Context) bool { return false }
