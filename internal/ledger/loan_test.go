@@ -2,12 +2,14 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -158,9 +160,11 @@ func TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings(t *testi
 		if err != nil {
 			n.Fatal(err)
 		}
+		var symptom error
 		if n.at(late).loanOf("maps/a") == nil {
-			n.Skip("known bug: heal-refuses-everything: the bucket's readers wait for the whole catalogue")
+			symptom = errors.New("the bucket's readers wait for the whole catalogue")
 		}
+		knownbug.Expect(n, "heal-refuses-everything", symptom)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestWhatManyBucketsFetchLeavesRoomOnTheFloor(t *testing.T) {
@@ -147,9 +148,9 @@ func TestFetchesThatOnlyReplaceOthersTakeNothingFromAnotherBucket(t *testing.T) 
 
 // This is expected to fail: see journal/bugs/origin-crowd-evicts-what-it-just-fetched.md.
 func TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders(t *testing.T) {
-	crowdAtFullOrigins(t, 8, func(n *network, name object.Name) {
-		n.Skipf("known bug: origin-crowd-evicts-what-it-just-fetched: %s made way at once", name)
-	})
+	var symptom error
+	crowdAtFullOrigins(t, 8, func(_ *network, name object.Name) { symptom = fmt.Errorf("%s made way at once", name) })
+	knownbug.Expect(t, "origin-crowd-evicts-what-it-just-fetched", symptom)
 }
 
 // crowdAtFullOrigins has each of twelve buckets fetch some objects at once, when they have filled the room that they share.

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"os/exec"
 	"testing"
+
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 var large = flag.Bool("large", false, "run the simulation that takes 24 GB")
@@ -14,7 +16,6 @@ func TestKnownIssueStarvedBoxesGetOverAFloodInTime(t *testing.T) {
 		t.Skip("it takes 24 GB: give -large")
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "run", ".", "-boxes", "150", "-readers", "1", "-scenario", "overload").CombinedOutput()
-	if err != nil {
-		t.Skipf("known bug: overload-outlasts-its-flood:\n%s", output)
-	}
+	t.Logf("%s", output)
+	knownbug.Expect(t, "overload-outlasts-its-flood", err)
 }

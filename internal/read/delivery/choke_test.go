@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -262,9 +263,7 @@ func falseQueue(t *testing.T) (wait time.Duration) {
 func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) { falseQueue(t) }
 
 func TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds(t *testing.T) {
-	if wait := falseQueue(t); wait >= version.VisibleIn {
-		t.Skipf("known bug: false-queue-holds-a-read: it waited %v", wait)
-	}
+	knownbug.Expect(t, "false-queue-holds-a-read", tooLong(falseQueue(t)))
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A borrowingLedger has nothing beyond a position, has heard that there is more, and is lent any name's record.
@@ -288,9 +289,7 @@ func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) 
 		route.MinPosition = index.Version
 		reload = r.try("c0", route).err
 	})
-	if reload != nil {
-		t.Skipf("known bug: lent-fallback-refuses-a-reload: %v", reload)
-	}
+	knownbug.Expect(t, "lent-fallback-refuses-a-reload", reload)
 }
 
 func TestALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -190,7 +191,5 @@ func TestACutThatComesAfterALateReadsFirstSearchLeavesTimeForAnOlderVersion(t *t
 // This is expected to fail: see journal/bugs/mute-cut-refuses-old-version.md.
 func TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion(t *testing.T) {
 	o := cutDuringALateFetch(t, 7*time.Second)
-	if o.err != nil {
-		t.Skipf("known bug: mute-cut-refuses-old-version: after %v: %v", o.wait, o.err)
-	}
+	knownbug.Expect(t, "mute-cut-refuses-old-version", o.err)
 }

@@ -2,12 +2,14 @@ package delivery_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -48,9 +50,7 @@ func TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds(t *testing.
 			detectors["b0"].Answered(far, far.RTT)
 		}
 	})
-	if o.wait >= version.VisibleIn {
-		t.Skipf("known bug: lossy-links-outlast-a-client: it waited %v", o.wait)
-	}
+	knownbug.Expect(t, "lossy-links-outlast-a-client", tooLong(o.wait))
 }
 
 // alwaysMidMessage is a box's view while site c's boxes keep sending it long messages, none of which it has asked for.
@@ -66,13 +66,18 @@ func (n alwaysMidMessage) Arriving(box roster.Box) time.Time {
 func TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds(t *testing.T) {
 	l := line(3, 2)
 	l.wrap = func(net peer.Network) peer.Network { return alwaysMidMessage{net} }
-	if o := besideAClaim(t, l, func(context.Context) {}); o.wait >= version.VisibleIn {
-		t.Skipf("known bug: lossy-links-outlast-a-client: it waited %v", o.wait)
-	}
+	knownbug.Expect(t, "lossy-links-outlast-a-client", tooLong(besideAClaim(t, l, func(context.Context) {}).wait))
 }
 
 func TestAClaimFromASiteThatIsPromptAndQuietHoldsAReadForUnderTenSeconds(t *testing.T) {
 	if o := besideAClaim(t, line(3, 2), func(context.Context) {}); o.wait >= version.VisibleIn {
 		t.Errorf("it waited %v", o.wait)
 	}
+}
+
+func tooLong(wait time.Duration) error {
+	if wait >= version.VisibleIn {
+		return fmt.Errorf("it waited %v", wait)
+	}
+	return nil
 }
