@@ -181,13 +181,13 @@ type Census interface {
 // Keepers are the trusted boxes, one of which must have a version before it is acknowledged. Publish sees to that itself.
 // A request that acknowledges versions which an earlier one recorded must ask, since that may have failed.
 type Keepers interface {
-	// Withheld has a first copy made of each version that lacks one, unless no keeper in reach has room. It returns those that could not be fetched.
+	// Withheld has a first copy made of each version that lacks one. It returns those that still need one.
 	Withheld(ctx context.Context, versions []object.Version) map[object.Version]bool
 }
 
-// ErrWithheld refuses to acknowledge a version that the keepers could not fetch.
+// ErrWithheld refuses to acknowledge a version of which the keepers could make no copy.
 func ErrWithheld(v object.Version) error {
-	return object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get it from its holders: publish it again", v)
+	return object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get a copy of it: publish it again", v)
 }
 
 // An Upload is a version on its way in.

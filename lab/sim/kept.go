@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -21,15 +22,16 @@ func (v *version) isKeptBy(b *box) bool {
 
 func (s *sim) hasOrdinaryBoxes() bool { return len(s.trusted()) < len(s.boxes) }
 
-// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version,
-// or that of one whose release it missed. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
+// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version, or a held one of an upload
+// whose end it missed. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
 func (s *sim) mayKeep(b *box, path string) bool {
 	isOfLive := slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, keptPath(v)) && v.isKeptBy(b) })
-	isOfReleased := slices.ContainsFunc(s.history.order, func(v *version) bool {
+	mustNotBeHeld := slices.ContainsFunc(s.history.order, func(v *version) bool {
 		wasMissed := v.released && !slices.Contains(b.run.sawReleased, v)
-		return wasMissed && strings.HasPrefix(path, "released/") && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
+		return !wasMissed && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
 	})
-	return b.Trusted && s.hasOrdinaryBoxes() && (isOfLive || isOfReleased)
+	isHeld := strings.HasPrefix(path, "released/") && !mustNotBeHeld
+	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || isHeld)
 }
 
 // keptComplaint looks for a version that roomy keepers have left with too few copies, or that has a kept copy too many.
@@ -57,4 +59,14 @@ func (s *sim) keptComplaint() string {
 		}
 	}
 	return ""
+}
+
+// notePadding is what a box's notes of held files are charged beyond their bytes, since each takes a block.
+func notePadding(b *box) (bytes int64) {
+	for path, note := range b.disk.Files("released/") {
+		if strings.HasSuffix(path, ".txt") {
+			bytes += store.BlockBytes - int64(len(note))
+		}
+	}
+	return bytes
 }

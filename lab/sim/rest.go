@@ -114,7 +114,7 @@ func (s *sim) diskComplaint() string {
 		if segments := len(b.disk.Files(store.SidecarDir)); segments > 1 { // a run's sidecars are far short of one
 			return fmt.Sprintf("%s still has %d segments of sidecars", b.Box, segments)
 		}
-		if usage := b.run.budget.Usage(); usage.Floor+usage.Kept != b.disk.Used() || usage.Demand != 0 {
+		if usage := b.run.budget.Usage(); usage.Floor+usage.Kept != b.disk.Used()+notePadding(b) || usage.Demand != 0 {
 			return fmt.Sprintf("%s has %d bytes on its disk, and reserves %+v", b.Box, b.disk.Used(), usage)
 		}
 	}

@@ -155,17 +155,24 @@ func (m *medium) SyncDir(dir string) error {
 }
 
 func (m *medium) Rename(from, to string) error {
+	if strings.HasPrefix(from, "floor/") && !strings.HasPrefix(to, "floor/") {
+		return m.takeFromFloor(from, func() error { return m.Disk.Rename(from, to) })
+	}
 	m.change(to, stepWrite)
 	return m.Disk.Rename(from, to)
 }
 
-func (m *medium) Remove(path string) (err error) {
+func (m *medium) Remove(path string) error {
 	if !strings.HasPrefix(path, "floor/") {
 		m.change(path, stepWrite)
 		return m.Disk.Remove(path)
 	}
+	return m.takeFromFloor(path, func() error { return m.Disk.Remove(path) })
+}
+
+func (m *medium) takeFromFloor(path string, take func() error) (err error) {
 	m.change(path, stepRemove)
-	m.sim.locked(func() { err = m.sim.checkRemoval(m.run, path, func() error { return m.Disk.Remove(path) }) })
+	m.sim.locked(func() { err = m.sim.checkRemoval(m.run, path, take) })
 	return err
 }
 

@@ -4,7 +4,6 @@ package core
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
-	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -103,34 +101,29 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 	engine := c.Delivery.Engine
 	publish.Receive(cfg.Net, c.Floor, cfg.Ledger).PassOnTo(engine.Orders)
+	c.Census = census.New(census.Config{Net: cfg.Net, Ledger: cfg.Ledger, Floor: c.Floor})
 	c.Keeper = keep.New(keep.Config{
 		Net:         cfg.Net,
 		Ledger:      cfg.Ledger,
 		Floor:       c.Floor,
 		Shelf:       shelf,
+		Census:      c.Census,
 		Pull:        c.Delivery.PullToKeep,
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return c.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
 		Log:         cfg.Log,
 	})
 	c.Publisher = c.Keeper.Publisher(publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders}))
-	c.Census = census.New(census.Config{Net: cfg.Net, Ledger: cfg.Ledger, Floor: c.Floor})
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
 		Net:    cfg.Net,
 		Ledger: cfg.Ledger,
 		Floor:  c.Floor,
-		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
-			if shelf.Has(rec) {
-				return c.Keeper.Pull(ctx, rec, from, urgent, w)
-			}
-			return c.Delivery.Pull(ctx, rec, from, urgent, w) // which is not counted as a keeper's
-		},
+		Pull:   c.Delivery.Pull,
 		Demote: func(rec object.Record, chunk func(index int) ([]byte, error)) {
 			if cfg.Counted != nil {
 				cfg.Counted()
 			}
-			c.Keeper.Retain(rec, chunk)
 			engine.Demote(rec, chunk)
 		},
 		Keepers:      c.Keeper,

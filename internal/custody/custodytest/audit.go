@@ -81,6 +81,17 @@ type audited struct {
 }
 
 func (d audited) Remove(path string) error {
+	return d.takeAway(path, func() error { return d.Disk.Remove(path) })
+}
+
+func (d audited) Rename(from, to string) error {
+	if strings.HasPrefix(to, "floor/") {
+		return d.Disk.Rename(from, to)
+	}
+	return d.takeAway(from, func() error { return d.Disk.Rename(from, to) })
+}
+
+func (d audited) takeAway(path string, change func() error) error {
 	n := d.network
 	var doomed []object.Record
 	for _, rec := range n.Log.Records() {
@@ -91,7 +102,7 @@ func (d audited) Remove(path string) error {
 	if n.Box(d.box) != nil && n.Box(d.box).view.log != n.Log {
 		doomed = nil // another ledger has the say
 	}
-	err := d.Disk.Remove(path)
+	err := change()
 	for _, rec := range doomed {
 		if err == nil && !n.excused(rec) {
 			n.ExpectFloor(rec)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -21,30 +22,27 @@ import (
 // BeginKeeping has the trusted boxes keep copies from now on, as they do once an upgrade is finished.
 func (l *Log) BeginKeeping() { l.keeps.Store(true) }
 
-// wireKeeper puts a keeper between a box's repairer and its Pull and Demote, as package box does.
+// wireKeeper gives a box's repairer its keeper and its census, as package box does.
 func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budget) {
 	if b.Net.Self().Trusted {
 		b.Shelf = keep.OpenShelf(disk, budget)
 	}
 	pull := cfg.Pull
+	counts := census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor})
+	cfg.Census = counts
 	b.Keeper = keep.New(keep.Config{
 		Net:    b.Net,
 		Ledger: keepersView{b.view},
 		Floor:  b.Floor,
 		Shelf:  b.Shelf,
+		Census: counts,
 		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
 			return pull(ctx, rec, slices.Concat(from, rec.Holders), urgent, w)
 		},
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
 	})
-	demote := cfg.Demote
 	cfg.Keepers = b.Keeper
-	cfg.Pull = b.Keeper.Pull
-	cfg.Demote = func(rec object.Record, chunk func(int) ([]byte, error)) {
-		b.Keeper.Retain(rec, chunk)
-		demote(rec, chunk)
-	}
 }
 
 // A keepersView has a format and a time of its own, so that custody's other tests have no kept copies.
@@ -59,6 +57,13 @@ func (v keepersView) Format() catalog.Format {
 
 func (v keepersView) Age(rec object.Record) time.Duration {
 	return time.Since(time.UnixMilli(rec.ElapsedMs)) + time.Duration(v.log.skipped.Load())
+}
+
+// AllowUnkept gives every bucket that setting.
+func (l *Log) AllowUnkept() { l.allowsUnkept.Store(true) }
+
+func (v keepersView) Bucket(string) object.Bucket {
+	return object.Bucket{AllowUnkept: v.log.allowsUnkept.Load()}
 }
 
 // Skip moves the ledger's time on, as keepers see it.

@@ -23,11 +23,11 @@ type Log struct {
 	forked object.Version
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
-	// keeps and skipped are what keepers see of its format and its time.
-	keeps   atomic.Bool
-	skipped atomic.Int64
-	members *roster.Roster
-	refuse  func() (commit bool, err error)
+	// These are what keepers see of its format, its buckets and its time.
+	keeps, allowsUnkept atomic.Bool
+	skipped             atomic.Int64
+	members             *roster.Roster
+	refuse              func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.CopysetID

@@ -18,7 +18,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
@@ -127,7 +126,6 @@ func (n *Network) start(m roster.Member, from Backup) {
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
 	cfg := repair.Config{
 		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: n.throttled(m.Box, b.pull),
-		Census: census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor}),
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	}
 	if from.demand != nil {
@@ -244,6 +242,12 @@ func (n *Network) Resize(name roster.Box, diskBytes int64) {
 func (n *Network) Back(name roster.Box) Backup {
 	b := n.Box(name)
 	return Backup{disk: b.Disk.Clone(), position: b.view.Position(), log: b.view.log}
+}
+
+// WithSnapshot has the same files, and a catalogue that is up to date without the box having seen the entries between.
+func (b Backup) WithSnapshot() Backup {
+	b.position = everything
+	return b
 }
 
 // Restore starts a box again on an old disk.

@@ -184,7 +184,10 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 		return true
 	}
 	e, err := k.challengeHolders(ctx, rec)
-	if err != nil || len(e.proved) > 0 && len(e.failed) == 0 {
+	if err != nil {
+		return !k.hasBytes(rec)
+	}
+	if len(e.proved) > 0 && len(e.failed) == 0 {
 		return true // if the floor is short, its holders repair it
 	}
 	liars := slices.DeleteFunc(slices.Clone(e.failed), func(box roster.Box) bool { return !slices.Contains(s.failed, box) })
@@ -211,14 +214,15 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 	if err != nil {
 		k.cfg.Log.Warn("can't rebuild a floor from this box's copy", "name", rec.Name, "version", v, "err", err)
 	}
-	return true
+	return err == nil
 }
 
 // rebuild has this box named in place of some holders, and then makes its floor copy. The other way round, that would be a stray, and give way to them.
 func (k *Keeper) rebuild(ctx context.Context, rec object.Record, off []roster.Box) error {
-	k.shelf.edit(rec.Upload, func(c *keptCopy) { c.readers++ })
-	defer k.shelf.edit(rec.Upload, func(c *keptCopy) { c.readers = max(0, c.readers-1) })
-	err := k.cfg.Ledger.ReplaceHolders(ctx, rec, off)
+	var err error
+	if len(off) > 0 || slices.Index(rec.Holders, k.self.Box) != 0 { // or an earlier try has done that much
+		err = k.cfg.Ledger.ReplaceHolders(ctx, rec, off)
+	}
 	if err != nil || k.cfg.Floor.Has(rec) {
 		return err
 	}

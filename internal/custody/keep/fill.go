@@ -3,8 +3,6 @@ package keep
 import (
 	"context"
 	"errors"
-	"math/big"
-	"slices"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -20,8 +18,6 @@ const (
 	fetchTimeout     = 30 * time.Second
 	slowestBytesPerS = 200_000
 	backgroundFactor = 4
-	// handoverTime is how long a kept copy stays beside the floor copy that it was made from, which is about to go.
-	handoverTime = 30 * time.Second
 )
 
 func transferTime(bytes int64) time.Duration {
@@ -51,9 +47,10 @@ func (o order) timeout() time.Duration {
 type outcome uint8
 
 const (
-	declined  outcome = iota // the keeper has no room, a failing disk or no connection
+	declined  outcome = iota // the keeper has no room, or a failing disk
 	unfetched                // no holder gave it the bytes
 	kept
+	unanswered // is never said: the call failed, which shows nothing
 )
 
 type orderReply struct {
@@ -64,7 +61,7 @@ type orderReply struct {
 // fill has keepers make copies, in the version's order, until two sites have one. It returns those that then count.
 func (k *Keeper) fill(ctx context.Context, rec object.Record, have []roster.Member) (counted []roster.Member) {
 	counted = custody.Counted(have)
-	for _, m := range custody.RankKeepers(k.inReach(), rec.Version) {
+	for _, m := range custody.RankKeepers(k.atWork(), rec.Version) {
 		if len(counted) == custody.KeptSites || !custody.AddsASite(counted, m) {
 			continue
 		}
@@ -85,13 +82,13 @@ func (k *Keeper) order(ctx context.Context, box roster.Box, o order) outcome {
 	if k.roomAt(box) < k.shelf.budget.Footprint(o.Record.Size) {
 		return declined
 	}
-	reply, _ := call[orderReply](ctx, k.cfg.Net, box, peer.KindKeep, o, o.timeout()+askTimeout)
-	if ctx.Err() != nil {
-		return reply.Outcome // which says nothing of the keeper's room
+	reply, err := call[orderReply](ctx, k.cfg.Net, box, peer.KindKeep, o, o.timeout()+askTimeout)
+	if err != nil {
+		return unanswered
 	}
 	k.peers.edit(box, func(s *peerState) {
 		s.isKnown = true
-		s.room = reply.Room // none, until its next check, if it didn't answer
+		s.room = reply.Room
 	})
 	return reply.Outcome
 }
@@ -116,10 +113,10 @@ func (k *Keeper) fetch(ctx context.Context, o order) outcome {
 	switch {
 	case k.cfg.Floor.Has(rec) || k.shelf.Has(rec):
 		return kept
-	case k.room() <= 0 || k.hasLeftTheCatalogue(rec):
+	case k.hasLeftTheCatalogue(rec):
 		return declined
 	}
-	st := k.shelf.stage(rec.Size)
+	st := k.stage(rec.Size)
 	defer st.discard()
 	if st.err != nil {
 		return declined
@@ -140,6 +137,14 @@ func (k *Keeper) fetch(ctx context.Context, o order) outcome {
 	return kept
 }
 
+// stage is the shelf's, but fails on a box that takes no copies just now.
+func (k *Keeper) stage(size int64) *stage {
+	if k.room() <= 0 {
+		return &stage{shelf: k.shelf, err: errNoRoom}
+	}
+	return k.shelf.stage(size)
+}
+
 // install is the stage's, and also sees to a version that was released while its bytes were on their way.
 func (k *Keeper) install(st *stage, rec object.Record) error {
 	err := st.install(rec)
@@ -147,48 +152,4 @@ func (k *Keeper) install(st *stage, rec object.Record) error {
 		k.shelf.remove(rec.Upload)
 	}
 	return err
-}
-
-// letGo deletes this box's kept copy by the floor's own rule: step back, count, and then delete. Of several that do so at once,
-// the last to step back has two witnesses that stay. A floor copy is a witness too until it steps back, since it then becomes a kept copy.
-// rules/kept.pml is the model of this and of Retain.
-func (k *Keeper) letGo(ctx context.Context, rec object.Record, witnesses []roster.Member) bool {
-	c, _ := k.shelf.look(rec.Upload)
-	if k.cfg.Floor.Has(rec) && time.Since(c.made) < handoverTime {
-		return false
-	}
-	k.shelf.edit(rec.Upload, func(c *keptCopy) { c.steppedBack = true })
-	defer k.shelf.edit(rec.Upload, func(c *keptCopy) { c.steppedBack = false })
-	for _, m := range witnesses {
-		reply, err := k.ask(ctx, m.Box, survey{Verify: object.Record{Version: rec.Version, Upload: rec.Upload, Size: rec.Size, Root: rec.Root}})
-		if err != nil || new(big.Int).SetBytes(slices.Concat(reply.Floor, reply.Kept)).Sign() == 0 {
-			return false
-		}
-	}
-	return k.shelf.removeUnlessRenewed(rec.Upload, c.made)
-}
-
-// Retain is offered a floor copy that is about to leave this box. It may have counted as one of the two, and so becomes a kept copy.
-func (k *Keeper) Retain(rec object.Record, chunk func(index int) ([]byte, error)) {
-	present, found := k.cfg.Ledger.Lookup(rec.Version)
-	if !found || !k.isNeeded() || !custody.IsExposed(present, k.cfg.Ledger.Roster()) {
-		return
-	}
-	// A named box gives way only to names. So if there are just three others, each has this moment read its copy again.
-	others := slices.DeleteFunc(slices.Clone(present.Holders), func(box roster.Box) bool { return box == k.self.Box })
-	if len(others) == custody.FloorBoxes && len(others) < len(present.Holders) && k.namesSuffice(others) {
-		return
-	}
-	defer k.lookSoon(rec.Version, changed)
-	k.shelf.renew(rec.Upload)
-	if k.shelf.Has(rec) {
-		return
-	}
-	st := k.shelf.stage(rec.Size)
-	defer st.discard()
-	err := writeChunks(st, rec, chunk)
-	st.finish()
-	if errors.Join(err, k.install(st, rec)) != nil {
-		k.shelf.losses.add(rec.Version)
-	}
 }

@@ -8,13 +8,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// firstCopiesTime is how long one request may go on beginning first copies. The versions that are left count as withheld.
-const firstCopiesTime = 10 * time.Second
+const (
+	// firstCopiesTime is how long one request may go on beginning first copies. The versions that are left count as withheld.
+	firstCopiesTime = 10 * time.Second
+	// The keepers are asked for a first copy in up to firstCopyRounds, roundPause apart, which is time to replace a broken connection.
+	firstCopyRounds = 3
+	roundPause      = 200 * time.Millisecond
+)
 
 // Withheld implements api.Keepers.
 func (k *Keeper) Withheld(ctx context.Context, versions []object.Version) map[object.Version]bool {
@@ -29,7 +37,7 @@ func (k *Keeper) Withheld(ctx context.Context, versions []object.Version) map[ob
 	copies.SetLimit(maxWorking)
 	for _, rec := range bare {
 		copies.Go(func() error {
-			isWithheld := time.Since(began) > firstCopiesTime || k.isWithheld(ctx, rec, nil)
+			isWithheld := time.Since(began) > firstCopiesTime || k.keepFirst(ctx, order{Record: rec, Urgent: true}, false) != nil
 			mu.Lock()
 			defer mu.Unlock()
 			withheld[rec.Version] = isWithheld
@@ -59,16 +67,72 @@ func (k *Keeper) findBare(ctx context.Context, versions []object.Version) (bare 
 	return bare
 }
 
-// isWithheld has a keeper make a version's first copy, and fetch the bytes unless they are given.
-// It is true if one may have room, and did not get them.
-func (k *Keeper) isWithheld(ctx context.Context, rec object.Record, bytes []byte) bool {
-	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankKeepers(k.inReach(), rec.Version)) {
-		if m.Draining || m.Box != k.self.Box && k.cfg.Net.Link(m.Box).Suspect {
-			continue
+// mayGoUnkept reports whether a version can do without a copy on any trusted box. What came from an origin was promised to no publisher.
+func (k *Keeper) mayGoUnkept(rec object.Record) bool {
+	return rec.Origin != nil || k.cfg.Ledger.Bucket(rec.Name.Bucket()).AllowUnkept
+}
+
+// keepFirst returns nil once a keeper has a version, or if that may go unkept and none can take it.
+// isOwnDiskLate rules this box out.
+func (k *Keeper) keepFirst(ctx context.Context, o order, isOwnDiskLate bool) error {
+	ctx, cancel := context.WithTimeout(ctx, o.timeout()+askTimeout)
+	defer cancel()
+	for range firstCopyRounds {
+		keepers, err := k.findRoom(ctx, o.Record)
+		if err != nil {
+			return err
 		}
-		if result := k.order(ctx, m.Box, order{Record: rec, Urgent: true, Bytes: bytes}); result != declined {
-			return result == unfetched
+		for _, m := range peer.SlowLast(k.cfg.Net, custody.RankKeepers(keepers, o.Record.Version)) {
+			if isOwnDiskLate && m.Box == k.self.Box {
+				continue
+			}
+			switch k.order(ctx, m.Box, o) {
+			case kept:
+				return nil
+			case unfetched:
+				return api.ErrWithheld(o.Record.Version)
+			}
+		}
+		if len(k.withRoomFor(o.Record)) > 0 && !sleep.For(ctx, roundPause) {
+			break
 		}
 	}
-	return ctx.Err() != nil
+	if ctx.Err() == nil && k.mayGoUnkept(o.Record) {
+		return nil
+	}
+	return api.ErrWithheld(o.Record.Version)
+}
+
+// withRoomFor lists the keepers in reach that are believed to have room for a version.
+func (k *Keeper) withRoomFor(rec object.Record) []roster.Member {
+	return slices.DeleteFunc(k.inReach(), func(m roster.Member) bool {
+		return m.Draining || k.isSuspect(m.Box) || k.roomAt(m.Box) < k.shelf.budget.Footprint(rec.Size)
+	})
+}
+
+func (k *Keeper) isSuspect(box roster.Box) bool {
+	return box != k.self.Box && k.cfg.Net.Link(box).Suspect
+}
+
+// findRoom is withRoomFor, but refuses a version that needs a keeper and has none. It first asks them all again.
+func (k *Keeper) findRoom(ctx context.Context, rec object.Record) ([]roster.Member, error) {
+	keepers := k.withRoomFor(rec)
+	hasSaidSo := func(m roster.Member) bool { return k.peers.get(m.Box).isKnown }
+	if slices.ContainsFunc(keepers, hasSaidSo) || k.mayGoUnkept(rec) {
+		return keepers, nil
+	}
+	var asks sync.WaitGroup
+	for _, m := range k.membership().keepers {
+		asks.Go(func() { _, _ = k.ask(ctx, m.Box, survey{}) }) // ask notes what comes of it
+	}
+	asks.Wait()
+	keepers = k.withRoomFor(rec)
+	switch {
+	case len(keepers) > 0:
+		return keepers, nil
+	case k.isUnsure() || ctx.Err() != nil:
+		return nil, object.Refuse(object.NotNow, "no trusted box that answers can keep a copy of %d bytes: try again, or try another box", rec.Size)
+	}
+	return nil, object.Refuse(object.NoRoom, "no trusted box has room to keep a copy of %d bytes: give the trusted boxes more disk or release old versions, "+
+		"or accept that losing ordinary boxes may lose this bucket's versions, with: tidewater bucket %s --allow-unkept", rec.Size, rec.Name.Bucket())
 }

@@ -46,9 +46,14 @@ func TestARepeatIsRefusedAtEveryBoxWhileTheHoldersWithholdTheVersion(t *testing.
 	})
 }
 
-func TestARepeatIsAcknowledgedIfNoKeeperHasRoom(t *testing.T) {
+func TestARepeatForWhichNoKeeperHasRoomIsAcknowledgedOnlyIfItsBucketAllowsThat(t *testing.T) {
 	scenarioOf(t, members(10_000, 10_000, 10_000), func(t *testing.T, n *custodytest.Network) {
-		if isWithheldAt(t, n, 0, recordUnkept(t, n)) {
+		rec := recordUnkept(t, n)
+		if !isWithheldAt(t, n, 0, rec) {
+			t.Error("it was acknowledged by default")
+		}
+		n.Log.AllowUnkept()
+		if isWithheldAt(t, n, 0, rec) {
 			t.Error("it was refused")
 		}
 	})

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -48,9 +50,10 @@ func (s *Shelf) loadHeld() {
 	names, _ := s.disk.List(heldDir)
 	slices.Sort(names)
 	has := func(name string) bool {
-		_, found := slices.BinarySearch(names, name)
-		return found
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed
 	}
+	var found []heldFile
 	for _, name := range names {
 		since, rest, _ := strings.Cut(name, "-")
 		upload, size, ok := parseFileName(rest)
@@ -58,73 +61,100 @@ func (s *Shelf) loadHeld() {
 		h.sinceMs, _ = strconv.ParseInt(since, 10, 64)
 		file, isNote := strings.CutSuffix(name, noteSuffix)
 		if ok && h.name() == name {
-			s.addHeld(h)
+			found = append(found, h)
 			s.budget.AddKept(s.chargeOf(h))
 		} else if isNote && !has(file) {
 			s.removeFile(heldDir + "/" + name)
 		}
 	}
-	slices.SortFunc(s.held, func(a, b heldFile) int { return cmp.Compare(a.sinceMs, b.sinceMs) })
+	slices.SortFunc(found, func(a, b heldFile) int { return cmp.Compare(a.sinceMs, b.sinceMs) })
+	for _, h := range found {
+		s.addHeld(h)
+	}
 }
 
 func (s *Shelf) addHeld(h heldFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = append(s.held, h)
+	place := sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs > h.sinceMs })
+	s.held = slices.Insert(s.held, place, h)
+	s.isHeld[h.upload] = true
 	s.heldBytes += s.chargeOf(h)
+}
+
+func (s *Shelf) holds(upload object.UploadID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isHeld[upload]
 }
 
 // hold moves a kept copy under released/, if there is one. was has only its Upload, if the record is not known.
 func (s *Shelf) hold(was object.Record, nowMs int64) {
-	hasNote := was.Name != "" && s.reserve(noteBytes)
 	defer s.lockFiles()()
 	c, found := s.look(was.Upload)
-	h := heldFile{upload: was.Upload, size: c.size, sinceMs: nowMs, hasNote: hasNote}
-	if found && s.moveToHeld(keptPath(was.Upload, c.size), h, was) {
-		s.forget(was.Upload)
-	} else if hasNote {
-		s.budget.AddKept(-noteBytes)
-	}
-}
-
-// holdChunks is hold for a version of which the box has only a floor copy.
-func (s *Shelf) holdChunks(was object.Record, nowMs int64, chunk chunkReader) {
-	st := s.stage(was.Size + noteBytes)
-	defer st.discard()
-	if writeChunks(st, was, chunk) != nil {
+	h := heldFile{upload: was.Upload, size: c.size, sinceMs: nowMs}
+	rename := func(to string) error { return s.disk.Rename(keptPath(was.Upload, c.size), to) }
+	if !found {
 		return
 	}
-	defer s.lockFiles()()
-	h := heldFile{upload: was.Upload, size: was.Size, sinceMs: nowMs, hasNote: true}
-	if s.moveToHeld(st.path, h, was) {
-		st.path = ""
-		st.reserved -= s.chargeOf(h)
+	err := s.moveToHeld(h, noteOf(was), rename)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		s.forget(was.Upload)
+		s.budget.AddKept(-s.budget.Footprint(c.size))
 	}
 }
 
-// moveToHeld needs the files locked, and the room reserved. It syncs nothing, since a rule may release a thousand versions a second.
-func (s *Shelf) moveToHeld(from string, h heldFile, was object.Record) bool {
-	err := s.disk.Rename(from, h.path())
-	if err != nil && s.disk.MakeDir(heldDir) == nil {
-		err = s.disk.Rename(from, h.path())
+// holdFloorCopy is hold for a version of which the box has a floor copy. One with no bytes to be had is removed.
+func (s *Shelf) holdFloorCopy(floor *store.Floor, was object.Record, nowMs int64) error {
+	size, err := floor.Size(was.Upload)
+	isMissing := errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
+	if isMissing || floor.Corrupt(was) || err == nil && size == 0 || s.holds(was.Upload) {
+		return floor.Remove(was.Upload)
 	}
 	if err != nil {
-		return false
+		return err
 	}
-	if h.hasNote {
-		_ = s.writeNote(h, was) // the bytes are worth holding without it
-	}
-	s.addHeld(h)
-	return true
+	defer s.lockFiles()()
+	h := heldFile{upload: was.Upload, size: size, sinceMs: nowMs}
+	return s.moveToHeld(h, noteOf(was), func(to string) error { return floor.MoveOut(was.Upload, to) })
 }
 
-func (s *Shelf) writeNote(h heldFile, was object.Record) error {
+// moveToHeld needs the files locked. It charges for the file, and syncs nothing, since a rule may release a thousand versions a second.
+func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
+	err := s.moveTo(h.path(), rename)
+	if err != nil {
+		return err
+	}
+	s.budget.AddKept(s.budget.Footprint(h.size))
+	h.hasNote = len(note) > 0
+	if h.hasNote {
+		s.budget.AddKept(noteBytes)
+		_ = s.writeNote(h, note) // the bytes are worth holding without it
+	}
+	s.addHeld(h)
+	return nil
+}
+
+// noteOf has whatever is known of a version, and is empty if its name is not.
+func noteOf(was object.Record) []byte {
+	if was.Name == "" {
+		return nil
+	}
+	note := fmt.Appendf(nil, "name: %s\n", was.Name)
+	if was.Version != 0 {
+		note = fmt.Appendf(note, "version: %d\n", was.Version)
+	}
+	if was.PublishedUnixMs != 0 {
+		note = fmt.Appendf(note, "published: %s\n", time.UnixMilli(was.PublishedUnixMs).UTC().Format(time.RFC3339))
+	}
+	return fmt.Appendf(note, "content-type: %s\n", was.ContentType)
+}
+
+func (s *Shelf) writeNote(h heldFile, note []byte) error {
 	out, err := s.disk.Create(h.path() + noteSuffix)
 	if err != nil {
 		return err
 	}
-	published := time.UnixMilli(was.PublishedUnixMs).UTC().Format(time.RFC3339)
-	note := fmt.Appendf(nil, "name: %s\nversion: %d\npublished: %s\ncontent-type: %s\n", was.Name, was.Version, published, was.ContentType)
 	_, err = out.WriteAt(note[:min(len(note), noteBytes)], 0)
 	return errors.Join(err, out.Close())
 }
@@ -166,6 +196,7 @@ func (s *Shelf) dropOldestIf(isDue func(heldFile) bool) (freed int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held = s.held[1:]
+	delete(s.isHeld, oldest.upload)
 	s.heldBytes -= freed
 	return freed
 }

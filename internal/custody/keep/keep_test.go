@@ -243,10 +243,11 @@ func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromAKeeperWithRoom(t
 	})
 }
 
-func TestFullKeepersRefuseNoPublishLeaveDemandItsRoomAndCountWhatIsUnkept(t *testing.T) {
+func TestFullKeepersRefuseNoPublishThatMayGoUnkeptLeaveDemandItsRoomAndCountWhatIsUnkept(t *testing.T) {
 	const small = 800_000
 	scenarioOf(t, members(small, small, small), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
+		n.Log.AllowUnkept()
 		records := publishMany(t, n, 60, 10_000)
 		time.Sleep(later)
 		short := slices.DeleteFunc(slices.Clone(records), func(rec object.Record) bool { return len(outOfReach(n, rec)) >= 2 })
@@ -276,6 +277,7 @@ func TestKeptCopiesMakeWayForAFloorCopyAndAreMadeAgainElsewhere(t *testing.T) {
 		records := publishMany(t, n, 30, 20_000)
 		time.Sleep(soon)
 		b := n.Box(keepers[0])
+		b.Keeper.MakeWay(t.Context(), roomy)
 		stage, err := b.Floor.Stage(roomy - b.Floor.Usage().Floor)
 		if err != nil || len(b.Disk.Files("kept/")) > 0 {
 			t.Fatalf("the floor got its room with %v, and %d kept copies are left", err, len(b.Disk.Files("kept/")))

@@ -1,6 +1,6 @@
 // Package keep has the trusted boxes keep two copies of each version, in two sites, where no thief can reach them.
 //
-// A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, makes way for floor copies, and is read
+// A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, goes only on proof, and is read
 // only when the floor fails. The ledger records none of this. Keepers ask each other what they have.
 package keep
 
@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
@@ -31,6 +32,7 @@ const tick = time.Second
 type Ledger interface {
 	Roster() *roster.Roster
 	Format() catalog.Format
+	Bucket(name string) object.Bucket
 	Position() object.Version
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
@@ -46,6 +48,7 @@ type Config struct {
 	Net    peer.Network
 	Ledger Ledger
 	Floor  *store.Floor
+	Census api.Census
 	// Shelf is nil on an ordinary box, which only answers challenges and reports lost floors.
 	Shelf *Shelf
 	// Pull is as in repair.Config.
@@ -92,10 +95,12 @@ func New(cfg Config) *Keeper {
 	k.work.init()
 	k.audits.init()
 	k.catches.at = map[roster.Box]time.Time{}
-	k.releases.onFloor = map[object.UploadID]bool{}
+	k.releases.onFloor = map[object.UploadID]object.Record{}
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
 	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))
+	wire.Handle(cfg.Net, peer.KindHold, fromTrusted(k.takeHeld))
+	wire.Handle(cfg.Net, peer.KindReadHeld, fromTrusted(k.readHeld))
 	wire.Handle(cfg.Net, peer.KindFloorLost, k.hearOfLoss)
 	cfg.Ledger.Watch(k.observe)
 	return k
@@ -116,7 +121,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		return nil
 	}
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy} {
+	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()
@@ -129,6 +134,8 @@ type membership struct {
 	keepers []roster.Member
 	// self is this box as the roster has it.
 	self roster.Member
+	// demandRoom is the bytes that its disk sets aside for demand copies.
+	demandRoom int64
 }
 
 // hasKeepersOf reports whether two rosters give each version the same keepers, with the same need of them.
@@ -146,13 +153,13 @@ func (k *Keeper) membership() *membership {
 	known := k.members.Load()
 	if known == nil || known.Roster != present {
 		was := known
-		known = &membership{Roster: present, keepers: custody.Keepers(present)}
+		known = &membership{Roster: present, keepers: custody.Keepers(present), demandRoom: custody.DemandRoom(present, k.self.DiskBytes)}
 		known.self, _ = present.Lookup(k.self.Box)
 		k.members.Store(known)
 		if was != nil && !known.hasKeepersOf(was) {
 			k.needsSweep.Store(true)
 		}
-		k.shelf.budget.SetDemandRoom(custody.DemandRoom(present, k.self.DiskBytes))
+		k.shelf.budget.SetDemandRoom(known.demandRoom)
 	}
 	return known
 }
@@ -224,14 +231,6 @@ func (k *Keeper) hasLeftTheCatalogue(rec object.Record) bool {
 	return present.Upload != rec.Upload && rec.Version <= min(position, k.cfg.Ledger.Position())
 }
 
-// Pull is Config.Pull, unless the version is kept here. Give it to the repairer, so that a floor can be made again from a kept copy.
-func (k *Keeper) Pull(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {
-	if !k.shelf.Has(rec) {
-		return k.cfg.Pull(ctx, rec, from, urgent, w)
-	}
-	return writeChunks(w, rec, func(index int) ([]byte, error) { return k.shelf.Chunk(rec, index) })
-}
-
 // Status is a Keeper's account of itself.
 type Status struct {
 	// Copies is how many kept copies the box has, and Held how many files under released/.
@@ -239,6 +238,8 @@ type Status struct {
 	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	// Each keeper counts its own share of the catalogue, so the network's figure is their sum.
 	Unkept, Bare int
+	// RoomBytes is how much more it could keep, of the CapacityBytes that floor and kept copies may have.
+	RoomBytes, CapacityBytes int64
 	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it to some keeper.
 	Distrusted []roster.Box
 	// Rebuilt counts the floors that this box has made again, since its start.
@@ -254,6 +255,8 @@ func (k *Keeper) Status() Status {
 	for _, c := range k.caught() {
 		s.Distrusted = append(s.Distrusted, c.Box)
 	}
+	s.RoomBytes = max(0, k.room())
+	s.CapacityBytes = k.self.DiskBytes - k.membership().demandRoom
 	s.Unkept, s.Bare = k.work.count()
 	k.shelf.mu.Lock()
 	defer k.shelf.mu.Unlock()

@@ -1,9 +1,11 @@
 package keep_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,25 +13,25 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-func TestAFloorCopyThatHasSteppedBackIsNoWitnessForTheKeptCopyMadeFromIt(t *testing.T) {
+func TestAFloorCopyThatHasSteppedBackStaysOnItsTrustedBoxHoweverLongThatPauses(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 2, 2000)
 		time.Sleep(soon)
 		from := rec.Holders[slices.IndexFunc(rec.Holders, isKeeper)]
-		var pause sync.Once
-		var keptBy []roster.Box
-		n.BeforeStep(func(box roster.Box, op, _ string) {
-			if box == from && op == "counted" {
-				pause.Do(func() {
-					time.Sleep(later)
-					keptBy = n.Keeping(rec)
-				})
+		var hasPaused atomic.Bool
+		n.BeforeStep(func(box roster.Box, op, path string) {
+			if box == from && op == "counted" && !hasPaused.Swap(true) {
+				time.Sleep(later)
+			}
+			if box == from && op == "remove" && strings.Contains(path, fmt.Sprintf("%x", rec.Upload)) {
+				t.Errorf("%s removes %s", from, path)
 			}
 		})
 		others := slices.DeleteFunc(n.Names(rec.Holders...), isKeeper)
 		_ = n.Box(from).Repairer.HandOn(t.Context(), rec, others[0]) // its count is too old after the pause
-		if !slices.Contains(keptBy, from) {
-			t.Errorf("%s was about to delete its floor copy, and only %v kept the version", from, keptBy)
+		time.Sleep(later)
+		if !slices.Contains(n.Keeping(rec), from) {
+			t.Errorf("%s has let its floor copy go, and only %v keep the version", from, n.Keeping(rec))
 		}
 	})
 }

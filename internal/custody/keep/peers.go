@@ -21,6 +21,8 @@ const (
 	askTimeout = 15 * time.Second
 	// grace is how long a keeper may be silent before its copies are made again. It covers a reboot.
 	grace = time.Minute
+	// behindGrace is how long a keeper may be behind the ledger before others take charge of its versions. It covers an election.
+	behindGrace = 10 * time.Second
 )
 
 // A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only how the keeper is.
@@ -30,6 +32,8 @@ type survey struct {
 	Verify object.Record `cbor:"2,keyasint,omitzero"`
 	// Losses is what the keeper last gave the asker as its own.
 	Losses uint64 `cbor:"122,keyasint,omitempty"`
+	// Awaited, in a regular check, is where the asker's ledger was at the one before.
+	Awaited object.Version `cbor:"3,keyasint,omitempty"`
 }
 
 type surveyReply struct {
@@ -43,6 +47,8 @@ type surveyReply struct {
 	Lost []object.Version `cbor:"122,keyasint,omitempty"`
 	// Caught is sent only when the survey asks how the keeper is.
 	Caught []catch `cbor:"5,keyasint,omitempty"`
+	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
+	IsBehind bool `cbor:"6,keyasint,omitempty"`
 }
 
 // peers is what this keeper has last heard from each, itself included.
@@ -52,7 +58,12 @@ type peers struct {
 }
 
 type peerState struct {
+	// checked is when its last regular check began, and awaited where this box's ledger then was.
 	checked time.Time
+	awaited object.Version
+	// keptUp is when a check last found it following the ledger. isIdle is set once that is too long ago: its copies count, but it is in charge of nothing.
+	keptUp time.Time
+	isIdle bool
 	// isKnown is set once it has answered or failed to. silentSince is zero unless it last failed.
 	isKnown     bool
 	silentSince time.Time
@@ -102,6 +113,11 @@ func (k *Keeper) inReach() []roster.Member {
 	return slices.DeleteFunc(slices.Clone(k.membership().keepers), func(m roster.Member) bool { return k.peers.get(m.Box).isSilent() })
 }
 
+// atWork lists those of them that follow the ledger, and are not leaving.
+func (k *Keeper) atWork() []roster.Member {
+	return slices.DeleteFunc(k.inReach(), func(m roster.Member) bool { return m.Draining || k.peers.get(m.Box).isIdle })
+}
+
 // isUnsure reports whether some keeper's copies can't be seen, and can't yet be given up for lost.
 func (k *Keeper) isUnsure() bool {
 	return slices.ContainsFunc(k.membership().keepers, func(m roster.Member) bool {
@@ -122,9 +138,29 @@ func (k *Keeper) watchPeers(ctx context.Context) {
 		next := slices.MinFunc(keepers, func(a, b roster.Member) int { return k.peers.get(a.Box).checked.Compare(k.peers.get(b.Box).checked) })
 		if time.Since(k.peers.get(next.Box).checked) >= checkInterval {
 			k.peers.edit(next.Box, func(s *peerState) { s.checked = time.Now() })
-			checks.Go(func() { _, _ = k.ask(ctx, next.Box, survey{}) }) // ask notes what comes of it
+			checks.Go(func() { k.check(ctx, next.Box) })
 		}
 	}
+}
+
+// check asks how a keeper is, and notes whether it still hears of new versions. ask notes the rest.
+func (k *Keeper) check(ctx context.Context, box roster.Box) {
+	position := k.cfg.Ledger.Position()
+	reply, err := k.ask(ctx, box, survey{Awaited: min(position, k.peers.get(box).awaited)})
+	if err != nil {
+		return
+	}
+	k.peers.edit(box, func(s *peerState) {
+		s.awaited = position
+		if !reply.IsBehind || s.keptUp.IsZero() {
+			s.keptUp = time.Now()
+		}
+		isIdle := time.Since(s.keptUp) >= behindGrace
+		if isIdle != s.isIdle {
+			s.isIdle = isIdle
+			k.needsSweep.Store(true)
+		}
+	})
 }
 
 // ask puts a survey to a keeper, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
@@ -135,6 +171,9 @@ func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (repl
 		reply, err = k.answerSurvey(ctx, question)
 	} else {
 		reply, err = call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, askTimeout+transferTime(question.Verify.Size))
+	}
+	if err != nil && ctx.Err() != nil {
+		return reply, err // which says nothing of the keeper
 	}
 	k.hearOfCatches(reply.Caught, asked)
 	for _, v := range reply.Lost {
@@ -200,6 +239,7 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.Caught = k.caught()
+		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()
 	}
 	return reply, nil
 }

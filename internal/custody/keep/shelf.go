@@ -28,7 +28,7 @@ const (
 	maxHashing = 2
 )
 
-// A Shelf is a trusted box's kept copies: one plain file each, under kept/. It decides nothing, except what goes when the floor needs room.
+// A Shelf is a trusted box's kept copies: one plain file each, under kept/. It decides nothing.
 // An ordinary box's is nil, and has no copies.
 type Shelf struct {
 	disk     store.Disk
@@ -48,7 +48,8 @@ type Shelf struct {
 	mu     sync.Mutex // never held across I/O
 	copies map[object.UploadID]*keptCopy
 	held   []heldFile // oldest first
-	// heldBytes is what those are charged.
+	// isHeld has their uploads, and heldBytes is what they are charged.
+	isHeld    map[object.UploadID]bool
 	heldBytes int64
 }
 
@@ -61,8 +62,8 @@ type keptCopy struct {
 	made, seen time.Time
 	// bad is set while the file is corrupt or unreadable, and steppedBack while the box is about to let it go. It then doesn't count.
 	bad, steppedBack bool
-	// readers keep it from making way, which it might otherwise do for the floor copy that is being made from it.
-	readers int
+	// tried is when it was last picked to make way.
+	tried time.Time
 }
 
 // OpenShelf finds the kept copies on a disk, and charges them to the budget. On a disk that fails, it finds none.
@@ -76,6 +77,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		sought:   make(chan object.Version, queued),
 		hashers:  make(chan struct{}, maxHashing),
 		changing: make(chan struct{}, 1),
+		isHeld:   map[object.UploadID]bool{},
 		copies:   map[object.UploadID]*keptCopy{},
 	}
 	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
@@ -92,7 +94,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		}
 	}
 	s.loadHeld()
-	budget.OnKeptPressure(s.makeWay)
+	budget.OnKeptPressure(func(need int64) { s.dropHeld(need) })
 	return s
 }
 
@@ -175,6 +177,15 @@ func (s *Shelf) each(visit func(object.UploadID, *keptCopy) bool) {
 	}
 }
 
+// versions has zero for each copy whose record no sweep has met.
+func (s *Shelf) versions() (versions []object.Version) {
+	s.each(func(_ object.UploadID, c *keptCopy) bool {
+		versions = append(versions, c.version)
+		return true
+	})
+	return versions
+}
+
 // room is how many more bytes could be kept. What a rule released makes way for those.
 func (s *Shelf) room() int64 {
 	s.mu.Lock()
@@ -232,21 +243,19 @@ func (s *Shelf) forget(upload object.UploadID) {
 	delete(s.copies, upload)
 }
 
-// makeWay frees so many bytes: first what a rule released, and then any copies. That takes no proof, since they are no floor copies.
-func (s *Shelf) makeWay(need int64) {
-	need -= s.dropHeld(need)
-	var doomed []object.UploadID
-	s.each(func(upload object.UploadID, c *keptCopy) bool {
-		if need > 0 && c.readers == 0 {
-			doomed = append(doomed, upload)
-			need -= s.budget.Footprint(c.size)
+// stepBack stops a copy from counting, until stepForward is called. That is nil if there is no copy, or it has stepped back already.
+func (s *Shelf) stepBack(upload object.UploadID) (made time.Time, stepForward func()) {
+	s.edit(upload, func(c *keptCopy) {
+		if c.steppedBack {
+			return
 		}
-		return need > 0
+		c.steppedBack = true
+		made = c.made
+		stepForward = func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			c.steppedBack = false
+		}
 	})
-	for _, upload := range doomed {
-		c, _ := s.look(upload)
-		if s.remove(upload) > 0 {
-			s.losses.add(c.version)
-		}
-	}
+	return made, stepForward
 }

@@ -3,7 +3,7 @@ package keep
 import (
 	"errors"
 	"fmt"
-	"io"
+	"path"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
@@ -95,40 +95,67 @@ func (st *stage) check(rec object.Record) error {
 
 // install makes a finished stage the version's kept copy, durably. It replaces any other.
 func (st *stage) install(rec object.Record) error {
-	s := st.shelf
 	err := st.check(rec)
 	if err != nil {
 		return err
 	}
-	c, err := st.moveIn(rec)
-	if err == nil {
-		err = s.disk.SyncDir(keptDir) // with the files unlocked, so that many share one commit of the journal
+	isMoved, err := st.shelf.enter(rec, st.reserved, st.rename)
+	if isMoved {
+		st.reserved = 0
 	}
+	return err
+}
+
+func (st *stage) rename(to string) error {
+	err := st.shelf.disk.Rename(st.path, to)
+	if err == nil {
+		st.path = ""
+	}
+	return err
+}
+
+// A renamer moves some file to a path.
+type renamer func(to string) error
+
+// moveTo makes the folder if there is none.
+func (s *Shelf) moveTo(to string, rename renamer) error {
+	err := rename(to)
+	if err != nil && s.disk.MakeDir(path.Dir(to)) == nil {
+		return rename(to)
+	}
+	return err
+}
+
+// enter makes a synced file, for which so many kept bytes are charged already, a version's copy. That doesn't count until its name is synced.
+func (s *Shelf) enter(rec object.Record, charged int64, rename renamer) (isMoved bool, _ error) {
+	c, err := s.moveIn(rec, charged, rename)
+	if err != nil {
+		return false, err
+	}
+	err = s.disk.SyncDir(keptDir) // with the files unlocked, so that many share one commit of the journal
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		c.bad = false
 	}
-	return err
+	return true, err
 }
 
-// moveIn gives the file its name. It doesn't count until that is synced.
-func (st *stage) moveIn(rec object.Record) (*keptCopy, error) {
-	s := st.shelf
+func (s *Shelf) moveIn(rec object.Record, charged int64, rename renamer) (*keptCopy, error) {
 	defer s.lockFiles()()
-	err := s.disk.Rename(st.path, keptPath(rec.Upload, rec.Size))
+	err := s.moveTo(keptPath(rec.Upload, rec.Size), rename)
 	if err != nil {
 		return nil, err
 	}
-	st.path = ""
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.copies[rec.Upload]
 	if c == nil {
 		c = &keptCopy{size: rec.Size, bad: true}
 		s.copies[rec.Upload] = c
-		st.reserved -= s.budget.Footprint(rec.Size)
+		charged -= s.budget.Footprint(rec.Size)
 	}
+	s.budget.AddKept(-charged)
 	c.version = rec.Version
 	c.made = time.Now()
 	c.seen = c.made
@@ -144,20 +171,4 @@ func (st *stage) discard() {
 	if st.path == "" || st.out == nil || st.shelf.removeFile(st.path) {
 		st.shelf.budget.AddKept(-st.reserved)
 	}
-}
-
-// A chunkReader yields a version's verified chunks.
-type chunkReader = func(index int) ([]byte, error)
-
-func writeChunks(w io.Writer, rec object.Record, chunk chunkReader) error {
-	for index := range rec.Chunks() {
-		data, err := chunk(index)
-		if err == nil {
-			_, err = w.Write(data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

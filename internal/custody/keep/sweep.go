@@ -22,8 +22,6 @@ const (
 	longestPage = 500 * time.Millisecond
 	// longestRest is for what no keeper notices, such as a floor copy that has rotted on one of them and been made again elsewhere.
 	longestRest = 24 * time.Hour
-	// drainPatience is how long a drain waits for the next of its kept copies to be taken over.
-	drainPatience = 20 * time.Second
 )
 
 func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
@@ -118,21 +116,4 @@ func (k *Keeper) holdUnrecorded(sweptFrom time.Time) {
 	for _, upload := range unrecorded {
 		k.shelf.hold(object.Record{Upload: upload}, k.ledgerMs())
 	}
-}
-
-// HandOn waits, on a box that is being drained, while the other keepers take over what it keeps. It stops when they do, as for want of room.
-func (k *Keeper) HandOn(ctx context.Context) error {
-	left := k.shelf.Count()
-	for progressed := time.Now(); left > 0 && time.Since(progressed) < drainPatience; {
-		k.needsSweep.Store(true)
-		if !sleep.For(ctx, tick) {
-			return object.Refuse(object.NotNow, "%d kept copies are still here", left)
-		}
-		now := k.shelf.Count()
-		if now < left {
-			progressed = time.Now()
-		}
-		left = now
-	}
-	return nil
 }

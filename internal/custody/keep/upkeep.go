@@ -2,11 +2,9 @@ package keep
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -26,7 +24,7 @@ type releases struct {
 	mu   sync.Mutex
 	kept []release
 	// onFloor has the floor copies here that are to be held.
-	onFloor map[object.UploadID]bool
+	onFloor map[object.UploadID]object.Record
 }
 
 type release struct {
@@ -36,33 +34,21 @@ type release struct {
 
 func (k *Keeper) noteRelease(c ledger.Change) {
 	rec := c.Record
-	isHeld := c.ByRule && rec.Origin == nil && rec.Size > 0 && !rec.Upload.IsEncoded() && k.hasBegun()
+	isHeld := c.ByRule && k.isWorthHolding(rec)
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	k.releases.mu.Lock()
 	defer k.releases.mu.Unlock()
 	if isKeptHere {
 		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
-	} else if isHeld && k.cfg.Floor.Has(rec) && k.isCountedHolder(rec) {
-		k.releases.onFloor[rec.Upload] = true
+	}
+	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && k.cfg.Floor.Has(rec) {
+		k.releases.onFloor[rec.Upload] = rec
 	}
 }
 
-// isCountedHolder reports whether this box's floor copy is one of the two that count.
-func (k *Keeper) isCountedHolder(rec object.Record) bool {
-	counted := custody.Counted(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster()))
-	return slices.Contains(custody.Boxes(counted), k.self.Box)
-}
-
-// Releasing implements repair.Keepers.
-func (k *Keeper) Releasing(rec object.Record) {
-	k.releases.mu.Lock()
-	isHeld := k.releases.onFloor[rec.Upload]
-	delete(k.releases.onFloor, rec.Upload)
-	k.releases.mu.Unlock()
-	if isHeld {
-		k.membership() // so that the room for demand has been set aside
-		k.shelf.holdChunks(rec, k.ledgerMs(), func(index int) ([]byte, error) { return k.cfg.Floor.Chunk(rec, index) })
-	}
+// isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
+func (k *Keeper) isWorthHolding(was object.Record) bool {
+	return k.hasBegun() && was.Origin == nil && !was.Upload.IsEncoded()
 }
 
 // ledgerMs is the ledger's own time, which no one box's clock can move.
@@ -90,7 +76,7 @@ func (k *Keeper) collect() {
 	k.releases.kept = append(k.releases.kept, left...)
 }
 
-// tidy frees what has been released or held long enough, and gives demand copies their room back when the floor has grown.
+// tidy frees what has been released or held long enough, or is held in room that demand copies should have.
 func (k *Keeper) tidy(ctx context.Context) {
 	hasServed := func(h heldFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= HoldFor }
 	for sleep.Tick(ctx, tick) {
@@ -98,7 +84,6 @@ func (k *Keeper) tidy(ctx context.Context) {
 		for k.shelf.dropOldestIf(hasServed) > 0 {
 		}
 		k.membership()
-		k.shelf.makeWay(-k.shelf.budget.KeptRoom())
 		k.shelf.shareWithDemand()
 		for len(k.shelf.rotted) > 0 {
 			v := <-k.shelf.rotted
@@ -111,12 +96,7 @@ func (k *Keeper) tidy(ctx context.Context) {
 // scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no entry tells when other keepers make one a surplus.
 func (k *Keeper) scrub(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
-		var versions []object.Version
-		k.shelf.each(func(_ object.UploadID, c *keptCopy) bool {
-			versions = append(versions, c.version)
-			return true
-		})
-		for _, v := range versions {
+		for _, v := range k.shelf.versions() {
 			rec, found := k.cfg.Ledger.Lookup(v)
 			if found {
 				_ = k.shelf.verify(rec) // the shelf reports what it finds

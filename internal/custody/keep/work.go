@@ -2,6 +2,8 @@ package keep
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +13,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Each version has one keeper in charge: the first in reach, in the version's own order. That one sees that it has its two copies, and counts it
+// Each version has one keeper in charge: the first in reach that follows the ledger, in the version's own order. That one sees that it has its two copies, and counts it
 // if it has not. A box lets go only of its own copy.
 
 const (
@@ -182,7 +184,7 @@ func (k *Keeper) workOn(ctx context.Context) {
 		for more := true; more && ctx.Err() == nil; {
 			due := k.due()
 			more = len(due) == batch
-			for _, j := range k.examine(ctx, k.lookUp(due), due) {
+			for _, j := range k.examine(ctx, k.lookUp(maps.Keys(due)), due) {
 				if k.begin(j) {
 					slots <- struct{}{}
 					workers.Go(func() {
@@ -195,8 +197,8 @@ func (k *Keeper) workOn(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) lookUp(due map[object.Version]cause) (records []object.Record) {
-	for v := range due {
+func (k *Keeper) lookUp(versions iter.Seq[object.Version]) (records []object.Record) {
+	for v := range versions {
 		rec, found := k.cfg.Ledger.Lookup(v)
 		if found {
 			records = append(records, rec)
@@ -217,7 +219,7 @@ type job struct {
 
 // examine surveys those of some versions that concern this box, and brings their tasks up to date.
 func (k *Keeper) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
-	candidates := slices.DeleteFunc(k.inReach(), func(m roster.Member) bool { return m.Draining })
+	candidates := k.atWork()
 	isInCharge := func(rec object.Record) bool {
 		isFirst := custody.RanksFirst(k.self.Box, candidates, rec.Version)
 		return isFirst && k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster())

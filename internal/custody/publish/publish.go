@@ -67,6 +67,12 @@ func New(cfg Config) *Publisher {
 
 // Publish implements api.Publisher.
 func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, error) {
+	return p.PublishIf(ctx, in, func(object.Record) error { return nil })
+}
+
+// PublishIf is Publish, unless check refuses the saved draft. That has the boxes which took the bytes as its holders.
+// The record's may be others, since their copyset can change hands before the commit.
+func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(draft object.Record) error) (object.Record, error) {
 	if in.Size > object.MaxBytes {
 		return object.Record{}, errTooLarge()
 	}
@@ -84,6 +90,9 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	p.families.notePublish(u.draft.Size)
 	if err == nil && in.Size < 0 {
 		err = p.checkRoom(u.draft.Size)
+	}
+	if err == nil {
+		err = check(u.draft)
 	}
 	if err == nil && in.Permit != nil {
 		err = in.Permit()

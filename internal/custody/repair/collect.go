@@ -3,7 +3,6 @@ package repair
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -34,8 +33,7 @@ func (rp *Repairer) collectReleased(ctx context.Context) {
 		rp.released = nil
 		rp.mu.Unlock()
 		for _, rec := range released {
-			rp.cfg.Keepers.Releasing(rec)
-			if rp.remove(rec.Upload) != nil {
+			if rp.discard(rec, true) != nil {
 				rp.mu.Lock()
 				rp.released = append(rp.released, rec) // the proof may not be found again
 				rp.mu.Unlock()
@@ -51,13 +49,24 @@ func (rp *Repairer) resolveUnbound(ctx context.Context) {
 	}
 }
 
-func (rp *Repairer) remove(upload object.UploadID) error {
-	err := rp.cfg.Floor.Remove(upload)
-	if err != nil {
-		return fmt.Errorf("upload %x: %w: %w", upload, errStuck, err) // the store reports it, as it does every fault of the disk
+func (rp *Repairer) discard(was object.Record, wasSeen bool) error {
+	err := rp.cfg.Keepers.Discard(was, wasSeen)
+	if err == nil {
+		rp.forgetOrphan(was.Upload)
 	}
-	rp.forgetOrphan(upload)
-	return nil
+	return err
+}
+
+// discardUnbound is discard for a file that has no record. Its intent says what it was, if it has one.
+func (rp *Repairer) discardUnbound(label store.Label) error {
+	intent, _ := rp.cfg.Ledger.ReadIntent(rp.cfg.Floor.Intent(label.Upload))
+	was := intent.Record
+	was.Upload = label.Upload
+	was.Version = label.Version
+	rp.mu.Lock()
+	wasSeen := rp.unbound[label.Upload] == rp.catalogues.Load()
+	rp.mu.Unlock()
+	return rp.discard(was, wasSeen)
 }
 
 func (rp *Repairer) forgetOrphan(upload object.UploadID) {
@@ -66,10 +75,10 @@ func (rp *Repairer) forgetOrphan(upload object.UploadID) {
 	delete(rp.orphans, upload)
 }
 
-func (rp *Repairer) noteUnbound(label store.Label) {
+func (rp *Repairer) noteUnbound(label store.Label, openAt int64) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	rp.unbound[label.Upload] = true
+	rp.unbound[label.Upload] = openAt
 }
 
 // resolve binds the files that have a record, deletes those for which there is proof, and notes the orphans.
@@ -81,7 +90,11 @@ func (rp *Repairer) resolve(labels []store.Label) {
 	for i, label := range labels {
 		uploads[i] = provenanceOf(label)
 	}
+	catalogue := rp.catalogues.Load()
 	for i, fate := range rp.cfg.Ledger.Outcomes(uploads) {
+		if fate.Outcome == ledger.Pending {
+			rp.noteUnbound(labels[i], catalogue)
+		}
 		rp.dispose(labels[i], fate)
 	}
 }
@@ -93,7 +106,7 @@ func (rp *Repairer) dispose(label store.Label, fate ledger.Fate) {
 		rp.forgetOrphan(label.Upload)
 		rp.observeRecord(fate.Record, false)
 	case ledger.Never:
-		_ = rp.remove(label.Upload)
+		_ = rp.discardUnbound(label)
 	case ledger.Orphaned:
 		rp.noteOrphan(label)
 	}

@@ -97,7 +97,9 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 	if !rp.isIntentOf(rec, s.intent) {
 		s.intent = rp.intentOf(rec) // before a corrupt copy makes way, and takes its own with it
 	}
-	err = rp.write(ctx, rec, label, s, t)
+	if rp.cfg.Keepers.Promote(rec, label, s.intent) != nil {
+		err = rp.write(ctx, rec, label, s, t)
+	}
 	if err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.Label, s source, t terms) error {
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
 	noRoom := err != nil && object.AsRefusal(err).Reason == object.NoRoom
-	if noRoom && rp.freeRoomOfBadCopy(ctx, rec, s.from) {
+	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec)) {
 		stage, err = rp.cfg.Floor.Stage(rec.Size)
 	}
 	if err != nil {
@@ -164,7 +166,7 @@ func (rp *Repairer) labelFor(rec object.Record) (store.Label, error) {
 
 // freeRoomOfBadCopy reports whether this box's own copy has made room for its replacement.
 func (rp *Repairer) freeRoomOfBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
-	return rp.cfg.Floor.UnchargeIfMissing(rec) || rp.mayDropCorruptCopy(ctx, rec, sources) && rp.remove(rec.Upload) == nil
+	return rp.cfg.Floor.UnchargeIfMissing(rec) || rp.mayDropCorruptCopy(ctx, rec, sources) && rp.cfg.Floor.Remove(rec.Upload) == nil
 }
 
 // mayDropCorruptCopy reports whether this box's copy may go before its replacement has come. One that is only unreadable
@@ -179,4 +181,11 @@ func (rp *Repairer) mayDropCorruptCopy(ctx context.Context, rec object.Record, s
 		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout)
 		return err == nil && said.CopyState.Vouches() && said.Verify
 	})
+}
+
+// freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.
+func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record) bool {
+	usage := rp.cfg.Floor.Usage()
+	bytes := rp.cfg.Floor.Footprint(rec.Size)
+	return usage.Floor+bytes <= usage.Limit && rp.cfg.Keepers.MakeWay(ctx, bytes)
 }

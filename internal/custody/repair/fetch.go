@@ -102,7 +102,8 @@ var (
 
 // fetchCopy makes a copy, if by now it is still wanted.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, t terms) error {
-	if len(s.from) == 0 && rec.Size > 0 && !rp.hasFile(rec.Upload) { // with a corrupt file, its good chunks may yet do
+	hasBytes := rp.cfg.Keepers.Keeps(rec) || rp.hasFile(rec.Upload) // with a corrupt file, its good chunks may yet do
+	if len(s.from) == 0 && rec.Size > 0 && !hasBytes {
 		return errNoSource
 	}
 	present, _, _ := rp.lookup(rec.Version)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -116,9 +117,9 @@ func (rp *Repairer) letGo(ctx context.Context, set object.Copyset, records []obj
 			failure = errNotVouched
 			continue
 		}
-		err := rp.remove(rec.Upload)
+		err := rp.cfg.Keepers.Retire(rec)
 		if err != nil {
-			return err
+			return fmt.Errorf("version %d: %w: %w", rec.Version, errStuck, err)
 		}
 		rp.counts.letGo.Add(1)
 		present, _, _ := rp.lookup(rec.Version)

@@ -3,28 +3,31 @@ package repair
 import (
 	"context"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Keepers is what a Repairer tells package keep, and asks of it.
+// Keepers is what a Repairer tells package keep, and asks of it. A sound file leaves the floor only by Retire or Discard,
+// since on a trusted box it may have to stay on the disk.
 type Keepers interface {
-	// Releasing is called just before the file of a released version is removed.
-	Releasing(object.Record)
+	// Retire takes a live version's copy out of the floor, once its holders have vouched for theirs.
+	Retire(object.Record) error
+	// Discard takes the file of an upload that was released or refused out of the floor. wasSeen is false if the box may have
+	// missed the entry that says why. The record may then have only its Upload.
+	Discard(was object.Record, wasSeen bool) error
+	// Keeps reports whether the box has a kept copy, and Promote makes that its floor copy.
+	Keeps(object.Record) bool
+	Promote(rec object.Record, as store.Label, intent []byte) error
+	// MakeWay tries to free so many bytes of kept copies, and reports whether it has freed any.
+	MakeWay(ctx context.Context, bytes int64) bool
 	// ReportLost is given versions of which no floor copy can be found. It does not block.
 	ReportLost([]object.Record)
 	// Distrusts reports whether a box has lately claimed a copy that it could not show.
 	Distrusts(roster.Box) bool
 }
 
-// Rebuild makes a floor copy here, from whatever Pull finds. The other holders then fetch theirs from it.
+// Rebuild makes a floor copy here, from the kept one. The other holders then fetch theirs from it.
 func (rp *Repairer) Rebuild(ctx context.Context, rec object.Record) error {
 	return rp.makeCopy(ctx, rec, source{pull: rp.cfg.Pull}, atOnce)
 }
-
-// noKeepers stands in where Config has none.
-type noKeepers struct{}
-
-func (noKeepers) Releasing(object.Record)    {}
-func (noKeepers) ReportLost([]object.Record) {}
-func (noKeepers) Distrusts(roster.Box) bool  { return false }

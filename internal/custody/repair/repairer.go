@@ -67,8 +67,7 @@ type Config struct {
 	DemandCopies DemandCopies
 	Log          *slog.Logger
 	// Census is needed only by LastCopies.
-	Census Census
-	// Keepers may be nil.
+	Census  Census
 	Keepers Keepers
 }
 
@@ -109,7 +108,8 @@ type Repairer struct {
 	claims      map[object.Version]chan struct{}
 	steppedBack map[object.Version]bool
 	// unbound are the files that are not known to have a record, and orphans those that are known to have none.
-	unbound  map[object.UploadID]bool
+	// Each unbound file has the count of catalogues at which its fate was last seen to be open, or zero.
+	unbound  map[object.UploadID]int64
 	orphans  map[object.UploadID]*orphan
 	released []object.Record // whose files are still to be removed
 
@@ -125,9 +125,6 @@ type Repairer struct {
 func New(cfg Config) *Repairer {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
-	}
-	if cfg.Keepers == nil {
-		cfg.Keepers = noKeepers{}
 	}
 	rp := &Repairer{
 		cfg:            cfg,
@@ -153,7 +150,7 @@ func New(cfg Config) *Repairer {
 		pacedUntil:     map[int64]time.Time{},
 		claims:         map[object.Version]chan struct{}{},
 		steppedBack:    map[object.Version]bool{},
-		unbound:        map[object.UploadID]bool{},
+		unbound:        map[object.UploadID]int64{},
 		orphans:        map[object.UploadID]*orphan{},
 		resignations:   map[part]object.Version{},
 		heldUpDrains:   map[object.CopysetID]heldUpDrain{},
@@ -177,7 +174,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindStandIn, rp.standIn)
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Floor.OnRot(rp.noteRot)
-	cfg.Floor.OnSeal(rp.noteUnbound)
+	cfg.Floor.OnSeal(func(label store.Label) { rp.noteUnbound(label, rp.catalogues.Load()) })
 	return rp
 }
 

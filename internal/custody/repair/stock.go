@@ -121,7 +121,7 @@ func (rp *Repairer) takeStock() {
 	for label := range rp.cfg.Floor.All() {
 		_, isAccounted := accounted[label.Upload]
 		if !isAccounted {
-			rp.noteUnbound(label)
+			rp.noteUnbound(label, 0)
 		}
 	}
 	wake(rp.resolveWake)

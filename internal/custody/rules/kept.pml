@@ -1,7 +1,7 @@
 /*
  * One version's copies on the trusted boxes. model_test.go runs it as it runs custody.pml, which shows how the floor stays whole.
  * This shows that neither way of deleting leaves the trusted boxes with copies in fewer than two sites: dropping a surplus kept
- * copy (Keeper.letGo), and letting a floor copy go (Repairer.letGo, with Keeper.Retain).
+ * copy (Keeper.letGo), and letting a floor copy go (Repairer.letGo, with Keeper.Retire).
  *
  * A box may have a copy of each kind, and be letting both go at once. Ordinary boxes may say anything, so here a floor copy needs
  * no witness at all. There is no clock. Every keeper has room, and no disk fails: custody.pml has rot and loss.

@@ -62,7 +62,7 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 		reclaim(need)
 		b.mu.Lock()
 	}
-	return possible >= b.usage.Floor
+	return possible >= b.usage.Floor+b.usage.Kept
 }
 
 // OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it should
@@ -75,7 +75,7 @@ func (b *Budget) OnPressure(reclaim func(needBytes int64)) {
 }
 
 // ReserveFloor takes n bytes for a floor copy, pushing demand copies out if need be.
-// It refuses with NoRoom only if the floor itself would pass the limit.
+// It refuses with NoRoom only if the floor and the kept copies would pass the limit.
 func (b *Budget) ReserveFloor(n int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -85,6 +85,10 @@ func (b *Budget) ReserveFloor(n int64) error {
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
 	b.clearKeptLocked()
+	if b.usage.Kept > 0 && b.usage.Floor+b.usage.Kept > b.usage.Limit {
+		b.usage.Floor -= n
+		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)
+	}
 	if !b.reclaimLocked() {
 		b.usage.Floor -= n
 		return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)

@@ -161,15 +161,24 @@ func (f *Floor) Labels() []Label { return slices.AppendSeq(make([]Label, 0, f.Co
 // Remove deletes an upload's file, if there is one. It doesn't sync: a file that
 // a loss of power brings back is only a surplus copy.
 func (f *Floor) Remove(upload object.UploadID) error {
+	err := f.giveUp(upload, f.unlink)
+	if errors.Is(err, ErrAbsent) {
+		return nil
+	}
+	return err
+}
+
+// giveUp takes an upload out of the floor, if dispose can do away with its file.
+func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()
 	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
 	c := f.swap(upload, file{})
 	if !c.exists() {
-		return nil
+		return ErrAbsent
 	}
 	err := f.removeTwins(upload)
 	if err == nil {
-		err = f.unlink(c)
+		err = dispose(c)
 	}
 	if err != nil {
 		f.swap(upload, c)

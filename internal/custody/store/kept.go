@@ -1,5 +1,7 @@
 package store
 
+import "harborline.example/tidewater/internal/object"
+
 // A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks after. They may have
 // whatever the floor leaves, less a room that is set aside for demand copies.
 
@@ -10,7 +12,7 @@ type keptShare struct {
 	drop func(needBytes int64)
 }
 
-// OnKeptPressure sets the hook by which kept copies make way. It is called as OnPressure's is, and should call AddKept for what it deletes.
+// OnKeptPressure sets the hook that frees those kept bytes which need no proof to go. It is called as OnPressure's is, and should call AddKept for what it deletes.
 func (b *Budget) OnKeptPressure(drop func(needBytes int64)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -57,7 +59,7 @@ func (b *Budget) AddKept(n int64) {
 	b.usage.Kept += n
 }
 
-// clearKeptLocked has kept copies make way in an overdrawn budget, before any demand copy that is within its room. It lets go of the lock meanwhile.
+// clearKeptLocked calls that hook in an overdrawn budget, before any demand copy that is within its room makes way. It lets go of the lock meanwhile.
 func (b *Budget) clearKeptLocked() {
 	need := min(-b.freeLocked(), -b.keptRoomLocked())
 	drop := b.kept.drop
@@ -70,3 +72,41 @@ func (b *Budget) clearKeptLocked() {
 
 // Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.
 func Uncache(disk Disk, path string) { Watch(disk).uncache(path) }
+
+// TakeIn makes a synced file that lies elsewhere on the disk a floor copy, durably, if it has a version's bytes.
+// It only moves the file, and so needs no room: the caller gives back what the file was charged before.
+func (f *Floor) TakeIn(path string, as Label, rec object.Record, intent []byte) error {
+	defer f.locks.lock(as.Upload)()
+	if !f.beginStage() {
+		return errShut
+	}
+	defer f.endStage()
+	isMoved, err := f.moveInVerified(path, as, rec)
+	if isMoved && intent != nil {
+		side := f.sidecars.get(as.Upload)
+		side.Intent = intent
+		f.faults.note(f.sidecars.put(side)) // a copy can do without
+	}
+	return err
+}
+
+// MoveOut is Remove, but leaves the file at another path, for which the caller answers from then on.
+func (f *Floor) MoveOut(upload object.UploadID, to string) error {
+	return f.giveUp(upload, func(c file) error {
+		err := f.disk.Rename(c.path(), to)
+		if err == nil {
+			f.budget.ReleaseFloor(c.charged())
+		}
+		return err
+	})
+}
+
+// Size is the length of an upload's file.
+func (f *Floor) Size(upload object.UploadID) (int64, error) {
+	c := f.find(upload)
+	if !c.exists() {
+		return 0, ErrAbsent
+	}
+	stamp, err := f.disk.Stat(c.path())
+	return stamp.Bytes, err
+}

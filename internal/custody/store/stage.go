@@ -26,7 +26,10 @@ type Stage struct {
 	intent    []byte
 }
 
-var errStageEnded = errors.New("the staged copy was already sealed or discarded")
+var (
+	errStageEnded = errors.New("the staged copy was already sealed or discarded")
+	errShut       = object.Refuse(object.NotNow, "this box is leaving the network")
+)
 
 // Stage starts a copy, and reserves size bytes for it. Writes past that reserve more.
 func (f *Floor) Stage(size int64) (_ *Stage, err error) {
@@ -34,7 +37,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		return nil, object.Refuse(object.NotNow, "%v", ErrStalled)
 	}
 	if !f.beginStage() {
-		return nil, object.Refuse(object.NotNow, "this box is leaving the network")
+		return nil, errShut
 	}
 	defer func() {
 		if err != nil {

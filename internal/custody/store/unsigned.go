@@ -53,25 +53,31 @@ func (f *Floor) Relabel(upload object.UploadID, as Label, rec object.Record) err
 	if !was.exists() {
 		return ErrAbsent
 	}
-	stamp, hashes, err := f.hashAt(was.path(), rec)
+	isMoved, err := f.moveInVerified(was.path(), as, rec)
+	if isMoved && upload != as.Upload {
+		f.forget(upload)
+		f.sidecars.drop(upload)
+	}
+	return err
+}
+
+// moveInVerified makes a file an upload's copy, if it has the version's bytes. It needs that upload's lock.
+func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMoved bool, _ error) {
+	stamp, hashes, err := f.hashAt(path, rec)
 	if err != nil {
-		return err
+		return false, err
 	}
 	c := f.newFile(as, stamp, f.budget.Footprint(rec.Size))
 	if old := f.find(as.Upload); old.exists() {
 		c.setLabel(old.label())
 	}
-	if err := f.moveIn(was.path(), c); err != nil {
-		return f.faults.note(err)
+	if err := f.moveIn(path, c); err != nil {
+		return false, f.faults.note(err)
 	}
 	f.budget.addFloor(c.charged())
 	err = f.faults.note(f.enter(c))
 	f.rememberHashes(c.upload, hashes, rec.Root)
-	if upload != as.Upload {
-		f.forget(upload)
-		f.sidecars.drop(upload)
-	}
-	return err
+	return true, err
 }
 
 // nameSuffix ends the name of the small file in which data format 3 noted "VERSION NAME" of the one beside it.

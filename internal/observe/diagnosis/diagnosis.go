@@ -84,6 +84,7 @@ const (
 	upstream
 	behind
 	full
+	keepersFull
 	fillingUp
 	corrupt
 	wrongClock
@@ -102,7 +103,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
+		"full", "keepers-full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
 	}[k]
 }
 
@@ -146,6 +147,7 @@ func Diagnose(v View) Diagnosis {
 	d.findTooFewVoters()
 	d.findLiars()
 	d.findUnkept()
+	d.findKeepersFull()
 	d.findBelowFloor()
 	d.findUnconfirmedRecovery()
 	d.findUpstream()

@@ -17,6 +17,9 @@ type Health struct {
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
 	// KeptBytes is what a trusted box keeps outside the floor, for now or after a rule has released it.
 	KeptBytes int64 `cbor:"80,keyasint,omitempty" json:"kept_bytes,omitempty"`
+	// KeptRoomBytes is how much more it could keep, of the KeptCapacityBytes that its floor and kept copies may have.
+	KeptRoomBytes     int64 `cbor:"84,keyasint,omitempty" json:"kept_room_bytes,omitempty"`
+	KeptCapacityBytes int64 `cbor:"85,keyasint,omitempty" json:"kept_capacity_bytes,omitempty"`
 	// Unkept is how many of the versions in its charge lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	Unkept int `cbor:"81,keyasint,omitempty" json:"unkept,omitempty"`
 	Bare   int `cbor:"82,keyasint,omitempty" json:"kept_nowhere,omitempty"`

@@ -4,6 +4,7 @@ package subject
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -75,6 +76,10 @@ func start(ctx context.Context, config system.Config, natShare float64) (system.
 		_, addr, _ := strings.Cut(box.URL, "://")
 		n.boxes = append(n.boxes, system.Box{Name: box.Name, Site: box.Site, Addr: addr, TLSAddr: addr,
 			DataDir: box.DataDir, MetricsURL: box.AdminURL + "/metrics", Log: box.Log, Remote: box.Remote})
+	}
+	err = n.allowUnkept(ctx, config.Workload)
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
 }

@@ -100,6 +100,8 @@ func TestStatusCountsUnkeptVersionsAndWhatARuleReleasedCanBePublishedAgain(t *te
 		t.Errorf("what was got back has %d bytes that are not the version's", len(got))
 	}
 
+	_, err = operate(t, first, "bucket", "more", "--allow-unkept")
+	harness.Must(t, err)
 	for i := range 26 {
 		first.Publish(fmt.Sprint("more/", i), harness.Noise(fmt.Sprint("more", i), 300_000))
 	}

@@ -2,12 +2,14 @@ package world
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/lab/scale/machine"
 )
@@ -60,7 +62,19 @@ func (w *world) join(b, through *box) {
 	w.promises.setInReach([]*box{b}, true)
 }
 
+// allowUnkept is needed because the trusted boxes have no more disk than any other.
+func (w *world) allowUnkept(bucket string) error {
+	through := w.trusted[0]
+	defer through.machine.Enter()()
+	r := through.run.Load()
+	return r.ledger.Configure(r.ctx, bucket, object.BucketChange{AllowUnkept: new(true)})
+}
+
 func (w *world) publishAll() error {
+	err := errors.Join(w.allowUnkept("town"), w.allowUnkept("live"))
+	if err != nil {
+		return err
+	}
 	var loads errgroup.Group
 	loads.SetLimit(loadsAtOnce * len(w.trusted))
 	random := w.random(2)

@@ -1,0 +1,194 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// drainPatience is how long a drain waits for the next of its kept copies to be taken over by two sites, before it settles for one.
+const drainPatience = 20 * time.Second
+
+// HandOn returns nil, on a box that is being drained, once other keepers have all that it keeps and holds.
+func (k *Keeper) HandOn(ctx context.Context) error {
+	if k.shelf == nil {
+		return nil
+	}
+	err := k.handOnKept(ctx)
+	if err != nil {
+		return err
+	}
+	return k.handOnHeld(ctx)
+}
+
+func (k *Keeper) handOnKept(ctx context.Context) error {
+	left := k.shelf.Count()
+	for progressed := time.Now(); left > 0; {
+		k.needsSweep.Store(true)
+		isStuck := time.Since(progressed) >= drainPatience && !k.isUnsure()
+		if isStuck {
+			k.evictAll(ctx)
+		}
+		isAlive := sleep.For(ctx, tick)
+		now := k.shelf.Count()
+		if now > 0 && (!isAlive || isStuck && now >= left) {
+			const advice = "see that another trusted box is running and has room, and that `tidewater status` shows no version below its floor; then drain it again"
+			return object.Refuse(object.NotNow, "%s has not left, because %d of its kept copies are still needed; %s", k.self.Box, now, advice)
+		}
+		if now < left {
+			progressed = time.Now()
+		}
+		left = now
+	}
+	return nil
+}
+
+// evictAll has one other keeper make a copy of each kept version, if none has, and then gives up this box's.
+func (k *Keeper) evictAll(ctx context.Context) {
+	var evictions errgroup.Group
+	evictions.SetLimit(evictionWave)
+	for page := range slices.Chunk(k.shelf.versions(), batch) {
+		records := k.lookUp(slices.Values(page))
+		for i, found := range k.surveyAll(ctx, records) {
+			evictions.Go(func() error {
+				k.evict(ctx, records[i], k.fill(ctx, records[i], slices.Concat(found.floor, found.kept)))
+				return nil
+			})
+		}
+	}
+	_ = evictions.Wait() // none fails
+}
+
+// A heldPart is a KindHold request, by which a box offers one of its held files, and a KindReadHeld request, for the chunk at an offset of that.
+type heldPart struct {
+	From    roster.Box      `cbor:"1,keyasint,omitempty"`
+	Upload  object.UploadID `cbor:"2,keyasint"`
+	Size    int64           `cbor:"3,keyasint"`
+	SinceMs int64           `cbor:"4,keyasint,omitempty"`
+	Note    []byte          `cbor:"5,keyasint,omitempty"`
+	Offset  int64           `cbor:"6,keyasint,omitempty"`
+}
+
+func (p heldPart) file() heldFile {
+	return heldFile{upload: p.Upload, size: p.Size, sinceMs: p.SinceMs}
+}
+
+// handOnHeld deletes nothing, so a drain that is called off has cost only room.
+func (k *Keeper) handOnHeld(ctx context.Context) error {
+	k.shelf.mu.Lock()
+	held := slices.Clone(k.shelf.held)
+	k.shelf.mu.Unlock()
+	var left atomic.Int64
+	var offers errgroup.Group
+	offers.SetLimit(maxFetching)
+	for _, h := range held {
+		offers.Go(func() error {
+			if ctx.Err() != nil || !k.offerHeld(ctx, h) && k.shelf.holds(h.upload) {
+				left.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = offers.Wait() // none fails
+	if left.Load() > 0 {
+		const advice = "see that the other trusted boxes are running, upgraded and have room, or delete the files in its released/ folder to do without them; then drain it again"
+		return object.Refuse(object.NotNow, "%s has not left, because it could not hand on %d files that a rule released; %s", k.self.Box, left.Load(), advice)
+	}
+	return nil
+}
+
+// offerHeld reports whether keepers in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
+func (k *Keeper) offerHeld(ctx context.Context, h heldFile) bool {
+	_, err := k.shelf.disk.Stat(h.path())
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	offer := heldPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h)}
+	var counted []roster.Member
+	isUnsure := false
+	key := object.Version(binary.BigEndian.Uint64(h.upload[len(h.upload)-8:]))
+	for _, m := range custody.RankKeepers(k.membership().keepers, key) {
+		if m.Box == k.self.Box || !custody.AddsASite(counted, m) || k.peers.get(m.Box).isGivenUp {
+			continue
+		}
+		isHeld, err := call[bool](ctx, k.cfg.Net, m.Box, peer.KindHold, offer, backgroundFactor*(fetchTimeout+transferTime(h.size)))
+		isUnsure = isUnsure || err != nil
+		if isHeld {
+			counted = append(counted, m)
+		}
+		if len(counted) == custody.KeptSites {
+			return true
+		}
+	}
+	return len(counted) > 0 && !isUnsure
+}
+
+// readNote gives nothing if a file has none that can be read.
+func (s *Shelf) readNote(h heldFile) []byte {
+	stamp, err := s.disk.Stat(h.path() + noteSuffix)
+	note := make([]byte, min(stamp.Bytes, noteBytes))
+	if err != nil || store.ReadFull(s.disk, h.path()+noteSuffix, note, 0) != nil {
+		return nil
+	}
+	return note
+}
+
+// takeHeld reports whether this box holds an offered file, synced. False means that it has no room, or is leaving too.
+func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err error) {
+	if !k.shelf.holds(offer.Upload) {
+		err = k.fetchHeld(ctx, offer)
+	}
+	if errors.Is(err, errNoRoom) {
+		return false, nil
+	}
+	if err == nil {
+		err = k.shelf.disk.SyncDir(heldDir)
+	}
+	return err == nil && !k.membership().self.Draining, err
+}
+
+func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
+	st := k.stage(offer.Size + noteBytes)
+	defer st.discard()
+	for st.err == nil && st.size < offer.Size {
+		part := heldPart{Upload: offer.Upload, Size: offer.Size, SinceMs: offer.SinceMs, Offset: st.size}
+		chunk, err := call[[]byte](ctx, k.cfg.Net, offer.From, peer.KindReadHeld, part, fetchTimeout)
+		if err != nil || len(chunk) == 0 {
+			return fmt.Errorf("fetch the held file %s from %s: %w", offer.file().name(), offer.From, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
+		_, _ = st.Write(chunk) // the stage remembers its failure
+	}
+	st.finish()
+	if st.err != nil {
+		return st.err
+	}
+	defer k.shelf.lockFiles()()
+	if k.shelf.holds(offer.Upload) {
+		return nil
+	}
+	return k.shelf.moveToHeld(offer.file(), offer.Note, st.rename)
+}
+
+func (k *Keeper) readHeld(_ context.Context, part heldPart) ([]byte, error) {
+	if part.Offset < 0 || part.Offset >= part.Size {
+		return nil, object.Refuse(object.Unsatisfiable, "a held file of %d bytes has no offset %d", part.Size, part.Offset)
+	}
+	chunk := make([]byte, min(part.Size-part.Offset, object.ChunkBytes))
+	return chunk, store.ReadFull(k.shelf.disk, part.file().path(), chunk, part.Offset)
+}

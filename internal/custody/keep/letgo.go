@@ -1,0 +1,113 @@
+package keep
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// A kept copy of a live version may be its last, whatever the ledger names. So it is deleted only as a floor copy is:
+// its box steps back, has others read theirs again, and then deletes. Of several that do so at once, the last to step back
+// has witnesses that stay. A floor copy is a witness until it steps back, since it then becomes a kept copy. rules/kept.pml is the model.
+
+const (
+	// One call of MakeWay tries evictionWaves of up to evictionWave copies.
+	evictionWave  = 32
+	evictionWaves = 8
+	// sparedFor is how long a copy that could not make way is not tried again, since each try has other boxes read theirs.
+	sparedFor = time.Minute
+	// evictionRest follows a try to give demand copies their room back that freed nothing.
+	evictionRest = 10 * time.Second
+)
+
+// deleteOnProof is the only path by which a kept copy of a live version leaves the disk. It reports whether it has.
+func (k *Keeper) deleteOnProof(rec object.Record, prove func() bool) bool {
+	made, stepForward := k.shelf.stepBack(rec.Upload)
+	if stepForward == nil {
+		return false
+	}
+	defer stepForward()
+	return prove() && k.shelf.removeUnlessRenewed(rec.Upload, made)
+}
+
+// vouches reports whether a keeper has just read its copy again, and has not stepped back.
+func (k *Keeper) vouches(ctx context.Context, box roster.Box, rec object.Record) bool {
+	reply, err := k.ask(ctx, box, survey{Verify: object.Record{Version: rec.Version, Upload: rec.Upload, Size: rec.Size, Root: rec.Root}})
+	return err == nil && new(big.Int).SetBytes(slices.Concat(reply.Floor, reply.Kept)).Sign() != 0
+}
+
+// letGo deletes a surplus copy, if the keepers that count all vouch for theirs.
+func (k *Keeper) letGo(ctx context.Context, rec object.Record, counted []roster.Member) bool {
+	return k.deleteOnProof(rec, func() bool {
+		return !slices.ContainsFunc(counted, func(m roster.Member) bool { return !k.vouches(ctx, m.Box, rec) })
+	})
+}
+
+// evict deletes a copy that is wanted, for the sake of its room. That takes a whole floor, and one of some other keepers
+// unless the version may go unkept.
+func (k *Keeper) evict(ctx context.Context, rec object.Record, others []roster.Member) bool {
+	isWitness := func(m roster.Member) bool { return !m.Draining && k.vouches(ctx, m.Box, rec) }
+	isGone := k.deleteOnProof(rec, func() bool {
+		isSpare := k.cfg.Ledger.HasLeader() && k.mayGoUnkept(rec) || slices.ContainsFunc(others, isWitness)
+		return isSpare && !k.cfg.Census.BelowFloor(ctx, []object.Version{rec.Version})[rec.Version]
+	})
+	if isGone {
+		k.shelf.losses.add(rec.Version)
+	}
+	return isGone
+}
+
+// MakeWay implements repair.Keepers.
+func (k *Keeper) MakeWay(ctx context.Context, bytes int64) bool {
+	if k.shelf == nil {
+		return false
+	}
+	var freed atomic.Int64
+	for range evictionWaves {
+		records := k.lookUp(slices.Values(k.shelf.pickToEvict(bytes - freed.Load())))
+		if len(records) == 0 {
+			break
+		}
+		var evictions sync.WaitGroup
+		for i, found := range k.surveyAll(ctx, records) {
+			evictions.Go(func() {
+				if k.evict(ctx, records[i], slices.Concat(found.floor, found.kept)) {
+					freed.Add(k.shelf.budget.Footprint(records[i].Size))
+				}
+			})
+		}
+		evictions.Wait()
+	}
+	return freed.Load() > 0
+}
+
+// pickToEvict takes one wave of the copies that have not been tried lately, of about so many bytes.
+func (s *Shelf) pickToEvict(bytes int64) (versions []object.Version) {
+	now := time.Now()
+	s.each(func(_ object.UploadID, c *keptCopy) bool {
+		if bytes > 0 && c.version != 0 && now.Sub(c.tried) >= sparedFor {
+			c.tried = now
+			versions = append(versions, c.version)
+			bytes -= s.budget.Footprint(c.size)
+		}
+		return bytes > 0 && len(versions) < evictionWave
+	})
+	return versions
+}
+
+// yieldToDemand gives demand copies their room back when the floor has grown into it.
+func (k *Keeper) yieldToDemand(ctx context.Context) {
+	for sleep.Tick(ctx, tick) {
+		excess := -k.shelf.room()
+		if excess > 0 && !k.MakeWay(ctx, excess) {
+			sleep.For(ctx, evictionRest)
+		}
+	}
+}
