@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -62,16 +63,24 @@ func (d *Drainer) drain(ctx context.Context) error {
 	if d.cfg.Ledger.HasLeft(d.self.Box) && d.cfg.Floor.Count() == 0 {
 		return nil
 	}
-	if d.cfg.Ledger.IsNeededToVote(d.self.Box) {
-		return object.Refuse(object.ConditionFailed, "without %s the network would not have three trusted boxes in two sites; first join another, with `tidewater invite --trusted`", d.self.Box)
-	}
-	if err := d.cfg.Repairer.CheckDrain(); err != nil {
+	if err := d.mayLeave(ctx); err != nil {
 		return err
 	}
 	if err := d.cfg.Ledger.SetDraining(ctx, d.self.Box, true); err != nil {
 		return err
 	}
 	return d.finish(ctx)
+}
+
+// mayLeave refuses a drain that the network can't afford.
+func (d *Drainer) mayLeave(ctx context.Context) error {
+	if err := d.cfg.Ledger.CaughtUp(ctx); err != nil {
+		return err
+	}
+	if d.cfg.Ledger.IsNeededToVote(d.self.Box) {
+		return object.Refuse(object.ConditionFailed, "without %s the network would not have three trusted boxes in two sites; first join another, with `tidewater invite --trusted`", d.self.Box)
+	}
+	return d.cfg.Repairer.CheckDrain()
 }
 
 // finish carries on with a drain that the roster shows.
@@ -111,10 +120,13 @@ func (d *Drainer) awaitRepairOfLacking(ctx context.Context) error {
 func (d *Drainer) leave(ctx context.Context) error {
 	d.leaving.Lock()
 	defer d.leaving.Unlock()
-	if d.staying() {
-		return object.Refuse(object.NotNow, "the drain of %s was called off", d.self.Box)
-	}
-	return d.cfg.Ledger.Remove(ctx, d.self.Box)
+	unlessCalledOff := caller.Assuming(caller.Itself(ctx), func() error {
+		if d.staying() {
+			return object.Refuse(object.NotNow, "the drain of %s was called off", d.self.Box)
+		}
+		return nil
+	})
+	return d.cfg.Ledger.Remove(unlessCalledOff, d.self.Box)
 }
 
 // emptyFloor goes on until the floor is shut, since a publish that chose this box earlier may yet leave a copy here.

@@ -27,10 +27,13 @@ type order uint8
 
 const (
 	report order = iota
+	// begin and callOff have the box itself record the change, for nobody in particular. They are sent only before Format5.
 	begin
-	// resume is begin for an order whose answer was lost. It can't undo a cancellation that came meanwhile.
+	// resume carries on with a drain that the ledger has. It can't undo a cancellation that came meanwhile.
 	resume
 	callOff
+	// consider asks whether the box may leave, and changes nothing.
+	consider
 )
 
 // Progress is how far a box's drain has got.
@@ -52,7 +55,11 @@ func (d *Drainer) Drain(ctx context.Context, box roster.Box) error {
 	if _, err := d.Progress(ctx, box); err != nil {
 		return err
 	}
-	for o := begin; ; o = resume {
+	first, err := d.recordDrain(ctx, box)
+	if err != nil {
+		return err
+	}
+	for o := first; ; o = resume {
 		alive, stop := peer.WhileAlive(ctx, d.cfg.Net, box)
 		_, err := d.ask(alive, box, o)
 		isLost := alive.Err() != nil || errors.Is(err, peer.ErrUnreachable)
@@ -65,6 +72,22 @@ func (d *Drainer) Drain(ctx context.Context, box roster.Box) error {
 			return err
 		}
 	}
+}
+
+// recordDrain has the ledger mark another box as leaving, and gives the order that is to follow.
+// It is done here, since only this box can tell whether the operator is still waiting.
+func (d *Drainer) recordDrain(ctx context.Context, box roster.Box) (order, error) {
+	if d.cfg.Ledger.Format() < catalog.Format5 {
+		return begin, nil
+	}
+	if _, err := d.askBriefly(ctx, box, consider); err != nil {
+		return 0, err
+	}
+	err := d.cfg.Ledger.SetDraining(ctx, box, true)
+	if d.hasDrained(box) { // at an earlier order
+		return resume, nil
+	}
+	return resume, err
 }
 
 // hasDrained needs no word from the box, since only the last step of a drain removes one without revoking it.
@@ -86,13 +109,23 @@ func (d *Drainer) awaitReturn(ctx context.Context, box roster.Box) error {
 
 // Cancel calls a box's drain off. The copies that have left don't come back.
 func (d *Drainer) Cancel(ctx context.Context, box roster.Box) error {
-	_, err := d.askBriefly(ctx, box, callOff)
-	return err
+	if box == d.self.Box || d.cfg.Ledger.Format() < catalog.Format5 {
+		_, err := d.askBriefly(ctx, box, callOff)
+		return err
+	}
+	if _, err := d.Progress(ctx, box); err != nil {
+		return err
+	}
+	return d.cfg.Ledger.SetDraining(ctx, box, false)
 }
 
 // Progress asks a box what it still holds.
 func (d *Drainer) Progress(ctx context.Context, box roster.Box) (Progress, error) {
-	return d.askBriefly(ctx, box, report)
+	progress, err := d.askBriefly(ctx, box, report)
+	if member, isEnrolled := d.cfg.Ledger.Roster().Lookup(box); isEnrolled { // the box may have yet to hear of an order that was given here
+		progress.Draining = member.Draining
+	}
+	return progress, err
 }
 
 // askBriefly gives any box an order that takes no time to carry out.
@@ -136,6 +169,8 @@ func errOrdinary(sender, box roster.Box) error {
 func (d *Drainer) carryOut(ctx context.Context, o order) (_ Progress, err error) {
 	switch o {
 	case report:
+	case consider:
+		err = d.mayLeave(ctx)
 	case begin:
 		err = d.drain(ctx)
 	case resume:
