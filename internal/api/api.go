@@ -204,9 +204,10 @@ type Upload struct {
 	// Parts and PartsMD5 are set for an S3 multipart upload, whose ETag is not the MD5 of its bytes.
 	Parts    int
 	PartsMD5 [16]byte
-	// Tags, Multipart and BeganUnixMs are as in object.Record.
+	// Tags, Multipart, BeganUnixMs and Copied are as in object.Record.
 	Tags, Multipart string
 	BeganUnixMs     int64
+	Copied          *object.Source
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
 	// Compressible is set if the origin would have compressed the bytes, whatever their type.

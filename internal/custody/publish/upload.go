@@ -73,6 +73,7 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 		Tags:        in.Tags,
 		Multipart:   in.Multipart,
 		BeganUnixMs: in.BeganUnixMs,
+		Copied:      in.Copied,
 	}
 	rand.Read(u.draft.Upload[:])
 	if in.IsEncoded {
