@@ -39,10 +39,13 @@ func ClientOf(ctx context.Context) Client {
 // An unknownClient has a connection of its own, which shows its leaving only by the request's context.
 type unknownClient struct{ request context.Context }
 
-func (unknownClient) Hold(int)                          {}
-func (unknownClient) Vouch()                            {}
-func (unknownClient) Unvouch()                          {}
-func (unknownClient) Kept() context.Context             { return context.Background() }
-func (unknownClient) Place() Place                      { return Place{Opened: time.Now(), Arrived: time.Now()} }
-func (unknownClient) Fence() object.Version             { return 0 }
-func (c unknownClient) IsWaitingAt(object.Version) bool { return c.request.Err() == nil }
+func (unknownClient) Hold(int)                              {}
+func (unknownClient) Vouch()                                {}
+func (unknownClient) Unvouch()                              {}
+func (unknownClient) Kept() context.Context                 { return context.Background() }
+func (unknownClient) Place() Place                          { return Place{Opened: time.Now(), Arrived: time.Now()} }
+func (unknownClient) Fence() object.Version                 { return 0 }
+func (unknownClient) Heard() (time.Time, bool)              { return time.Now(), false }
+func (unknownClient) Limit(v object.Version) object.Version { return v }
+func (c unknownClient) HasLeft() bool                       { return c.request.Err() != nil }
+func (c unknownClient) IsWaitingAt(object.Version) bool     { return c.request.Err() == nil }

@@ -20,13 +20,20 @@ type Peer interface {
 	// IsWaitingAt reports whether the client is waiting for its answer, going by all that had reached the box at the call.
 	// If it is, the connection's fence rises to a position, which the caller must have read before the call. Ask only once the body has ended.
 	IsWaitingAt(object.Version) bool
+	// HasLeft reports whether the client surely won't get an answer. In doubt, both this and IsWaitingAt are false.
+	HasLeft() bool
+	// Heard is when the request reached the box. Until it is whole, that goes by its header.
+	Heard() (at time.Time, isWhole bool)
+	// Limit is the highest fence that the request can have, given the present position. That is lower if a cut or a pause
+	// has held the request up, since its client may have left unseen.
+	Limit(object.Version) object.Version
 }
 
 // A Place orders the writes whose clients did not wait.
 type Place struct {
 	// Opened is when the connection was accepted.
 	Opened time.Time
-	// Arrived is when the request reached its handler or, for a connection's first, when that was accepted.
+	// Arrived is when the request reached its handler or, if it came with its connection, when that was accepted.
 	// HTTP/2 streams that opened together have the same, since their order can't be told.
 	Arrived time.Time
 }
@@ -38,6 +45,7 @@ func (p Place) Before(other Place) bool {
 
 // FenceOf looks at a client, given a position that was read before the call, and says what its request may replace.
 func FenceOf(peer Peer, position object.Version) object.Fence {
+	position = peer.Limit(position)
 	if peer.IsWaitingAt(position) {
 		return object.Fence{Position: position, IsAwaited: true}
 	}

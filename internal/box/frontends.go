@@ -72,7 +72,7 @@ func (b *box) wireFrontends() error {
 	b.add("admin frontend", b.ports.serveOnceOpen(b.ports.admin, operators))
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
 	order := writes.New(b.ledger)
-	b.add("connections' fences", server.NewFences(b.ledger, b.ports.web, b.ports.s3).Run)
+	b.fenceConnections()
 	reader := b.gate.Guard(hls.New(b.origins, b.ledger), b.services.IsModule)
 	publisher := b.origins.Conditions(b.compressor, b.ledger.CatchUp)
 	b.serve("web frontend", b.ports.web, web.New(web.Config{

@@ -119,6 +119,12 @@ func (v view) Place() api.Place {
 
 func (v view) Fence() object.Version { return object.Version(v.writes[v.number].connectionFence) }
 
+func (v view) Heard() (time.Time, bool) { return time.Time{}, true }
+
+func (v view) Limit(position object.Version) object.Version { return position }
+
+func (v view) HasLeft() bool { return v.writes[v.number].hasLeft }
+
 func (v view) IsWaitingAt(position object.Version) bool {
 	m := &v.writes[v.number]
 	if v.without != fenceRisesBeforeAnswer {

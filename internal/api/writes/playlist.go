@@ -16,7 +16,7 @@ const (
 // answer before it sends the playlist that lists it. That is smaller and would be saved first, and a player skips a segment that is 404.
 func (t *Turn) awaitSegments() {
 	if !t.isWaitingAt(t.queue.catalog.Position()) {
-		time.Sleep(settleTime - time.Since(t.place.Arrived))
+		<-t.settled
 	}
 	expiry := time.After(segmentPatience)
 	for _, segment := range t.segments() {
@@ -28,13 +28,28 @@ func (t *Turn) awaitSegments() {
 	}
 }
 
+// settle lets settleTime pass in steps, so that a pause of the whole box uses up only one of them.
+func (t *Turn) settle() {
+	const steps = 5
+	defer close(t.settled)
+	for range steps {
+		select {
+		case <-time.After(settleTime / steps):
+		case <-t.ended:
+			return
+		}
+	}
+}
+
+// segments also takes any segment whose bytes have all come. It may have lain unread beside the playlist, and costs only a commit's wait.
 func (t *Turn) segments() (earlier []*Turn) {
 	t.queue.mu.Lock()
 	defer t.queue.mu.Unlock()
 	for name, turns := range t.queue.open {
 		isBeside := name != t.name && strings.HasPrefix(string(name), t.name.Folder())
 		order := turns[0].place.Arrived.Compare(t.place.Arrived)
-		if isBeside && (order < 0 || order == 0 && !name.IsPlaylist()) {
+		_, isWhole := turns[0].peer.Heard()
+		if isBeside && (order < 0 || (order == 0 || isWhole) && !name.IsPlaylist()) {
 			earlier = append(earlier, turns[0])
 		}
 	}

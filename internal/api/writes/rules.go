@@ -2,8 +2,10 @@ package writes
 
 import (
 	"cmp"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/contact"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -13,12 +15,28 @@ type commit struct {
 	place   api.Place
 	// isAnswered says that its client was still waiting when it had committed.
 	isAnswered bool
+	// mayBeAnswered says that the box could not tell.
+	mayBeAnswered bool
+	// heard is when its request reached the box, and limit was its api.Peer's.
+	heard time.Time
+	limit object.Version
+}
+
+// heldUpFence is for a write whose client seems to wait, but which an outage has given a limit. It lets the write replace the box's last
+// commit too, if that could replace no more itself, and came too soon to have been sent in this one's place.
+func heldUpFence(limit object.Version, heard time.Time, last commit) object.Fence {
+	if last.limit <= limit && last.heard.Sub(heard) < contact.ShortestOutage {
+		limit = max(limit, last.version)
+	}
+	return object.Fence{Position: limit, IsAwaited: true}
 }
 
 // unansweredFence is for a write whose client has left, and whose connection was last seen open at a position.
 // It lets the write replace the box's last commit too, if nobody waited for that either, and it was sent first.
+// One that may have been answered gives way only to the next on its own connection.
 func unansweredFence(seenOpen object.Version, own api.Place, last commit) object.Fence {
-	if !last.isAnswered && last.place.Before(own) {
+	isUnanswered := !last.isAnswered && (!last.mayBeAnswered || last.place.Opened.Equal(own.Opened))
+	if isUnanswered && last.place.Before(own) {
 		return object.Fence{Position: max(seenOpen, last.version)}
 	}
 	return object.Fence{Position: seenOpen}

@@ -4,7 +4,8 @@
 // Each write carries a fence: a position that the ledger had reached while the client was still there. The ledger turns the write
 // back if its name has anything newer. This package chooses the fence, from a look at the client (api.Peer):
 //
-//   - A client that is waiting gives the present position, as often as the ledger asks.
+//   - A client that is waiting gives the present position, as often as the ledger asks. But if a cut or a pause has held its
+//     write up, it may have left unseen, and gives the position from before that.
 //   - A client that has left gives the last position at which its connection was seen open. Its write may also replace this box's
 //     unanswered write from an earlier place.
 //
@@ -71,8 +72,12 @@ type Turn struct {
 	woken chan struct{}
 	// ahead is how many of its name's writes were open when it came.
 	ahead int
-	// phase and movedAt are under the queue's lock.
+	// settled is closed once a playlist's earlier segments have had time to join.
+	settled chan struct{}
+	// phase, limit and movedAt are under the queue's lock.
 	phase phase
+	// limit is the peer's, at the last look.
+	limit object.Version
 	// movedAt is when the ledger last decided one of the box's writes of this name.
 	movedAt time.Time
 }
@@ -81,6 +86,10 @@ type Turn struct {
 func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	peer := api.ClientOf(client)
 	t := &Turn{queue: q, name: name, peer: peer, place: peer.Place(), ended: make(chan struct{}), woken: make(chan struct{}, 1)}
+	if name.IsPlaylist() {
+		t.settled = make(chan struct{})
+		go t.settle()
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t.ahead = len(q.open[name])
@@ -147,7 +156,8 @@ func (t *Turn) timeLeft(began time.Time) time.Duration {
 // look gives the write's fence, or refuses it, or puts it in line.
 func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	q := t.queue
-	fence.Position = q.catalog.Position()
+	position := q.catalog.Position()
+	fence.Position = t.peer.Limit(position)
 	fence.IsAwaited = t.isWaitingAt(fence.Position)
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -156,8 +166,13 @@ func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	}
 	t.phase = max(t.phase, inLine)
 	isNext := nextToCommit(q.open[t.name]) == t
+	t.limit = fence.Position
+	last, _ := q.lastCommits.Peek(t.name)
+	if fence.IsAwaited && t.limit < position {
+		heard, _ := t.peer.Heard()
+		fence = heldUpFence(t.limit, heard, last)
+	}
 	if !fence.IsAwaited {
-		last, _ := q.lastCommits.Peek(t.name)
 		fence = unansweredFence(t.peer.Fence(), t.place, last)
 		// Until it is next, the newest may be of a commit that is under way, which this write will be allowed to replace.
 		newest, _ := q.catalog.Newest(t.name)
@@ -189,12 +204,15 @@ func (t *Turn) errOvertaken() error {
 // Committed implements object.Sender.
 func (t *Turn) Committed(version object.Version) {
 	q := t.queue
-	isAnswered := version != 0 && t.peer.IsWaitingAt(version)
+	made := commit{version: version, place: t.place, isAnswered: version != 0 && t.peer.IsWaitingAt(version)}
+	made.mayBeAnswered = !made.isAnswered && !t.peer.HasLeft()
+	made.heard, _ = t.peer.Heard()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if last, _ := q.lastCommits.Peek(t.name); version > last.version {
 		name := object.Name(strings.Clone(string(t.name))) // or it would keep its request's whole line
-		q.lastCommits.Add(name, commit{version: version, place: t.place, isAnswered: isAnswered})
+		made.limit = t.limit
+		q.lastCommits.Add(name, made)
 	}
 	now := time.Now()
 	for _, other := range q.open[t.name] {

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -33,7 +34,39 @@ func (x *Exchange) Unvouch() {
 
 // Place implements api.Peer.
 func (x *Exchange) Place() api.Place {
-	return api.Place{Opened: x.conn.Slot.Accepted, Arrived: x.opened}
+	// promptly is how soon after its connection a request must come to count as having come with it.
+	const promptly = 100 * time.Millisecond
+	place := api.Place{Opened: x.conn.Slot.Accepted, Arrived: x.opened}
+	isFirst := !x.isMultiplexed && x.readable.IsZero()
+	if isFirst && place.Arrived.Sub(place.Opened) < promptly {
+		place.Arrived = place.Opened
+	}
+	return place
+}
+
+// noteHeard asks the kernel, since a box that was paused reads a request long after it came.
+func (x *Exchange) noteHeard() {
+	var unread time.Duration
+	if x.conn.Socket.Received() > 0 { // or the kernel won't say
+		unread = x.conn.Socket.SinceData()
+	}
+	x.heard.Store(int64(time.Since(x.opened) - unread))
+}
+
+// Heard implements api.Peer.
+func (x *Exchange) Heard() (at time.Time, isWhole bool) {
+	return x.opened.Add(time.Duration(x.heard.Load())), x.hasWholeRequest.Load()
+}
+
+// Limit implements api.Peer.
+func (x *Exchange) Limit(position object.Version) object.Version {
+	heard, _ := x.Heard()
+	return x.port.Fences.Limit(heard, position)
+}
+
+// HasLeft implements api.Peer.
+func (x *Exchange) HasLeft() bool {
+	return x.stream.SaidGoodbye() || x.conn.Socket.HungUp() || x.Err() != nil
 }
 
 // Fence implements api.Peer. It is not the connection's present one in HTTP/2, where a look at
@@ -49,7 +82,7 @@ func (x *Exchange) Fence() object.Version {
 func (x *Exchange) IsWaitingAt(position object.Version) bool {
 	// A client that is found waiting may leave at once, and send its next write on a new connection.
 	x.port.Fences.Advance()
-	if x.stream.MayHaveLeft() || x.conn.Socket.HungUp() || x.Err() != nil {
+	if x.stream.MayHaveLeft() || x.HasLeft() {
 		return false
 	}
 	fence := &x.conn.Slot.Fence

@@ -33,6 +33,8 @@ type Stream interface {
 	WillWait()
 	// MayHaveLeft reports whether the client's leaving may be among the bytes that had reached the box at the call, or behind them.
 	MayHaveLeft() bool
+	// SaidGoodbye reports whether the client has left in a way that neither its socket nor the request's context shows.
+	SaidGoodbye() bool
 }
 
 // An Exchange is a request's context and its api.Client. Those may outlast it, so it is never used again.
@@ -54,6 +56,8 @@ type Exchange struct {
 	// isDirect is set if a Reader has the request.
 	isDirect, isSigned bool
 	held, vouched      atomic.Int64
+	// heard is how long after opened the request's last bytes reached the box. It is negative if they had lain unread.
+	heard atomic.Int64
 
 	watch
 }
@@ -114,6 +118,10 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	x.hasWholeRequest.Store(r.Body == nil)
 	x.conn.Slot.Begin(r.Body == nil)
 	x.Hold(bytes)
+	if !x.isRead {
+		x.noteHeard()
+		defer x.port.Fences.Attend()()
+	}
 	isWhole = x.handle() && x.parts.response.finish()
 	x.conn.Slot.Hold(-int(x.held.Swap(0)))
 	x.Unvouch()
@@ -184,6 +192,9 @@ func (b body) Read(p []byte) (int, error) {
 	slot.Moved(n)
 	if err == io.EOF {
 		slot.WaitsForBox(true)
+	}
+	if err == io.EOF && !b.x.hasWholeRequest.Load() {
+		b.x.noteHeard()
 	}
 	if err != nil {
 		b.x.hasWholeRequest.Store(true)

@@ -30,6 +30,10 @@ type Fences interface {
 	Position() object.Version
 	// Advance gives the present position to the connections that have yet to be opened.
 	Advance()
+	// Attend says that a request which may change something is in hand, until done is called.
+	Attend() (done func())
+	// Limit is api.Peer's, for a request whose client was last heard from at some time.
+	Limit(heard time.Time, position object.Version) object.Version
 }
 
 // Timeouts are a client's.

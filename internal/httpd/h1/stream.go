@@ -11,9 +11,12 @@ import (
 	"harborline.example/tidewater/internal/httpd/wire"
 )
 
-// strayBytes may lie unread after a request, as the end of a body that its handler did not need. Behind more than
-// that, the client's leaving may be held up.
-const strayBytes = 1 << 10
+const (
+	// strayBytes may lie unread after a request, as the end of a body that its handler did not need.
+	strayBytes = 1 << 10
+	// A client that has sent nothing for quietTime and two round trips, though it had room to, has nothing more on its way.
+	quietTime = 10 * time.Millisecond
+)
 
 // A stream is one request's turn on its connection. It implements exchange.Stream.
 type stream struct {
@@ -57,9 +60,23 @@ func (s *stream) endBody() bool {
 
 func (s *stream) WillWait() {}
 
+// MayHaveLeft is for a client that has sent more requests. Its leaving can be held up behind those only while
+// they are still coming, or the kernel has no room for more.
 func (s *stream) MayHaveLeft() bool {
-	return s.conn.wire.Socket.Unread() > strayBytes || s.body != nil && s.body.isFollowedByGoodbye()
+	socket := s.conn.wire.Socket
+	if socket.Unread() <= strayBytes || socket.HungUp() {
+		return false
+	}
+	wait := quietTime + 2*socket.RoundTrip() - socket.SinceData()
+	if wait > 2*quietTime {
+		return true
+	}
+	received := socket.Received()
+	time.Sleep(wait)
+	return socket.Received() != received || !socket.IsWindowOpen()
 }
+
+func (s *stream) SaidGoodbye() bool { return s.body != nil && s.body.isFollowedByGoodbye() }
 
 func (s *stream) SetReadDeadline(t time.Time) error {
 	s.hasMovedDeadline.Store(true)

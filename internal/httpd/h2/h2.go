@@ -12,6 +12,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -58,6 +59,9 @@ func NewServer(port *exchange.Port, stacks *stack.Pool) *Server {
 }
 
 type conn struct {
+	// stalledAt is how many bytes the reader had dealt with when a stream last gave up waiting for it.
+	stalledAt atomic.Int64
+
 	*Server
 	wire *wire.Conn
 

@@ -15,6 +15,8 @@ const (
 	streamBytes = 4 << 10
 	// framePoll is how often a connection is asked whether it has dealt with the frames that had come.
 	framePoll = time.Millisecond
+	// frameWait is how long it is given. A reader that is only busy takes milliseconds.
+	frameWait = 2 * time.Second
 )
 
 var errStreamClosed = errors.New("the HTTP/2 stream is closed")
@@ -119,16 +121,23 @@ func (s *stream) WillWait() {
 }
 
 // MayHaveLeft waits until the frames that have come have been dealt with. If one resets the stream, that ends its context.
+// The reader stands still while the client takes nothing, and other clients' writes may be in line behind this one. So it is waited for only once.
 func (s *stream) MayHaveLeft() bool {
 	w := s.conn.wire
 	received := w.Socket.Received()
-	for w.Handled() < received {
-		if !sleep.For(&s.Exchange, framePoll) {
+	began := time.Now()
+	for handled := w.Handled(); handled < received; handled = w.Handled() {
+		if time.Since(began) > frameWait {
+			s.conn.stalledAt.Store(handled)
+		}
+		if s.conn.stalledAt.Load() == handled || !sleep.For(&s.Exchange, framePoll) {
 			return true
 		}
 	}
 	return false
 }
+
+func (s *stream) SaidGoodbye() bool { return false }
 
 func (s *stream) SetReadDeadline(t time.Time) error {
 	s.conn.mu.Lock()

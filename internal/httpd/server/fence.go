@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api/contact"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -21,6 +22,9 @@ type Ledger interface {
 // Fences gives each connection to some ports its first fence (api.Peer): a position that the ledger had reached before it was opened.
 // The position at which it is accepted won't do. A box that has been paused may catch up first, long after the client has left.
 type Fences struct {
+	// Contact, if set before the ports serve, keeps a fence from rising past an outage.
+	Contact *contact.Watch
+
 	ledger    Ledger
 	listeners []*fencedListener
 }
@@ -56,6 +60,22 @@ func (f *Fences) Position() object.Version {
 		return 0
 	}
 	return f.ledger.Position()
+}
+
+// Attend implements exchange.Fences.
+func (f *Fences) Attend() (done func()) {
+	if f == nil || f.Contact == nil {
+		return func() {}
+	}
+	return f.Contact.Attend()
+}
+
+// Limit implements exchange.Fences.
+func (f *Fences) Limit(heard time.Time, position object.Version) object.Version {
+	if f == nil || f.Contact == nil {
+		return position
+	}
+	return f.Contact.Limit(heard, position)
 }
 
 // Advance gives the present position to the connections that have yet to be opened. A nil Fences does nothing.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,6 +24,8 @@ import (
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
+	"harborline.example/tidewater/internal/sys/socket"
 )
 
 // A oneName is a port that takes writes of one name, and a ledger of that. PUT /N gives it the value N. A GET, and a PUT
@@ -265,12 +268,54 @@ func TestAnUnansweredWriteReplacesOneConfirmedJustBeforeOnlyIfItMustBeTheLater(t
 	b.expect(2, 1, 2, 3, 4)
 }
 
-func TestAWriteWhoseClientsLeavingMayLieBehindUnreadBytesUndoesNoLaterOne(t *testing.T) {
+const largePut = "PUT /2 HTTP/1.1\r\nHost: box\r\nContent-Length: 900000000\r\n\r\n"
+
+// fill writes until neither end's kernel takes any more.
+func fill(conn net.Conn) {
+	for sent := 1; sent > 0; {
+		conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+		sent, _ = conn.Write(make([]byte, 1<<20))
+	}
+}
+
+func TestAWriteWhoseClientsLeavingLiesBehindUnreadBytesUndoesNoLaterOne(t *testing.T) {
 	b := newOneName(t, nil).serve()
-	io.WriteString(b.dial(), putOf("1?slow")+"PUT /2 HTTP/1.1\r\nHost: box\r\nContent-Length: 9000000\r\n\r\n"+strings.Repeat("x", 20_000))
+	conn := b.dial()
+	io.WriteString(conn, putOf("1?slow")+largePut)
+	<-b.slowed
+	fill(conn)
+	conn.(*net.TCPConn).CloseWrite()
 	b.confirm(b.dial(), 3)
 	close(b.letGo)
 	b.expect(2, 3)
+}
+
+func TestAWriteWhoseClientHasSentItsNextAndWaitsTakesEffect(t *testing.T) {
+	b := newOneName(t, nil).serve()
+	conn := b.dial()
+	if own, _ := socket.New(conn.(*net.TCPConn)); !own.IsWindowOpen() {
+		t.Skip("this kernel does not give a connection's window")
+	}
+	io.WriteString(conn, putOf("1?slow")+largePut+strings.Repeat("x", 20_000))
+	<-b.slowed
+	b.confirm(b.dial(), 3)
+	time.Sleep(200 * time.Millisecond) // many round trips
+	close(b.letGo)
+	b.expect(2, 3, 1)
+}
+
+// The box can't tell this from a write that was sent first, and held up on its way, so the confirmed one stays.
+func TestAnUnansweredWriteOnAnIdleConnectionTakesEffect(t *testing.T) {
+	b := newOneName(t, nil).serve()
+	idle := b.dial()
+	b.confirm(b.dial(), 1)
+	time.Sleep(time.Second)
+	abandon(t, idle, putOf(2))
+	var symptom error
+	if got := b.valuesAfter(2); slices.Equal(got, []int64{1}) {
+		symptom = errors.New("the write was dropped")
+	}
+	knownbug.Expect(t, "k06-unawaited-last-write-is-dropped", symptom)
 }
 
 func TestRivalsWhoWaitAllTakeEffect(t *testing.T) {

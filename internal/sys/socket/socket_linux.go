@@ -153,6 +153,15 @@ func (c *calls) Delivered() (bytes int64, ago time.Duration, more bool) {
 // Received is how many bytes have come from the other end, whether or not they have been read. It is zero if the kernel won't say.
 func (c *calls) Received() int64 { return int64(c.tcpInfo().Bytes_received) }
 
+// RoundTrip is the kernel's estimate, or zero if it won't say.
+func (c *calls) RoundTrip() time.Duration { return time.Duration(c.tcpInfo().Rtt) * time.Microsecond }
+
+// IsWindowOpen reports whether the other end was last told that it may send a whole segment more. Linux says so from 6.2 on.
+func (c *calls) IsWindowOpen() bool {
+	info := c.tcpInfo()
+	return info.Rcv_wnd > 0 && info.Rcv_wnd >= info.Rcv_mss
+}
+
 // Unread is how many bytes wait to be read.
 func (c *calls) Unread() (bytes int) {
 	_ = c.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })

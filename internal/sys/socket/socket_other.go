@@ -21,6 +21,10 @@ func (calls) Delivered() (int64, time.Duration, bool) { return 0, 0, false }
 
 func (calls) Received() int64 { return 0 }
 
+func (calls) RoundTrip() time.Duration { return 0 }
+
+func (calls) IsWindowOpen() bool { return false }
+
 func (calls) Unread() int { return 0 }
 
 func (calls) HungUp() bool { return false }

@@ -1,0 +1,165 @@
+// Package contact notes when a box has been out of touch with the ledger, by a cut or a pause.
+//
+// A request that was held up meanwhile may have been given up and made again at another box, and the same cut, or a proxy, may hide
+// that its client has left. So an open connection proves nothing then: the request may replace only what the box had before the outage.
+package contact
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// ShortestOutage is the shortest that is noticed. A client is taken to wait at least this long before it gives up.
+	ShortestOutage = 500 * time.Millisecond
+	// askAfter is the silence after which a box with requests in hand asks for a sign of life.
+	askAfter = 100 * time.Millisecond
+	// answerTrips is how many of the longest round trips to a voter that sign may take. It needs two.
+	answerTrips = 4
+	// unaskedSilence is allowed on top when the box has not asked. The leader renews its lease every second.
+	unaskedSilence = 2 * time.Second
+	// rememberedOutages bounds the list. Older ones are merged, which can only refuse a request.
+	rememberedOutages = 64
+)
+
+// Config is the box's ledger.
+type Config struct {
+	// Progress gives the box's position, and the moment as of which that was last confirmed. A change in either is a sign of life.
+	Progress func() (object.Version, time.Time)
+	// Confirm asks for such a sign, and waits for it.
+	Confirm func(context.Context)
+	// Changed is closed at the next sign.
+	Changed func() <-chan struct{}
+	// RoundTrip is the longest to any voter.
+	RoundTrip func() time.Duration
+}
+
+type outage struct {
+	// position is what the box had when it began.
+	position object.Version
+	ended    time.Time
+}
+
+// A Watch is one box's record of its outages.
+type Watch struct {
+	cfg Config
+	// wanted has a token when the first request has come.
+	wanted chan struct{}
+
+	mu       sync.Mutex
+	requests int
+	// busySince is when requests last rose from zero.
+	busySince time.Time
+	// position and confirmed are what Progress gave at lastSign, and allowed is the silence that is no outage.
+	position  object.Version
+	confirmed time.Time
+	lastSign  time.Time
+	allowed   time.Duration
+	outages   []outage // oldest first
+}
+
+// New makes a Watch, which must be run.
+func New(cfg Config) *Watch {
+	position, _ := cfg.Progress()
+	return &Watch{cfg: cfg, wanted: make(chan struct{}, 1), position: position, lastSign: time.Now(), allowed: ShortestOutage}
+}
+
+// Run watches until ctx ends.
+func (w *Watch) Run(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { w.ask(ctx) })
+	for ctx.Err() == nil {
+		changed := w.cfg.Changed()
+		w.look()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// ask keeps signs of life coming while there are requests in hand, so that a short silence means something.
+func (w *Watch) ask(ctx context.Context) {
+	for ctx.Err() == nil {
+		silence, isBusy := w.look()
+		switch {
+		case !isBusy:
+			select {
+			case <-w.wanted:
+			case <-ctx.Done():
+			}
+		case silence < askAfter:
+			sleep.For(ctx, askAfter-silence)
+		default:
+			w.cfg.Confirm(ctx)
+			sleep.For(ctx, askAfter)
+		}
+	}
+}
+
+// Attend says that a request which may change something is in hand, until done is called.
+func (w *Watch) Attend() (done func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.requests++
+	if w.requests == 1 {
+		w.busySince = time.Now()
+		select {
+		case w.wanted <- struct{}{}:
+		default:
+		}
+	}
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.requests--
+	}
+}
+
+// Limit gives the highest fence for a request whose client was last heard from at some time.
+// That is position, which must have been read before the call, unless an outage has held the request up.
+func (w *Watch) Limit(heard time.Time, position object.Version) object.Version {
+	w.look()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, o := range w.outages {
+		if o.ended.Sub(heard) >= ShortestOutage {
+			return min(position, o.position)
+		}
+	}
+	return position
+}
+
+// look notes any new sign of life. It gives how long the requests in hand have seen none.
+func (w *Watch) look() (silence time.Duration, isBusy bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	position, confirmed := w.cfg.Progress()
+	now := time.Now()
+	isBusy = w.requests > 0
+	silence = min(now.Sub(w.lastSign), now.Sub(w.busySince))
+	if position == w.position && !confirmed.After(w.confirmed) {
+		return silence, isBusy
+	}
+	if isBusy && silence >= w.allowed || now.Sub(w.lastSign) >= w.allowed+unaskedSilence {
+		w.addLocked(outage{position: w.position, ended: now})
+	}
+	w.position = position
+	w.confirmed = confirmed
+	w.lastSign = now
+	w.allowed = max(ShortestOutage, askAfter+answerTrips*w.cfg.RoundTrip())
+	return 0, isBusy
+}
+
+func (w *Watch) addLocked(o outage) {
+	if len(w.outages) == rememberedOutages {
+		w.outages[1].position = w.outages[0].position
+		w.outages = w.outages[1:]
+	}
+	w.outages = append(w.outages, o)
+}
