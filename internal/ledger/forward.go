@@ -76,6 +76,9 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if err != nil {
 		return catalog.Result{}, err
 	}
+	if err := l.awaitAgreed(ctx, c); err != nil {
+		return catalog.Result{}, err
+	}
 	result, ok := l.catalog.Result(c.Until, c.Request())
 	if !ok {
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")

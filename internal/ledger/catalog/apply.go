@@ -111,6 +111,7 @@ func (s *step) apply(c Command) {
 	case OpFormat: // however late it comes, since boxes shut older builds out before they apply it
 		s.Upgraded = s.Upgraded || s.Format == 0 && s.hasMembers()
 		s.beginTimelines(c.Format)
+		s.mendEarlyRows(c.Format)
 		before := s.Format
 		s.Format = max(s.Format, c.Format)
 		if before < Format4 && s.Format >= Format4 {
