@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -25,7 +26,7 @@ type clientKey struct{}
 
 // WithClient is for a port to attach a Client to a request's context. That can change nothing until OnBehalf has named its caller.
 func WithClient(ctx context.Context, c Client) context.Context {
-	return context.WithValue(ctx, clientKey{}, c)
+	return context.WithValue(caller.Nobody(ctx), clientKey{}, c)
 }
 
 // ClientOf finds a request's Client. Under a server that attaches none, nothing is ever evicted.

@@ -145,16 +145,21 @@ func (r *Request) standard() http.Request {
 		header.Set("Cookie", r.Joined("Cookie", "; "))
 	}
 	target, _ := url.ParseRequestURI(r.Target) // SetLine has checked it
+	var encodings []string
+	if r.Major == 1 && r.ContentLength < 0 {
+		encodings = []string{"chunked"}
+	}
 	return http.Request{
-		Method:        r.Method,
-		URL:           target,
-		RequestURI:    r.Target,
-		Proto:         r.Proto(),
-		ProtoMajor:    r.Major,
-		ProtoMinor:    r.Minor,
-		Host:          r.First("Host"),
-		Header:        header,
-		Body:          http.NoBody,
-		ContentLength: r.ContentLength,
+		Method:           r.Method,
+		URL:              target,
+		RequestURI:       r.Target,
+		Proto:            r.Proto(),
+		ProtoMajor:       r.Major,
+		ProtoMinor:       r.Minor,
+		Host:             r.First("Host"),
+		Header:           header,
+		Body:             http.NoBody,
+		ContentLength:    r.ContentLength,
+		TransferEncoding: encodings,
 	}
 }

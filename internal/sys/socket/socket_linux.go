@@ -158,8 +158,8 @@ func (c *calls) RoundTrip() time.Duration { return time.Duration(c.tcpInfo().Rtt
 
 // IsWindowOpen reports whether the other end was last told that it may send a whole segment more. Linux says so from 6.2 on.
 func (c *calls) IsWindowOpen() bool {
-	info := c.tcpInfo()
-	return info.Rcv_wnd > 0 && info.Rcv_wnd >= info.Rcv_mss
+	const jumboFrameBytes = 9000
+	return c.tcpInfo().Rcv_wnd >= jumboFrameBytes
 }
 
 // Unread is how many bytes wait to be read.
