@@ -36,6 +36,8 @@ type Config struct {
 	Ledger  Ledger
 	// Key seals services' secrets.
 	Key sealing.Key
+	// CheckJoinToken refuses one that this network did not make.
+	CheckJoinToken func(token string) error
 	// Overview and Usage ask the other boxes.
 	Overview *overview.Overview
 	Usage    *usage.Reporter
