@@ -1,16 +1,6 @@
 package object
 
-import (
-	"cmp"
-	"time"
-)
-
-const (
-	// settledMs is how long a version must have stood for its replacement to open a RangeWindow. A playlist, which changes all the time, never does.
-	settledMs = 60_000
-	// rangeWindowMs outlasts the gaps between a download's requests, and leaves some of the ten seconds in which a version must be visible.
-	rangeWindowMs = 8_000
-)
+import "cmp"
 
 // Dating is what the ledger works out for a record from the one before it, so that nobody needs that one again.
 type Dating struct {
@@ -19,7 +9,7 @@ type Dating struct {
 	AheadMs int64
 	// SharesSecond says that an earlier version of the name, other than a deletion, has its Date in the same second.
 	SharesSecond bool
-	// RangeWindowMs is how long after the commit a download of a long-standing earlier version may still be under way.
+	// RangeWindowMs has no effect. See WithFormat4Window.
 	RangeWindowMs int64
 }
 
@@ -40,16 +30,9 @@ func (r Record) DatedAfter(previous Record) Record {
 	if previous.Version != 0 && date/1000 == previous.DateUnixMs()/1000 {
 		d.SharesSecond = !previous.Deleted || previous.Dating == nil || previous.Dating.SharesSecond
 	}
-	stoodMs := r.PublishedUnixMs - previous.PublishedUnixMs
-	switch {
-	case previous.Version != 0 && !previous.Deleted && stoodMs >= settledMs:
-		d.RangeWindowMs = rangeWindowMs
-	case previous.Dating != nil && previous.Dating.RangeWindowMs > 0:
-		d.RangeWindowMs = max(0, previous.Dating.RangeWindowMs-max(stoodMs, 0))
-	}
 	r.BeganUnixMs = 0
 	r.Dating = &d
-	return r
+	return r.WithFormat4Window(previous)
 }
 
 // DateUnixMs is a version's date to S3 tools. One from before the ledger fixed dates has whole seconds.
@@ -64,10 +47,20 @@ func (r *Record) beganUnixMs() int64 {
 	return min(cmp.Or(r.BeganUnixMs, r.PublishedUnixMs), r.PublishedUnixMs)
 }
 
-// RangeWindow is how long after the record's commit a range of its name may be meant for an earlier version.
-func (r *Record) RangeWindow() time.Duration {
-	if r.Dating == nil {
-		return 0
+// WithFormat4Window completes a dated record as entries of format 4 do, whose rows must have the same bytes on every box.
+func (r Record) WithFormat4Window(previous Record) Record {
+	const (
+		settledMs     = 60_000
+		rangeWindowMs = 8_000
+	)
+	d := *r.Dating
+	stoodMs := r.PublishedUnixMs - previous.PublishedUnixMs
+	switch {
+	case previous.Version != 0 && !previous.Deleted && stoodMs >= settledMs:
+		d.RangeWindowMs = rangeWindowMs
+	case previous.Dating != nil && previous.Dating.RangeWindowMs > 0:
+		d.RangeWindowMs = max(0, previous.Dating.RangeWindowMs-max(stoodMs, 0))
 	}
-	return time.Duration(r.Dating.RangeWindowMs) * time.Millisecond
+	r.Dating = &d
+	return r
 }
