@@ -152,8 +152,8 @@ func (r *read) run(ctx context.Context) error {
 }
 
 func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
-	if r.doneBytes > 0 && r.info.Name != r.name {
-		// The name may lead elsewhere by now, and has no version of that number.
+	if r.doneBytes > 0 && (r.info.Name != r.name || !strings.HasPrefix(r.info.ETag, `"`)) {
+		// The name may lead elsewhere by now, and has no version of that number. Only a strong tag ties two of a service's answers together.
 		if err := r.startAgain(nil); err != nil {
 			return err
 		}
@@ -262,8 +262,6 @@ func (r *read) request(ctx context.Context, box *url.URL) (*http.Response, strin
 	}
 	if r.doneBytes > 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.doneBytes))
-	}
-	if r.doneBytes > 0 && strings.HasPrefix(r.info.ETag, `"`) {
 		req.Header.Set("If-Range", r.info.ETag) // at a site's host name, only this keeps a box from going back
 	}
 	r.client.requireSeen(req, r.name)

@@ -348,3 +348,20 @@ func TestAFoldersMarkerIsNotTakenForItsIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerWithNoTagIsReadAgainFromItsStart(t *testing.T) {
+	var isOverwritten atomic.Bool
+	rider := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(headerVersion, "5") // the service's, whatever it answers
+		if isOverwritten.Swap(true) {
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader("nnnn"))
+			return
+		}
+		w.Header().Set("Content-Length", "4")
+		fmt.Fprint(w, "oo")
+	}))
+	got, _, err := rider.Get(t.Context(), "report", ReadOptions{})
+	if string(got) != "nnnn" {
+		t.Errorf("it read %q: %v", got, err)
+	}
+}

@@ -42,3 +42,18 @@ func TestAKeyThatIsOverwrittenWhileItIsListedHasOneLatestVersion(t *testing.T) {
 		t.Errorf("its versions are marked %v", marks)
 	}
 }
+
+func TestASitesHostNameGivesNoOtherBucketsListing(t *testing.T) {
+	r := newRig(t, func(cfg *s3.Config) { cfg.Catalog = allHostsASites{Box: cfg.Reader.(*apitest.Box)} })
+	r.put("salaries", "private")
+	if listed, err := r.ListObjectsV2(r.ctx, &sdk.ListObjectsV2Input{Bucket: r.bucket}); err == nil {
+		t.Errorf("it listed %d keys", len(listed.Contents))
+	}
+	if listed, err := r.ListObjectVersions(r.ctx, &sdk.ListObjectVersionsInput{Bucket: r.bucket}); err == nil {
+		t.Errorf("it listed %d versions", len(listed.Versions))
+	}
+}
+
+type allHostsASites struct{ *apitest.Box }
+
+func (allHostsASites) BucketAt(string) (string, bool) { return "site", true }
