@@ -121,9 +121,11 @@ func TestAKeeperWhoseAnswerIsLostIsNotTakenToBeFull(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, 10_000), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		n.Box(keepers[1]).Net.Handle(peer.KindKeep, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, peer.ErrBusy })
-		_, err := n.PublishKept(keepers[0], n.Upload(200_000))
-		if err == nil || object.AsRefusal(err).Reason != object.NotNow {
-			t.Errorf("it ended with %v", err)
+		for range 10 {
+			rec, err := n.PublishKept(keepers[0], n.Upload(20_000))
+			if err == nil && len(outOfReach(n, rec)) == 0 || err != nil && object.AsRefusal(err).Reason != object.NotNow {
+				t.Errorf("it ended with %v, and is on the trusted boxes %v", err, outOfReach(n, rec))
+			}
 		}
 	})
 }
