@@ -35,11 +35,11 @@ func newInitCommand() *cobra.Command {
 			if err := enrol.CheckAddr(advertise); advertise != "" && err != nil {
 				return fmt.Errorf("--advertise: %w", err)
 			}
-			if err := becomeOwnerOf(dir); err != nil {
-				return err
-			}
 			if kept != "" {
 				return initSuccessor(cmd, kept, dir, roster.Member{Box: roster.Box(name), Site: roster.Site(site), Addr: advertise})
+			}
+			if err := becomeOwnerOf(dir); err != nil {
+				return err
 			}
 			credentials, err := identity.Init(dir, roster.Box(name), roster.Site(site), advertise)
 			if err != nil {

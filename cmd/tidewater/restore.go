@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,6 +59,10 @@ func (r *restorer) restoreLedger(cmd *cobra.Command, store backup.Store, name st
 	if err := r.becomeOwner(); err != nil {
 		return true, err
 	}
+	seen, err := backup.Snapshots(ctx, store) // first, so that it has none that Find has not weighed
+	if err != nil {
+		return true, advise(err)
+	}
 	s, err := backup.Find(ctx, store, name)
 	if err == nil {
 		r.order.UsedEpoch, err = backup.UsedEpoch(ctx, store)
@@ -66,6 +71,9 @@ func (r *restorer) restoreLedger(cmd *cobra.Command, store backup.Store, name st
 		return true, advise(err)
 	}
 	fmt.Fprintf(out, "Snapshot %s was begun at %s, and ends at position %d.\n", s.Name, s.Began().Format(time.RFC3339), s.Position)
+	if len(seen) > 0 && slices.Max(seen) > s.Name {
+		fmt.Fprintf(out, "Snapshot %s goes further. What only that has is given up.\n", slices.Max(seen))
+	}
 	r.order.FromBackup = func(network string, signer chain.Signer, path string) error {
 		lacking, err := backup.RestoreLedger(ctx, store, s, network, signer, path)
 		if err != nil || len(lacking) == 0 {
@@ -82,7 +90,7 @@ func (r *restorer) restoreLedger(cmd *cobra.Command, store backup.Store, name st
 	if err != nil || !r.order.Force {
 		return true, err
 	}
-	if err := backup.NoteEpoch(ctx, store, found.Epoch); err != nil {
+	if err := backup.NoteEpoch(ctx, store, found.Epoch, seen); err != nil {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the epoch could not be noted in the backup, so give any later restore from it an --epoch above %d: %v\n", found.Epoch, err)
 	}
 	fmt.Fprintln(out, "Start this box and the others. Then run this command again with no --credentials, --data or --force, to send the versions' bytes.")
@@ -103,8 +111,15 @@ func advise(err error) error {
 // initSuccessor is `init --from`.
 func initSuccessor(cmd *cobra.Command, kept, dir string, box roster.Member) error {
 	credentials, err := identity.Load(kept)
+	if err != nil {
+		return err
+	}
+	notes, err := credentials.Notes()
 	if err == nil {
-		_, err = credentials.InitSuccessor(dir, box.Box, box.Site, box.Addr)
+		err = becomeOwnerOf(dir) // only now, since the kept copy may be root's alone
+	}
+	if err == nil {
+		_, err = credentials.InitSuccessor(dir, box.Box, box.Site, identity.Notes{Advertise: box.Addr, Seeds: notes.Seeds})
 	}
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ A backup has the bytes of private buckets, and none of the network's keys. So al
 			}
 			result := map[string]any{
 				"snapshot": r.Snapshot.Name, "position": r.Snapshot.Position, "versions": r.Files, "bytes": r.Bytes,
-				"new_files": r.NewFiles, "new_bytes": r.NewBytes, "mended": r.Mended, "lacking": len(r.Lacking),
+				"new_files": r.NewFiles, "new_bytes": r.NewBytes, "mended": r.Mended, "lacking": len(r.Lacking), "damaged": len(r.Damaged),
 			}
 			err = in.show(result, func(w io.Writer) {
 				fmt.Fprintf(w, "snapshot %s has %d versions, %s; copied %d new files, %s\n", r.Snapshot.Name, r.Files, size(r.Bytes), r.NewFiles, size(r.NewBytes))
@@ -47,7 +47,7 @@ A backup has the bytes of private buckets, and none of the network's keys. So al
 					fmt.Fprintf(w, "%d files of the backup were damaged, and have been replaced\n", r.Mended)
 				}
 			})
-			return cmp.Or(DescribeFailures("the backup is partial, since these versions could not be read", r.Lacking), err)
+			return cmp.Or(DescribeFailures("the backup is partial, since these versions could not be read", r.Lacking), describeDamage(r.Damaged), err)
 		},
 	}
 	// Finds rot in the backup while the network can still mend it. Off, since it reads the whole backup, where a run otherwise reads none of it.
@@ -96,13 +96,13 @@ func (in *invocation) checkBackup(cmd *cobra.Command, store backup.Store, name s
 		return err
 	}
 	progress := in.newProgress("")
-	files, bad, err := backup.Check(cmd.Context(), store, s, progress.update)
+	v, err := backup.Check(cmd.Context(), store, s, progress.update)
 	progress.end()
-	err = cmp.Or(err, DescribeFailures("snapshot "+s.Name+" can't give these versions back", bad))
+	err = cmp.Or(err, DescribeFailures("snapshot "+s.Name+" can't give these versions back", v.Bad), describeDamage(v.Damaged))
 	if err != nil {
 		return err
 	}
-	return in.say(map[string]any{"snapshot": s.Name, "versions": files}, "snapshot %s is sound, with %d versions", s.Name, files)
+	return in.say(map[string]any{"snapshot": s.Name, "versions": v.Files}, "snapshot %s is sound, with %d versions", s.Name, v.Files)
 }
 
 func (in *invocation) restoreFiles(cmd *cobra.Command, store backup.Store) error {
@@ -129,6 +129,15 @@ func (in *invocation) adviseOnTransfer(cmd *cobra.Command, err error) error {
 		return errors.New("interrupted; run it again, and it goes on from what has been copied")
 	}
 	return in.advise(err)
+}
+
+// describeDamage is an error that names the first few of some blobs. It is nil if there are none.
+func describeDamage(blobs []string) error {
+	if len(blobs) == 0 {
+		return nil
+	}
+	named := strings.Join(blobs[:min(len(blobs), mostFailuresNamed)], "\n  ")
+	return fmt.Errorf("the newest snapshot is sound, but these files of earlier ones are damaged (%d in all); replace them from another copy, or remove them:\n  %s", len(blobs), named)
 }
 
 // DescribeFailures is an error that names the first few versions, and why each failed. It is nil if there are none.

@@ -198,7 +198,7 @@ func (p *adminPorts) Short(ctx context.Context) (files []backup.File, _ error) {
 		}
 		after = page.Last
 		for _, v := range page.Short {
-			f := backup.File{Name: v.Name, Version: v.Version, Size: v.Bytes}
+			f := backup.File{Name: v.Name, Version: v.Version, Size: v.Bytes, IsVariant: v.Variant}
 			copy(f.Root[:], v.Root)
 			files = append(files, f)
 		}

@@ -130,9 +130,9 @@ func restored(t *testing.T, store Store) *catalog.Catalog {
 	path := filepath.Join(t.TempDir(), "catalog.db")
 	s := must(Find(t.Context(), store, ""))
 	lacking, err := RestoreLedger(t.Context(), store, s, "ours", authority, path)
-	_, bad, checkErr := Check(t.Context(), store, s, func(_, _ int64) {})
-	if err != nil || checkErr != nil || len(lacking)+len(bad) > 0 {
-		t.Fatal(err, checkErr, lacking, bad)
+	v, checkErr := Check(t.Context(), store, s, func(_, _ int64) {})
+	if err != nil || checkErr != nil || len(lacking)+len(v.Bad)+len(v.Damaged) > 0 {
+		t.Fatal(err, checkErr, lacking, v)
 	}
 	c := must(catalog.Open(path))
 	t.Cleanup(func() { c.Close() })

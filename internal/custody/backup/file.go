@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -39,10 +41,12 @@ type File struct {
 	Version object.Version
 	Root    object.Hash
 	Size    int64
+	// IsVariant marks a compressed variant. The plain bytes serve every reader, so to lack one is no loss.
+	IsVariant bool
 }
 
 func fileOf(r object.Record) File {
-	return File{Name: r.Name, Version: r.Version, Root: r.Root, Size: r.Size}
+	return File{Name: r.Name, Version: r.Version, Root: r.Root, Size: r.Size, IsVariant: r.Upload.IsEncoded()}
 }
 
 func (f File) blob() string { return fmt.Sprintf("%s-%d", blobName(filesDir, f.Root), f.Size) }
@@ -52,14 +56,24 @@ func blobName(dir string, hash [32]byte) string {
 	return dir + "/" + hex.EncodeToString(hash[:1]) + "/" + hex.EncodeToString(hash[:])
 }
 
-// filesAfter lists those of a catalogue that come after a version, oldest first.
-func filesAfter(c *catalog.Catalog, after object.Version) (files []File) {
-	for page := c.Scan(after, scanRecords); len(page) > 0; page = c.Scan(after, scanRecords) {
-		for _, r := range page {
-			after = r.Version
-			if r.HasFile() {
-				files = append(files, fileOf(r))
+// recordsAfter gives those of a catalogue that come after a version, oldest first.
+func recordsAfter(c *catalog.Catalog, after object.Version) iter.Seq[object.Record] {
+	return func(yield func(object.Record) bool) {
+		for page := c.Scan(after, scanRecords); len(page) > 0; page = c.Scan(page[len(page)-1].Version, scanRecords) {
+			for _, r := range page {
+				if !yield(r) {
+					return
+				}
 			}
+		}
+	}
+}
+
+// filesAfter lists the files of those records.
+func filesAfter(c *catalog.Catalog, after object.Version) (files []File) {
+	for r := range recordsAfter(c, after) {
+		if r.HasFile() {
+			files = append(files, fileOf(r))
 		}
 	}
 	return files
@@ -167,6 +181,16 @@ func verifyFile(ctx context.Context, store Store, f File) error {
 type Failure struct {
 	File
 	Err error
+}
+
+func (f Failure) isGone() bool { return errors.Is(f.Err, ErrGone) }
+
+// isAbsentVariant reports whether it is of a variant that the backup never had.
+func (f Failure) isAbsentVariant() bool { return f.IsVariant && errors.Is(f.Err, ErrAbsent) }
+
+// losses lists the failures that are not of variants.
+func losses(failures []Failure) []Failure {
+	return slices.DeleteFunc(slices.Clone(failures), func(f Failure) bool { return f.IsVariant })
 }
 
 // A fatalError ends all transfers, since it would befall every one.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// epochsDir has an empty blob for each epoch that a restore has opened, so that no later one gives its numbers again.
+	// epochsDir has a blob for each epoch that a restore has opened, so that no later one gives its numbers again.
 	epochsDir = "epochs"
 	// maxPasses bounds how often a restore goes over what is still short. passPause lets a box that has just started catch up.
 	maxPasses = 8
@@ -37,6 +37,9 @@ func RestoreLedger(ctx context.Context, store Store, s Snapshot, network string,
 		return nil, err
 	}
 	defer c.Close()
+	if err := s.checkRivals(ctx, store, c); err != nil {
+		return nil, err
+	}
 	sizes, err := store.List(ctx, filesDir)
 	if err != nil {
 		return nil, err
@@ -48,24 +51,45 @@ func RestoreLedger(ctx context.Context, store Store, s Snapshot, network string,
 			lacking = append(lacking, Failure{File: f, Err: fmt.Errorf("%s %w", f.blob(), ErrDamaged)})
 		}
 	}
-	return lacking, c.Flush()
+	return losses(lacking), c.Flush()
 }
 
-// Check reads all of a snapshot, and lists the versions that it could not give back. It has no key, so it checks hashes and no signature.
-func Check(ctx context.Context, store Store, s Snapshot, progress Progress) (files int, bad []Failure, _ error) {
+// A Verdict is what Check found.
+type Verdict struct {
+	// Files counts the snapshot's versions, and Bad are those that it could not give back.
+	Files int
+	Bad   []Failure
+	// Damaged are blobs of other snapshots.
+	Damaged []string
+}
+
+// Check reads all of a snapshot and, unless that was named, the rest of the store. It has no key, so it checks hashes and no signature.
+func Check(ctx context.Context, store Store, s Snapshot, progress Progress) (Verdict, error) {
 	scratch, err := os.MkdirTemp("", "tidewater-backup-")
 	if err != nil {
-		return 0, nil, err
+		return Verdict{}, err
 	}
 	defer os.RemoveAll(scratch)
 	c, err := s.build(ctx, store, filepath.Join(scratch, "catalog.db"), func(_, _ []byte) bool { return true })
 	if err != nil {
-		return 0, nil, err
+		return Verdict{}, err
 	}
 	defer c.Close()
+	if err := s.checkRivals(ctx, store, c); err != nil {
+		return Verdict{}, err
+	}
 	all := filesAfter(c, 0)
-	bad, err = transferAll(ctx, all, MaxTransfers, progress, func(ctx context.Context, f File) error { return verifyFile(ctx, store, f) })
-	return len(all), bad, err
+	bad, err := transferAll(ctx, all, MaxTransfers, progress, func(ctx context.Context, f File) error { return verifyFile(ctx, store, f) })
+	v := Verdict{Files: len(all), Bad: slices.DeleteFunc(bad, Failure.isAbsentVariant)}
+	if err != nil || !s.isDefault {
+		return v, err
+	}
+	isRead := map[string]bool{}
+	for _, f := range all {
+		isRead[f.blob()] = true
+	}
+	v.Damaged, err = scrubRest(ctx, store, isRead)
+	return v, err
 }
 
 // UsedEpoch is the highest that the store knows of: that of any snapshot, or of any restore from it.
@@ -75,9 +99,7 @@ func UsedEpoch(ctx context.Context, store Store) (epoch uint64, _ error) {
 		return 0, err
 	}
 	for _, name := range names {
-		digits, _, _ := strings.Cut(name, "-")
-		position, _ := strconv.ParseUint(digits, 10, 64) // another program's file counts for nothing
-		epoch = max(epoch, object.Epoch(object.Version(position)))
+		epoch = max(epoch, object.Epoch(positionIn(name)))
 	}
 	notes, err := store.List(ctx, epochsDir)
 	for name := range notes {
@@ -87,10 +109,12 @@ func UsedEpoch(ctx context.Context, store Store) (epoch uint64, _ error) {
 	return epoch, err
 }
 
-// NoteEpoch records that a restore has opened an epoch.
-func NoteEpoch(ctx context.Context, store Store, epoch uint64) error {
-	return store.Put(ctx, fmt.Sprint(epochsDir, "/", epoch), strings.NewReader(""))
+// NoteEpoch records that a restore has opened an epoch, and which snapshots it chose among.
+func NoteEpoch(ctx context.Context, store Store, epoch uint64, snapshots []string) error {
+	return store.Put(ctx, epochBlob(epoch), strings.NewReader(strings.Join(snapshots, "\n")))
 }
+
+func epochBlob(epoch uint64) string { return fmt.Sprint(epochsDir, "/", epoch) }
 
 // A Target is a running network. An error that is wrapped by Fatal ends the restore.
 type Target interface {
@@ -160,6 +184,7 @@ func summarise(outcomes map[File]error, short []File) (r Refill) {
 		r.Short = append(r.Short, Failure{File: f, Err: cmp.Or(outcomes[f], errStillShort)})
 		delete(outcomes, f)
 	}
+	r.Short = slices.DeleteFunc(r.Short, Failure.isAbsentVariant)
 	for f, err := range outcomes {
 		if err == nil {
 			r.Files++

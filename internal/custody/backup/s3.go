@@ -7,21 +7,33 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 const (
-	// s3Attempts, with the library's backoff, outlasts an election at a server that is another Tidewater.
-	s3Attempts = 6
-	// s3AnswerTime is how long a server may take over a request that it has had whole.
+	// The pause between attempts doubles from the first of these to the second, and up to half is taken off at random.
+	s3FirstPause   = 100 * time.Millisecond
+	s3LongestPause = 5 * time.Second
+	// s3Attempts span over a minute, which outlasts a server's election or restart.
+	s3Attempts = 25
+	// s3FirstAttempts span a few seconds. They are all that a server gets until it has been seen to work, since its address may be mistyped.
+	s3FirstAttempts = 7
+	// s3Downloads is how often a body that breaks off is asked for.
+	s3Downloads = 4
+	// s3AnswerTime is how long a server may take to give or take another byte.
 	s3AnswerTime = 2 * time.Minute
 )
 
@@ -29,6 +41,7 @@ const (
 type bucket struct {
 	client       *s3.Client
 	name, prefix string
+	hasWorked    *atomic.Bool
 }
 
 // openS3 takes its settings from the usual variables of the environment, and looks nowhere else.
@@ -39,11 +52,16 @@ func openS3(location string) (Store, error) {
 		return nil, errors.New("a backup in S3 needs s3://BUCKET/PREFIX, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	options := s3.Options{
-		Region:           cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Credentials:      aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return keys, nil }),
-		RetryMaxAttempts: s3Attempts,
+		Region:      cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return keys, nil }),
+		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
+			o.MaxAttempts = s3Attempts
+			o.Backoff = retry.BackoffDelayerFunc(s3Pause)
+			o.RateLimiter = ratelimit.None // MaxTransfers bounds the retries, and all of those meet an outage together
+			o.Retryables = append(o.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}})
+		}),
 		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.ResponseHeaderTimeout = s3AnswerTime
+			t.DialContext = dialS3
 			t.MaxIdleConnsPerHost = MaxTransfers
 		}),
 	}
@@ -55,36 +73,90 @@ func openS3(location string) (Store, error) {
 	if options.Region == "" {
 		return nil, errors.New("a backup in S3 needs AWS_REGION, or AWS_ENDPOINT_URL for a server that is not Amazon's")
 	}
-	return bucket{client: s3.New(options), name: name, prefix: prefix}, nil
+	return bucket{client: s3.New(options), name: name, prefix: prefix, hasWorked: new(atomic.Bool)}, nil
+}
+
+func s3Pause(attempt int, _ error) (time.Duration, error) {
+	pause := min(s3FirstPause<<min(attempt, s3FirstAttempts), s3LongestPause)
+	return pause - rand.N(pause/2), nil
+}
+
+func dialS3(ctx context.Context, network, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: awshttp.DefaultDialConnectTimeout}
+	conn, err := dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return watchedConn{Conn: conn}, nil
+}
+
+// A watchedConn fails once no byte has moved, either way, for s3AnswerTime.
+type watchedConn struct{ net.Conn }
+
+func (c watchedConn) extended() net.Conn {
+	_ = c.SetDeadline(time.Now().Add(s3AnswerTime)) // it fails only once the connection is closed
+	return c.Conn
+}
+
+func (c watchedConn) Read(p []byte) (int, error)  { return c.extended().Read(p) }
+func (c watchedConn) Write(p []byte) (int, error) { return c.extended().Write(p) }
+
+// statusOf is that of the answer that an error stands for, or zero.
+func statusOf(err error) int {
+	answer, isAnswer := errors.AsType[*awshttp.ResponseError](err)
+	if !isAnswer {
+		return 0
+	}
+	return answer.HTTPStatusCode()
 }
 
 func (b bucket) key(name string) string { return strings.TrimPrefix(path.Join(b.prefix, name), "/") }
 
 // Put goes by way of a nameless file, since a request is signed with its body's hash, and may be sent again.
 func (b bucket) Put(ctx context.Context, name string, r io.Reader) error {
-	spool, err := os.CreateTemp("", "tidewater-backup-")
+	file, err := spool(r)
 	if err != nil {
 		return err
 	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return err
-	}
-	size, err := io.Copy(spool, r)
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
 	}
-	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.key(name)), Body: io.NewSectionReader(spool, 0, size), ContentLength: &size})
+	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.key(name)), Body: io.NewSectionReader(file, 0, size), ContentLength: &size})
 	return err
 }
 
+// Get goes by way of one too, since the library does not ask again for a body that breaks off.
 func (b bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	got, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.key(name))})
-	if answer, ok := errors.AsType[*awshttp.ResponseError](err); ok && answer.HTTPStatusCode() == http.StatusNotFound {
-		return nil, fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), fs.ErrNotExist)
+	for download := 1; ; download++ {
+		body, err := b.open(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		file, err := spool(body)
+		body.Close()
+		if err == nil {
+			return file, nil
+		}
+		if download == s3Downloads {
+			return nil, fmt.Errorf("read s3://%s/%s: %w", b.name, b.key(name), err)
+		}
 	}
-	if err != nil {
+}
+
+func (b bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {
+	got, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.key(name))}, func(o *s3.Options) {
+		if !b.hasWorked.Load() {
+			o.RetryMaxAttempts = s3FirstAttempts
+		}
+	})
+	if err != nil && statusOf(err) != http.StatusNotFound {
 		return nil, err
+	}
+	b.hasWorked.Store(true)
+	if err != nil {
+		return nil, fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), fs.ErrNotExist)
 	}
 	return got.Body, nil
 }
@@ -105,8 +177,12 @@ func (b bucket) List(ctx context.Context, folder string) (map[string]int64, erro
 	return sizes, nil
 }
 
-func (b bucket) IsPublic(ctx context.Context, name string) bool {
+func (b bucket) IsPublic(ctx context.Context, name string) (bool, error) {
 	asAnybody := func(o *s3.Options) { o.Credentials = nil }
 	_, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.key(name))}, asAnybody)
-	return err == nil
+	switch statusOf(err) {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return false, nil
+	}
+	return true, err
 }

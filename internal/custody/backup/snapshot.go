@@ -11,6 +11,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -44,6 +45,11 @@ type Snapshot struct {
 	Position object.Version   `cbor:"4,keyasint"`
 	// BeganUnix is by the clock of the machine that made it.
 	BeganUnix int64 `cbor:"5,keyasint"`
+	// Tenure says whose history Position is in, as in a catalog.Place. An earlier build left it zero.
+	Tenure uint64 `cbor:"6,keyasint,omitempty"`
+
+	// isDefault says that nobody named it, so that it must not give up what another snapshot has. See checkRivals.
+	isDefault bool
 }
 
 // Began is when the backup did.
@@ -61,7 +67,7 @@ func (s *Snapshot) save(ctx context.Context, store Store) error {
 	return store.Put(ctx, snapshotsDir+"/"+s.Name, bytes.NewReader(encoded))
 }
 
-// Snapshots names those in a store, oldest first.
+// Snapshots names those in a store, by position.
 func Snapshots(ctx context.Context, store Store) (names []string, _ error) {
 	sizes, err := store.List(ctx, snapshotsDir)
 	for _, blob := range slices.Sorted(maps.Keys(sizes)) {
@@ -72,22 +78,36 @@ func Snapshots(ctx context.Context, store Store) (names []string, _ error) {
 	return names, err
 }
 
-// Find reads a snapshot, or the newest if no name is given.
+// Find reads a snapshot, or the one that goes furthest if no name is given.
 func Find(ctx context.Context, store Store, name string) (Snapshot, error) {
 	if _, err := Network(ctx, store); err != nil {
 		return Snapshot{}, err
 	}
+	isDefault := name == ""
 	names, err := Snapshots(ctx, store)
 	switch {
 	case err != nil:
 		return Snapshot{}, err
 	case len(names) == 0:
 		return Snapshot{}, errors.New("no backup there was ever finished: it has no snapshot")
-	case name == "":
+	case isDefault:
 		name = names[len(names)-1]
 	case !slices.Contains(names, name):
 		return Snapshot{}, fmt.Errorf("the backup has no snapshot %q; its newest is %s", name, names[len(names)-1])
 	}
+	s, err := readSnapshot(ctx, store, name)
+	s.isDefault = isDefault
+	return s, err
+}
+
+// positionIn reads a snapshot's position from its name. It is zero for another program's file.
+func positionIn(name string) object.Version {
+	digits, _, _ := strings.Cut(name, "-")
+	position, _ := strconv.ParseUint(digits, 10, 64)
+	return object.Version(position)
+}
+
+func readSnapshot(ctx context.Context, store Store, name string) (Snapshot, error) {
 	encoded, err := readBlob(ctx, store, snapshotsDir+"/"+name)
 	if err != nil {
 		return Snapshot{}, err

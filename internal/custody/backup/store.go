@@ -4,6 +4,7 @@
 //	files/ab/abcd…-1024  a version's exact bytes, named for their root hash and their size
 //	ledger/ab/abcd…      a page of the catalogue, or a run of later entries, named for its SHA-256
 //	snapshots/…          one for each backup that was finished: which pages and runs make it up
+//	epochs/3             one for each epoch that a restore has opened: the names of the snapshots that were there then
 //
 // Nothing is ever changed or deleted, and a snapshot is written last. So a backup can be interrupted at any moment, and the next sends only what is new.
 package backup
@@ -31,8 +32,8 @@ type Store interface {
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
 	// List gives the size of each blob under a folder, by its whole name.
 	List(ctx context.Context, folder string) (map[string]int64, error)
-	// IsPublic reports whether anybody may read a blob.
-	IsPublic(ctx context.Context, name string) bool
+	// IsPublic reports whether anybody may read a blob, which must exist. An error is no answer.
+	IsPublic(ctx context.Context, name string) (bool, error)
 }
 
 // Open finds the store at a folder's path, or at s3://BUCKET/PREFIX.
@@ -116,7 +117,7 @@ func (f folder) List(ctx context.Context, dir string) (map[string]int64, error) 
 	return sizes, err
 }
 
-func (folder) IsPublic(context.Context, string) bool { return false }
+func (folder) IsPublic(context.Context, string) (bool, error) { return false, nil }
 
 // tidy removes what killed backups were writing. Whatever it can't remove only takes room.
 func (f folder) tidy() {
@@ -126,4 +127,21 @@ func (f folder) tidy() {
 			os.Remove(f.path(partialDir + "/" + entry.Name()))
 		}
 	}
+}
+
+// spool copies all that r gives to a nameless file, which is then at its start.
+func spool(r io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "tidewater-backup-")
+	if err != nil {
+		return nil, err
+	}
+	err = os.Remove(file.Name())
+	if err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(file, 0), r)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,18 +9,12 @@ import (
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"harborline.example/tidewater/internal/ledger/archive"
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/chain"
-	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -71,8 +64,10 @@ type Result struct {
 	// Files and Bytes count all its versions. NewFiles and NewBytes are what had to be copied, and Mended those that replaced damaged ones.
 	Files, NewFiles, Mended int
 	Bytes, NewBytes         int64
-	// Lacking are the versions that could not be read. Without them it is partial.
+	// Lacking are the versions that could not be read, other than compressed variants. Without them it is partial.
 	Lacking []Failure
+	// Damaged are the blobs of other snapshots that Verify found so, and that the network can't replace.
+	Damaged []string
 }
 
 // A taking is a backup under way.
@@ -83,6 +78,8 @@ type taking struct {
 	// scratch has the catalogue, which is as of the snapshot.
 	scratch   string
 	catalogue *catalog.Catalog
+	// churning has the names that have had a version released during the backup.
+	churning map[object.Name]bool
 
 	mu sync.Mutex
 	// stored has the size of each blob that the store had at the start, and sound those that are known to be good since.
@@ -93,7 +90,7 @@ type taking struct {
 
 // Take adds a snapshot to a store. It has every version that was acknowledged before the call, or else what had replaced that when it was released.
 func Take(ctx context.Context, source Source, store Store, o Options) (Result, error) {
-	t := &taking{Options: o, source: source, store: store, sound: map[string]bool{}}
+	t := &taking{Options: o, source: source, store: store, sound: map[string]bool{}, churning: map[object.Name]bool{}}
 	t.result.Snapshot.BeganUnix = time.Now().Unix()
 	err := t.openStore(ctx)
 	if err == nil {
@@ -111,8 +108,13 @@ func Take(ctx context.Context, source Source, store Store, o Options) (Result, e
 		t.result.Files++
 		t.result.Bytes += f.Size
 	}
-	t.result.Snapshot.Position = t.catalogue.Position()
+	end := t.catalogue.Summary().Here()
+	t.result.Snapshot.Position = end.Position
+	t.result.Snapshot.Tenure = end.Tenure
 	err = t.result.Snapshot.save(ctx, store)
+	if err == nil && o.Verify {
+		t.result.Damaged, err = scrubRest(ctx, store, t.sound)
+	}
 	return t.result, err
 }
 
@@ -141,102 +143,45 @@ func (t *taking) openStore(ctx context.Context) error {
 	return err
 }
 
+// copyUntilWhole ends when the store has every file of the catalogue, but for those that have failed maxTries times.
+// A file that is gone is never given up: the catalogue is then behind, and catches up.
 func (t *taking) copyUntilWhole(ctx context.Context) error {
 	wanted, err := t.takeCatalogue(ctx)
 	tries := map[object.Version]int{}
 	for round := 1; err == nil; round++ {
 		var failures []Failure
-		failures, err = transferAll(ctx, wanted, MaxTransfers, t.Progress, t.copyFile)
-		wanted = nil
+		failures, err = transferAll(ctx, t.churningFirst(wanted), MaxTransfers, t.Progress, t.copyFile)
 		isWorthAnother := false
 		for _, f := range failures {
 			tries[f.Version]++
-			wanted = append(wanted, f.File)
-			isWorthAnother = isWorthAnother || tries[f.Version] < maxTries
+			isWorthAnother = isWorthAnother || f.isGone() || tries[f.Version] < maxTries
 		}
-		t.result.Lacking = failures
-		if err != nil || !isWorthAnother || round == maxRounds {
+		t.result.Lacking = losses(failures)
+		if err != nil || !isWorthAnother {
 			break
+		}
+		if round == maxRounds {
+			return fmt.Errorf("versions were released faster than they could be copied, in each of %d rounds; run it again, and it goes on from what has been copied", maxRounds)
 		}
 		if !slices.ContainsFunc(failures, func(f Failure) bool { return tries[f.Version] == 1 }) {
 			sleep.For(ctx, tryPause)
 		}
-		wanted, err = t.catchUp(ctx, wanted)
+		wanted, err = t.catchUp(ctx, failures)
 	}
 	return err
 }
 
-// takeCatalogue starts from a new catalogue, and lists all its files.
-func (t *taking) takeCatalogue(ctx context.Context) ([]File, error) {
-	t.dropCatalogue()
-	stream, err := t.source.Catalogue(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	s := &t.result.Snapshot
-	s.Runs = nil
-	saves, saving := errgroup.WithContext(ctx)
-	saves.SetLimit(MaxTransfers)
-	t.catalogue, err = archive.Build(t.cataloguePath(), func(add func([]byte) error) (_ chain.Mark, err error) {
-		s.Manifest, err = archive.Read(stream, func(page []byte) error {
-			saves.Go(func() error { return t.savePart(saving, page) })
-			return cmp.Or(saving.Err(), add(page))
-		})
-		return s.Manifest.Mark, err
-	})
-	err = cmp.Or(saves.Wait(), err)
-	if err != nil {
-		return nil, err
-	}
-	return filesAfter(t.catalogue, 0), t.checkPrivacy(ctx)
-}
-
-// checkPrivacy keeps a private bucket's bytes from a store that anybody can read.
-func (t *taking) checkPrivacy(ctx context.Context) error {
-	for name, b := range t.catalogue.Buckets() {
-		if b.HasPrivate() && t.store.IsPublic(ctx, networkBlob) {
-			return fmt.Errorf("anybody can read that S3 bucket, and the backup would have what is private in bucket %q; make it private first", name)
-		} else if b.HasPrivate() {
-			break
+// churningFirst puts first the files that are the likeliest to be released before their turn.
+func (t *taking) churningFirst(files []File) []File {
+	var first, rest []File
+	for _, f := range files {
+		if t.churning[f.Name] {
+			first = append(first, f)
+		} else {
+			rest = append(rest, f)
 		}
 	}
-	return nil
-}
-
-func (t *taking) cataloguePath() string { return filepath.Join(t.scratch, "catalog.db") }
-
-func (t *taking) dropCatalogue() {
-	if t.catalogue != nil {
-		t.catalogue.Close()
-		t.catalogue = nil
-		tables.Remove(t.cataloguePath())
-	}
-}
-
-// catchUp brings the catalogue up to date. It lists those of some files that are still in that, and the new ones.
-func (t *taking) catchUp(ctx context.Context, wanted []File) ([]File, error) {
-	encoded, err := t.source.Entries(ctx, t.catalogue.Position())
-	if errors.Is(err, ErrGone) {
-		return t.takeCatalogue(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	before := t.catalogue.Position()
-	run, err := archive.Apply(t.catalogue, encoded, func(catalog.Change) {})
-	if errors.Is(err, chain.ErrDiverged) { // a recovery has given this history up
-		return t.takeCatalogue(ctx)
-	}
-	if err == nil && len(run.Entries) > 0 {
-		t.result.Snapshot.Runs = append(t.result.Snapshot.Runs, sha256.Sum256(encoded))
-		err = t.savePart(ctx, encoded)
-	}
-	isReleased := func(f File) bool {
-		r, kept := t.catalogue.Lookup(f.Version)
-		return !kept || !r.HasFile()
-	}
-	return append(filesAfter(t.catalogue, before), slices.DeleteFunc(wanted, isReleased)...), err
+	return append(first, rest...)
 }
 
 func (t *taking) savePart(ctx context.Context, part []byte) error {
@@ -279,15 +224,15 @@ func (t *taking) ensure(name string, size int64, verify, write func() error) (is
 	storedBytes, isStored := t.stored[name]
 	isSound := t.sound[name]
 	t.mu.Unlock()
-	if isSound || isStored && storedBytes == size && (!t.Verify || verify() == nil) {
-		return false, nil
-	}
-	if err := write(); err != nil {
-		return false, err
+	isGood := isSound || isStored && storedBytes == size && (!t.Verify || verify() == nil)
+	if !isGood {
+		if err := write(); err != nil {
+			return false, err
+		}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	isNew = !t.sound[name] // another version with the same bytes may have come first
+	isNew = !isGood && !t.sound[name] // another version with the same bytes may have come first
 	t.sound[name] = true
 	if isNew && isStored {
 		t.result.Mended++

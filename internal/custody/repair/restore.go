@@ -18,25 +18,35 @@ import (
 // like any surplus. Repair would do as much with that one copy, but this says when it is done.
 
 const (
-	// shortPage is how many records Short looks at in one call.
-	shortPage = 4096
+	// One call of Short looks at shortPage records, or at as many as have shortPageBytes, which a slow disk reads in under a minute.
+	shortPage      = 4096
+	shortPageBytes = 128 << 20
 	// restoreWait leaves time for silent holders to be replaced.
 	restoreWait = 2 * time.Minute
 )
 
-// Short asks the holders about the next records after a version, and lists those whose floors are not whole.
+// An Audit has holders read their copies of some versions, and returns those whose floors are not whole.
+type Audit func(context.Context, []object.Version) (short map[object.Version]bool)
+
+// Short audits the next records after a version, and lists those whose floors are not whole.
 // It returns the last that it looked at, or zero if there were none.
-func (rp *Repairer) Short(ctx context.Context, after object.Version) (short []object.Record, last object.Version, _ error) {
-	var records []object.Record
-	for _, rec := range rp.cfg.Ledger.Scan(after, shortPage) {
+func (rp *Repairer) Short(ctx context.Context, after object.Version, audit Audit) (short []object.Record, last object.Version, _ error) {
+	var versions []object.Version
+	var bytes int64
+	records := rp.cfg.Ledger.Scan(after, shortPage)
+	for _, rec := range records {
 		last = rec.Version
 		if rec.HasFile() {
-			records = append(records, rec)
+			versions = append(versions, rec.Version)
+			bytes += rec.Size
+		}
+		if bytes >= shortPageBytes {
+			break
 		}
 	}
-	found := rp.findCopies(ctx, records, "")
+	isShort := audit(ctx, versions)
 	for _, rec := range records {
-		if rp.plightOf(found[rec.Version]) != plightWholeElsewhere && !rp.hasLeftTheCatalogue(rec.Version) {
+		if isShort[rec.Version] && !rp.hasLeftTheCatalogue(rec.Version) {
 			short = append(short, rec)
 		}
 	}
@@ -45,6 +55,9 @@ func (rp *Repairer) Short(ctx context.Context, after object.Version) (short []ob
 
 // Restore makes a version's floor whole, from its bytes. They are checked against its record.
 func (rp *Repairer) Restore(ctx context.Context, rec object.Record, bytes io.Reader) error {
+	if rp.cfg.Floor.Has(rec) {
+		_ = rp.cfg.Floor.Verify(rec) // which condemns a copy that is bad or gone, so that it is made again
+	}
 	err := rp.makeCopy(ctx, rec, source{pull: pullFrom(bytes)}, atOnce)
 	if err == nil {
 		_, err = io.Copy(io.Discard, bytes) // they are all left, if the box had its copy

@@ -49,6 +49,8 @@ type ShortVersion struct {
 	Version object.Version `json:"version"`
 	Bytes   int64          `json:"bytes"`
 	Root    []byte         `json:"root"`
+	// Variant marks a compressed variant of another version.
+	Variant bool `json:"variant,omitempty"`
 }
 
 func (fe *Frontend) routeRecovery() {
@@ -129,7 +131,7 @@ func (fe *Frontend) shortVersions(r *http.Request) (any, error) {
 	short, last, err := fe.cfg.Recovery.Short(r.Context(), after)
 	page := ShortPage{Last: last}
 	for _, s := range short {
-		page.Short = append(page.Short, ShortVersion{Name: s.Name, Version: s.Version, Bytes: s.Size, Root: s.Root[:]})
+		page.Short = append(page.Short, ShortVersion{Name: s.Name, Version: s.Version, Bytes: s.Size, Root: s.Root[:], Variant: s.Upload.IsEncoded()})
 	}
 	return page, err
 }

@@ -129,6 +129,7 @@ func Build(path string, fill func(add func(page []byte) error) (chain.Mark, erro
 }
 
 // Apply carries out an encoded run that continues a catalogue, and returns it. It leaves the Seal to a Signer.
+// changed sees the catalogue as the change's own entry left it.
 func Apply(c *catalog.Catalog, encoded []byte, changed func(catalog.Change)) (chain.Run, error) {
 	run, err := wire.DecodeRow[chain.Run](encoded)
 	if err != nil {
@@ -138,10 +139,13 @@ func Apply(c *catalog.Catalog, encoded []byte, changed func(catalog.Change)) (ch
 	if err == nil {
 		err = checkFormat(catalog.FormatBegunBy(news.Entries))
 	}
-	if err == nil {
-		c.Apply(news.Entries, changed)
+	if err != nil {
+		return news, err
 	}
-	return news, err
+	for entry := range slices.Chunk(news.Entries, 1) {
+		c.Apply(entry, changed)
+	}
+	return news, nil
 }
 
 func checkFormat(f catalog.Format) error {

@@ -12,13 +12,9 @@ import (
 
 // InitSuccessor is Init for a network that exists, and whose boxes may all be gone. It makes another trusted box's credentials
 // from a kept copy of one's. That box founds no ledger: it is there to be restored onto.
-func (c *Credentials) InitSuccessor(dir string, box roster.Box, site roster.Site, advertise string) (*Credentials, error) {
+func (c *Credentials) InitSuccessor(dir string, box roster.Box, site roster.Site, notes Notes) (*Credentials, error) {
 	if _, err := os.Stat(filepath.Join(dir, certificateFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a box's credentials; use an empty directory", dir)
-	}
-	notes, err := c.Notes()
-	if err != nil {
-		return nil, err
 	}
 	key, err := BoxKey(dir)
 	if err != nil {
@@ -28,5 +24,5 @@ func (c *Credentials) InitSuccessor(dir string, box roster.Box, site roster.Site
 	if err != nil {
 		return nil, err
 	}
-	return Accept(dir, grant, Notes{Advertise: advertise, Seeds: notes.Seeds})
+	return Accept(dir, grant, notes)
 }
