@@ -33,6 +33,15 @@ func (l *Ledger) checkAlarm() error {
 	return object.Refuse(object.NotNow, "%s has proved that the ledger has forked, and an operator must choose a branch; see `tidewater status`", witness)
 }
 
+// checkHalt refuses while a recovery has halted this box.
+func (l *Ledger) checkHalt() error {
+	by := l.court.HaltedBy()
+	if by == "" {
+		return nil
+	}
+	return object.Refuse(object.NotNow, "a recovery was forced on %s, and nothing is acknowledged until that box has started; see docs/guides/recovery.md", by)
+}
+
 // DismissForks keeps this branch of the history. The others that have raised an alarm never raise one again.
 func (l *Ledger) DismissForks(ctx context.Context) error {
 	if l.Format() < catalog.Format4 {

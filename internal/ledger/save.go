@@ -51,13 +51,15 @@ type savers struct {
 	net      peer.Network
 	catalog  *catalog.Catalog
 	answered replica.Signal
+	// checkOwn refuses if this box may not count itself.
+	checkOwn func() error
 
 	mu sync.Mutex
 	of map[roster.Box]saver
 }
 
 func newSavers(net peer.Network, c *catalog.Catalog) *savers {
-	return &savers{net: net, catalog: c, of: map[roster.Box]saver{}}
+	return &savers{net: net, catalog: c, checkOwn: func() error { return nil }, of: map[roster.Box]saver{}}
 }
 
 // askAhead asks about the next entry before it exists. In a quiet ledger that is the write's own, and the answer comes with the receipt.
@@ -91,7 +93,7 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		saved = append(saved, leader, s.net.Self().Box)
 		members := s.catalog.Roster()
 		if isFloor(members, saved) {
-			return nil
+			return s.checkOwn()
 		}
 		if !isFloor(members, append(saved, awaited...)) && askMore() {
 			continue
@@ -147,10 +149,7 @@ func (s *savers) askLocked(ctx context.Context, box roster.Box, position object.
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveTime)
 		defer cancel()
-		place, err := wire.Ask[catalog.Place](ctx, s.net, box, peer.KindLedgerSave, peer.Urgent, position)
-		if err == nil && place == (catalog.Place{}) { // the last release says only yes
-			place = catalog.Place{Position: position, Tenure: s.catalog.TenureOf(position).ID}
-		}
+		place, _ := wire.Ask[catalog.Place](ctx, s.net, box, peer.KindLedgerSave, peer.Urgent, position)
 		s.note(box, position, place)
 	}()
 }
@@ -180,5 +179,6 @@ func (l *Ledger) answerSave(ctx context.Context, _ roster.Member, position objec
 	if err := l.awaitOwn(ctx, position); err != nil {
 		return catalog.Place{}, err
 	}
-	return l.catalog.Summary().Here(), nil
+	place := l.catalog.Summary().Here()
+	return place, l.checkHalt()
 }

@@ -63,7 +63,8 @@ type Evidence struct {
 	// has been fresh in this run: a leader had gone on by then, so waiting would undo no fork, and let a thief stop elections.
 	Beyond chain.Mark
 	Holder roster.Box
-	// Rival is a trusted box whose history contradicts this one, and has a leader while this has none. Raft must not mix the two.
+	// Rival is a trusted box whose history contradicts this one, and has a leader while this has none, or whose recovery has halted this box.
+	// Raft must not mix the two.
 	Rival roster.Box
 }
 
@@ -77,6 +78,10 @@ type Court struct {
 	summons chan roster.Box
 	// wasFresh is set once the box has been seen to have a lease.
 	wasFresh atomic.Bool
+
+	dir     string
+	halting sync.Mutex // held while halt and its file change
+	halt    atomic.Pointer[halt]
 
 	mu       sync.Mutex
 	exhibits map[roster.Box]exhibit
@@ -192,7 +197,7 @@ func (c *Court) weigh(e *exhibit) bool {
 func (c *Court) Evidence() Evidence {
 	position := c.replica.Position()
 	fresh := c.isFresh()
-	var found Evidence
+	found := Evidence{Rival: c.HaltedBy()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for box, e := range c.exhibits {
@@ -211,6 +216,7 @@ func (c *Court) Evidence() Evidence {
 // Run asks those who were summoned, and reviews what stands, until ctx ends.
 func (c *Court) Run(ctx context.Context) {
 	for {
+		c.forgetSpentHalt()
 		var boxes []roster.Box
 		var due <-chan time.Time
 		if c.net.Self().Trusted {

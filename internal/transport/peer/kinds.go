@@ -36,6 +36,9 @@ const KindLedgerLend Kind = 35
 // The ledger's word on one name.
 const KindLedgerConsult Kind = 36
 
+// A forced recovery's order to stop the epoch that it is to follow.
+const KindLedgerHalt Kind = 39
+
 // The ledger's names of holders.
 const (
 	KindAnnouncements Kind = 41 + iota // 40 was in use before format 4
