@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // This is expected to fail: see journal/bugs/lone-heal-is-noticed-late.md.
@@ -24,7 +25,9 @@ func TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds(t *testing.T) {
 		site, _ := sites.NextProbe(began.Add(after), nil)
 		probed[site] = true
 	}
+	var symptom error
 	if len(probed) < silent {
-		t.Skipf("known bug: lone-heal-is-noticed-late: only %d of %d were", len(probed), silent)
+		symptom = fmt.Errorf("only %d of %d were", len(probed), silent)
 	}
+	knownbug.Expect(t, "lone-heal-is-noticed-late", symptom)
 }

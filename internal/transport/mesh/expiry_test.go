@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
@@ -30,8 +31,6 @@ func TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf(t *te
 		time.Sleep(2 * identity.Lifetime)
 		w.start(w.enrol("a", "north"), nil)
 		b := w.start(newcomer, nil)
-		if err := b.echo("a"); err != nil {
-			t.Skipf("known bug: future-date-refuses-a-new-site-mate: %v", err)
-		}
+		knownbug.Expect(t, "future-date-refuses-a-new-site-mate", b.echo("a"))
 	})
 }
