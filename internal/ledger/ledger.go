@@ -157,8 +157,12 @@ func Open(c Config) (*Ledger, error) {
 		l.vetting[i].turn = make(chan struct{}, 1)
 	}
 	l.savers = newSavers(c.Net, l.catalog)
+	l.savers.checkOwn = l.checkHalt
 	l.adopting = make(chan struct{}, 1)
 	l.court = witness.New(c.Net, r)
+	if err := l.court.TakeHalts(c.Dir); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	l.court.OnProof = l.raiseAlarm
 	l.loans, err = borrowed.Open(filepath.Join(c.Dir, loansDir), r)
 	if err == nil && c.Found && !restarted {

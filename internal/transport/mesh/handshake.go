@@ -137,13 +137,16 @@ func (m *Mesh) admit(certified roster.Member, members *roster.Roster) error {
 	return nil
 }
 
+// anyBox, in place of a name, lets a handshake end with whichever box of the network is there.
+const anyBox roster.Box = ""
+
 func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Box, protocols ...string) (*secured, error) {
 	stream := &secured{}
 	config := m.baseConfig()
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		stream.peer, err = m.identify(state)
-		if err == nil && stream.peer.Box != box {
+		if err == nil && box != anyBox && stream.peer.Box != box {
 			return fmt.Errorf("%w: the box at that address is %s", errRefused, stream.peer.Box)
 		}
 		return err
