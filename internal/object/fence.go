@@ -15,6 +15,8 @@ func (f Fence) Admits(newest Record) bool { return newest.Version <= f.Position 
 type Basis struct {
 	Name    Name   `cbor:"1,keyasint,omitempty"`
 	Setting string `cbor:"2,keyasint,omitempty"`
+	// Bucket stands for its publishes and releases.
+	Bucket string `cbor:"3,keyasint,omitempty"`
 }
 
 // A Sender is the client of a write of one name, as the ledger needs to know it.

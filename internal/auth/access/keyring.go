@@ -79,6 +79,21 @@ func (k *Keyring) MightPublish(id, bucket string) bool {
 	return !e.Grant.Revoked && e.Grant.MayPublish(bucket) == nil
 }
 
+// IsUnheardOf reports whether an ID may be that of a token which was made since this box last had news.
+func (k *Keyring) IsUnheardOf(id string) bool {
+	if !idForm.MatchString(id) {
+		return false
+	}
+	_, known := k.lookup(id)
+	return !known
+}
+
+// IDIn is the ID of the token in an Authorization header.
+func IDIn(authorization string) string {
+	_, token, _ := strings.Cut(authorization, " ")
+	return IDOf(strings.TrimSpace(token))
+}
+
 // Revoked reports whether this box has heard that a token was revoked. It may not have heard of the token at all.
 func (k *Keyring) Revoked(id string) bool {
 	value, _ := k.settings.Setting(settingPrefix + id)

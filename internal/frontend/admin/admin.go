@@ -246,6 +246,11 @@ func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) (ac
 // guard lets a request through if it is admitted, and names its caller.
 func (fe *Frontend) guard(allowed func(access.Grant) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id := access.IDIn(r.Header.Get("Authorization"))
+		if fe.cfg.Keyring.IsUnheardOf(id) && fe.cfg.Ledger.CatchUp(context.WithoutCancel(r.Context())) != nil {
+			reply.Problem(w, api.ErrTokenUnheardOf)
+			return
+		}
 		grant, err := fe.admit(allowed, r)
 		if err != nil {
 			reply.Problem(w, err)

@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"reflect"
@@ -9,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/object"
@@ -106,18 +110,61 @@ func (c *call) deleteBucket() error {
 	if err := c.needBucket(currentBucket); err != nil {
 		return err
 	}
-	if c.hasObjects(c.bucket) {
-		return fault.New(http.StatusConflict, "BucketNotEmpty", "delete the bucket's objects first")
+	if err := c.needEmpty(); err != nil {
+		return errBucketNotEmpty()
 	}
-	// What S3 can set goes with the bucket. Privacy stays, for the sake of the old versions.
-	unset := object.BucketChange{ExpireAfterMs: new(int64), Index: new(""), Fallback: new(""), CORS: &[]object.CORSRule{}}
-	if err := c.configure(unset); err != nil {
+	was := c.Catalog.Bucket(c.bucket)
+	tags, _ := c.Settings.Setting(bucketTagsPrefix + c.bucket)
+	whileEmpty := *c
+	whileEmpty.ctx = caller.BasedOn(c.ctx, object.Basis{Bucket: c.bucket}, c.needEmpty)
+	if err := whileEmpty.dismantle(); !errors.Is(err, errGainedObject) {
+		return c.noContent(err)
+	}
+	// An object came between two of the steps, so the bucket stays, as it was.
+	if err := c.configure(settableByS3(was)); err != nil {
+		return err
+	}
+	return cmp.Or(c.set(bucketTagsPrefix+c.bucket, string(tags)), errBucketNotEmpty())
+}
+
+func errBucketNotEmpty() error {
+	return fault.New(http.StatusConflict, "BucketNotEmpty", "delete the bucket's objects first")
+}
+
+var errGainedObject = object.Refuse(object.Conflict, "the bucket has an object")
+
+func (c *call) needEmpty() error {
+	if c.hasObjects(c.bucket) {
+		return errGainedObject
+	}
+	return nil
+}
+
+// settableByS3 is the change that gives a bucket those of another's settings that go with its deletion. Privacy stays, for the sake of the old versions.
+func settableByS3(b object.Bucket) object.BucketChange {
+	return object.BucketChange{ExpireAfterMs: &b.ExpireAfterMs, Index: &b.Index, Fallback: &b.Fallback, CORS: new(append([]object.CORSRule{}, b.CORS...))}
+}
+
+// dismantle takes the mark last, so that a bucket which is made again has no expiry left over.
+func (c *call) dismantle() error {
+	if err := c.configure(settableByS3(object.Bucket{})); err != nil {
 		return err
 	}
 	if err := c.set(bucketTagsPrefix+c.bucket, ""); err != nil {
 		return err
 	}
-	return c.noContent(c.set(bucketPrefix+c.bucket, bucketDeleted))
+	return c.set(bucketPrefix+c.bucket, bucketDeleted)
+}
+
+// whileBucketLasts gives a context whose writes are refused once the bucket has been deleted.
+func (c *call) whileBucketLasts() context.Context {
+	key := bucketPrefix + c.bucket
+	return caller.BasedOn(c.ctx, object.Basis{Setting: key}, func() error {
+		if mark, _ := c.Settings.Setting(key); string(mark) == bucketDeleted && !c.hasObjects(c.bucket) {
+			return object.Refuse(object.NotNow, "bucket %s was deleted during the write, so that had no effect", c.bucket)
+		}
+		return nil
+	})
 }
 
 // creationDates gives when each bucket was made, as nearly as is known. It may include deleted ones.

@@ -160,6 +160,9 @@ func (c *call) serve() (err error) {
 	if err := c.checkACL(); err != nil {
 		return err
 	}
+	if c.turn != nil && op.method != http.MethodDelete {
+		c.ctx = c.whileBucketLasts()
+	}
 	return op.serve(c)
 }
 
@@ -219,7 +222,7 @@ func (c *call) authenticate(public bool) error {
 	}
 	c.signedInHeader = !claim.IsPresigned()
 	c.accessKey = claim.AccessKey
-	secretKey, grant, err := c.Keyring.SecretKey(claim.AccessKey)
+	secretKey, grant, err := c.secretKey(claim.AccessKey)
 	if err != nil {
 		if public && object.AsRefusal(err).Reason == object.Forbidden {
 			return nil // an ordinary box can check no signature, and a public read needs none
@@ -242,6 +245,18 @@ func (c *call) authenticate(public bool) error {
 		}
 	}
 	return err
+}
+
+// secretKey makes sure before it calls a key foreign, since no tool tries again after that.
+func (c *call) secretKey(accessKey string) (string, access.Grant, error) {
+	secretKey, grant, err := c.Keyring.SecretKey(accessKey)
+	if err == nil || object.AsRefusal(err).Reason != object.Unauthenticated {
+		return secretKey, grant, err
+	}
+	if err := api.AwaitToken(c.ctx, c.Catalog, c.Keyring, accessKey); err != nil {
+		return "", grant, err
+	}
+	return c.Keyring.SecretKey(accessKey)
 }
 
 // bearer is the Authorization header, if it has a token in place of a signature.

@@ -68,7 +68,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 		return err
 	}
 	fresh := fe.cfg.Catalog.Fresh(r.Context()) // after a start or a pause, hear of revoked tokens first
-	grant, err := fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	grant, err := fe.authenticate(r)
 	if err != nil {
 		return err
 	}

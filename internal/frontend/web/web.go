@@ -147,7 +147,11 @@ func (fe *Frontend) tellSite(w http.ResponseWriter, r *http.Request) {
 
 // authenticate checks a request's token.
 func (fe *Frontend) authenticate(r *http.Request) (access.Grant, error) {
-	return fe.cfg.Keyring.Bearer(first(r.Header, "Authorization"))
+	authorization := first(r.Header, "Authorization")
+	if err := api.AwaitToken(r.Context(), fe.cfg.Catalog, fe.cfg.Keyring, access.IDIn(authorization)); err != nil {
+		return access.Grant{}, err
+	}
+	return fe.cfg.Keyring.Bearer(authorization)
 }
 
 // admit returns when a write may go ahead, and its body be read. u says what will become of that.

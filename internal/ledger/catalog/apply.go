@@ -78,7 +78,8 @@ type step struct {
 	lacksTags     bool
 	enrolled      []enrolment // those that have changed, in order
 	venuesChanged bool
-	usage         usageRow // the one that was last read or written
+	deployed      deployedFiles // of the bucket that was last asked about
+	usage         usageRow      // the one that was last read or written
 }
 
 // applyOnce carries out a request, unless it has expired or is a repeat. Refusals are remembered too: a repeat of
@@ -268,6 +269,7 @@ func (s *step) release(which object.Record) object.Reason {
 		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
 	}
 	s.leaveStub(r)
+	s.noteReplaced(&r)
 	s.remove(r)
 	s.reviewDeletion(r.Name)
 	return 0
@@ -295,6 +297,7 @@ func (s *step) raiseHorizon(bucket string, deletion object.Version) {
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
 	s.dropTags(&r)
+	s.dropReplacement(&r)
 	if isWithheld(&s.View, r) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}

@@ -86,9 +86,7 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 		return release, object.Refuse(object.NotFound, "the release before bucket %s's present one is just the same, and no earlier one was recorded; deploy the folder that you want", bucket)
 	}
 	release.Rules = earlier.Rules
-	var version object.Version
-	for _, step := range earlier.Files {
-		version += step
+	for _, version := range earlier.Files.versions() {
 		file, kept := c.Lookup(version)
 		if !kept {
 			return release, ErrFileReleased

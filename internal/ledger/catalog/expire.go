@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"math"
+	"slices"
+	"strings"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -15,6 +17,9 @@ func (w *sweep) hasExpired(stampMs int64) bool {
 func (w *sweep) expire(r *object.Record) bool {
 	newest, isAlone := w.newestOf(r)
 	if !w.hasExpired(lastPublishMs(newest)) || w.isCarried(newest) {
+		if next, hasPassed := w.replacementOf(r.Name, r.Version, w.Policy.ExpiryMs); hasPassed && !next.IsDeletion {
+			return w.releaseBefore(r.Name, min(r.Version+1, newest.Version))
+		}
 		return r.Deleted && !w.followsReleasedPublish(r) || w.releaseBefore(r.Name, r.Version)
 	}
 	if !isAlone && !w.releaseBefore(r.Name, newest.Version) {
@@ -43,11 +48,35 @@ func (w *sweep) isCarried(newest *object.Record) bool {
 	if w.hasExpired(w.carriedMs) || newest.Deleted && w.hasExpired(newest.ElapsedMs) {
 		return false
 	}
-	if published, _ := w.nthWithBytes(newest.Name, 1); published.Stored == 0 {
+	if published, _ := w.nthWithBytes(newest.Name, 1); published.Stored == 0 || w.isServices(&published) {
 		return false
 	}
 	w.RestartMs = dueMs(w.carriedMs, w.Policy.ExpiryMs)
 	return true
+}
+
+// deployedFiles are the staged versions of a bucket's last two releases, in order.
+type deployedFiles struct {
+	bucket   string
+	versions []object.Version
+}
+
+// isServices reports whether a link was made by a service's transaction. No release can have a file under a writable prefix,
+// unless that was made writable afterwards.
+func (s *step) isServices(link *object.Record) bool {
+	name := link.Name.Bucket()
+	bucket := s.buckets.byName[name]
+	covers := func(prefix string) bool { return strings.HasPrefix(link.Name.Key(), prefix) }
+	if s.Format < Format5 || !bucket.Powers.IsWritable(link.Name.Key()) && !slices.ContainsFunc(bucket.OnceWritable, covers) {
+		return false
+	}
+	if s.deployed.bucket != name { // a sweep is the last entry of its step, so no release comes between two calls
+		h, _ := get[history](&s.View, releases, name)
+		s.deployed = deployedFiles{bucket: name, versions: append(h.Files.versions(), h.Before.versions()...)}
+		slices.Sort(s.deployed.versions)
+	}
+	_, isDeployed := slices.BinarySearch(s.deployed.versions, link.Stored)
+	return !isDeployed
 }
 
 // end releases a name's last version. The entry at hand is its deletion, and the bucket's horizon is all the record of that.

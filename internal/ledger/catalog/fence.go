@@ -80,10 +80,10 @@ func (v fenceView) admits(c *Command) bool {
 	if c.Fence == nil || g.lastChange == nil || v.format < g.fencedFrom {
 		return true
 	}
-	return max(g.lastChange(v, c), v.lastOfBasis(c.Basis)) <= c.Fence.Position
+	return max(g.lastChange(v, c), v.lastOfBasis(c.Basis, c.Fence.Position)) <= c.Fence.Position
 }
 
-func (v fenceView) lastOfBasis(b object.Basis) (last object.Version) {
+func (v fenceView) lastOfBasis(b object.Basis, fence object.Version) (last object.Version) {
 	if v.format < Format5 {
 		return 0
 	}
@@ -93,7 +93,24 @@ func (v fenceView) lastOfBasis(b object.Basis) (last object.Version) {
 	if b.Setting != "" {
 		last = max(last, v.lastOrder(&Command{Key: b.Setting}))
 	}
+	if b.Bucket != "" {
+		last = max(last, v.buckets.byName[b.Bucket].Release, v.publishAfter(fence, b.Bucket))
+	}
 	return last
+}
+
+// publishAfter finds a version after a position that is, or may be, a bucket's. A waiting client's fence is recent, so there are few to look at.
+func (v fenceView) publishAfter(position object.Version, bucket string) (found object.Version) {
+	const mostSearched = 2048
+	searched := 0
+	v.Ascend(records, numberKey(position+1), func(_ string, row []byte) bool {
+		searched++
+		if r := decode[object.Record](row); r.Name.Bucket() == bucket || searched == mostSearched {
+			found = r.Version
+		}
+		return found == 0
+	})
+	return found
 }
 
 func (v fenceView) lastWritten(name object.Name) object.Version {

@@ -123,6 +123,9 @@ var overtakenRequests = map[string]func(*site) (request Command, later func()){
 			s.order(Command{Op: OpSet, Key: "tags", Value: []byte("new"), Fence: &object.Fence{Position: s.Position()}})
 		}
 	},
+	"a setting, by a write in the bucket that it found empty": func(s *site) (Command, func()) {
+		return Command{Op: OpSet, Key: "mark", Basis: object.Basis{Bucket: "app"}}, func() { s.write("clip", 1) }
+	},
 	"a setting, by a write of the name that it read": func(s *site) (Command, func()) {
 		return Command{Op: OpSet, Key: "tags", Basis: object.Basis{Name: "app/clip"}}, func() { s.write("clip", 1) }
 	},

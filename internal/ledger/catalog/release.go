@@ -24,6 +24,15 @@ func FilesOf(versions []object.Version) Files {
 	return steps
 }
 
+// versions undoes FilesOf.
+func (f Files) versions() []object.Version {
+	versions := slices.Clone(f)
+	for i := 1; i < len(versions); i++ {
+		versions[i] += versions[i-1]
+	}
+	return versions
+}
+
 // A releasePlan is a deploy or a rollback beside the release that it would replace.
 type releasePlan struct {
 	steps           Files
@@ -141,9 +150,7 @@ func succeedRules(old, next object.SiteRules, release object.Version) *object.Si
 
 // filesOf finds those of some files that are staged in a bucket, one for each name, sorted by byName.
 func filesOf(view *tables.View, bucket string, steps Files) (files []object.Record) {
-	var v object.Version
-	for _, step := range steps {
-		v += step
+	for _, v := range steps.versions() {
 		r, _ := get[object.Record](view, records, numberKey(v))
 		isFile := r.Staged && !r.Upload.IsEncoded()
 		if isFile && r.Name.Bucket() == bucket {

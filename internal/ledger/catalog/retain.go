@@ -93,6 +93,9 @@ func (w *sweep) oldestKept(newest *object.Record) object.Version {
 			return 0
 		}
 		oldest = aged[0]
+		if _, hasPassed := w.replacementOf(newest.Name, oldest, w.Policy.KeepMs); hasPassed {
+			oldest = min(oldest+1, newest.Version)
+		}
 	}
 	count := min(w.Policy.KeepVersions, math.MaxInt32-1)
 	if count == 0 || w.hasCountEnded(newest) {
