@@ -26,7 +26,11 @@ func (c *call) copyObject() error {
 	}
 	defer from.Close()
 	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.Type(), Meta: from.Record.Meta}
-	upload.BeganUnixMs = from.Record.DateUnixMs() // so that a mirror is never newer than its source's next version
+	upload.BeganUnixMs = from.Record.DateUnixMs() // which is its date until the ledger has format 5
+	upload.Copied = &object.Source{}
+	if from.ofNewest {
+		upload.Copied = &object.Source{Name: from.Record.Name, Version: from.Record.Version}
+	}
 	replaceTags := c.r.Header.Get("X-Amz-Tagging-Directive") == "REPLACE"
 	replaceMeta := c.r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
 	ontoItself := from.Record.Name == c.name && from.ofNewest

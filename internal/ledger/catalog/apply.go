@@ -247,9 +247,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	r.ElapsedMs = s.Time.ElapsedMs
 	r.Stub = nil
 	r.Dating = nil
-	if s.Format >= Format4 && !r.Staged {
-		r = r.DatedAfter(previous)
-	}
+	r = s.date(r, previous)
 	r.IdleMs = 0
 	if r.Deleted && previous.Version != 0 {
 		r.IdleMs = r.ElapsedMs - previous.ElapsedMs + previous.IdleMs
