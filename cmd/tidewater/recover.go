@@ -80,7 +80,14 @@ func (r *recoverer) run(cmd *cobra.Command) (box.Recovery, error) {
 	if found.Epoch != 0 {
 		describeSearch(out, found.Report)
 	}
+	if found.HasHalted {
+		fmt.Fprintln(out, "The boxes that answered were told to acknowledge nothing more, until a box starts on which a recovery has succeeded.")
+	}
 	switch {
+	case errors.Is(err, box.ErrParted):
+		return found, fmt.Errorf("%w. To keep it, recover on one of its boxes, or restore one of its snapshots. To do without it, add --give-up", err)
+	case errors.Is(err, box.ErrUnhalted):
+		return found, fmt.Errorf("%w. Stop them, and run this again", err)
 	case errors.Is(err, box.ErrUnobtained):
 		return found, fmt.Errorf("%w. Try again, see docs/guides/recovery.md, or do without them with --give-up", err)
 	case errors.Is(err, box.ErrLacksBackup):
@@ -116,7 +123,12 @@ func describeSearch(out io.Writer, r recovery.Report) {
 		}
 	}
 	list("Silent, and may have more: %s", names(r.Silent))
-	list("Still hear from a leader, so a recovery may not be needed, and would give up what is written from now on: %s", names(r.Led))
+	list("Behind NAT, and did not dial this box. If they are running, restart them with --join and this box's address: %s", names(r.Hidden))
+	list("Still hear from a leader, so a recovery may not be needed: %s", names(r.Led))
+	list("Could not be halted: %s", names(r.Unhalted))
+	if r.OwnParted {
+		fmt.Fprintln(out, "This disk has another history, which is given up.")
+	}
 	list("Have another history, which is given up: %s", positions(r.Parted))
 	list("Have more, which could not be fetched and verified: %s", positions(r.Unobtained))
 }

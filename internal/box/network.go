@@ -166,6 +166,9 @@ func (b *box) wireNetwork() error {
 		}
 	}
 	b.add("seeds", b.keepSeeds(notes))
+	if b.cfg.Join != "" {
+		b.add("contact", func(ctx context.Context) error { return b.network.KeepContact(ctx, b.cfg.Join) })
+	}
 	return nil
 }
 

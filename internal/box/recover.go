@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/recovery"
 	"harborline.example/tidewater/internal/object"
@@ -38,6 +40,8 @@ type RecoveryOrder struct {
 type Recovery struct {
 	recovery.Report
 	Epoch uint64
+	// HasHalted says that the boxes in reach were told to acknowledge nothing until they are in a new epoch.
+	HasHalted bool
 }
 
 // ErrUnobtained stops a recovery that would give up entries which a box in reach has. The Recovery names the boxes.
@@ -45,6 +49,12 @@ var ErrUnobtained = errors.New("some boxes have entries that could not be fetche
 
 // ErrLacksBackup stops a restore that would leave out some of its own snapshot.
 var ErrLacksBackup = errors.New("that history parts from the backup's, so it lacks some of what the snapshot has")
+
+// ErrParted stops a recovery that would give up the history of a box in reach, or a restore that would give up the disk's own.
+var ErrParted = errors.New("that would give up another history, and all that was acknowledged only there")
+
+// ErrUnhalted stops a recovery while a box in reach may go on acknowledging writes.
+var ErrUnhalted = errors.New("some trusted boxes have a leader, and could not be halted")
 
 // Recover opens a new epoch on the stopped box whose directories cfg names, after the longest history that it can find.
 func Recover(ctx context.Context, cfg Config, order RecoveryOrder) (Recovery, error) {
@@ -113,36 +123,59 @@ func (b *box) recover(ctx context.Context, files ledger.Config, order RecoveryOr
 		return Recovery{}, err
 	}
 	defer search.Close()
+	if err := search.AddSetAside(b.cfg.LedgerDir()); err != nil {
+		return Recovery{}, err
+	}
 	if order.FromDisk != "" {
 		err = b.addDisk(search, order.FromDisk)
 	} else if order.FromBackup != nil {
 		err = search.AddBackup(func(path string) error { return order.FromBackup(b.credentials.NetworkID(), b.credentials, path) })
 	}
-	if err == nil {
-		err = b.askOthers(ctx, search, notes.Seeds)
-	}
 	if err != nil {
 		return Recovery{}, err
 	}
-	r := Recovery{Report: search.Report()}
-	next := max(r.LatestEpoch, order.UsedEpoch) + 1
-	r.Epoch = cmp.Or(order.Epoch, next)
-	if r.Epoch < next || r.Epoch > object.MaxEpoch {
-		return r, fmt.Errorf("the epoch must be from %d to %d", next, object.MaxEpoch)
-	}
-	if len(r.Unobtained) > 0 && !order.GiveUp {
-		return r, ErrUnobtained
-	}
-	if r.LacksBackup && !order.GiveUp {
-		return r, ErrLacksBackup
-	}
-	if _, err := ledger.Recoverer(search.Catalog(), files.Self); err != nil {
+	r, err := b.consultOthers(ctx, search, order, files.Self, notes.Seeds)
+	if err != nil {
 		return r, err
+	}
+	if !order.Force {
+		return r, nil
+	}
+	if search.Catalog().Summary().Format != catalog.Format4 { // the only one in which a new epoch stays open to the last release
+		if err := b.raiseLabel(); err != nil {
+			return r, err
+		}
 	}
 	if err := search.Keep(); err != nil {
 		return r, err
 	}
-	_, err = ledger.Recover(files, r.Epoch, order.Force)
+	return r, ledger.Recover(files, ledger.Recovery{Epoch: r.Epoch, InDoubt: r.MayGiveUp()})
+}
+
+// judge refuses a recovery that would give up what the order does not allow it to.
+func (order RecoveryOrder) judge(search *recovery.Search, self roster.Member) (Recovery, error) {
+	r := Recovery{Report: search.Report()}
+	next := max(r.LatestEpoch, order.UsedEpoch) + 1
+	r.Epoch = cmp.Or(order.Epoch, next)
+	isRestore := order.FromBackup != nil
+	supersedesByName := order.Epoch != 0 && !isRestore // an epoch is named in order to outrank another history
+	switch {
+	case r.Epoch < next || r.Epoch > object.MaxEpoch:
+		return r, fmt.Errorf("the epoch must be from %d to %d", next, object.MaxEpoch)
+	case order.GiveUp:
+	case len(r.Unobtained) > 0:
+		return r, ErrUnobtained
+	case r.LacksBackup:
+		return r, ErrLacksBackup
+	case len(r.Parted) > 0 && !supersedesByName, r.OwnParted && isRestore:
+		return r, ErrParted
+	case len(r.Unhalted) > 0:
+		return r, ErrUnhalted
+	}
+	if r.Position == 0 {
+		return r, errors.New("no ledger was found on this disk, or at any box in reach")
+	}
+	_, err := ledger.Recoverer(search.Catalog(), self)
 	return r, err
 }
 
@@ -168,22 +201,39 @@ func (b *box) addDisk(search *recovery.Search, dataDir string) error {
 	return search.AddDisk(found.Box, Config{DataDir: dataDir}.LedgerDir())
 }
 
-// askOthers connects as this box, at no address that any other knows.
-func (b *box) askOthers(ctx context.Context, search *recovery.Search, seeds []roster.Member) error {
-	dial, err := mesh.Dialer(cmp.Or(b.cfg.Proxy, b.cfg.lastProxy()))
-	if err != nil {
-		return fmt.Errorf("--proxy: %w", err)
+// listenAsSelf opens the port at which other boxes dial this one. A box that has none, on this machine, listens where none can.
+func listenAsSelf(ctx context.Context, members *roster.Roster, self roster.Member) (_ net.Listener, takesDials bool, _ error) {
+	listed, _ := members.Lookup(self.Box)
+	addr := cmp.Or(listed.Reach.Unpack().Local, listed.Addr, self.Addr)
+	if _, port, err := net.SplitHostPort(addr); err == nil {
+		for _, at := range []string{addr, ":" + port} { // its address may have changed since that roster
+			listener, err := mesh.Listen(ctx, at)
+			if err == nil {
+				return listener, true, nil
+			}
+		}
 	}
 	listener, err := mesh.Listen(ctx, "127.0.0.1:0")
+	return listener, false, err
+}
+
+// consultOthers connects as this box, and takes what the others have. If the recovery is to go ahead, it halts them.
+func (b *box) consultOthers(ctx context.Context, search *recovery.Search, order RecoveryOrder, self roster.Member, seeds []roster.Member) (Recovery, error) {
+	dial, err := mesh.Dialer(cmp.Or(b.cfg.Proxy, b.cfg.lastProxy()))
 	if err != nil {
-		return err
+		return Recovery{}, fmt.Errorf("--proxy: %w", err)
 	}
-	net := mesh.New(mesh.Config{
+	listener, takesDials, err := listenAsSelf(ctx, search.Catalog().Roster(), self)
+	if err != nil {
+		return Recovery{}, err
+	}
+	others := mesh.New(mesh.Config{
 		Credentials: b.credentials,
 		Self:        b.self,
 		Listener:    listener,
 		Dial:        dial,
 		Seeds:       seeds,
+		Met:         search.Met,
 		Log:         slog.New(slog.DiscardHandler),
 		Roster:      func() *roster.Roster { return search.Catalog().Roster() },
 		Revoked:     func(box roster.Box) bool { return search.Catalog().Revoked(box) },
@@ -192,6 +242,16 @@ func (b *box) askOthers(ctx context.Context, search *recovery.Search, seeds []ro
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	running.Go(func() { _ = net.Run(ctx) }) // it never fails
-	return search.Ask(ctx, net)
+	running.Go(func() { _ = others.Run(ctx) }) // it never fails
+	if err := search.Ask(ctx, others, takesDials); err != nil {
+		return Recovery{}, err
+	}
+	r, err := order.judge(search, self)
+	if err != nil || !order.Force {
+		return r, err
+	}
+	interruption := search.Halt(ctx, others)
+	r, err = order.judge(search, self)
+	r.HasHalted = r.Answered > 0
+	return r, cmp.Or(interruption, err)
 }

@@ -76,11 +76,11 @@ func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
 	n.stops["depot-1"]()
 	n.stops["mall-1"]()
 
-	deadEnd := must(mesh.Listen(t.Context(), "127.0.0.1:0")) // so that the boxes which know of the drain are out of reach
-	defer deadEnd.Close()
+	deadEnd := must(mesh.Listen(t.Context(), n.configs["quay-1"].PeerListen)) // so that the boxes which know of the drain are out of reach, both ways
 	cutOff := n.configs["quay-1"]
 	cutOff.Proxy = deadEnd.Addr().String()
 	must(Recover(t.Context(), cutOff, RecoveryOrder{Force: true}))
+	deadEnd.Close()
 	n.start("quay-1")
 	n.start("depot-1")
 	n.start("mall-1")

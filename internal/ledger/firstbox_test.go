@@ -88,9 +88,9 @@ func TestAnOnlyVoterThatWasShownALaterHeadWaitsThoughOnlyABoxThatIsBehindAnswers
 		n.backUp(soleVoter)
 		n.kill(behind)
 		ahead := without(n.all, soleVoter, behind)
-		n.seen(5*time.Second, n.publish(soleVoter, "maps/precious"), ahead)
+		n.giveRosterOrder(soleVoter, ahead)
 		n.trimLogs(ahead)
-		n.seen(10*time.Second, n.publish(soleVoter, "maps/later"), ahead)
+		n.giveRosterOrder(soleVoter, ahead)
 		n.kill(soleVoter)
 		n.restore(soleVoter)
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerSnapshot }) // or it would catch up, and rightly lead

@@ -12,17 +12,25 @@ import (
 
 var errForming = object.Refuse(object.NotNow, "the network needs three trusted boxes running, in at least two sites; add them with: tidewater invite --trusted")
 
-// checkVoters refuses what a ledger that is forming does not take. An abort changes nothing, and this box's enrolments may wait behind one.
+// checkVoters refuses what a ledger with too few voters does not take. One takes only changes to the roster. Two take orders and repairs
+// as well, since a theft may have led to the third's revocation. An abort changes nothing, and this box's enrolments may wait behind one.
 func (l *Ledger) checkVoters(c catalog.Command) error {
-	takesAll := !l.catalog.Summary().VoterSet.Forming && !l.MayBeSecondLedger()
-	if takesAll || c.IsForTheRoster() || c.Op == catalog.OpFormat || isAbort(c.Condition) {
+	if c.IsForTheRoster() || c.Op == catalog.OpFormat || isAbort(c.Condition) {
 		return nil
 	}
-	return errForming
+	set := l.catalog.Summary().VoterSet
+	voters := len(set.Voters())
+	if set.Forming || l.MayBeSecondLedger() || voters == 1 || voters < voting.MinVoters && c.ChangesVersions() {
+		return errForming
+	}
+	return nil
 }
 
 // awaitVoters is checkVoters, but first waits a little if the roster has the boxes that are needed.
 func (l *Ledger) awaitVoters(ctx context.Context, c catalog.Command) error {
+	if err := l.checkHalt(); err != nil {
+		return err
+	}
 	if l.checkVoters(c) != nil && voting.CanForm(voting.Eligible(l.Roster())) {
 		ctx, cancel := context.WithTimeout(ctx, electionTime)
 		defer cancel()
@@ -52,16 +60,21 @@ func (l *Ledger) MayBeSecondLedger() bool {
 // Met tells the ledger of a box that has shown its certificate. That may be the only way for a provisional ledger to learn of the network's.
 func (l *Ledger) Met(box roster.Box) {
 	if len(l.Roster().Members()) <= 1 {
-		l.follower.Hint(box, l.Position()+1)
+		l.Seek(box)
 	}
 	if l.replica.IsProvisional() {
 		l.court.Summon(box)
 	}
 }
 
+// Seek asks a box that is connected, and that the roster may not list, for any entries that this one lacks.
+func (l *Ledger) Seek(box roster.Box) {
+	l.follower.Hint(box, l.Position()+1)
+}
+
 // seekFormed has a provisional ledger ask for the entries of a box whose ledger has formed. Its leader would follow nobody.
 func (l *Ledger) seekFormed() {
 	if box := l.replica.Formed(); box != "" && l.replica.IsProvisional() {
-		l.follower.Hint(box, l.Position()+1)
+		l.Seek(box)
 	}
 }

@@ -172,7 +172,7 @@ func (n *network) clearNotes(box roster.Box) { n.noteDirs.Store(box, n.TempDir()
 // recoverOn forces a recovery on a box that is stopped.
 func (n *network) recoverOn(box roster.Box) {
 	n.Helper()
-	_, err := ledger.Recover(n.config(box), 0, true)
+	err := ledger.Recover(n.config(box), ledger.Recovery{})
 	n.require(err)
 	n.recovered.Store(box, true)
 }

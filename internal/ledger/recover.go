@@ -9,33 +9,42 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
+	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A Recovery is the epoch that a forced recovery opens.
-type Recovery struct{ Epoch uint64 }
+// A Recovery says how to open a new epoch.
+type Recovery struct {
+	// Epoch is the next, if it is zero.
+	Epoch uint64
+	// InDoubt says that something which was acknowledged may be given up.
+	InDoubt bool
+}
 
-// Recover has a stopped, trusted box open a new epoch after the history on its disk: the next, if epoch is zero.
-// Package recovery brings the longest history there first. Without force it only checks that it could.
-func Recover(c Config, epoch uint64, force bool) (_ Recovery, err error) {
+// Recover has a stopped, trusted box open a new epoch after the history on its disk. Package recovery brings the longest history there first.
+func Recover(c Config, recovery Recovery) (err error) {
 	r, err := replica.Open(c.Dir, c.Progress, c.Signer, slog.New(slog.DiscardHandler))
 	if err != nil {
-		return Recovery{}, err
+		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
 	if r.Position() == 0 {
-		return Recovery{}, errors.New("this disk has no ledger")
+		return errors.New("this disk has no ledger")
 	}
 	self, err := Recoverer(r.Catalog, c.Self)
 	if err != nil {
-		return Recovery{}, err
+		return err
 	}
-	recovery := Recovery{Epoch: cmp.Or(epoch, object.Epoch(max(r.Position(), r.Reached()))+1)}
-	if !force {
-		return recovery, nil
+	epoch := cmp.Or(recovery.Epoch, object.Epoch(max(r.Position(), r.Reached()))+1)
+	hold := catalog.HoldReleases
+	if recovery.InDoubt || r.Catalog.IsInDoubt() {
+		hold = catalog.HoldInDoubt
 	}
-	return recovery, voting.Found(c.Dir, r, self, recovery.Epoch)
+	if err := voting.Found(c.Dir, r, self, epoch, hold(epoch, r.Catalog.Summary().Tick)); err != nil {
+		return err
+	}
+	return witness.LiftHalt(c.Dir)
 }
 
 // Recoverer is a box as it will be in the roster once it has recovered from a catalogue, which need not have heard of it.

@@ -25,7 +25,7 @@ func (n *network) search(box roster.Box, steps ...func(*recovery.Search) error) 
 	}
 	defer s.Close()
 	defer n.Kill(box)
-	ask := func(s *recovery.Search) error { return s.Ask(n.Context(), n.Add(n.members[box])) }
+	ask := func(s *recovery.Search) error { return s.Ask(n.Context(), n.Add(n.members[box]), false) }
 	var report recovery.Report
 	keep := func(s *recovery.Search) error {
 		report = s.Report()

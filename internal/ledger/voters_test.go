@@ -31,7 +31,6 @@ func TestSmallNetworksPublish(t *testing.T) {
 	for name, s := range map[string]shape{
 		"two sites of two":   {sites: 2, boxes: 2},
 		"two sites of three": {sites: 2, boxes: 3},
-		"one trusted box":    {sites: 2, boxes: 2, trusted: func(site, box int) bool { return site+box == 0 }},
 		"one trusted site":   {sites: 3, boxes: 3, trusted: func(site, _ int) bool { return site == 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -300,7 +299,7 @@ func TestTheOnlyVoterOnAnEmptyDiskDoesNotLeadByAnOldRecordOfItsProgress(t *testi
 		time.Sleep(time.Second)
 		behind := []roster.Box{"s1-0", "s2-0"}
 		n.kill(behind...)
-		n.publish(voter, "maps/a")
+		n.giveRosterOrder(voter, nil)
 		n.kill(without(n.all, behind...)...)
 		n.wipe(voter)
 		if err := os.WriteFile(progress, copied, 0o600); err != nil {

@@ -41,6 +41,8 @@ type Catalog interface {
 	// CaughtUp refuses while nothing may be answered from the catalogue, as after a start on an old disk.
 	CaughtUp(context.Context) error
 	Fresh(context.Context) bool
+	// IsUnconfirmed reports whether a recovery, which no operator has confirmed, may have given up what followed a version.
+	IsUnconfirmed(object.Version) bool
 	// LastPeerAhead is when a box last showed that it was fresh, or ahead of this one.
 	LastPeerAhead() time.Time
 	// Rejoined is when the first did so again, after a cut.
@@ -189,7 +191,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 // answer takes a step to serve. If that misses, it adds what it has learnt to the evidence.
 func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *version.Step, e *version.Evidence) (missed bool, err error) {
 	a.Record = step.Record
-	a.Stale = step.Stale
+	a.Stale = step.Stale || q.Version == 0 && s.Catalog.IsUnconfirmed(step.Record.Version)
 	a.Private = len(s.kept) > 0 && s.kept[0].Private
 	var c choice
 	err = locate.ErrUnreachable

@@ -145,7 +145,7 @@ func TestAnOperatorGoesBackToTheLedgerOfAVoterThatWasRevoked(t *testing.T) {
 	lost, rest, late := revokeLostVoters(t, n)
 	survivor := rest[0]
 	survivor.Stop()
-	if said := recoverOn(t, survivor, "--from", lost[0].DataDir); !strings.Contains(said, "another history") || !strings.Contains(said, "Epoch 2") {
+	if said := recoverOn(t, survivor, "--from", lost[0].DataDir, "--give-up"); !strings.Contains(said, "another history") || !strings.Contains(said, "Epoch 2") {
 		t.Errorf("it must name the history that it gives up, and pass its epoch: %s", said)
 	}
 	survivor.Start()

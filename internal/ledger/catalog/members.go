@@ -74,7 +74,8 @@ func (s *step) enrol(c Command) object.Reason {
 		now.Member.Box = c.Member.Box
 		now.Removed = true
 		now.Revoked = true
-		if was.Token != unknownToken {
+		mayHaveBeenGivenUp := !known && len(s.Gaps) > 0 && s.Format >= Format5
+		if was.Token != unknownToken && !mayHaveBeenGivenUp {
 			s.endToken(was.Token) // which may well have been left on it
 		} else if !was.Revoked {
 			s.endTokensBefore(max(c.Record.PublishedUnixMs, s.Time.UnixMs))

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/snapshot"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -25,6 +28,11 @@ const (
 	sourceTime = 30 * time.Minute
 	// maxAsking is how many boxes are asked at once. If all 4,000 are silent, that takes two minutes at most.
 	maxAsking = 256
+	// dialInTime is allowed for boxes behind NAT to dial this one. One that is cut off tries a trusted box every 500 ms.
+	dialInTime = 8 * time.Second
+	dialInPoll = 100 * time.Millisecond
+	// maxQuestions is how often a box is asked that has a connection, and gives no answer.
+	maxQuestions = 3
 )
 
 // A head is a box's answer. Its mark is signed, or only a position on a trusted box's word, or zero.
@@ -34,6 +42,13 @@ type head struct {
 	trusted bool
 	// The rest are as in a follow.Offer.
 	answered, otherLedger, led bool
+}
+
+// A reply is a box's latest answer, and what came of it.
+type reply struct {
+	head
+	questions                    int
+	parted, unobtained, unhalted bool
 }
 
 // betterSourceFirst puts the latest epoch first. Within one, a trusted box's snapshot may be what an ordinary box's log goes on from.
@@ -50,35 +65,116 @@ func betterSourceFirst(a, b head) int {
 	return cmp.Compare(b.mark.Position, a.mark.Position)
 }
 
-// askHeads returns the heads of those of some boxes that answer, and keep this ledger.
-func (s *Search) askHeads(ctx context.Context, net peer.Network, boxes []roster.Box) (found []head) {
-	heads := make([]head, len(boxes))
+// Met tells the Search of a box that has shown its certificate. No history so far may name it.
+func (s *Search) Met(box roster.Box) { s.met.Store(box, true) }
+
+// Ask puts the question to every box that any history so far has named, or that dials this one, and takes what the furthest of them have.
+func (s *Search) Ask(ctx context.Context, net peer.Network, takesDials bool) error {
+	for began := time.Now(); ctx.Err() == nil; {
+		boxes := s.toAsk(net)
+		if len(boxes) > 0 {
+			s.askAndTake(ctx, net, boxes)
+			continue
+		}
+		if !takesDials || time.Since(began) > dialInTime || !s.expectsDials() {
+			break
+		}
+		sleep.For(ctx, dialInPoll)
+	}
+	return ctx.Err()
+}
+
+// toAsk lists the boxes that have not been asked, and the silent ones that have a connection now.
+func (s *Search) toAsk(net peer.Network) []roster.Box {
+	wanted := map[roster.Box]bool{}
+	for _, m := range slices.Concat(s.Catalog().Roster().Members(), s.cfg.Seeds) {
+		if s.replies[m.Box] == nil {
+			wanted[m.Box] = true
+		}
+	}
+	for key := range s.met.Range {
+		box := key.(roster.Box)
+		r := s.replies[box]
+		if (r == nil || !r.answered && r.questions < maxQuestions) && net.Link(box).Warm {
+			wanted[box] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(box roster.Box) bool { return box == net.Self().Box || s.Catalog().Revoked(box) })
+}
+
+// expectsDials reports whether a box behind NAT may have yet to dial. A backup's roster, which no box has brought up to date, may not show one.
+func (s *Search) expectsDials() bool {
+	isRosterOld := s.best.Load() == s.backup
+	for _, r := range s.replies {
+		isRosterOld = isRosterOld && r.mark.Position == 0
+	}
+	return isRosterOld || len(s.Report().Hidden) > 0
+}
+
+// askAndTake takes what some boxes have, and lists those that were silent.
+func (s *Search) askAndTake(ctx context.Context, net peer.Network, boxes []roster.Box) (silent []roster.Box) {
+	heads := askEach(boxes, func(box roster.Box) head { return s.askHead(ctx, net, box) })
+	slices.SortStableFunc(heads, betterSourceFirst)
+	for _, h := range heads {
+		r := cmp.Or(s.replies[h.box], &reply{})
+		s.replies[h.box] = r
+		r.questions++
+		if !h.answered {
+			silent = append(silent, h.box)
+			continue
+		}
+		r.head = h
+		if !h.otherLedger {
+			s.noteEpoch(h.mark.Position)
+			s.takeFrom(ctx, net, r)
+		}
+	}
+	return silent
+}
+
+func askEach[T any](boxes []roster.Box, ask func(roster.Box) T) []T {
+	answers := make([]T, len(boxes))
 	var asking errgroup.Group
 	asking.SetLimit(maxAsking)
 	for i, box := range boxes {
 		asking.Go(func() error {
-			heads[i] = s.askHead(ctx, net, box)
+			answers[i] = ask(box)
 			return nil
 		})
 	}
 	_ = asking.Wait() // none fails
-	for _, h := range heads {
-		if !h.answered {
-			s.report.Silent = append(s.report.Silent, h.box)
+	return answers
+}
+
+// reportReplies sorts the boxes by how they stand to the history that a report is of.
+func (s *Search) reportReplies(report *Report) {
+	for _, box := range slices.Sorted(maps.Keys(s.replies)) {
+		r := s.replies[box]
+		if !r.answered {
+			report.Silent = append(report.Silent, box)
+			member, _ := s.Catalog().Roster().Lookup(box)
+			if member.Hidden() {
+				report.Hidden = append(report.Hidden, box)
+			}
 			continue
 		}
-		s.report.Answered++
-		if h.led {
-			s.report.Led = append(s.report.Led, h.box)
+		report.Answered++
+		if r.mark.Position == 0 {
+			report.emptied++
 		}
-		if h.otherLedger {
-			s.report.Parted = append(s.report.Parted, Head{Box: h.box})
-			continue
+		if r.led {
+			report.Led = append(report.Led, box)
 		}
-		s.noteEpoch(h.mark.Position)
-		found = append(found, h)
+		if r.led && r.trusted && r.unhalted {
+			report.Unhalted = append(report.Unhalted, box)
+		}
+		listed := Head{Box: box, Position: r.mark.Position}
+		if r.parted || r.otherLedger || s.Catalog().GivenUp(listed.Position) {
+			report.Parted = append(report.Parted, listed)
+		} else if r.unobtained && listed.Position > report.Position {
+			report.Unobtained = append(report.Unobtained, listed)
+		}
 	}
-	return found
 }
 
 func (s *Search) askHead(ctx context.Context, net peer.Network, box roster.Box) head {
@@ -107,7 +203,8 @@ func (s *Search) isTrusted(box roster.Box) bool {
 }
 
 // takeFrom takes what a box has beyond the best history: its entries or, if those don't join up, its snapshot.
-func (s *Search) takeFrom(ctx context.Context, net peer.Network, h head) {
+func (s *Search) takeFrom(ctx context.Context, net peer.Network, r *reply) {
+	h := r.head
 	ctx, cancel := context.WithTimeout(ctx, sourceTime)
 	defer cancel()
 	parted, err := s.takeEntries(ctx, net, h)
@@ -115,12 +212,8 @@ func (s *Search) takeFrom(ctx context.Context, net peer.Network, h head) {
 	if errors.Is(err, chain.ErrForgotten) || parted && maySupersede {
 		parted, err = s.takeSnapshot(ctx, net, h)
 	}
-	listed := Head{Box: h.box, Position: h.mark.Position}
-	if parted {
-		s.report.Parted = append(s.report.Parted, listed)
-	} else if err != nil {
-		s.report.Unobtained = append(s.report.Unobtained, listed)
-	}
+	r.parted = parted
+	r.unobtained = err != nil
 }
 
 func (s *Search) takeEntries(ctx context.Context, net peer.Network, h head) (parted bool, _ error) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -51,6 +52,22 @@ func (s *Search) openScratch(fill func(dir string) error) (*candidate, error) {
 		return nil, err
 	}
 	return s.open(dir, replica.Progress{})
+}
+
+// openSetAside opens a copy of each history that has been set aside in a ledger's directory, the furthest first. One that is damaged is empty.
+func (s *Search) openSetAside(dir string) (candidates []*candidate, _ error) {
+	folders, err := replica.SetAside(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range slices.Backward(folders) {
+		c, err := s.openScratch(func(scratch string) error { return CopyLedger(scratch, folder) })
+		if err != nil {
+			return nil, fmt.Errorf("read what was set aside in %s; to do without it, move it elsewhere: %w", folder, err)
+		}
+		candidates = append(candidates, c)
+	}
+	return candidates, nil
 }
 
 func (s *Search) closeCandidates() (err error) {

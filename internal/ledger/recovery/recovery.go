@@ -5,10 +5,9 @@
 package recovery
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -16,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // Config is the stopped box.
@@ -48,32 +46,60 @@ type Report struct {
 	// Answered counts the boxes that did. Silent are the others.
 	Answered int
 	Silent   []roster.Box
+	// Hidden are those of the silent that take no connection, and so may be running all the same.
+	Hidden []roster.Box
 	// Led are the boxes that say that they still have a leader.
 	Led []roster.Box
-	// Parted have another history, which is to be given up.
-	Parted []Head
+	// Unhalted are the trusted ones among those that Halt could not stop.
+	Unhalted []roster.Box
+	// Parted have another history, which is to be given up. So has the box's own disk, if OwnParted.
+	Parted    []Head
+	OwnParted bool
 	// Unobtained have a signed head beyond Position, and did not give all that leads to it.
 	Unobtained []Head
 	// LacksBackup says that a backup was offered, and has entries which the history that was chosen has not.
 	LacksBackup bool
+
+	// emptied counts the boxes that answered with no ledger, and othersReached is how far any that was halted had ever got.
+	emptied       int
+	othersReached object.Version
 }
 
-// A Search holds the best history so far. Only Catalog may be called beside its other methods.
+// saversOfAWrite is how many boxes have an entry before it is acknowledged.
+const saversOfAWrite = 3
+
+// MayGiveUp reports whether the history that was chosen may lack something that was acknowledged.
+func (r Report) MayGiveUp() bool {
+	unheard := len(r.Silent) + r.emptied
+	if r.Own == 0 {
+		unheard++
+	}
+	isKnown := len(r.Parted)+len(r.Unobtained) > 0 || r.OwnParted || r.LacksBackup || max(r.Reached, r.othersReached) > r.Position
+	return isKnown || unheard >= saversOfAWrite
+}
+
+// A Search holds the best history so far. Only Catalog and Met may be called beside its other methods.
 type Search struct {
 	cfg    Config
 	report Report
 	own    *candidate
+	// local is the best that the box has: its own, or one that it had set aside.
+	local  *candidate
 	backup *candidate
 	best   atomic.Pointer[candidate]
 	// opened are closed with the Search.
 	opened []*candidate
 	// isChosen says that the operator has picked the history, so that no later epoch supersedes it.
 	isChosen bool
+	// replies has the latest of each box that has been asked.
+	replies map[roster.Box]*reply
+	// met has each box that has shown its certificate.
+	met sync.Map
 }
 
 // Open begins with the box's own disk. Entries that continue that are saved there as they come. All else waits for Keep.
 func Open(cfg Config) (*Search, error) {
-	s := &Search{cfg: cfg}
+	s := &Search{cfg: cfg, replies: map[roster.Box]*reply{}}
 	if err := s.clearScratch(); err != nil { // of one that was interrupted
 		return nil, err
 	}
@@ -82,6 +108,7 @@ func Open(cfg Config) (*Search, error) {
 		return nil, err
 	}
 	s.own = own
+	s.local = own
 	s.best.Store(own)
 	s.report.Own = own.Position()
 	s.report.Reached = own.Reached()
@@ -99,13 +126,24 @@ func (s *Search) Report() Report {
 	r.Position = summary.Mark.Position
 	r.Records = summary.Records
 	r.LatestEpoch = max(r.LatestEpoch, object.Epoch(r.Position))
-	r.Unobtained = slices.DeleteFunc(slices.Clone(r.Unobtained), func(h Head) bool { return h.Position <= r.Position })
+	s.reportReplies(&r)
+	r.OwnParted = !contains(s.best.Load(), s.local)
 	r.LacksBackup = s.backup != nil && !contains(s.best.Load(), s.backup)
 	return r
 }
 
 func (s *Search) noteEpoch(position object.Version) {
 	s.report.LatestEpoch = max(s.report.LatestEpoch, object.Epoch(position))
+}
+
+// AddSetAside offers the histories that the box has set aside in its ledger's directory. It changes none of them.
+func (s *Search) AddSetAside(dir string) error {
+	candidates, err := s.openSetAside(dir)
+	for _, c := range candidates {
+		s.offer(c, "a ledger that this box had set aside")
+	}
+	s.local = s.best.Load()
+	return err
 }
 
 // AddBackup offers the catalogue that load verifies, and writes to a file.
@@ -124,6 +162,15 @@ func (s *Search) AddDisk(box roster.Box, dir string) error {
 	c, err := s.openScratch(func(scratch string) error { return CopyLedger(scratch, dir) })
 	if err != nil {
 		return err
+	}
+	setAside, err := s.openSetAside(dir)
+	if err != nil {
+		return err
+	}
+	for _, other := range setAside {
+		if contains(other, c) {
+			c = other
+		}
 	}
 	if c.Position() == 0 {
 		return fmt.Errorf("the ledger in %s is empty, or damaged", dir)
@@ -196,40 +243,21 @@ func (s *Search) extend(source string, target object.Version, since func(object.
 	return nil
 }
 
-// Ask puts the question to every box that any history so far has named, and takes what the furthest of them have.
-func (s *Search) Ask(ctx context.Context, net peer.Network) error {
-	asked := map[roster.Box]bool{net.Self().Box: true}
-	for {
-		var boxes []roster.Box
-		for _, m := range slices.Concat(s.Catalog().Roster().Members(), s.cfg.Seeds) {
-			if !asked[m.Box] && !s.Catalog().Revoked(m.Box) {
-				asked[m.Box] = true
-				boxes = append(boxes, m.Box)
-			}
-		}
-		if len(boxes) == 0 || ctx.Err() != nil {
-			slices.Sort(s.report.Silent)
-			return ctx.Err()
-		}
-		heads := s.askHeads(ctx, net, boxes)
-		slices.SortStableFunc(heads, betterSourceFirst)
-		for _, h := range heads {
-			s.takeFrom(ctx, net, h)
-		}
-	}
-}
-
 // Keep closes the Search, and leaves the best history in the box's own directory.
 func (s *Search) Keep() error {
 	best := s.best.Load()
-	if best.Position() == 0 {
-		return errors.New("no ledger was found on this disk, or at any box in reach")
-	}
 	if best == s.own {
 		return s.Close()
 	}
+	isGivenUp := !contains(best, s.own)
+	reached := s.own.Position()
 	if err := errors.Join(best.Catalog.Flush(), s.closeCandidates()); err != nil {
 		return err
+	}
+	if isGivenUp {
+		if err := replica.SetHistoryAside(s.cfg.Dir, reached); err != nil {
+			return err
+		}
 	}
 	return errors.Join(replaceLedger(s.cfg.Dir, best.dir), s.Close())
 }

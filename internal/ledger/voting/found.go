@@ -14,23 +14,22 @@ import (
 )
 
 // Found durably opens an epoch with self as its only voter: epoch zero for a new
-// network, or a later one in a forced recovery. No Voter may have dir open.
+// network, or a later one in a forced recovery. Any commands given are its first. No Voter may have dir open.
 // Whatever an old seat's log has beyond the replica is dropped: it is under no signed head, so it was never acknowledged.
-func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64) error {
+func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64, first ...catalog.Command) error {
 	if epoch > object.MaxEpoch || object.Opening(epoch) <= r.Position() {
 		return fmt.Errorf("the epoch must be from %d to %d", object.Epoch(r.Position())+1, object.MaxEpoch)
 	}
 	summary := r.Catalog.Summary()
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
-	opening := catalog.BeginFormat(catalog.NewestFormat, summary.Tick)
-	if epoch > 0 {
-		opening = catalog.HoldReleases(epoch, summary.Tick)
+	commands := []catalog.Command{{Op: catalog.OpFound, Seat: seat}}
+	// That includes a new ledger. In a recovered one nobody would stand in for a holder, and the upgrade would wait for the boxes that were lost.
+	if summary.Format < catalog.Format4 {
+		commands[0].Format = catalog.NewestFormat
+		commands = append(commands, catalog.BeginFormat(catalog.NewestFormat, summary.Tick))
 	}
-	commands := []catalog.Command{
-		{Op: catalog.OpFound, Seat: seat, Format: opening.Format},
-		opening,
-		{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick, Member: self},
-	}
+	commands = append(commands, first...)
+	commands = append(commands, catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick, Member: self})
 	term := chain.FirstTerm(summary.Mark)
 	var entries []chain.Entry
 	for i, command := range commands {

@@ -9,7 +9,7 @@ func (d *diagnosing) findTooFewVoters() {
 	}
 	d.report(tooFewVoters, Finding{
 		Title:  "The ledger has only " + count(len(d.Voters), "voter", "voters"),
-		Detail: "A new or recovered network takes no writes until it has three. Any other stops taking them if it loses one.",
+		Detail: "No version is published or released until it has three.",
 		Advice: "Join trusted boxes, with `tidewater invite --trusted`, until three are running in at least two sites.",
 	})
 }

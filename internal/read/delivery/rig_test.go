@@ -399,3 +399,5 @@ func (r *rig) moved() []string {
 }
 
 func (r *rig) Expedite() (done func()) { return func() {} }
+
+func (r *rig) IsUnconfirmed(object.Version) bool { return false }
