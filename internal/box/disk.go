@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/httpd/server"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -37,7 +38,21 @@ func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	cfg.RaiseLabel = b.raiseLabel
+	cfg.Progress.Note = b.progressNote()
+	b.add("catalogue's watchdog", b.freeStuckRiders)
 	return ledger.Open(cfg)
+}
+
+// freeStuckRiders breaks off riders' connections while the catalogue hangs, so that they go to another box. Nothing can call a read of the disk back.
+func (b *box) freeStuckRiders(ctx context.Context) error {
+	for sleep.Tick(ctx, diskPoll) {
+		for _, port := range []*server.Server{b.ports.web, b.ports.s3} {
+			if port != nil && b.ledger.IsHung() {
+				port.Limiter().CloseAll()
+			}
+		}
+	}
+	return nil
 }
 
 func isDangling(path string) bool {
@@ -64,7 +79,7 @@ func (b *box) watchDisk(ctx context.Context) error {
 		b.fitBudget()
 		fault := b.diskFault()
 		sick := fault != nil
-		refusing := b.ledger.Unrecorded() != nil
+		refusing := b.ledger.Unfit() != nil
 		switch {
 		case sick == wasSick && refusing == wasRefusing:
 		case sick:

@@ -14,7 +14,7 @@ const reviewEvery = time.Second
 // CaughtUp refuses while nothing may be answered from the catalogue, not even as stale: while it lacks
 // entries that this box once had or could not record, or may be a second ledger. It waits a little for entries that are on their way.
 func (l *Ledger) CaughtUp(ctx context.Context) error {
-	if l.Unrecorded() != nil {
+	if l.Unfit() != nil {
 		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 	}
 	if l.sound.Load() {
@@ -50,7 +50,9 @@ func (l *Ledger) Regained(ctx context.Context) error {
 }
 
 // owed is how far the catalogue must get before the box knows all that it did before this start, by its entries or by loans.
-func (l *Ledger) owed() object.Version { return max(l.replica.Reached(), l.loans.LostUpTo()) }
+func (l *Ledger) owed() object.Version {
+	return max(l.replica.Reached(), l.replica.Noted(), l.loans.LostUpTo())
+}
 
 // hasHeardOfMore reports whether some box in reach says that it has entries which this one lacks.
 func (l *Ledger) hasHeardOfMore() bool { return l.Advertised() > l.Position() }

@@ -10,9 +10,15 @@ const CatalogFile = replica.CatalogFile
 // workingBytes is what the ledger may write before anything is trimmed: a log of 16 MB, a seat of 8 and a flush of 8.
 const workingBytes = 32 << 20
 
-// Unrecorded is the disk's error, while this box lacks entries that it has heard and could not record. Such a box is
-// not cut off, so it owes its clients the newest version, and knows that it may not have it. It must not serve.
+// Unrecorded is the disk's error, while this box lacks entries that it has heard, and could not record or is slow to, or will soon have no room for more.
 func (l *Ledger) Unrecorded() error { return l.replica.Unrecorded() }
+
+// Unfit is Unrecorded, but nil for a disk that still takes entries. Such a box is not cut off, so it owes its
+// clients the newest version, and knows that it may not have it. It must not serve.
+func (l *Ledger) Unfit() error { return l.replica.Unfit() }
+
+// IsHung reports whether the catalogue waits for a disk that does not answer. Whoever reads it may wait as long.
+func (l *Ledger) IsHung() bool { return l.replica.IsHung() }
 
 // Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
 // or a merge beside the catalogue.

@@ -268,7 +268,9 @@ func (l *Ledger) Rejoined() time.Time { return l.follower.Rejoined() }
 func (l *Ledger) Awake() time.Duration { return l.replica.Lease.Awake() }
 
 // Advertised is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
-func (l *Ledger) Advertised() object.Version { return l.follower.Advertised() }
+func (l *Ledger) Advertised() object.Version {
+	return max(l.follower.Advertised(), l.replica.Syncing())
+}
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
 // a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.

@@ -160,3 +160,28 @@ func TestALogThatASnapshotHasEmptiedBeginsNoSegmentWhileItsVolumeIsAway(t *testi
 		t.Error("a run was taken that the volume's return would hide")
 	}
 }
+
+func TestARunThatHasRottedCountsAsForgotten(t *testing.T) {
+	runs, _ := history(2, 4)
+	_, l := written(t, runs)
+	if err := os.Truncate(l.path(0), 1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := l.Since(0, 0); !errors.Is(err, ErrForgotten) {
+		t.Errorf("it gives %v, so nobody will ask for a snapshot", err)
+	}
+}
+
+func TestAnUnreadableSegmentStopsTheOpeningOnlyIfTheCatalogueNeedsIt(t *testing.T) {
+	runs, marks := history(6, segmentBytes/4) // two runs to a segment
+	dir, l := written(t, runs)
+	if err := errors.Join(os.Remove(l.path(0)), os.Symlink(l.path(0), l.path(0))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenLog(dir, marks[1], func(Run) {}); err == nil {
+		t.Error("it opened without entries that it needs")
+	}
+	if _, got := reopen(t, dir, marks[2]); got != marks[6] {
+		t.Errorf("it reached %d", got.Position)
+	}
+}

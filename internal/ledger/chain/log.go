@@ -9,6 +9,7 @@ import (
 	"sort"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/object"
@@ -30,6 +31,9 @@ var ErrForgotten = errors.New("the log does not reach back that far")
 type Log struct {
 	dir  string
 	home durable.Home
+	// reserves is set once the log keeps room aside for its next runs. It is guarded by writing.
+	reserves    bool
+	isOnReserve atomic.Bool
 
 	// writing is taken before mu, and held for any change. So a disk that is slow to write holds up no reader.
 	writing  sync.Mutex
@@ -61,15 +65,18 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{dir: dir, home: durable.HomeOf(dir)}
+	var starts []object.Version
 	for _, file := range files {
-		after, err := strconv.ParseUint(file.Name(), 16, 64)
-		if err != nil {
-			continue
+		if after, err := strconv.ParseUint(file.Name(), 16, 64); err == nil {
+			starts = append(starts, object.Version(after))
 		}
-		if len(l.segments) > 0 && object.Version(after) != l.end {
+	}
+	saved := from.Position
+	for i, after := range starts {
+		if len(l.segments) > 0 && after != l.end {
 			// A power cut left a gap. Only one side of it can be kept.
-			if object.Version(after) > from.Position {
-				err = os.Remove(l.path(object.Version(after)))
+			if after > from.Position {
+				err = os.Remove(l.path(after))
 				if err == nil {
 					continue
 				}
@@ -78,7 +85,10 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 			}
 		}
 		if err == nil {
-			from, err = l.load(object.Version(after), from, replay)
+			from, err = l.load(after, from, replay)
+		}
+		if isSpent := i+1 < len(starts) && starts[i+1] <= saved; isSpent && durable.Damaged(err) {
+			err = os.Remove(l.path(after)) // the catalogue has all of it
 		}
 		if err != nil {
 			return nil, errors.Join(err, l.Close())
@@ -129,12 +139,13 @@ func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, err
 func (l *Log) Append(run Run) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Size() >= segmentBytes {
+	if len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Size() >= segmentBytes && l.reserveLocked() {
 		if err := l.beginSegment(); err != nil {
 			return err
 		}
 	}
 	s := l.segments[len(l.segments)-1]
+	l.reserveLocked()
 	place, err := s.file.Append(wire.Encode(run))
 	if err != nil {
 		return err
@@ -149,6 +160,24 @@ func (l *Log) Append(run Run) error {
 	s.runs = append(s.runs, storedRun{l.end, place})
 	return nil
 }
+
+// Reserve has the log keep room aside from now on, so that it can go on for a while on a disk that another program has filled.
+func (l *Log) Reserve() {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.reserves = true
+	l.reserveLocked()
+}
+
+// reserveLocked reports false if the last segment's reserve is all the room that there is.
+func (l *Log) reserveLocked() bool {
+	hasRoom := !l.reserves || len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Reserve()
+	l.isOnReserve.Store(!hasRoom)
+	return hasRoom
+}
+
+// IsOnReserve reports whether the log is using up the room that it had set aside.
+func (l *Log) IsOnReserve() bool { return l.isOnReserve.Load() }
 
 func (l *Log) beginSegment() error {
 	if err := l.home.Check(); err != nil {
@@ -166,6 +195,9 @@ func (l *Log) beginSegment() error {
 	}
 	if err := durable.SyncDir(l.dir); err != nil {
 		return errors.Join(err, file.Close())
+	}
+	if l.reserves && len(l.segments) > 0 {
+		l.segments[len(l.segments)-1].file.Unreserve()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -194,7 +226,7 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 			}
 			data, err := s.file.Read(stored.place)
 			if err != nil {
-				return Run{}, err
+				return Run{}, fmt.Errorf("%w: %w", ErrForgotten, err) // a snapshot may still bridge it
 			}
 			run, err := wire.DecodeOwn[Run](data)
 			if err != nil {

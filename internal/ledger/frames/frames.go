@@ -29,6 +29,8 @@ type Place struct {
 type File struct {
 	file *os.File
 	size int64
+	// reserved is how far the file system has set room aside, or zero if that is not known.
+	reserved int64
 }
 
 // Open opens or creates a file and shows visit each frame in turn. The file is cut

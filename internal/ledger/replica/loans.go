@@ -16,14 +16,8 @@ func (r *Replica) NotedLoans() (serial uint64, furthest object.Version) {
 	return f.loan.Serial, f.loan.Furthest
 }
 
-// NoteLoan implements borrowed.Register. A box that can't record its progress goes on without, and saveProgress says so.
+// NoteLoan implements borrowed.Register. A box that can't record its progress goes on without, and says so at its next entry.
 func (r *Replica) NoteLoan(serial uint64, asOf object.Version) {
 	f := r.progress
-	f.mu.Lock()
-	f.loan = latestLoan{Serial: serial, Furthest: max(f.loan.Furthest, asOf)}
-	f.writeLocked()
-	f.mu.Unlock()
-	if f.file != nil {
-		_ = f.file.Sync()
-	}
+	_ = f.update(func() { f.loan = latestLoan{Serial: serial, Furthest: max(f.loan.Furthest, asOf)} })
 }

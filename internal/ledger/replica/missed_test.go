@@ -3,11 +3,16 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/tables"
 )
 
 // openBehind opens a replica whose every write of entries must first pass a function.
@@ -108,5 +113,77 @@ func TestASlowDiskKeepsUpThoughRunsArriveFasterThanItSyncs(t *testing.T) {
 			t.Errorf("it has %d of %d entries", r.Position(), run.Head.Position)
 		}
 		time.Sleep(2 * extendWait)
+	})
+}
+
+func TestASlowSyncMakesAReplicaLateAndNotUnfit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answered := make(chan error)
+		defer close(answered)
+		r := openBehind(t, func() error { return <-answered })
+		go follow(r)
+		time.Sleep(10 * time.Second)
+		if r.Unfit() != nil || r.Syncing() != 1 {
+			t.Errorf("it says %v, and is on its way to %d", r.Unfit(), r.Syncing())
+		}
+		time.Sleep(hungAfter)
+		if r.Unfit() == nil {
+			t.Error("it answers for ever without the entry")
+		}
+	})
+}
+
+// runUntilCleanup runs a replica, and stops it before it is closed.
+func runUntilCleanup(t *testing.T, r *Replica) {
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+func TestAReplicaRecordsWhatItMissedOnceItsDiskRecoversThoughNobodySendsItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended := time.Now().Add(30 * time.Second)
+		r := openBehind(t, func() error {
+			if time.Now().Before(mended) {
+				return errors.New("no space left on device")
+			}
+			return nil
+		})
+		runUntilCleanup(t, r)
+		_ = follow(r)
+		time.Sleep(29 * time.Second)
+		if r.Unfit() == nil {
+			t.Error("it serves while its disk is still full")
+		}
+		time.Sleep(3 * time.Second)
+		if r.Unfit() != nil || r.Position() != 1 {
+			t.Errorf("it says %v, at %d", r.Unfit(), r.Position())
+		}
+	})
+}
+
+func TestAReplicaIsUnfitForAsLongAsAReadOfItsCatalogueHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openEmpty(t)
+		must(t, r.Commit(formatEntry(1, catalog.NewestFormat)))
+		must(t, r.Catalog.Flush())
+		packs, _ := filepath.Glob(filepath.Join(tables.PacksOf(filepath.Join(r.dir, CatalogFile)), "*"))
+		copied := t.TempDir()
+		must(t, os.CopyFS(copied, os.DirFS(r.dir)))
+		sound := openIn(t, copied, Progress{})
+		defer sound.Close()
+		must(t, os.Truncate(packs[0], 0))
+		r.Catalog.Store().MendFrom(func(page tables.Hash) []byte {
+			time.Sleep(time.Minute)
+			return sound.Catalog.Store().Page(page)
+		})
+		runUntilCleanup(t, r)
+		go r.Catalog.Store().View(func(v *tables.View) { v.Get('h', "") })
+		time.Sleep(10 * time.Second)
+		if !r.IsHung() || r.Unfit() == nil {
+			t.Error("it has not noticed")
+		}
+		time.Sleep(time.Minute)
+		must(t, r.Unfit())
 	})
 }

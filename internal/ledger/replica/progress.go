@@ -8,9 +8,11 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // Progress says where a box records how far its replica has got. That is on another disk than the
@@ -21,12 +23,15 @@ type Progress struct {
 	// Boot names this run of the machine's kernel, if that can be known. What was written
 	// without a sync outlives the process, but can't be counted on in another boot.
 	Boot string
+	// Note, if set, is a file in memory that has the position too. No image of a disk has that, and a reboot ends it.
+	Note string
 }
 
 // A progressRecord is the file's content, before a checksum. retiredBytes and the latest loan follow it. All are overwritten in place, within one sector.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
+	// They differ only as earlier builds left them.
 	Written, Synced object.Version
 	Boot            [8]byte
 }
@@ -39,7 +44,6 @@ type progressFile struct {
 	file   *os.File // nil if there is none
 	record progressRecord
 	loan   latestLoan
-	err    error // the latest write's
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -64,6 +68,9 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
+	if !intact && unwritable == nil {
+		unwritable = durable.SyncDir(filepath.Dir(p.Path))
+	}
 	return f, errors.Join(err, unwritable)
 }
 
@@ -98,23 +105,27 @@ func (f *progressFile) read() progressRecord {
 	return f.record
 }
 
-// advance records positions. It never goes back, so a second start on an old disk knows what the first did.
-func (f *progressFile) advance(origin uint64, written, synced object.Version) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	r := &f.record
-	r.Origin = origin
-	r.Written = max(r.Written, written)
-	r.Synced = max(r.Synced, synced)
-	f.writeLocked()
+// advance durably records a position. It never goes back, so a second start on an old disk knows what the first did.
+func (f *progressFile) advance(origin uint64, position object.Version) error {
+	return f.update(func() {
+		f.record.Origin = origin
+		f.record.Written = max(f.record.Written, position)
+		f.record.Synced = max(f.record.Synced, position)
+	})
 }
 
-func (f *progressFile) writeLocked() {
+func (f *progressFile) update(change func()) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
 	if f.file == nil {
-		return
+		return nil
 	}
 	data := append(appendChecked(nil, f.record), make([]byte, retiredBytes)...)
-	_, f.err = f.file.WriteAt(appendChecked(data, f.loan), 0)
+	if _, err := f.file.WriteAt(appendChecked(data, f.loan), 0); err != nil {
+		return err
+	}
+	return f.file.Sync()
 }
 
 func (f *progressFile) close() error {
@@ -124,16 +135,15 @@ func (f *progressFile) close() error {
 	return f.file.Close()
 }
 
-// saveProgress makes the record of the position durable.
-func (r *Replica) saveProgress() error {
-	position := r.Position()
-	f := r.progress
-	if f.file == nil || position <= f.read().Synced {
-		return nil
+// recordProgressLocked comes before anyone can be told of a position. A box that can't record it goes on without.
+func (r *Replica) recordProgressLocked(position object.Version) {
+	origin := r.Origin()
+	if position >= r.Noted() {
+		r.note.write(origin, position)
 	}
-	f.advance(r.Origin(), position, position)
-	err := f.file.Sync()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return errors.Join(f.err, err)
+	err := r.progress.advance(origin, position)
+	if err != nil && !r.isProgressFailing {
+		r.slog.Warn("can't record how far the ledger has got", "err", err)
+	}
+	r.isProgressFailing = err != nil
 }

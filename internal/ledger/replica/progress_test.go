@@ -42,7 +42,40 @@ func TestALoanThatAnEarlierBuildNotedInTheProgressStillCounts(t *testing.T) {
 		if f.loan != want {
 			t.Errorf("as %s wrote it, the loan is %+v", writer, f.loan)
 		}
-		f.advance(7, 10, 10)
+		must(t, f.advance(7, 10))
 		f.close()
 	}
+}
+
+func TestWhatAReplicaHasShownIsInItsProgressAfterAPowerCut(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "progress")
+	r := openIn(t, t.TempDir(), Progress{Path: path, Boot: "one"})
+	commitUpTo(t, r, 5)
+	must(t, r.Close())
+	r = openIn(t, t.TempDir(), Progress{Path: path, Boot: "another"})
+	defer r.Close()
+	if r.Reached() != 5 {
+		t.Errorf("it remembers reaching %d", r.Reached())
+	}
+}
+
+func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot(t *testing.T) {
+	note := filepath.Join(t.TempDir(), "note")
+	start := func(dir string) *Replica {
+		return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Note: note})
+	}
+	image := t.TempDir()
+	r := start(t.TempDir())
+	commitUpTo(t, r, 3)
+	must(t, os.CopyFS(image, os.DirFS(r.dir)))
+	commitUpTo(t, r, 5)
+	for range 2 {
+		must(t, r.Close())
+		r = start(image)
+		commitUpTo(t, r, 4)
+		if r.Noted() != 5 {
+			t.Errorf("it remembers reaching %d", r.Noted())
+		}
+	}
+	must(t, r.Close())
 }

@@ -30,8 +30,6 @@ const (
 	logDir = "log"
 	// runBytes is how much goes under one seal, so that any run fits in a message.
 	runBytes = 128 << 10
-	// progressEvery is the most that a box can lose unawares, if its power is cut and its disk then put back. It costs an fsync.
-	progressEvery = 5 * time.Second
 	// extendWait is how long a run from another box waits for its turn. More keep coming while a write hangs, and any can be had again.
 	extendWait = 10 * time.Second
 )
@@ -55,6 +53,8 @@ type Replica struct {
 	missed      atomic.Pointer[miss]
 	// writingSince is when the write of entries that is under way began, if one is.
 	writingSince atomic.Pointer[time.Time]
+	writingUpTo  atomic.Uint64
+	isHung       atomic.Bool
 	// furthestWaiting is the furthest run that has come to Extend since one last had its turn.
 	furthestWaiting atomic.Pointer[chain.Run]
 	// Write puts entries in the log, and syncs them. It is a field so that a test can stand a slow disk in.
@@ -63,6 +63,7 @@ type Replica struct {
 	clock      clock
 	arrivals   arrivals
 	progress   *progressFile
+	note       progressNote
 	remembered progressRecord // as it was at the start
 	rival      atomic.Pointer[rival]
 	formed     atomic.Value // a roster.Box
@@ -72,9 +73,10 @@ type Replica struct {
 
 	verdict  atomic.Int32
 	disputed disputed
-	// These two are guarded by mu. matched is the last attestation that the catalogue was found to match.
+	// These are guarded by mu. matched is the last attestation that the catalogue was found to match.
 	matched           catalog.Attestation
 	hasHiddenReleases bool
+	isProgressFailing bool
 
 	beforeFormat   func() error // guarded by mu
 	reportOutdated sync.Once
@@ -134,11 +136,12 @@ func open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 		log.Warn("can't record how far the ledger has got, so an old disk may go unnoticed", "err", err)
 	}
 	r.remembered = r.progress.read()
-	if r.Position() < r.Reached() {
-		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", r.Reached())
+	r.note.open(progress.Note, r.remembered.Origin) // so whoever removes the record still has a box forget
+	if reached := max(r.Reached(), r.Noted()); r.Position() < reached {
+		log.Warn("the disk is old or was lost, so this box answers nothing until it has caught up", "position", r.Position(), "had_reached", reached)
 	}
 	if r.Position() > r.Reached() { // entries that were written and never shown will be answered from too
-		r.progress.advance(r.Origin(), r.Position(), 0)
+		r.recordProgressLocked(r.Position())
 	}
 	return r, nil
 }
@@ -230,14 +233,27 @@ func (r *Replica) appendLocked(run chain.Run) error {
 	if err := r.admitFormatLocked(catalog.FormatBegunBy(run.Entries)); err != nil {
 		return err
 	}
-	r.writingSince.Store(new(time.Now()))
-	err := r.Write(run)
-	r.writingSince.Store(nil)
-	if err != nil {
-		return r.Missed(run.Head.Position, err)
+	r.writingUpTo.Store(uint64(run.Head.Position))
+	defer r.writingUpTo.Store(0)
+	if err := r.recordLocked(run); err != nil {
+		r.missed.Store(&miss{position: run.Head.Position, err: err, run: run})
+		return err
 	}
-	r.progress.advance(r.Origin(), run.Head.Position, 0) // before anyone can be told of these entries
+	hadOrigin := r.Origin() != 0
 	r.apply(run.Entries)
+	if !hadOrigin && r.Origin() != 0 {
+		r.recordProgressLocked(run.Head.Position) // or the next start would take the record for another ledger's
+	}
+	return nil
+}
+
+func (r *Replica) recordLocked(run chain.Run) error {
+	r.writingSince.Store(new(time.Now()))
+	defer r.writingSince.Store(nil)
+	if err := r.Write(run); err != nil {
+		return err
+	}
+	r.recordProgressLocked(run.Head.Position) // second, or a power cut could make a sound disk look old
 	return nil
 }
 
@@ -289,7 +305,7 @@ func (r *Replica) Adopt(snapshot tables.Manifest) error {
 		return err
 	}
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
-	r.progress.advance(r.Origin(), position, position)
+	r.recordProgressLocked(position)
 	r.hearDate(time.Time{})
 	r.arrivals.note(position)
 	err = r.log.Restart(position)
@@ -307,22 +323,19 @@ func (r *Replica) Await(ctx context.Context, position object.Version) error {
 	return r.Moved.Until(ctx, func() bool { return r.Position() >= position })
 }
 
-// Run flushes the catalogue, trims the log, records its progress and watches for pauses, until ctx ends.
+// Run flushes the catalogue, trims the log, and watches the disk and for pauses, until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.Lease.watch(ctx) })
 	wg.Go(func() {
 		aside, _ := SetAside(r.dir) // what is not listed stays
-		for failing := false; sleep.Tick(ctx, progressEvery); {
+		for sleep.Tick(ctx, tendEvery) {
 			aside = slices.DeleteFunc(aside, r.removeIfOvertaken)
-			err := r.saveProgress()
-			if err != nil && !failing {
-				r.slog.Warn("can't record how far the ledger has got", "err", err)
-			}
-			failing = err != nil
+			r.retryMissed()
 		}
 	})
+	wg.Go(func() { r.watchReads(ctx) })
 	r.keepFlushing(ctx)
 }
 
@@ -330,5 +343,6 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.note.close()
 	return errors.Join(r.log.Close(), r.Catalog.Close(), r.progress.close())
 }

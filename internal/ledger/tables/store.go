@@ -96,6 +96,9 @@ func (s *Store) Export(read func(*View) error) error {
 	return read(&v)
 }
 
+// HaveEarlierReadsEnded is as in segment.Disk. It takes no lock.
+func (s *Store) HaveEarlierReadsEnded() bool { return s.disk.HaveEarlierReadsEnded() }
+
 // DiskBytes is the room that the store takes.
 func (s *Store) DiskBytes() int64 { return s.disk.Packs.Bytes() }
 

@@ -38,7 +38,7 @@ type seatDisk struct {
 	written  int64 // the file's size when it was last written afresh
 	// edition is drawn each time that the file is written afresh. With the file's size, it tells this file from any earlier copy.
 	edition uint64
-	noteDir string // where each sync is noted, once the seat may vote
+	noteDir string // where each sync is noted, once the seat may vote or has matched its note
 }
 
 // A seatFrame is one write. A file's first frame has the ID, the Edition and a Base.
@@ -146,6 +146,7 @@ func (d *seatDisk) save(f seatFrame) error {
 func appendFrame(file *frames.File, f seatFrame) error {
 	data, err := f.encode()
 	if err == nil {
+		file.Reserve()
 		_, err = file.Append(data)
 	}
 	return err
@@ -171,6 +172,7 @@ func (d *seatDisk) rewrite() error {
 			return err
 		}
 	}
+	_ = os.Rename(d.sparePath(), d.path+".new") // with none, the disk must have room
 	file, err := frames.Create(d.path + ".new")
 	if err != nil {
 		return err
@@ -179,6 +181,9 @@ func (d *seatDisk) rewrite() error {
 	err = appendFrame(file, seatFrame{ID: d.id, Edition: edition, Base: &base, State: d.state(), Entries: entries})
 	if err == nil {
 		err = file.Sync()
+	}
+	if err == nil {
+		err = d.noteWith(edition)
 	}
 	if err == nil {
 		err = durable.Rename(d.path+".new", d.path)
@@ -190,7 +195,18 @@ func (d *seatDisk) rewrite() error {
 	d.file = file
 	d.written = file.Size()
 	d.edition = edition
+	d.reserveNext()
 	return d.note()
+}
+
+func (d *seatDisk) sparePath() string { return d.path + ".spare" }
+
+// reserveNext sets room aside for the next rewrite, without which a voter that restarts on a full disk could not sit.
+func (d *seatDisk) reserveNext() {
+	if next, err := frames.Create(d.sparePath()); err == nil {
+		next.Reserve()
+		_ = next.Close() // nothing was written
+	}
 }
 
 func (d *seatDisk) needsCompaction() bool { return d.file.Size()-d.written > compactBytes }
@@ -272,5 +288,6 @@ func (d *seatDisk) close() {
 
 func (d *seatDisk) remove() error {
 	d.close()
+	_ = os.Remove(d.sparePath()) // which only has room
 	return os.Remove(d.path)
 }

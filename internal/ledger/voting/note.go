@@ -16,21 +16,25 @@ import (
 type seatNote struct {
 	Edition uint64
 	Bytes   int64
+	// Next, unless zero, is the edition of a file that has all of this one, and is about to take its place.
+	Next uint64
 }
 
 func notePath(dir string, seat uint64) string {
 	return filepath.Join(dir, "seat-"+strconv.FormatUint(seat, 16))
 }
 
-// note overwrites the note in one write, so that a process which is killed leaves the old one or the new.
+func (d *seatDisk) note() error { return d.noteWith(0) }
+
+// noteWith overwrites the note in one write, so that a process which is killed leaves the old one or the new.
 // If it can't, the old one must go, since a copy of the disk might match it.
-func (d *seatDisk) note() error {
+func (d *seatDisk) noteWith(next uint64) error {
 	if d.noteDir == "" {
 		return nil
 	}
 	file, err := os.OpenFile(notePath(d.noteDir, d.id), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		err = errors.Join(binary.Write(file, binary.BigEndian, seatNote{Edition: d.edition, Bytes: d.file.Size()}), file.Close())
+		err = errors.Join(binary.Write(file, binary.BigEndian, seatNote{Edition: d.edition, Bytes: d.file.Size(), Next: next}), file.Close())
 	}
 	if err != nil {
 		return d.forgetNote(d.noteDir)
@@ -55,6 +59,7 @@ func (d *seatDisk) matchesNote(dir string) bool {
 	}
 	data, _ := os.ReadFile(notePath(dir, d.id)) // one that can't be read says nothing
 	var note seatNote
+	data = append(data, make([]byte, binary.Size(note.Next))...) // the last release wrote none
 	_, err := binary.Decode(data, binary.BigEndian, &note)
-	return err == nil && note.Edition == d.edition && note.Bytes <= d.file.Size()
+	return err == nil && (note.Edition == d.edition && note.Bytes <= d.file.Size() || note.Next != 0 && note.Next == d.edition)
 }

@@ -36,7 +36,10 @@ type hangingVoter struct {
 
 // seatVoters runs some voters, with nothing between them but Raft, until the test ends.
 func seatVoters(t *testing.T, count int) []*hangingVoter {
-	voters := openVoters(t, count)
+	return runVoters(t, openVoters(t, count))
+}
+
+func runVoters(t *testing.T, voters []*hangingVoter) []*hangingVoter {
 	var running sync.WaitGroup
 	for _, v := range voters {
 		running.Go(func() { v.Run(t.Context()) })

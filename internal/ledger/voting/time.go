@@ -23,21 +23,18 @@ const (
 // A reading is one voter's two clocks.
 type reading struct {
 	_ struct{} `cbor:",toarray"`
-	// UptimeMs is monotonic. A restart sets it back, which can only make less time seem to have passed.
+	// UptimeMs is monotonic. A restart sets it back.
 	UptimeMs, UnixMs int64
 }
 
 // agree works out what a majority of voters vouch for: that so much time has passed
 // between two readings, and that the date is this. Either is zero if no majority does.
 func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
-	var passed, dates []int64
-	for box, r := range now {
-		if was, ok := before[box]; ok {
-			passed = append(passed, r.UptimeMs-was.UptimeMs)
-		}
+	passed := passedAtEach(before, now)
+	var dates []int64
+	for _, r := range now {
 		dates = append(dates, r.UnixMs)
 	}
-	slices.Sort(passed)
 	slices.Sort(dates)
 	majority := voters/2 + 1
 	if len(passed) >= majority {
@@ -49,6 +46,37 @@ func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
 		}
 	}
 	return t
+}
+
+// passedAtEach gives, in order, how much time each voter has seen pass. One that has restarted meanwhile goes by its
+// wall clock, which may jump, and so counts for no more than another's monotonic clock shows.
+func passedAtEach(before, now map[roster.Box]reading) (passed []int64) {
+	var longest int64
+	for box, was := range before {
+		longest = max(longest, now[box].UptimeMs-was.UptimeMs)
+	}
+	for box, was := range before {
+		r, answered := now[box]
+		if !answered {
+			continue
+		}
+		ms := r.UptimeMs - was.UptimeMs
+		if byWall := r.UnixMs - was.UnixMs; was.UnixMs != 0 && r.UptimeMs < byWall {
+			ms = max(ms, min(byWall, longest))
+		}
+		passed = append(passed, ms)
+	}
+	slices.Sort(passed)
+	return passed
+}
+
+// carryOver adds to the present readings one for each voter that gave none: its last, moved on by the time that has been counted since.
+func carryOver(before, now map[roster.Box]reading, ms int64) {
+	for box, was := range before {
+		if _, answered := now[box]; !answered {
+			now[box] = reading{UptimeMs: was.UptimeMs + ms, UnixMs: was.UnixMs + ms}
+		}
+	}
 }
 
 // A sighting is the ledger's elapsed time as a voter has it, and that voter's uptime when it first saw it so.
@@ -221,6 +249,7 @@ func (n *node) keepTime(ctx context.Context) {
 				}
 			})
 			if due || before == nil {
+				carryOver(before, now, max(c.Time.ElapsedMs, time.Since(ticked).Milliseconds()))
 				before = now
 				ticked = time.Now()
 			}

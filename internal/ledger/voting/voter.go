@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -62,7 +63,8 @@ type Voter struct {
 	opened  time.Time
 	node    atomic.Pointer[node] // nil unless it is taking part in Raft
 	barrier barrier              // only Run touches it
-	// isNoted says that the seat's file matched its note at the start, and has not sat since. Only Run touches it.
+	// isNoted says that the seat has all that it ever answered by: its file matched its note at the start, or it
+	// stopped for an error of the disk, and is still in memory. Only Run touches it.
 	isNoted bool
 	vouched atomic.Bool // until it next sits
 	leavers leavers
@@ -83,6 +85,9 @@ func Open(c Config) (*Voter, error) {
 		return nil, err
 	}
 	v.isNoted = v.disk != nil && !v.diskIsOld && v.disk.matchesNote(c.NoteDir)
+	if v.isNoted {
+		v.disk.noteDir = c.NoteDir
+	}
 	v.vouched.Store(c.Recovered)
 	wire.Handle(c.Net, peer.KindLedgerLend, v.lend)
 	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
@@ -294,6 +299,9 @@ func (v *Voter) sit(ctx context.Context, disk *seatDisk) error {
 	if founders != nil {
 		return v.form(founders)
 	}
+	if _, isOfTheDisk := errors.AsType[syscall.Errno](err); isOfTheDisk {
+		v.isNoted = true
+	}
 	return err
 }
 
@@ -333,6 +341,7 @@ func (v *Voter) adopt(disk *seatDisk) error {
 	v.isNoted = false
 	v.vouched.Store(false)
 	v.forgetOldDisk()
+	v.Replica.ReserveRoom()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	var err error

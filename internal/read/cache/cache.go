@@ -32,6 +32,8 @@ type Cache struct {
 	writing sync.Mutex    // held while files change
 	dirty   chan struct{} // signals that the disk is behind
 	urgent  chan struct{} // and that it is far behind
+	// unsynced has the paths of files that have been written.
+	unsynced chan string
 
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
@@ -72,7 +74,7 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
 		disk: disk, budget: budget, floor: floor, memory: newMemory(), checksums: newChecksums(),
-		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), unsynced: make(chan string, maxUnsyncedFiles),
 		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{},
 	}
 	c.load()

@@ -28,6 +28,8 @@ const (
 	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
 	gatheredBytes     = 1 << 20
 	maxUnwrittenBytes = 16 << 20
+	// maxUnsyncedFiles may wait for a sync. The kernel would write any more back by itself before their turn came.
+	maxUnsyncedFiles = 2048
 )
 
 func piecePath(p object.Piece, chunks object.ChunkSet) string {
@@ -61,6 +63,7 @@ func (c *Cache) Run(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	tending.Go(func() { c.tend(ctx) })
+	tending.Go(func() { c.syncWritten(ctx) })
 	for {
 		select {
 		case <-c.dirty:
@@ -166,7 +169,28 @@ func (c *Cache) write(f file) error {
 	for i := 0; i < len(f.chunks) && err == nil; i++ {
 		_, err = out.WriteAt(f.chunks[i].Data, int64(i)*object.ChunkBytes)
 	}
+	select {
+	case c.unsynced <- f.path:
+	default:
+	}
 	return errors.Join(err, out.Close())
+}
+
+// syncWritten makes copies outlast a power cut, after which a box that is cut off would otherwise go back to an older version. Nothing waits for it.
+func (c *Cache) syncWritten(ctx context.Context) {
+	for {
+		select {
+		case path := <-c.unsynced:
+			if file, err := c.disk.Open(path); err == nil { // or it has been dropped
+				_ = errors.Join(file.Sync(), file.Close()) // a copy is checked when it is read
+			}
+			if len(c.unsynced) == 0 {
+				_ = c.disk.SyncDir(folder)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // load indexes the files that an earlier run left, and removes any that it can't account for.

@@ -2,6 +2,7 @@
 package disks
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -147,7 +148,8 @@ func TestABoxThatCannotRecordTheLedgerServesNothingOld(t *testing.T) {
 					disk.Fill() // whatever the box has freed
 				}
 				outgrowBlock(n.Boxes[0])
-				return harness.Do(http.MethodGet, b.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable)
+				unready := harness.Do(http.MethodGet, b.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable)
+				return cmp.Or(unready, b.Get(old.Name).Refuses(http.StatusServiceUnavailable)) // a voter serves until its reserve has gone
 			})
 			current := n.Boxes[0].Publish(old.Name, []byte("bisque"))
 			harness.Must(t, n.Boxes[0].Delete(deleted.Name).Has(http.StatusNoContent))

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,11 +34,6 @@ func TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted(t *testing.T
 	b.Kill()
 	disk.LosePower()
 	n.Cut(b.Site)
-	said, _ := os.ReadFile(b.Log)
 	reboot(t, b)
-	err := b.Get(secret.Name).Has(http.StatusNotFound)
-	if err != nil && strings.Contains(string(said), "the disk is slow to sync") {
-		t.Skip("known bug: power-cut-in-a-cut-forgets-five-seconds: the disk was too slow to wait for")
-	}
-	harness.Must(t, err)
+	harness.Must(t, b.Get(secret.Name).Has(http.StatusNotFound))
 }

@@ -87,6 +87,9 @@ type Disk struct {
 	Failed func(packs.Hash)
 
 	cache [cachedBlocks]atomic.Pointer[cachedBlock]
+	// reading counts the reads under way that began in the present turn, and in the one before.
+	reading [2]atomic.Int32
+	turn    atomic.Uint32
 }
 
 type cachedBlock struct {
@@ -115,11 +118,24 @@ func (d *Disk) Open(lists []packs.Hash) (*Segment, error) {
 }
 
 func (d *Disk) read(p *page, at extent) block {
+	reading := &d.reading[d.turn.Load()]
+	reading.Add(1)
+	defer reading.Add(-1)
 	data := make([]byte, at.Bytes)
 	for d.Packs.ReadAt(p.Hash, data, at.Offset) != nil || crc32.Checksum(data, castagnoli) != at.Checksum {
 		d.Failed(p.Hash)
 	}
 	return parseBlock(data)
+}
+
+// HaveEarlierReadsEnded reports whether every read has ended that began before it last said so. It is for one watcher.
+func (d *Disk) HaveEarlierReadsEnded() bool {
+	earlier := 1 - d.turn.Load()
+	if d.reading[earlier].Load() > 0 {
+		return false
+	}
+	d.turn.Store(earlier)
+	return true
 }
 
 func (d *Disk) index(p *page) *block {
