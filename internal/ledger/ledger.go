@@ -23,8 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/ledger/borrowed"
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -117,7 +115,6 @@ type Ledger struct {
 
 	// openedUnixMs is the earliest date that opened can have, going by the newest write.
 	openedUnixMs atomic.Int64
-	logSearches  singleflight.Group
 
 	rosterQuota atomic.Pointer[rosterQuota]
 	allowances  allowances

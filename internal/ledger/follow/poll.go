@@ -214,8 +214,7 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 		r.asOf = r.asked.Add(after)
 		r.proof = a.Proof
 		if member.Trusted {
-			// A build from before proofs sends no ProvenAfterMs, and zero would pass for the present moment.
-			r.proven = r.asked.Add(time.Duration(min(a.ProvenAfterMs, a.AfterMs)) * time.Millisecond)
+			r.proven = r.asked.Add(time.Duration(a.ProvenAfterMs) * time.Millisecond)
 		}
 	}
 	if p.Bare {

@@ -61,7 +61,6 @@ type Replica struct {
 	Write func(chain.Run) error
 
 	clock      clock
-	arrivals   arrivals
 	progress   *progressFile
 	note       progressNote
 	remembered progressRecord // as it was at the start
@@ -129,7 +128,6 @@ func open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) 
 	}
 	r.Write = r.log.Append
 	r.reviewLocked()
-	r.arrivals.note(r.Position())
 	r.hearDate(time.Time{})
 	r.progress, err = openProgress(progress, cat.Summary().Origin)
 	if err != nil {
@@ -264,7 +262,6 @@ func (r *Replica) apply(entries []chain.Entry) {
 	r.Catalog.Apply(entries, r.announce)
 	r.reviewLocked()
 	r.hearDate(complete)
-	r.arrivals.note(r.Position())
 	r.Moved.Raise()
 	if members != r.Catalog.Roster() || voterSet != r.Catalog.Summary().VoterSet.Changed {
 		r.Reorganised.Raise()
@@ -307,7 +304,6 @@ func (r *Replica) Adopt(snapshot tables.Manifest) error {
 	r.Lease.expectAfterSnapshot() // and again, since that may have taken seconds
 	r.recordProgressLocked(position)
 	r.hearDate(time.Time{})
-	r.arrivals.note(position)
 	err = r.log.Restart(position)
 	r.noteReplacedLocked()
 	return err

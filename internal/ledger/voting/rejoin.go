@@ -57,7 +57,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	}
 	for {
 		c, waitingFor := v.weigh(summary, answers)
-		needsBoth := len(voterSet.Voters()) == 2 // so the other's own vote bars a worse log, even if its build can't lend
+		needsBoth := len(voterSet.Voters()) == 2 // so the other's own vote bars a worse log
 		if waitingFor != "" || !own.End.behind(c.best) || needsBoth {
 			return c, waitingFor
 		}
