@@ -58,16 +58,20 @@ func (b *box) wireFrontends() error {
 		Certificate: b.riders,
 		Overview:    b.overview,
 		Usage:       b.usage,
-		Ready:       b.isReady,
-		Health:      b.health,
-		Copies:      b.copies,
-		Decisions:   b.delivery.Engine.Decisions,
-		Drainer:     b.drainer,
-		LastCopies:  b.repairer.LastCopies,
-		Check:       b.check,
-		Recovery:    b.recovery(),
-		Metrics:     metrics.Handler(b.measure),
-		Console:     console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
+		CheckJoinToken: func(token string) error {
+			_, err := b.credentials.Redeem(token)
+			return err
+		},
+		Ready:      b.isReady,
+		Health:     b.health,
+		Copies:     b.copies,
+		Decisions:  b.delivery.Engine.Decisions,
+		Drainer:    b.drainer,
+		LastCopies: b.repairer.LastCopies,
+		Check:      b.check,
+		Recovery:   b.recovery(),
+		Metrics:    metrics.Handler(b.measure),
+		Console:    console.New(console.Config{Keyring: b.keyring, Gate: b.gate, Overview: b.overview, List: b.ledger.List}),
 	})
 	b.add("admin frontend", b.ports.serveOnceOpen(b.ports.admin, operators))
 	uploads := intake.New(b.ledger, b.cfg.DiskBytes)
