@@ -66,7 +66,7 @@ func (j *Jar) SetCookies() (headers []string) {
 	}
 	for _, n := range ends {
 		if n.key != confirmedKey || n.version != j.confirmed { // this answer has set that one
-			headers = append(headers, n.name()+how)
+			headers = append(headers, n.name+how)
 		}
 	}
 	// A simple client may keep only an answer's first cookie, or its last. And a browser must not have the canary before the ending.
@@ -118,7 +118,7 @@ func (j *Jar) notesToEnd(news int) []note {
 
 // nextCanary stands for a note that is ended, nonce and all. No late answer can bring that back, so only the jar itself can have.
 func (j *Jar) nextCanary(ends []note) string {
-	isCanary := func(n note) bool { return idOf(hash(n.cookie)) == j.canary }
+	isCanary := func(n note) bool { return n.id() == j.canary }
 	leavesWholeOut := j.confirmed != 0 && j.whole == ""
 	if j.canary == bringsBack || leavesWholeOut || j.canary != "" && slices.ContainsFunc(j.notes, isCanary) {
 		return bringsBack
@@ -128,7 +128,7 @@ func (j *Jar) nextCanary(ends []note) string {
 	}
 	// An earlier build's part has no nonce.
 	if i := slices.IndexFunc(ends, func(n note) bool { return n.key != "" }); i >= 0 {
-		return idOf(hash(ends[i].cookie))
+		return ends[i].id()
 	}
 	return ""
 }
@@ -161,8 +161,9 @@ func (j *Jar) afterWhole(lost string, news []note, canary string) string {
 }
 
 // attributes keep a cookie for a year, on every path, and away from scripts.
+// Max-Age overrides Expires, but without that Java sends each cookie back with its attributes, at twice the length.
 func (j *Jar) attributes() string {
-	const always = "; Path=/; Max-Age=31536000; HttpOnly"
+	const always = "; Path=/; Max-Age=31536000; Expires=Thu, 31 Dec 2099 00:00:00 GMT; HttpOnly"
 	if j.network.HTTPS {
 		return always + "; Secure"
 	}

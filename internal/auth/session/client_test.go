@@ -30,6 +30,8 @@ type client struct {
 	// isCurl is curl 7.88: it sends 150 cookies or 8 KB, longest name first, ignores the case of names, and reads its file again before it writes it.
 	isCurl bool
 	file   []cookie
+	// quotes sends cookies as RFC 2965 has it.
+	quotes bool
 	// heeds picks the Set-Cookie headers that it looks at, if not all.
 	heeds func([]string) []string
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
@@ -57,6 +59,9 @@ func (c *client) header() string {
 	for _, k := range sent {
 		if c.isCurl && header.Len()+len(k.name)+len(k.value) > 8000 {
 			break
+		}
+		if c.quotes {
+			k.value = `"` + k.value + `";$Path="/";$Domain="boxes.example"`
 		}
 		header.WriteString("; " + k.name + "=" + k.value)
 	}

@@ -68,16 +68,15 @@ func (j *Jar) Refill(n Network, headers ...string) {
 	*j = Jar{network: n, notes: j.notes[:0], Seen: j.Seen, Shown: j.Shown.emptied()}
 	for _, header := range headers {
 		j.bytes += len(header)
-		for cookie := range strings.SplitSeq(header, ";") {
-			j.take(strings.TrimSpace(cookie))
+		for name, value := range Cookies(header) {
+			j.take(name, value)
 		}
 	}
 	j.gather()
 }
 
-func (j *Jar) take(cookie string) {
+func (j *Jar) take(name, value string) {
 	j.cookies++
-	name, value, _ := strings.Cut(cookie, "=")
 	suffix, isLong := strings.CutPrefix(name, j.network.wholeName)
 	switch {
 	case !isLong && !strings.HasPrefix(name, j.network.notePrefix):
@@ -93,9 +92,9 @@ func (j *Jar) take(cookie string) {
 	case strings.HasPrefix(value, emptied):
 		j.emptied = name
 	case isLong && suffix != "":
-		j.notes = append(j.notes, note{cookie: cookie})
+		j.notes = append(j.notes, note{name: name, value: value})
 	default:
-		if n, ok := parseNote(cookie, name); ok {
+		if n, ok := parseNote(name, value); ok {
 			j.notes = append(j.notes, n)
 		}
 	}

@@ -28,7 +28,7 @@ const (
 
 // A note is one of a client's small cookies, as it was sent.
 type note struct {
-	cookie string
+	name, value string
 	// key is empty for what an earlier build set in its place: a part, whose value is a Versions. version is then its highest.
 	key     string
 	version object.Version
@@ -44,15 +44,15 @@ func IsOurs(cookie string) bool {
 }
 
 // parseNote takes a cookie that has the network's prefix.
-func parseNote(cookie, name string) (n note, ok bool) {
+func parseNote(name, value string) (n note, ok bool) {
 	keyEnd := noteHead + keyDigits
 	if len(name) > noteHead && name[noteHead] == sealSign[0] {
 		keyEnd = noteHead + len(confirmedKey)
 	}
-	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(cookie) != len(name)+1+tenureDigits+nonceDigits {
+	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(value) != tenureDigits+nonceDigits {
 		return n, false
 	}
-	return note{cookie: cookie, key: name[noteHead:keyEnd], version: number(name[keyEnd:])}, true
+	return note{name: name, value: value, key: name[noteHead:keyEnd], version: number(name[keyEnd:])}, true
 }
 
 // isSpelt matters because a note's name is sent back in a header.
@@ -65,7 +65,8 @@ func isSpelt(name string) bool {
 	return true
 }
 
-func (n note) name() string { return n.cookie[:strings.IndexByte(n.cookie, '=')] }
+// id stands for a note as it was set once, nonce and all.
+func (n note) id() string { return idOf(hash(n.name + "=" + n.value)) }
 
 func (n note) isSeal() bool { return len(n.key) > keyDigits }
 
@@ -76,10 +77,9 @@ func (j *Jar) isListed(n note) bool {
 
 // read adds what a note says to v.
 func (j *Jar) read(n *note, v *Versions) {
-	value := n.cookie[strings.IndexByte(n.cookie, '=')+1:]
 	switch {
 	case n.key == "":
-		part := Parse(value)
+		part := Parse(n.value)
 		if everything := part.pairAt(key{'*', '*', '*', '*'}); everything != 0 {
 			part.raiseAll(everything)
 		}
@@ -93,7 +93,7 @@ func (j *Jar) read(n *note, v *Versions) {
 	default:
 		v.raise(key([]byte(n.key)), n.version)
 	}
-	v.addMark(mark{Tenure: object.Tenure{ID: uint64(number(value[:tenureDigits])), From: n.version, Through: n.version}})
+	v.addMark(mark{Tenure: object.Tenure{ID: uint64(number(n.value[:tenureDigits])), From: n.version, Through: n.version}})
 }
 
 // idOf stands for a hash in the whole.
@@ -103,7 +103,7 @@ func idOf(hashed uint64) string { return string(spell(nil, hashed>>(64-idDigits*
 func sealOf(group []note) (seal note) {
 	var sum uint64
 	for _, n := range group {
-		sum += hash(n.name())
+		sum += hash(n.name)
 		seal.version = max(seal.version, n.version)
 	}
 	seal.key = sealSign + idOf(sum)

@@ -118,7 +118,7 @@ func TestAReadyAnswerIsAlwaysTheOneThatWouldHaveBeenWorkedOut(t *testing.T) {
 	usual := web.New(cfg)
 	cfg.Ready = web.NewReadyAnswers(box, box)
 	ready := web.New(cfg)
-	nonce := regexp.MustCompile(`...; Path=/; Max-Age=31536000; HttpOnly; Priority`)
+	nonce := regexp.MustCompile(`...; Path=/; Max-Age=31536000; Expires=[^;]*; HttpOnly; Priority`)
 	for step := range steps {
 		if step%20 == 0 {
 			box.change(t.Context(), random)
