@@ -5,9 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
@@ -69,6 +72,37 @@ func (v *Voter) Vouch() error {
 		return object.Refuse(object.ConditionFailed, "%s has found its disk to be old, empty or damaged; bring another voter back, or see docs/guides/recovery.md", self)
 	}
 	v.Log.Warn("an operator has vouched for this box's disk")
+	v.vouchedAmid.Store(new(v.revokedTokens()))
 	v.vouched.Store(true)
 	return nil
+}
+
+// isVouchedFor reports whether an operator's word stands. A box with no leader judges that operator's token by old news. So the word
+// waits until enough voters for an election have answered, and the box has all that they have. It lapses if the box hears of any token's revocation.
+func (v *Voter) isVouchedFor(answers map[roster.Box]voterStatus) bool {
+	revoked := v.vouchedAmid.Load()
+	if revoked == nil { // a recovery needs no token
+		return v.vouched.Load()
+	}
+	summary := v.Replica.Catalog.Summary()
+	voters := summary.VoterSet.Voters()
+	inReach := 0
+	for box, a := range answers {
+		if a.Position > summary.Mark.Position {
+			return false
+		}
+		if slices.Contains(voters, box) {
+			inReach++
+		}
+	}
+	return v.vouched.Load() && inReach > len(voters)/2 && v.revokedTokens() == *revoked
+}
+
+func (v *Voter) revokedTokens() (count int) {
+	for _, setting := range v.Replica.Catalog.Settings(object.TokenPrefix) {
+		if access.IsRevocation(setting) {
+			count++
+		}
+	}
+	return count
 }

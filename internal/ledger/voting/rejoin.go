@@ -50,7 +50,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	answers := v.askStatuses(ctx, boxes)
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
-	if len(voterSet.Voters()) == 1 && !v.vouched.Load() {
+	if len(voterSet.Voters()) == 1 && !v.isVouchedFor(answers) {
 		if waitingFor := v.doubtOnlyVoter(answers, showed); waitingFor != "" {
 			return rejoinTerms{}, waitingFor
 		}
@@ -77,7 +77,7 @@ func (v *Voter) weigh(summary catalog.Summary, answers map[roster.Box]voterStatu
 	own := answers[v.Net.Self().Box]
 	c, waitingFor := compare(summary.VoterSet, summary.Mark, answers)
 	c.mayStartBlank = c.mayStartBlank || v.Replica.IsProvisional()
-	if waitingFor == awaitingMoreVoters && v.vouched.Load() {
+	if waitingFor == awaitingMoreVoters && v.isVouchedFor(answers) {
 		waitingFor = ""
 	}
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(summary.VoterSet.Voters()), own, c, v.Replica.Reached()) {

@@ -67,9 +67,11 @@ type Voter struct {
 	// stopped for an error of the disk, and is still in memory. Only Run touches it.
 	isNoted bool
 	vouched atomic.Bool // until it next sits
-	leavers leavers
-	sighted atomic.Pointer[sighting]
-	sync    func(*seatDisk) error // a test's may hang
+	// vouchedAmid is how many tokens were known to be revoked when an operator last vouched, if one has.
+	vouchedAmid atomic.Pointer[int]
+	leavers     leavers
+	sighted     atomic.Pointer[sighting]
+	sync        func(*seatDisk) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them
 	disk       *seatDisk  // nil if it has no seat
