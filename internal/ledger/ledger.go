@@ -201,6 +201,7 @@ func Open(c Config) (*Ledger, error) {
 	wire.Handle(c.Net, peer.KindLedgerFormat, answerFormat)
 	wire.Handle(c.Net, peer.KindLedgerAdopt, l.answerAdopt)
 	wire.Handle(c.Net, peer.KindLedgerPropose, l.answerProposal)
+	wire.Handle(c.Net, peer.KindLedgerReleased, l.answerReleased)
 	wire.Handle(c.Net, peer.KindLedgerSave, l.answerSave)
 	return l, nil
 }
@@ -216,6 +217,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	}
 	wg.Go(func() { l.watchUpgrade(ctx) })
 	wg.Go(func() { l.attestCheckpoints(ctx) })
+	wg.Go(func() { l.hearOfReleases(ctx) })
 	l.review(ctx)
 	return nil
 }

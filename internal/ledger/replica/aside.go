@@ -1,13 +1,17 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
@@ -83,6 +87,44 @@ func SetAside(dir string) (found []string, _ error) {
 func reachedBy(aside string) (reached object.Version, isAside bool) {
 	_, err := fmt.Sscanf(filepath.Base(aside), asideName, &reached, new(uint32))
 	return reached, err == nil
+}
+
+// An Aside is a history that was set aside, and whose checkpoint's manifest is sound.
+type Aside struct {
+	dir      string
+	Manifest tables.Manifest
+}
+
+// FurthestAside gives the one that had got furthest, if the replica still lacks some of it, and no leader has confirmed another.
+func (r *Replica) FurthestAside() (_ Aside, exists bool) {
+	if r.Position() >= r.Reached() || r.Lease.Within(LeaseTime) {
+		return Aside{}, false
+	}
+	all, _ := SetAside(r.dir) // the caller asks again
+	for _, dir := range slices.Backward(all) {
+		m, err := tables.ManifestAt(filepath.Join(dir, CatalogFile))
+		reached, _ := reachedBy(dir)
+		isOurs := catalog.CheckpointOf(m).Origin == r.Origin() && r.Origin() != 0 && object.Epoch(reached) == object.Epoch(r.Reached())
+		if err == nil && isOurs && reached > r.Position() {
+			return Aside{dir: dir, Manifest: m}, true
+		}
+	}
+	return Aside{}, false
+}
+
+// Replay extends the replica by the log of a history that was set aside. It reads a copy, since opening a log may shorten it.
+func (r *Replica) Replay(a Aside) error {
+	copied := filepath.Join(a.dir, "replaying")
+	defer os.RemoveAll(copied)
+	if err := errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(filepath.Join(a.dir, logDir)))); err != nil {
+		return err
+	}
+	var refused error
+	log, err := chain.OpenLog(copied, r.Catalog.Summary().Mark, func(run chain.Run) { refused = cmp.Or(refused, r.Extend(run)) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(refused, log.Close())
 }
 
 // removeIfOvertaken deletes a history that was set aside, once a leader has confirmed one that has all of it.

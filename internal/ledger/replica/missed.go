@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
@@ -111,3 +112,16 @@ func (r *Replica) retryMissed() {
 
 // ReserveRoom is for a voter, which must be able to record the releases that would free its disk.
 func (r *Replica) ReserveRoom() { r.log.Reserve() }
+
+// AnnounceRelease tells the watchers of a release that the leader vouches for, ahead of its entry, and reports whether it has.
+// It may have been a rule's.
+func (r *Replica) AnnounceRelease(v object.Version) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rec, isKept := r.Catalog.Lookup(v)
+	if !isKept || !r.IsAgreed() {
+		return false
+	}
+	r.announce(catalog.Change{Record: rec, Released: true, ByRule: true})
+	return true
+}

@@ -32,7 +32,7 @@ func (s *Service) nextRealignment() <-chan time.Time {
 // realign takes the attested checkpoint from the first box that can give it, if this one needs it.
 func (s *Service) realign(ctx context.Context) {
 	attested := s.Replica.Catalog.Summary().Attestation()
-	for _, box := range s.sourcesAndVoters() {
+	for _, box := range s.sourcesAndSpares() {
 		if s.Replica.IsAgreed() || attested.Position == 0 {
 			return
 		}

@@ -69,11 +69,11 @@ func (s *Service) askForPage(ctx context.Context, box roster.Box, page tables.Ha
 	return a.Page, nil
 }
 
-// refetch gets a page of this box's own catalogue that has been damaged, or nil.
-func (s *Service) refetch(page tables.Hash) []byte {
-	for _, box := range s.sourcesAndVoters() {
-		ctx, cancel := context.WithTimeout(context.Background(), refetchTime)
-		data, err := s.askForPage(ctx, box, page)
+// fetchFromAny gets a page of this box's own catalogue that has been damaged, or nil.
+func (s *Service) fetchFromAny(ctx context.Context, page tables.Hash) []byte {
+	for _, box := range s.sourcesAndSpares() {
+		asking, cancel := context.WithTimeout(ctx, refetchTime)
+		data, err := s.askForPage(asking, box, page)
 		cancel()
 		if err == nil {
 			s.Log.Warn("a page of the catalogue was damaged, and has been fetched again", "from", box)

@@ -66,11 +66,12 @@ type Service struct {
 	progressed replica.Signal
 
 	// These are for whichever goroutine takes snapshots.
-	pace      pace
-	preferred roster.Box // by the pace, when the source was chosen
-	failed    map[roster.Box]time.Time
-	timeouts  int
-	furthest  object.Version // of the snapshots that have been begun
+	pace         pace
+	preferred    roster.Box // by the pace, when the source was chosen
+	failed       map[roster.Box]time.Time
+	timeouts     int
+	hasTakenBack bool
+	furthest     object.Version // of the snapshots that have been begun
 }
 
 // New makes a Service, and registers its handler.
@@ -80,7 +81,7 @@ func New(c Config) *Service {
 	s.source.Store(new(roster.Box))
 	s.gaveUpAt.Store(new(time.Time))
 	s.forgetSources()
-	s.store.MendFrom(s.refetch)
+	s.store.MendFrom(func(page tables.Hash) []byte { return s.fetchFromAny(context.Background(), page) })
 	wire.Handle(c.Net, peer.KindLedgerSnapshot, s.answer)
 	return s
 }
@@ -111,6 +112,7 @@ func (s *Service) Run(ctx context.Context) {
 	sealing.Go(func() { s.keepSealed(ctx) })
 	var stuck object.Version
 	var tidy <-chan time.Time
+	takeBack := s.nextTakeBack()
 	for {
 		compared := s.Replica.Compared.Next()
 		select {
@@ -121,6 +123,10 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		case <-s.nextRealignment():
 			s.realign(ctx)
+			continue
+		case <-takeBack:
+			s.takeBack(ctx)
+			takeBack = s.nextTakeBack()
 			continue
 		case stuck = <-s.wanted:
 			s.catchUp(ctx, stuck)

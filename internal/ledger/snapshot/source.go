@@ -41,9 +41,9 @@ func (s *Service) choose(tried []roster.Box) roster.Box {
 	return s.firstUsable(sources, tried...)
 }
 
-// sourcesAndVoters lists the usual sources and then the voters, but none that seems to be down.
-func (s *Service) sourcesAndVoters() (boxes []roster.Box) {
-	for _, box := range slices.Concat(s.Sources(), s.Replica.Catalog.Summary().VoterSet.Voters()) {
+// sourcesAndSpares lists both, but none that seems to be down.
+func (s *Service) sourcesAndSpares() (boxes []roster.Box) {
+	for _, box := range slices.Concat(s.Sources(), s.Spares()) {
 		if box != s.Net.Self().Box && !slices.Contains(boxes, box) && !s.Net.Link(box).Suspect {
 			boxes = append(boxes, box)
 		}

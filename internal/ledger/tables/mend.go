@@ -72,9 +72,7 @@ func (s *Store) mendUnawaited(page Hash) {
 	}
 	go func() {
 		defer s.mending.Unlock()
-		if err := s.mendLocked(page); errors.Is(err, durable.ErrCorrupt) {
-			s.stop(err)
-		}
+		_ = s.mendLocked(page) // the box is of more use running: its other pages may be the only sound ones
 	}()
 }
 

@@ -56,11 +56,7 @@ func (s *Store) load() (checkpoint, error) {
 	case err != nil:
 		return checkpoint{}, err
 	}
-	body := data[min(len(data), sha256.Size):]
-	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) {
-		return checkpoint{}, durable.ErrCorrupt
-	}
-	r, err := wire.DecodeRow[root](body)
+	r, err := decodeRoot(data)
 	if err == nil {
 		err = s.disk.Packs.Load(r.Index)
 	}
@@ -72,6 +68,24 @@ func (s *Store) load() (checkpoint, error) {
 		return checkpoint{}, err
 	}
 	return c, s.check(c)
+}
+
+func decodeRoot(data []byte) (root, error) {
+	body := data[min(len(data), sha256.Size):]
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) {
+		return root{}, durable.ErrCorrupt
+	}
+	return wire.DecodeRow[root](body)
+}
+
+// ManifestAt reads that of a store that is closed, whatever has become of its pages.
+func ManifestAt(path string) (Manifest, error) {
+	data, err := readRoot(path)
+	if err != nil {
+		return Manifest{}, err
+	}
+	r, err := decodeRoot(data)
+	return r.Manifest, err
 }
 
 var errNotARoot = errors.New("the file is not a root")

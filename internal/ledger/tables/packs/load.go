@@ -100,7 +100,7 @@ func (f *Folder) scanLocked(p *pack) {
 		}
 		data = slices.Grow(data[:0], int(bytes))[:bytes]
 		if _, err := p.file.ReadAt(data, offset); err != nil {
-			return
+			continue
 		}
 		if page := sha256.Sum256(data); !f.Has(page) {
 			f.noteLocked(page, place{pack: p, offset: uint32(offset), bytes: uint32(bytes)})

@@ -1,0 +1,64 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/tables"
+)
+
+// takeBackEvery is how long a box that has set its history aside waits for another box's, before each try at mending its own.
+const takeBackEvery = 5 * time.Second
+
+// nextTakeBack fires while there may be a history to take back.
+func (s *Service) nextTakeBack() <-chan time.Time {
+	if s.hasTakenBack || s.Replica.Position() >= s.Replica.Reached() {
+		return nil
+	}
+	return time.After(takeBackEvery)
+}
+
+// takeBack mends a history that was set aside, and goes on from it. Every box may have set its own aside, each for another page, and then none has a snapshot to give.
+func (s *Service) takeBack(ctx context.Context) {
+	aside, exists := s.Replica.FurthestAside()
+	if !exists {
+		return
+	}
+	var err error
+	if s.Replica.Position() < catalog.CheckpointOf(aside.Manifest).Mark.Position {
+		err = s.assemble(ctx, aside.Manifest)
+	}
+	if err == nil {
+		err = s.Replica.Replay(aside)
+	}
+	if err != nil {
+		s.Log.Debug("could not mend the ledger that was set aside", "err", err)
+		return
+	}
+	s.hasTakenBack = true
+	s.Log.Info("took back the ledger that was set aside", "position", s.Replica.Position())
+}
+
+// assemble adopts one of this box's own checkpoints, with each page that it lacks from whichever box has that.
+func (s *Service) assemble(ctx context.Context, m tables.Manifest) error {
+	for {
+		missing, err := s.store.Expect(m)
+		if err != nil {
+			return err
+		}
+		if len(missing) == 0 {
+			return s.Replica.Adopt(m)
+		}
+		for _, page := range missing {
+			data := s.fetchFromAny(ctx, page)
+			if data == nil {
+				return fmt.Errorf("no box in reach has page %x", page[:8])
+			}
+			if err := s.store.Receive(page, data); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// A box whose disk is full can't record the entries that release its files, and so would stay full. It asks the leader about them instead.
+
+const (
+	askUnheardEvery = 10 * time.Second
+	// maxUnheard versions go in one question, which costs the leader some milliseconds.
+	maxUnheard = 4096
+)
+
+type releasedQuestion struct {
+	Here     Place            `cbor:"1,keyasint"`
+	Versions []object.Version `cbor:"2,keyasint"`
+}
+
+// hearOfReleases runs until ctx ends.
+func (l *Ledger) hearOfReleases(ctx context.Context) {
+	told := map[object.Version]bool{}
+	for sleep.Tick(ctx, askUnheardEvery) {
+		if !l.isOutOfRoom() {
+			clear(told)
+		}
+		for after := object.Version(0); l.isOutOfRoom() && sleep.For(ctx, ordinaryGap); {
+			held := l.heldAfter(after)
+			if len(held) == 0 {
+				break
+			}
+			after = held[len(held)-1]
+			for _, v := range l.askReleased(ctx, slices.DeleteFunc(held, func(v object.Version) bool { return told[v] })) {
+				told[v] = l.replica.AnnounceRelease(v)
+			}
+		}
+	}
+}
+
+func (l *Ledger) isOutOfRoom() bool {
+	err := l.Unfit()
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// heldAfter lists up to maxUnheard of the versions that name this box.
+func (l *Ledger) heldAfter(after object.Version) (held []object.Version) {
+	const atOnce = 512
+	for some := l.Scan(after, atOnce); len(some) > 0 && len(held)+atOnce <= maxUnheard; some = l.Scan(some[len(some)-1].Version, atOnce) {
+		for _, r := range some {
+			if slices.Contains(r.Holders, l.config.Self.Box) {
+				held = append(held, r.Version)
+			}
+		}
+	}
+	return held
+}
+
+// askReleased gives none unless the leader answers.
+func (l *Ledger) askReleased(ctx context.Context, versions []object.Version) []object.Version {
+	ctx, cancel := context.WithTimeout(ctx, askUnheardEvery)
+	defer cancel()
+	q := releasedQuestion{Here: l.Here(), Versions: versions}
+	for _, voter := range l.Voters() { // any may have come to lead
+		if l.config.Net.Link(voter).Suspect {
+			continue
+		}
+		if released, err := wire.Ask[[]object.Version](ctx, l.config.Net, voter, peer.KindLedgerReleased, peer.Bulk, q); err == nil {
+			return released
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) answerReleased(_ context.Context, from roster.Member, q releasedQuestion) ([]object.Version, error) {
+	refusal := object.Refuse(object.NotNow, "%s does not lead the ledger of %s, or has had too many requests from it", l.config.Self.Box, from.Box)
+	if _, leading := l.voter.Role(); !leading || q.Here.Position > l.Position() || len(q.Versions) > maxUnheard || !l.allowances.spend(from.Box, time.Now()) {
+		return nil, refusal
+	}
+	released := slices.DeleteFunc(q.Versions, func(v object.Version) bool {
+		_, isKept := l.Lookup(v)
+		return isKept || v > q.Here.Position
+	})
+	if l.catalog.Relate(q.Here) != catalog.Ours || !l.replica.IsAgreed() { // last, since a catalogue that has been closed finds nothing
+		return nil, refusal
+	}
+	return released, nil
+}
