@@ -19,6 +19,10 @@ import (
 // An ask is a GET or HEAD as the client wrote it. Its methods are the rules of a
 // read, and touch no connection, so they don't depend on which server parsed it.
 type ask struct {
+	// isWrite is set for a method that only a service can answer. passesCallsOn is set by a server that can't call one, and leaves all of that to ServeHTTP.
+	isWrite, passesCallsOn bool
+	// sendsErrorPage is set once the answer's bytes are to be those of the target's ErrorPage.
+	sendsErrorPage       bool
 	host, path, rawQuery string
 	head                 bool
 	// rawPath is the request's whole path, as it was escaped.

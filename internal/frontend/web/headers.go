@@ -58,14 +58,15 @@ func (a *ask) headersBy(from *rules.Rules, isPrivate bool) []rules.Header {
 		path = object.Name(path).Key()
 	}
 	host := api.HostIn(a.host)
-	headers := from.HeadersAt(host, "/"+path)
-	if a.target.Kind == site.Fallback {
-		headers = without(headers, isEncoding) // which speaks of the file that the path lacks
-	}
-	if a.target.IsFile() && a.target.Name.Key() != path { // another path to a file must be no way round its policy
-		asked := slices.Clip(headers)
-		isAsked := func(name string) bool { return hasHeader(asked, name) }
-		headers = append(asked, without(from.HeadersAt(host, "/"+a.target.Name.Key()), isAsked)...)
+	var headers []rules.Header
+	switch t := &a.target; {
+	case a.sendsErrorPage:
+		headers = from.HeadersVia(host, "/"+path, "/"+t.ErrorPage.Key(), describesBytes)
+	case t.IsFile() && t.Name.Key() != path:
+		// An encoding that is given to a fallback's path speaks of the file that it lacks.
+		headers = from.HeadersVia(host, "/"+path, "/"+t.Name.Key(), func(name string) bool { return t.Kind == site.Fallback && isEncoding(name) })
+	default:
+		headers = from.HeadersAt(host, "/"+path)
 	}
 	if isPrivate {
 		return without(headers, private.SpeaksToCaches)
@@ -127,9 +128,11 @@ func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
 
 // withoutFileHeaders is for an answer that is not the path's file. A 404 that was kept for a year would hide the file when it came.
 func withoutFileHeaders(headers []rules.Header) []rules.Header {
-	return without(headers, func(name string) bool {
-		return speaksOfLifetime(name) || isEncoding(name) || name == "Content-Type" || name == "Content-Disposition"
-	})
+	return without(headers, func(name string) bool { return speaksOfLifetime(name) || describesBytes(name) })
+}
+
+func describesBytes(name string) bool {
+	return isEncoding(name) || name == "Content-Type" || name == "Content-Disposition"
 }
 
 func isEncoding(name string) bool { return name == "Content-Encoding" }

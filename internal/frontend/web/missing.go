@@ -56,8 +56,14 @@ func (fe *Frontend) openErrorPage(ctx context.Context, a *ask, l *lookup) (api.A
 	}
 	q := api.Query{Name: name, MinPosition: l.query.MinPosition, Encoding: a.encoding, Peek: a.head, Proof: l.proof}
 	l.jar.Bound(&q)
+	a.sendsErrorPage = true
+	headers := a.headersBy(a.site.Rules(), false)
+	if hasHeader(headers, "Content-Encoding") {
+		q.Encoding = object.Plain // the file is compressed already
+	}
 	page, err := fe.cfg.Reader.Open(ctx, q)
 	if err == nil {
+		a.headers = headers
 		err = fe.useOwnHeaders(a, &page, page.Private)
 		a.headers = without(a.headers, isCORSHeader)
 	}
@@ -69,17 +75,24 @@ func sendErrorPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, r
 	if refusal.Version != 0 {
 		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
 	}
-	if refusal.Stale {
+	if refusal.Stale || page.Stale {
 		add(reply.HeaderStale, "1")
 	}
 	if page.Encoding != object.Plain {
 		add("Content-Encoding", string(page.Encoding))
 	}
 	add(reply.HeaderSource, string(cmp.Or(page.Source, api.FromBox))) // by which a client tells it from a proxy's own page
-	add("Content-Type", page.Record.Type())
+	if !a.sets("Content-Type") {
+		add("Content-Type", page.Record.Type())
+	}
 	add("Content-Length", strconv.FormatInt(page.Span.Length, 10))
 	add("Cache-Control", "no-store")
-	addHeaders(add, withoutFileHeaders(a.headers))
+	addHeaders(add, without(a.headers, speaksOfLifetime))
+	for name, value := range page.Record.Meta {
+		if a.passesOn(name) && !speaksOfLifetime(http.CanonicalHeaderKey(name)) {
+			w.Header().Set(name, value)
+		}
+	}
 	w.WriteHeader(a.target.Status)
 	reply.Body(w, page)
 }

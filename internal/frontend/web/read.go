@@ -34,8 +34,7 @@ type lookup struct {
 	// query has no name if the request was malformed.
 	query  api.Query
 	answer api.Answer
-	// lent, if set, is a name that the catalogue lacks, and that the box has been told exists.
-	lent object.Name
+	lent   lentFiles
 	// settings are those of the query's bucket.
 	settings object.Bucket
 	// corsRule is the one of those that lets the request's page read the answer, or nil.
@@ -66,14 +65,17 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 	l.jar = jars.Get().(*session.Jar)
 	defer jars.Put(l.jar)
 	l.jar.Refill(a.network, l.proof.Cookies)
-	if ready := fe.cfg.Ready.find(ctx, a, &l); ready != nil {
+	if ready := fe.cfg.Ready.find(ctx, a, &l); ready != nil && !a.isWrite {
 		a.site.Bucket = ready.siteBucket
 		if fe.sendReady(w, add, l.jar, ready, began) {
 			return nil
 		}
 	}
 	err := fe.find(ctx, w, a, from, &l)
-	if err == errIsCall {
+	if err == errIsCall && !a.passesCallsOn {
+		fe.beginCall(add, a, &l)
+	}
+	if err == errIsCall || a.isWrite {
 		return err
 	}
 	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name

@@ -48,12 +48,16 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 		return false, vouching
 	}
 	if seen > catalog.Position() && !isVouchedFor {
-		return false, object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
+		return false, errNotHeardOf(seen)
 	}
 	if lost := jar.Lost(q.Name).Release; lost != 0 {
 		return false, object.Refuse(object.NotNow, "this client has seen release %d, which was given up when the ledger was recovered; the site must be deployed again", lost)
 	}
 	return !catalog.Fresh(ctx), nil
+}
+
+func errNotHeardOf(seen object.Version) error {
+	return object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
 }
 
 // queryFor is the part of the request's query that a redirect passes on. No link goes to a named host, nor anything from a private path.

@@ -26,11 +26,11 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	for range maxResolutions {
 		a.site = at
 		a.target = target
-		err := fe.open(ctx, w, a, from, l, position)
-		published, isLent := errors.AsType[*api.PublishedError](err)
-		if isLent {
-			l.lent = published.Name
+		if target.Kind == site.Call && a.passesCallsOn {
+			return errIsCall
 		}
+		err := fe.open(ctx, w, a, from, l, position)
+		isLent := l.lent.learn(a, err)
 		// An entry's records can be read a moment before the position moves, and must go with its rules.
 		now := fe.cfg.Catalog.Position()
 		mustRepeat := l.jar.Recheck() || now != position && errors.Is(err, errUnknownHost)
@@ -53,12 +53,18 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 
 // resolve says where a read's path leads, as far as its client may be told.
 func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Target {
+	if a.isWrite {
+		return at.ResolveWrite(a.path)
+	}
 	wantsPage := func() bool { return acceptsHTML(from.Joined("Accept", ",")) }
 	target := at.Resolve(a.path, wantsPage, func(name object.Name) site.File { return fe.look(name, l) })
 	target.Passed = slices.DeleteFunc(target.Passed, func(f site.File) bool { return fe.isHidden(f.Name, l) })
+	if target.Kind == site.Call {
+		return target
+	}
 	if _, isCall := target.Route.Call(at.Bucket); isCall || target.Kind == site.Slash {
 		call, isCall := at.CallBy(at.Route(a.path))
-		if isCall && (target.Kind == site.Call || fe.isWritable(target.Name)) {
+		if isCall && fe.isWritable(target.Name) {
 			return call
 		}
 	}
@@ -81,12 +87,16 @@ func (fe *Frontend) isHidden(name object.Name, l *lookup) bool {
 	return fe.cfg.Gate.Admit(name, l.proof) != nil
 }
 
-// look finds a name in the catalogue. It exists too if the box has been lent it, or the client has seen it at a position that was given up.
+// look finds a name in the catalogue. What the box has been lent overrules that. It exists too if the client has seen it at a position that was given up.
 // One that the client may not read has never existed, so nothing in an answer can depend on it.
 func (fe *Frontend) look(name object.Name, l *lookup) site.File {
 	rec, known := fe.cfg.Catalog.Newest(name)
 	if fe.isHidden(name, l) { // by settings that are at least as new as the record
 		return site.File{Name: name}
+	}
+	lent := l.lent[name]
+	if lent.IsDeleted && lent.Version > rec.Version {
+		return lent
 	}
 	f := site.File{Name: name, Version: rec.Version}
 	if known && !rec.Deleted {
@@ -97,7 +107,7 @@ func (fe *Frontend) look(name object.Name, l *lookup) site.File {
 	}
 	seen := api.Query{Name: name}
 	l.jar.Lost(name).Bound(&seen)
-	f.Exists = name == l.lent || rec.Version < seen.MinVersion
+	f.Exists = lent.Exists || rec.Version < seen.MinVersion
 	f.IsDeleted = known && !f.Exists
 	if !known {
 		f.Version = fe.cfg.Catalog.Forgotten(name)
@@ -151,8 +161,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	case a.target.Kind == site.Own:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	case a.target.Kind == site.Call:
-		_, err = fe.awaitRules(ctx, l.query, l.jar)
-		err = cmp.Or(err, errIsCall)
+		err = cmp.Or(fe.confirmCall(ctx, a, l), errIsCall)
 	case a.target.Kind == site.Redirect || a.target.Kind == site.Withheld:
 		err = fe.applyRule(ctx, a, l)
 	default:
@@ -174,6 +183,7 @@ func (fe *Frontend) openInPlace(ctx context.Context, a *ask, l *lookup) (api.Ans
 	}
 	isLostPage := own.SawLost && a.target.Deletion < own.MinVersion
 	if isLostPage {
+		a.target = a.site.Own(a.path)
 		return fe.cfg.Reader.Open(ctx, own) // which refuses
 	}
 	if a.wantsNewerThanStandIn() {
@@ -219,7 +229,11 @@ func inPlace(q api.Query, name object.Name, a *ask, l *lookup) api.Query {
 
 // openMissing makes sure of a 404. An origin may have the name after all, and then that is the target.
 func (fe *Frontend) openMissing(ctx context.Context, a *ask, l *lookup, own api.Query) (api.Answer, error) {
-	q := inPlace(own, own.Name, a, l)
+	name := own.Name
+	if rewritten, isRewritten := a.site.Rewritten(&a.target); isRewritten && a.target.Route.Force {
+		name = rewritten.Name // the path's own file, if it has one, is hidden
+	}
+	q := inPlace(own, name, a, l)
 	number, isSatisfied := fe.numberOfAbsence(a, q.Patience)
 	if isSatisfied {
 		q.MinVersion = 0
@@ -228,6 +242,10 @@ func (fe *Frontend) openMissing(ctx context.Context, a *ask, l *lookup, own api.
 	a.target = a.site.Own(a.path)
 	q.Span = a.span()
 	answer, err := fe.cfg.Reader.Open(ctx, q)
+	if err == nil && name != own.Name {
+		discard(&answer)
+		return api.Answer{}, &api.PublishedError{Name: name}
+	}
 	if !isNotFound(err) {
 		return answer, err
 	}

@@ -1,16 +1,19 @@
 package web
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
-// errIsCall ends a read whose path the site's _redirects lead to a service. Nothing has been sent.
+// errIsCall ends a read whose path the site's _redirects lead to a service. Its answer is still to be made.
 var errIsCall = errors.New("this path leads to a service, which can't be called now; try again")
 
 // mayBeCall reports whether a request that is no read could be for a service at a site's own path. A publisher's write is for the file there.
@@ -20,8 +23,46 @@ func mayBeCall(r *http.Request, path string) bool {
 	return !isGetOrHead(r.Method) && !isPublishers && !strings.HasPrefix(path, "-/")
 }
 
+// confirmCall makes sure of all that a path's leading to a service rests on: the rules, and the absence of each name that was passed.
+// As with a fallback, a box that can't make sure of an absence goes ahead, marked stale, unless the client knows better.
+func (fe *Frontend) confirmCall(ctx context.Context, a *ask, l *lookup) (err error) {
+	q := inPlace(l.query, l.query.Name, a, l)
+	l.answer.Stale, err = fe.awaitRules(ctx, q, l.jar)
+	if err != nil || len(a.target.Passed) == 0 {
+		return err
+	}
+	if !l.answer.Stale {
+		_, unconfirmed := api.Confirm(ctx, fe.cfg.Catalog)
+		l.answer.Stale = unconfirmed != nil
+	}
+	if q.MinPosition > fe.cfg.Catalog.Position() {
+		return errNotHeardOf(q.MinPosition)
+	}
+	return nil
+}
+
+// beginCall gives a service's answer the headers that say how its path led there.
+func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
+	l.settings = fe.cfg.Catalog.Bucket(a.site.Bucket)
+	l.query.Name = a.site.Document(a.path)
+	l.noteTarget(a)
+	l.setCookies(add)
+	if l.answer.Stale {
+		add(reply.HeaderStale, "1")
+	}
+}
+
 // callByRule has a service answer a request, if the site's _redirects lead its path to one.
+// Any method but a read's has yet to be resolved, so that it is led by no older rules than its client has seen.
 func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request) (isAnswered bool) {
+	if !isGetOrHead(r.Method) && r.Method != http.MethodOptions { // a preflight has no cookies
+		err := fe.serveRead(w, r, ask{path: strings.TrimPrefix(r.URL.Path, "/"), rawQuery: r.URL.RawQuery, isWrite: true})
+		if err != errIsCall && object.AsRefusal(err).Reason == object.NotNow { // any other refusal is the method's own to give
+			reply.Problem(w, err)
+			reply.Linger(w, r, err)
+			return true
+		}
+	}
 	at := fe.siteAt(r.Host)
 	if at.Rules() == nil || fe.cfg.Services == nil {
 		return false

@@ -3,6 +3,7 @@
 package hls
 
 import (
+	"compress/gzip"
 	"context"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	brotli "github.com/molecule-man/go-brrr"
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/tidewater/internal/api"
@@ -120,7 +122,7 @@ func (r *Reader) awaitPart(ctx context.Context, q api.Query, absence error) (api
 
 // parse reads a version of a playlist, once for all its readers.
 func (r *Reader) parse(rec object.Record) (playlist, error) {
-	key := string(rec.Root[:]) + string(rec.Name)
+	key := string(rec.Root[:]) + rec.Meta["content-encoding"] + "/" + string(rec.Name)
 	if p, ok := r.playlists.Get(key); ok || rec.Size > maxPlaylistBytes {
 		return p, nil
 	}
@@ -141,17 +143,24 @@ func (r *Reader) text(rec object.Record) (string, error) {
 	defer cancel()
 	answer, err := r.next.Open(ctx, api.Query{Name: rec.Name, Version: rec.Version})
 	defer discard(answer)
-	var text strings.Builder
-	text.Write(answer.First)
-	for err == nil && answer.Rest != nil {
-		var more []byte
-		more, err = answer.Rest.Next()
-		text.Write(more)
+	if err != nil {
+		return "", err
 	}
-	if err == io.EOF {
-		err = nil
+	var body io.Reader = &api.Stream{Answer: answer}
+	switch object.Encoding(strings.ToLower(rec.Meta["content-encoding"])) {
+	case object.Gzip:
+		body, err = gzip.NewReader(body)
+	case object.Brotli:
+		body = brotli.NewReader(body)
 	}
-	return text.String(), err
+	if err != nil {
+		return "", err
+	}
+	text, err := io.ReadAll(io.LimitReader(body, maxPlaylistBytes+1))
+	if len(text) > maxPlaylistBytes {
+		return "", nil // which is not live
+	}
+	return string(text), err
 }
 
 func discard(answer api.Answer) {

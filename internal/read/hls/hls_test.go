@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"compress/gzip"
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -41,6 +43,9 @@ func (s *store) publish(name object.Name, body string) {
 	s.mu.Lock()
 	s.bodies = append(s.bodies, body)
 	rec := object.Record{Name: name, Version: object.Version(len(s.bodies)), Root: object.Sum([]byte(body))}
+	if strings.HasPrefix(body, "\x1f\x8b") {
+		rec.Meta = map[string]string{"content-encoding": "gzip"}
+	}
 	s.newest[name] = rec
 	s.mu.Unlock()
 	s.watcher(ledger.Change{Record: rec})
@@ -76,6 +81,8 @@ func TestAReadIsHeldOnlyUntilItCanBeAnsweredOrItsTimeIsUp(t *testing.T) {
 		"a stream that has ended":         {name: "tv/b.m3u8", query: "_HLS_msn=99", want: head + "#EXT-X-ENDLIST"},
 		"the hinted part":                 {name: "tv/parts/8 b.ts", want: "bytes", held: published},
 		"a hinted part that never comes":  {name: "tv/never.ts", refusal: object.NotFound, held: 6 * time.Second},
+		"a hint for the host name":        {name: "tv/hosted.ts", refusal: object.NotFound, held: 6 * time.Second},
+		"a playlist that came gzipped":    {name: "tv/e.m3u8", query: "_HLS_msn=8", refusal: object.NotNow, held: 6 * time.Second},
 		"a name that is not hinted":       {name: "tv/parts/9.ts", refusal: object.NotFound},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -84,6 +91,12 @@ func TestAReadIsHeldOnlyUntilItCanBeAnsweredOrItsTimeIsUp(t *testing.T) {
 			s.publish("tv/a.m3u8", early)
 			s.publish("tv/b.m3u8", head+"#EXT-X-ENDLIST")
 			s.publish("tv/c.m3u8", head+`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="/tv/never.ts"`)
+			s.publish("tv/d.m3u8", head+`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="https://tv.example/hosted.ts"`)
+			var packed strings.Builder
+			packer := gzip.NewWriter(&packed)
+			packer.Write([]byte(early))
+			packer.Close()
+			s.publish("tv/e.m3u8", packed.String())
 			time.AfterFunc(published, func() {
 				s.publish("tv/parts/8 b.ts", "bytes")
 				s.publish("tv/a.m3u8", later)

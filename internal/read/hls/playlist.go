@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,7 +12,8 @@ import (
 
 const (
 	// maxHints of a playlist are heeded. It may have one for a part, and one for an initialisation section.
-	maxHints = 2
+	maxHints     = 2
+	namesPerHint = 2
 	// A read is held for heldTargets of the playlist's target duration, as the standard advises, and never over longestHold.
 	heldTargets = 3
 	longestHold = 20 * time.Second
@@ -51,8 +53,8 @@ func parsePlaylist(name object.Name, text string) (p playlist) {
 			p.parts++
 		case tag == "#EXT-X-ENDLIST":
 			p.hasEnded = true
-		case tag == "#EXT-X-PRELOAD-HINT" && len(p.hints) < maxHints:
-			p.hints = append(p.hints, hintedName(name, value))
+		case tag == "#EXT-X-PRELOAD-HINT" && len(p.hints) < maxHints*namesPerHint:
+			p.hints = append(p.hints, hintedNames(name, value)...)
 		case line != "" && !strings.HasPrefix(line, "#"):
 			segments++
 			p.lastParts = p.parts
@@ -63,15 +65,17 @@ func parsePlaylist(name object.Name, text string) (p playlist) {
 	return p
 }
 
-// hintedName resolves a hint's URI against its playlist's name.
-func hintedName(playlist object.Name, attributes string) object.Name {
+// hintedNames resolves a hint's URI against its playlist's name, both as at a box's own URL and as at the bucket's host name.
+func hintedNames(playlist object.Name, attributes string) (names []object.Name) {
 	_, quoted, _ := strings.Cut(attributes, `URI="`)
 	uri, _, _ := strings.Cut(quoted, `"`)
-	resolved, err := (&url.URL{Path: "/" + string(playlist)}).Parse(uri)
-	if err != nil {
-		return ""
+	for _, top := range [namesPerHint]string{"", playlist.Bucket() + "/"} {
+		resolved, err := (&url.URL{Path: "/" + strings.TrimPrefix(string(playlist), top)}).Parse(uri)
+		if err == nil {
+			names = append(names, object.Name(strings.Clone(top+strings.TrimPrefix(resolved.Path, "/")))) // or it would keep the whole text
+		}
 	}
-	return object.Name(strings.Clone(strings.TrimPrefix(resolved.Path, "/"))) // or it would keep the whole text
+	return slices.Compact(names)
 }
 
 func (p playlist) isLive() bool { return p.target > 0 && !p.hasEnded }

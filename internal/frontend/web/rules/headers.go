@@ -39,6 +39,22 @@ func (r *Rules) HeadersAt(host, path string) (headers []Header) {
 	return headers
 }
 
+// HeadersVia are those of a file that is reached by another path than its own. It keeps all of its own, since
+// that must be no way round its policy, except for any that a rule gives to the other path in particular.
+func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string) bool) []Header {
+	headers := slices.Clone(r.HeadersAt(host, own))
+	for _, h := range r.HeadersAt(host, path) {
+		hasName := func(other Header) bool { return other.Name == h.Name }
+		for matched := range r.headers.matching(host, path) {
+			isParticular := matched.action.hasPlaceholders || !matched.path.matchPath(own, nil)
+			if isParticular && !isFilesAlone(h.Name) && slices.ContainsFunc(matched.action.lines, hasName) {
+				headers = append(slices.DeleteFunc(headers, hasName), h)
+			}
+		}
+	}
+	return headers
+}
+
 // fillIn escapes what it takes from the path, since the reader chooses that.
 func fillIn(headers []Header, values map[string]string) []Header {
 	filled := slices.Clone(headers)

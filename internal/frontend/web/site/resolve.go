@@ -24,8 +24,8 @@ const (
 	Slash                // a Page whose URL has a final slash where the path has none, or the reverse, so Route leads there
 	Fallback             // the bucket's fallback, or the target of a rule with 200
 	Redirect             // by Route
-	Missing              // nothing: a 404, or a rule's status, once the path's own name is known not to exist
-	Withheld             // a rule's error status, whether or not the name exists
+	Missing              // nothing: a 404, or a rule's status, once the names that were passed are known not to exist
+	Withheld             // a refusal that rests on the rules alone
 	Call                 // by Route, to the service at Name
 )
 
@@ -85,7 +85,9 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 	}
 
 	if call, isCall := s.CallBy(t.Route); isCall {
-		return call
+		t.Kind = Call
+		t.Name = call.Name
+		return t
 	}
 	t.Kind = Missing
 	t.Status = notFound
@@ -98,7 +100,7 @@ func (s *Site) Resolve(path string, wantsPage func() bool, find Finder) Target {
 	case s.Fallback != "" && wantsPage():
 		s.fallBack(&t, s.Fallback, find)
 	}
-	if t.Kind == Missing && t.Route.Force {
+	if t.Kind == Missing && len(t.Passed) == 0 {
 		t.Kind = Withheld
 	}
 	if t.ErrorPage == "" && s.Release != nil && s.Release.HasNotFoundPage && s.Fallback == "" && wantsPage() {
@@ -116,6 +118,14 @@ func (s *Site) CallBy(route rules.Route) (t Target, isCall bool) {
 	called, _ = url.PathUnescape(called) // the rules have escaped it
 	stem, _, _ := strings.Cut(called+"/", ".wasm/")
 	return Target{Kind: Call, Name: object.Name(stem + ".wasm"), Since: s.Since, Route: route}, true
+}
+
+// ResolveWrite is Resolve for a method that no file answers.
+func (s *Site) ResolveWrite(path string) Target {
+	if call, isCall := s.CallBy(s.Route(path)); isCall {
+		return call
+	}
+	return Target{Kind: Withheld, Name: s.Document(path), Since: s.Since}
 }
 
 // Rewritten is where a target's rule would lead if the file that it names existed. It reports false if no rewrite applies.
