@@ -32,7 +32,7 @@ func (r Record) DatedAfter(previous Record) Record {
 	}
 	r.BeganUnixMs = 0
 	r.Dating = &d
-	return r.WithFormat4Window(previous)
+	return r
 }
 
 // DateUnixMs is a version's date to S3 tools. One from before the ledger fixed dates has whole seconds.

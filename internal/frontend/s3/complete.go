@@ -241,6 +241,9 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 	defer joined.Close()
 	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
 	upload.BeganUnixMs = cmp.Or(dateOfSources(chosen), c.unixMsAt(plan.Began))
+	if dateOfSources(chosen) != 0 {
+		upload.Copied = &object.Source{Name: chosen[0].Source.Name, Version: chosen[0].Source.Version}
+	}
 	if version, ontoItself := sources[c.name]; ontoItself {
 		upload.Condition.OneOf = []object.Version{version} // or it would undo a write that came meanwhile
 	}

@@ -2,7 +2,7 @@ package catalog
 
 import "harborline.example/tidewater/internal/object"
 
-// dropTags deletes the tags that were given to a version after its publish. Most networks have none, and are spared the hash of the name.
+// dropTags deletes the tags that were given to a version after its publish, and the date of its last copy. Most networks have none, and are spared the hash of the name.
 func (s *step) dropTags(r *object.Record) {
 	if s.lacksTags {
 		return
@@ -13,4 +13,5 @@ func (s *step) dropTags(r *object.Record) {
 		return false
 	})
 	s.Delete(settings, r.TagsKey())
+	s.Delete(settings, copiedKey(r))
 }
