@@ -123,7 +123,7 @@ type Info struct {
 func newRequest(ctx context.Context, method string, box *url.URL, path string, query url.Values, body io.Reader) (*http.Request, error) {
 	u := *box
 	u.Path = u.Path + "/" + path
-	u.RawPath = ""
+	u.RawPath = escapePath(u.Path)
 	u.RawQuery = query.Encode()
 	req, err := http.NewRequestWithContext(ctx, method, u.String(), body)
 	if err != nil {

@@ -279,7 +279,12 @@ function pathOf(name, { version, signature }) {
   const segments = name.split("/");
   if (segments.some((s) => s === "." || s === "..")) throw new TypeError('a name may not have a "." or ".." segment');
   const query = [version && `version=${version}`, signature].filter(Boolean).join("&");
-  return `/${segments.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
+  return `/${segments.map(escapeSegment).join("/")}${query && `?${query}`}`;
+}
+
+/** Spells a key as boxes do. An origin may answer any other spelling differently, so that has versions of its own. */
+function escapeSegment(segment) {
+  return encodeURIComponent(segment).replace(/%(24|26|2C|3A|3D|40)/g, (escape) => decodeURIComponent(escape));
 }
 
 /** The name that an answer is of. After a redirect, as from a bucket's origin, that is another, with versions of its own. */
