@@ -38,6 +38,8 @@ type Release struct {
 	Rules   SiteRules
 	// Replaces is the bucket's present release.
 	Replaces Version
+	// LeftOut, if that was a rollback, are the names that it did not bring back.
+	LeftOut []Name
 }
 
 // WithoutRemoved leaves the Removed names out of Files.

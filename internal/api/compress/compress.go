@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	brotli "github.com/molecule-man/go-brrr"
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -87,11 +89,35 @@ func (p *publisher) publishWithVariants(ctx context.Context, u api.Upload, plain
 	if err != nil {
 		return object.Record{}, err
 	}
+	permit := u.Permit
+	wasSaved := false
+	u.Permit = func() error {
+		wasSaved = true
+		if permit == nil {
+			return nil
+		}
+		return permit()
+	}
 	u.Body = plain.reader()
 	u.Encoded = variants
 	rec, err := p.Publisher.Publish(ctx, u)
-	if _, mayCommit := errors.AsType[*api.Unanswered](err); err != nil && !mayCommit {
-		p.discard(ctx, u.Name, variants)
+	if _, mayCommit := errors.AsType[*api.Unanswered](err); err == nil || mayCommit || variants == (object.Encoded{}) {
+		return rec, err
+	}
+	p.discard(ctx, u.Name, variants)
+
+	// The variants may have taken the version's own room, which their holders free as they hear of the release.
+	const (
+		tries = 3
+		pause = 700 * time.Millisecond
+	)
+	u.Encoded = object.Encoded{}
+	for range tries {
+		if err == nil || wasSaved || object.AsRefusal(err).Reason != object.NoRoom || !sleep.For(ctx, pause) {
+			break
+		}
+		u.Body = plain.reader()
+		rec, err = p.Publisher.Publish(ctx, u)
 	}
 	return rec, err
 }

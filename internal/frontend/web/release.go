@@ -78,6 +78,8 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	var done deployment
 	done.Release, err = fe.cfg.Releaser.Repeat(ctx, bucket, request)
 	switch {
+	case done.Release != 0 && kind == "rollback":
+		done.Removed = fe.leftOutBy(bucket, done.Release)
 	case err != nil || done.Release != 0:
 	case kind == "rollback":
 		done, err = fe.rollBack(ctx, r, grant, bucket, request)

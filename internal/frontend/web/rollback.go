@@ -38,6 +38,18 @@ func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.
 	return done, object.Refuse(object.NotNow, "files of bucket %s kept being removed, so this box did not roll back; try again", bucket)
 }
 
+// leftOutBy gives the keys that a rollback did not bring back, for as long as it is the bucket's present release.
+func (fe *Frontend) leftOutBy(bucket string, rollback object.Version) (keys []string) {
+	earlier, _ := fe.cfg.Releaser.Earlier(bucket) // which says this much even if there is no going back
+	if earlier.Replaces != rollback {
+		return nil
+	}
+	for _, name := range earlier.LeftOut {
+		keys = append(keys, name.Key())
+	}
+	return keys
+}
+
 var errRemovedMeanwhile = object.Refuse(object.Conflict, "a file was removed during the rollback")
 
 // checkRemoved tests what a rollback assumes. If another release has come, the ledger refuses it for that, or knows it for a repeat.

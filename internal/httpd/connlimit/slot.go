@@ -38,6 +38,8 @@ type Slot struct {
 	// clientWaits counts those who wait for the client to send or to take. activeAt is when that or requests last changed.
 	clientWaits int
 	activeAt    time.Duration
+	// takingUntil is how long the client counts as still taking an answer, since it last asked for more of one.
+	takingUntil time.Duration
 	// sendAway may be nil.
 	sendAway func()
 	// delivery may be nil. It was last asked at lookedAt, and had then counted delivered bytes.
@@ -58,6 +60,9 @@ func (s *Slot) Hold(bytes int) {
 		s.limiter.makeRoom()
 	}
 }
+
+// IsPortCrowded reports whether all connections together are close to the memory at which some are evicted.
+func (s *Slot) IsPortCrowded() bool { return s.limiter.held.Load() > s.limiter.limits.Bytes/4*3 }
 
 // holdLocked returns what all connections then hold.
 func (s *Slot) holdLocked(bytes int64) int64 {

@@ -18,6 +18,16 @@ func (s *Slot) OnStop(sendAway func()) {
 	s.sendAway = sendAway
 }
 
+// AskedForMore says that the client has made room for more of an answer. A proxy may hold much that the kernel counts as
+// delivered. It would drop that if the connection were closed, and the client's next such word drew a reset.
+func (s *Slot) AskedForMore() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.served || s.requests > 0 {
+		s.takingUntil = s.limiter.now() + grace
+	}
+}
+
 // SendAway is one step in stopping the port, and says how many connections are left. It closes those that
 // are idle, and those whose client has neither sent nor taken anything for the grace.
 func (c *Limiter) SendAway(hasUnread func(net.Conn) bool) (left int) {
@@ -55,7 +65,7 @@ func (s *Slot) isStill(hasUnread bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	waitsForBox := s.requests > s.clientWaits || s.excusedUntil == math.MaxInt64
-	if waitsForBox {
+	if waitsForBox || s.limiter.now() < s.takingUntil {
 		return false
 	}
 	still := s.limiter.now() - s.activeAt

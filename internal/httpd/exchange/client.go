@@ -24,6 +24,9 @@ func (x *Exchange) Vouch() {
 	x.conn.ExpectPublisher()
 }
 
+// IsVouchedFor reports whether Vouch is in force.
+func (x *Exchange) IsVouchedFor() bool { return x.vouched.Load() > 0 }
+
 // Unvouch implements api.Client.
 func (x *Exchange) Unvouch() {
 	vouched := x.vouched.Swap(0)

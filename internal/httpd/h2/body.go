@@ -19,6 +19,8 @@ const (
 	sharedWindow = 1 << 30
 	// extraWindow is divided among a connection's bodies that are being read, beyond the exchange.UnaskedBytes that each has.
 	extraWindow = 768 << 10
+	// crowdedStreams is how many streams may bring bodies on one connection, at a port that is short of memory.
+	crowdedStreams = 8
 )
 
 // A body is a request's. What has come and is unread is charged to the connection, whose lock guards it.
@@ -76,6 +78,9 @@ func (c *conn) receiveLocked(f *http2.DataFrame) error {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	case s.body.owedBytes >= 0 && int64(len(data)) > s.body.owedBytes:
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
+	case !s.IsVouchedFor() && c.isCrowdingLocked():
+		// Nobody has set room aside for it. With its body cut short it can have no effect, so its client may send it again.
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
 	}
 	s.body.window -= int(f.Length)
 	s.body.keepLocked(data)
@@ -108,6 +113,11 @@ func (b *body) addBlockLocked() {
 	b.blocks = append(b.blocks, block)
 	b.writeAt = 0
 	b.stream.conn.wire.Slot.Hold(block.Footprint())
+}
+
+// isCrowdingLocked reports whether the connection's uploads are about to have others evicted. It can't be itself, once it has shown a token.
+func (c *conn) isCrowdingLocked() bool {
+	return len(c.streams) > crowdedStreams && c.wire.Slot.IsPortCrowded()
 }
 
 func (b *body) dropBlockLocked() {

@@ -122,6 +122,7 @@ func (c *conn) refuseLocked(fault http2.StreamError) {
 func (c *conn) widenLocked(f *http2.WindowUpdateFrame) error {
 	more := int64(f.Increment)
 	c.budget.noteUpdate(more)
+	c.wire.Slot.AskedForMore()
 	if f.StreamID == 0 {
 		c.sendWindow += more
 		if c.sendWindow > maxWindow {

@@ -131,7 +131,7 @@ func (c *conn) openLocked(s *stream) error {
 	s.window = c.streamWindow
 	s.Request.ContentLength = -1
 	switch {
-	case c.isLeaving || len(c.streams) >= maxStreams || c.handlers+len(c.ready) >= maxHandlers:
+	case c.isLeaving || len(c.streams) >= maxStreams || c.handlers+len(c.ready) >= maxHandlers || !b.endsStream && c.isCrowdingLocked():
 		s.releaseLocked()
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
 	case b.listBytes > maxListBytes:

@@ -24,6 +24,8 @@ type history struct {
 	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
 	// Unlike is set if the present release only repeats the one before. It is the last that was different, if any was.
 	Unlike *pastRelease `cbor:"7,keyasint,omitzero"`
+	// RollbackTarget, from Format5 on, is what earlier gave when the present release was made, if that had more files.
+	RollbackTarget Files `cbor:"8,keyasint,omitempty"`
 }
 
 type pastRelease struct {
@@ -76,6 +78,11 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 		release.Replaces = settings.Release
 		back := Command{Op: OpDeploy, Key: bucket, Files: h.earlier().Files, Rules: h.earlier().Rules}
 		plan := planRelease(v, settings, h, back)
+		for _, file := range filesOf(v, bucket, h.RollbackTarget) {
+			if !plan.stays(file) {
+				release.LeftOut = append(release.LeftOut, file.Name)
+			}
+		}
 		isRepeat = len(plan.files) == len(back.Files) && plan.repeats(h)
 	})
 	earlier := h.earlier()
@@ -159,6 +166,9 @@ func (s *step) noteRelease(was history, plan releasePlan, c Command) {
 	}
 	if !plan.expires {
 		now.CarriedMs = new(s.Time.ElapsedMs)
+	}
+	if target := was.earlier().Files; s.Format >= Format5 && len(plan.steps) < len(target) {
+		now.RollbackTarget = target
 	}
 	if plan.repeats(was) {
 		now.Unlike = was.earlier()

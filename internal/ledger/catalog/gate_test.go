@@ -195,3 +195,15 @@ func TestARollbackKnowsOfATakedownWhateverWasPublishedInItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackRemembersWhatItLeftOut(t *testing.T) {
+	s := newSiteOf(t, Format5)
+	page := s.stage("page", 1)
+	s.deploy(page, s.stage("leak", 2))
+	s.deploy(s.stage("page", 3))
+	s.write("leak", 0)
+	s.deploy(page)
+	if earlier, _ := s.Earlier("app"); !slices.Equal(earlier.LeftOut, []object.Name{"app/leak"}) {
+		t.Errorf("a repeat would name %v", earlier.LeftOut)
+	}
+}
