@@ -159,6 +159,8 @@ func (s *step) admit(c Command) object.Reason {
 	kept := u.Bytes
 	if s.mayEvict(bucket) {
 		kept -= u.PulledBytes
+	} else if s.Format >= Format5 && !s.releasesHeld() {
+		kept -= u.Queries.Bytes
 	}
 	if kept > room {
 		return object.NoRoom
