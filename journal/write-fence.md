@@ -34,7 +34,7 @@ Other choices:
 - **HTTP/2.** A reset may lie unread at a box that was paused. So a look waits until the reader has dealt with every byte that the kernel had
   received; without that, a reset stream took effect 5 times of 5. A stream has the fence and the place of its opening.
 - **Unread bytes** can hide a client's leaving, but a chunked body's last few are often unread too. Over 1 KiB counts as having left.
-- **Deploys and settings** get their fence from their proviso, which travels in the context. A write of a name has its `Sender` in its condition.
+- **Deploys and settings** get their fence from their caller, which travels in the context. A write of a name has its `Sender` in its condition.
 
 ## What it costs
 

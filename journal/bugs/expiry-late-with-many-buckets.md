@@ -10,7 +10,7 @@
 
 **Test.** `TestManyBucketsExpireAsSoonAsOne` in `internal/ledger`, which fails without the fix.
 
-**Cost.** Up to 32 pages of releases may be in the log at once, where there was one. Some thousands of buckets that all expire at one tick would still be late.
+**Cost.** Up to 32 pages of releases may be in the log at once, where there was one. With the sweep that has since replaced the scan, the same test passes with 3,000 buckets.
 
 **Attack.** An independent tester gave an expiry to a bucket with 30,000 old names, among voters 160 ms apart. Another bucket's names were then served up to 57
 s late, and 52 s in a second run, against 22 s without it, since no scan begins until all of the last tick's have ended. The test fails without the fix.
