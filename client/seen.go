@@ -19,14 +19,15 @@ type sighting struct {
 }
 
 // tagParts finds in an ETag its number, what stands for the file's bytes, and its site's number, if it has that.
-var tagParts = regexp.MustCompile(`"([0-9]+)-([0-9a-f]+)(?:.*-r([0-9]+))?`)
+var tagParts = regexp.MustCompile(`"([0-9]+)-([0-9a-f]{16})\b(?:.*-r([0-9]+))?`)
 
 func sightingOf(resp *http.Response) sighting {
 	s := sighting{version: versionOf(resp), isCurrent: !isStale(resp)}
 	if resp.Request != nil { // a caller's own transport may leave it out
 		s.sentTag = resp.Request.Header.Get(headerSeen)
 	}
-	s.rank = s.version
+	rerouted, _ := strconv.ParseUint(resp.Header.Get(headerRerouted), 10, 64) // for an answer with no tag of ours, as a service's
+	s.rank = max(s.version, rerouted)
 	if parts := tagParts.FindStringSubmatch(resp.Header.Get("Etag")); parts != nil {
 		number, _ := strconv.ParseUint(parts[1], 10, 64)
 		site, _ := strconv.ParseUint(parts[3], 10, 64) // zero if the tag doesn't say

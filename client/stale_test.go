@@ -365,3 +365,22 @@ func TestAnAnswerWithNoTagIsReadAgainFromItsStart(t *testing.T) {
 		t.Errorf("it read %q: %v", got, err)
 	}
 }
+
+func TestAServiceThatTakesAFilesPathIsReadWhateverTagsItGives(t *testing.T) {
+	var answers atomic.Int32
+	tags := []string{`"7-c0ffee11aaaaaaaa"`, "", `"900-1234abcd"`, `"80-5678abcd"`}
+	rider := clientOf(t, serving(t, func(w http.ResponseWriter, _ *http.Request) {
+		turn := min(int(answers.Add(1)), len(tags))
+		w.Header().Set("Etag", tags[turn-1])
+		w.Header().Set(headerVersion, "7")
+		if turn > 1 {
+			w.Header().Set(headerVersion, "5")
+			w.Header().Set(headerRerouted, "8")
+		}
+	}))
+	for _, tag := range tags {
+		if _, _, err := rider.Get(t.Context(), "delays", ReadOptions{}); err != nil {
+			t.Errorf("the answer with %s: %v", tag, err)
+		}
+	}
+}

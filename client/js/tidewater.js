@@ -17,7 +17,7 @@ const KEPT_MATES = 5; // few, since a read that fails tries them all
 const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
 const REROUTED = "Tidewater-Rerouted";
-const TAG_PARTS = /"(\d+)-([0-9a-f]+)(?:.*-r(\d+))?/; // an ETag's number, what stands for a file's bytes, and its site's number
+const TAG_PARTS = /"(\d+)-([0-9a-f]{16})\b(?:.*-r(\d+))?/; // an ETag's number, what stands for a file's bytes, and its site's number
 const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
@@ -302,7 +302,8 @@ function identityOf(answer, box, asked) {
 function sightingOf(response, version) {
   const tag = response.headers.get("ETag") ?? "";
   const [isOurs, number = 0, file, site = 0] = TAG_PARTS.exec(tag) ?? [];
-  return { version, rank: Math.max(version, Number(number), Number(site)), file, tag: isOurs && tag };
+  const rerouted = isOurs ? site : response.headers.get(REROUTED); // a service's answer has no tag of ours
+  return { version, rank: Math.max(version, Number(number), Number(rerouted)), file, tag: isOurs && tag };
 }
 
 function nameAt(url, box, asked) {

@@ -47,6 +47,8 @@ func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
 	l.query.Name = a.site.Document(a.path)
 	l.noteTarget(a)
 	l.setCookies(add)
+	// The service's own version may be below that of a file that the path used to have.
+	add(reply.HeaderRerouted, reply.Decimal(max(a.target.Since, a.target.Absence)))
 	if l.answer.Stale {
 		add(reply.HeaderStale, "1")
 	}
@@ -77,6 +79,11 @@ func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request) (isAnswer
 	target.RawQuery = strings.Trim(strings.TrimPrefix(route.Query, "?")+"&"+r.URL.RawQuery, "&")
 	call := *r
 	call.URL = target
+	least, _ := reply.MinVersion(first(r.Header, reply.HeaderMinVersion))
+	if least != 0 && least <= (&ask{network: fe.cfg.Network}).highest(first(r.Header, reply.HeaderSeen)) {
+		call.Header = r.Header.Clone()
+		call.Header.Del(reply.HeaderMinVersion) // it is a file's, and the box has reached it
+	}
 	fe.cfg.Services.ServeHTTP(w, &call)
 	return true
 }
