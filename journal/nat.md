@@ -56,10 +56,9 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
 - A live stream's orders went on missing for over a minute in `TestALiveStreamOutlivesItsPublisherAndEachRelay`. The longer path was not the cause: a box that
   had shunned its site's lead got nothing from its site's holders, nor from its parent. The parent now feeds it.
 - An independent check cut off two sites of homes, and three reads took the hidden holders for out of reach. A splice is now closed once its home is silent too, and a read waits for the next.
-- That wait was given to every question while a home was a suspect. With a holder cut off together with its home, the check's reads were held 8.6 to 9.7 s, 20 s and more
-  into the cut: each version tried cost 6 s, the read's 8 s ran out, and it got an older version than one in reach. The 5 s now run from the first question to meet the home's
-  silence (`TestAHolderCutOffWithItsHomeIsWaitedForOnlyAtTheOnset`: later questions take 1 s, not 6). A holder first asked after that gets 1 s more, once, for a dial to pass
-  its silent homes. The mesh now pings a suspect home's idle splices too, so they are replaced within the same 5 s. The mesh's own record of a silence could not date the onset:
-  it is forgiven every 4 s. A read that is the first to meet two different homes' silences, one after the other, still waits for both.
+- That wait was a rule in the search: 5 s more while a home was a suspect. Reads ran out of their 8 s, and got an older version than one in reach. Dating the 5 s from
+  each home's first silence left the same fault for a read that met two lost homes in turn. The cause was that the mesh took 3 to 5 s, in ticks, to replace a splice.
+  It now probes the home as soon as an answer is late, and dials beside the old splice. With a path of 180 ms, and one to four homes lost at once, an answer comes in under 2 s
+  (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff`). So the rule and its memory are gone, and a hidden box always gets twice the usual second.
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.

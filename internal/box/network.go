@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/bootdate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/address"
 	"harborline.example/tidewater/internal/transport/enrol"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh"
@@ -50,7 +51,7 @@ func (b *box) identify(ctx context.Context) (err error) {
 	}
 	b.self.Box = cmp.Or(b.self.Box, cfg.Name)
 	b.self.Site = cmp.Or(b.self.Site, cfg.Site)
-	b.self.Addr = cmp.Or(b.findAddress(cmp.Or(cfg.Advertise, notes.Advertise), notes.Seeds), b.ports.peer.Addr().String())
+	b.self.Addr = cmp.Or(b.findAddress(address.ThisHost{}, notes), b.ports.peer.Addr().String())
 	b.self.DiskBytes = cfg.DiskBytes
 	b.log = b.log.With("box", b.self.Box)
 

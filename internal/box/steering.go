@@ -22,6 +22,7 @@ func (b *box) wireSteering() error {
 		Address: b.riderAddress,
 		Ready:   func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() },
 	})
+	b.add("forward", b.watchForward)
 	if b.ports.dns == nil {
 		return nil
 	}
@@ -64,7 +65,7 @@ func (c Config) checkDNS() error {
 
 // riderAddress is where riders reach this box now.
 func (b *box) riderAddress() steer.Address {
-	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.whereabouts.status().InSite())
+	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.addressForRiders())
 }
 
 // ridersPort is the port of the box's URL, or "" for its scheme's usual one.

@@ -67,6 +67,9 @@ func (p PackedReach) OnlyLocal() PackedReach {
 // Hidden reports whether the box takes no connection from outside its site.
 func (m Member) Hidden() bool { return strings.HasPrefix(string(m.Reach), hiddenWord) }
 
+// IsBehindNAT reports whether the box is hidden, or is dialled by a port forward.
+func (m Member) IsBehindNAT() bool { return m.Reach != "" }
+
 // PublicIP is the address by which other sites know the box: the one that it was observed at if it is hidden, and otherwise that of Addr.
 // It is not valid if that is unknown, or is a host name. On a private routed network it is a private address.
 func (m Member) PublicIP() netip.Addr {

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -36,6 +37,15 @@ type atlas struct {
 	// ranges are the keys of claims, by their first addresses, and lengths their distinct lengths, shortest first.
 	ranges  []netip.Prefix
 	lengths []int
+	// observedAt has the sites whose boxes were observed in each network, and isSplit those whose boxes are listed in more than one.
+	observedAt map[netip.Prefix][]roster.Site
+	isSplit    map[roster.Site]bool
+}
+
+// networkOf is the range that a host shares with those behind the same router.
+func networkOf(ip netip.Addr) netip.Prefix {
+	network, _ := ip.Prefix(min(ip.BitLen(), ipv6LinkBits))
+	return network
 }
 
 func (d *Directory) atlas() *atlas {
@@ -49,19 +59,27 @@ func (d *Directory) atlas() *atlas {
 }
 
 func newAtlas(members *roster.Roster) *atlas {
-	a := &atlas{of: members, claims: map[netip.Prefix]claim{}}
+	a := &atlas{of: members, claims: map[netip.Prefix]claim{}, observedAt: map[netip.Prefix][]roster.Site{}, isSplit: map[roster.Site]bool{}}
 	for site, venue := range members.Venues() {
 		for _, riders := range venue.Riders {
 			a.add(riders, claim{site: site, ground: declared})
 		}
 	}
+	first := map[roster.Site]netip.Prefix{}
 	for _, m := range members.Members() {
 		ip := m.PublicIP()
-		network, _ := ip.Prefix(min(ip.BitLen(), ipv6LinkBits))
+		if !ip.IsValid() {
+			continue
+		}
+		network := networkOf(ip)
+		first[m.Site] = cmp.Or(first[m.Site], network)
+		if first[m.Site] != network {
+			a.isSplit[m.Site] = true
+		}
 		switch {
-		case !ip.IsValid():
 		case m.Hidden():
 			a.add(network, claim{site: m.Site, ground: observed})
+			a.observedAt[network] = slices.Compact(append(a.observedAt[network], m.Site)) // the members are in order of site
 		case !isPrivate(ip): // or a thief could name another venue's resolver, and be sent all of that venue's riders
 			a.add(network, claim{site: m.Site, ground: advertised})
 		}

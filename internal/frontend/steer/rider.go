@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
+// maxClaimants bounds the sites that are asked about one address. More than that share a carrier's NAT.
+const maxClaimants = 3
+
 // A rider is what a caller's address says of where it is.
 type rider struct {
 	// site is empty if it is in none.
@@ -26,11 +29,38 @@ func only(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.Unmap(), ip.U
 
 // riderAt places a caller. One with a private address that no site claims is taken for one of this box's own site.
 func (d *Directory) riderAt(from netip.Prefix) rider {
-	r := rider{site: d.atlas().claimOn(from).site, isOnPrivateNetwork: isPrivate(from.Addr())}
+	r := rider{site: d.siteAt(from), isOnPrivateNetwork: isPrivate(from.Addr())}
 	if r.isOnPrivateNetwork && (r.site == "" || d.selfInRoster().Hidden()) { // behind NAT, another site's claim is to other machines
 		r.site = d.cfg.Net.Self().Site
 	}
 	return r
+}
+
+// siteAt finds the site that has a subnet. The roster keeps the address at which a dead box was last observed, so a site's living boxes overrule it.
+func (d *Directory) siteAt(subnet netip.Prefix) roster.Site {
+	a := d.atlas()
+	c := a.claimOn(subnet)
+	network := networkOf(subnet.Addr())
+	claimants := a.observedAt[network]
+	if c.ground != observed || len(claimants) > maxClaimants {
+		return c.site
+	}
+	claimants = slices.DeleteFunc(slices.Clone(claimants), func(site roster.Site) bool { return a.isSplit[site] && d.hasLeft(site, network) })
+	if len(claimants) != 1 {
+		return ""
+	}
+	return claimants[0]
+}
+
+// hasLeft reports whether a site has ready boxes, and none of them is in a network.
+func (d *Directory) hasLeft(site roster.Site, network netip.Prefix) (hasLeft bool) {
+	for _, b := range d.boxesFor(rider{site: site}) {
+		if b.Site == site && network.Contains(b.publicIP) {
+			return false
+		}
+		hasLeft = hasLeft || b.Site == site && b.publicIP.IsValid()
+	}
+	return hasLeft
 }
 
 // riderBehind places the client of a resolver that has named its subnet. A private subnet
@@ -46,7 +76,7 @@ func (d *Directory) riderBehind(resolver netip.Addr, subnet netip.Prefix) rider 
 
 // reaches reports whether the rider could connect to one of a box's addresses.
 func (r rider) reaches(b Box, ip netip.Addr) bool {
-	return b.Site == r.site || !isPrivate(ip) || r.isOnPrivateNetwork && !b.isHidden
+	return b.Site == r.site || !isPrivate(ip) || r.isOnPrivateNetwork && !b.isBehindNAT
 }
 
 // addressesOf lists those of a box's addresses that the rider reaches.

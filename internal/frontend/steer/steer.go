@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -39,13 +40,14 @@ type Box struct {
 	Name roster.Box  `json:"name"`
 	Site roster.Site `json:"site"`
 	Address
-	// hostName is the Address's, and isHidden says that the box is behind NAT.
-	hostName string
-	isHidden bool
+	// hostName is the Address's. The rest are as the roster has them.
+	hostName              string
+	isHidden, isBehindNAT bool
+	publicIP              netip.Addr
 }
 
 func boxAt(m roster.Member, a Address) Box {
-	return Box{Name: m.Box, Site: m.Site, Address: a, hostName: a.host(), isHidden: m.Hidden()}
+	return Box{Name: m.Box, Site: m.Site, Address: a, hostName: a.host(), isHidden: m.Hidden(), isBehindNAT: m.IsBehindNAT(), publicIP: m.PublicIP()}
 }
 
 // Config is what one box knows for itself.

@@ -96,20 +96,17 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if waited >= patience && l.isQueued(box, asked) {
 			return waited + liveness.Turn
 		}
-		allowed := patience
-		if waited >= patience/4 { // early enough for its probes to tell
-			allowed += l.rehomingTime(box, asked)
-		}
 		if active() {
-			return max(allowed, activePeerFactor*patience)
+			return activePeerFactor * patience
 		}
-		return allowed
+		return l.legsTo(box) * patience
 	})
 	defer cancel()
 
 	request := peer.Message{Direct: true, Body: wire.Encode(q)}
 	refused := false
 	for pause := firstRetry; calling.Err() == nil; pause = min(2*pause, time.Second) {
+		again := time.Now().Add(pause)
 		a, err := l.exchange(calling, box, request)
 		if err == nil {
 			return a, nil
@@ -117,7 +114,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if _, refusal := errors.AsType[*object.Refusal](err); refusal {
 			refused = true
 		}
-		sleep.For(calling, pause)
+		sleep.For(calling, time.Until(again))
 	}
 	if refused && active() {
 		return answer{}, errBusy
@@ -126,6 +123,14 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		l.Net.Ignored(box, asked)
 	}
 	return answer{}, context.Cause(calling)
+}
+
+// legsTo is how many paths a connection to a box is opened over, each of which may need the usual patience. A hidden box is reached by way of a home.
+func (l *Locator) legsTo(box roster.Box) time.Duration {
+	if member, _ := l.Catalog.Roster().Lookup(box); member.Hidden() && member.Site != l.self.Site {
+		return 2
+	}
+	return 1
 }
 
 // isQueued reports whether a box's silence is better explained by this site's own requests, which have filled the uplink.

@@ -9,67 +9,28 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-const (
-	lostHome     roster.Box = "s2-0"
-	secondHolder roster.Box = "s1-1"
-)
-
-// cutOffWithAHome puts s1 behind NAT, with homes in s2 and s3, and cuts it off together with s2.
-func (w *town) cutOffWithAHome() {
-	members := slices.Clone(w.members.Members())
-	for i := range members {
-		if members[i].Site == "s1" {
-			members[i].Reach = roster.Reach{Hidden: true, Homes: [2]roster.Box{lostHome, "s3-0"}}.Pack()
-		}
-	}
-	w.members = roster.New(members)
-	w.IsolateSites("s1", "s2")
-}
-
-// mustGiveUp checks by how much the reader's wait for a box exceeds its usual patience.
-func (w *town) mustGiveUp(t *testing.T, box roster.Box, extra time.Duration) {
-	t.Helper()
-	l := w.locators[reader]
-	began := time.Now()
-	_, err := l.askDirectly(t.Context(), box, nil)
-	if took, want := time.Since(began), l.Liveness.Patience()+extra; !errors.Is(err, errSilent) || took != want {
-		t.Errorf("%s was waited for for %v, not %v: %v", box, took, want, err)
-	}
-}
-
-func TestAHolderCutOffWithItsHomeIsWaitedForOnlyAtTheOnset(t *testing.T) {
-	inTown(t, 4, func(t *testing.T, w *town) {
-		w.cutOffWithAHome()
-		w.mustGiveUp(t, firstHolder, rehomeTime)
-		for range 8 {
-			w.mustGiveUp(t, firstHolder, 0)
-			time.Sleep(20 * time.Second)
-		}
-	})
-}
-
-func TestAnotherHolderOfALongSilentHomeIsGivenTimeForOneDial(t *testing.T) {
-	inTown(t, 4, func(t *testing.T, w *town) {
-		w.cutOffWithAHome()
-		w.mustGiveUp(t, firstHolder, rehomeTime)
-		w.mustGiveUp(t, secondHolder, time.Second)
-		w.mustGiveUp(t, secondHolder, 0)
-	})
-}
-
-func TestASecondCutOfAHomeIsWaitedForAgain(t *testing.T) {
-	for _, heard := range []roster.Box{lostHome, firstHolder} {
-		inTown(t, 4, func(t *testing.T, w *town) {
-			w.cutOffWithAHome()
-			w.mustGiveUp(t, firstHolder, rehomeTime)
-			w.Heal()
-			if !w.locators[reader].InGoodStanding(heard) {
-				t.Fatalf("%s was not heard after the heal", heard)
+// A read that has asked about one version must have time left to ask about the next, whose holder may have lost another home.
+func TestHiddenHoldersThatAreCutOffWithTheirHomesInTurnEachCostOneBoundedWait(t *testing.T) {
+	inTown(t, 6, func(t *testing.T, w *town) {
+		homes := map[roster.Site]roster.Box{"s1": "s3-0", "s2": "s4-0"}
+		members := slices.Clone(w.members.Members())
+		for i, m := range members {
+			if home, isHidden := homes[m.Site]; isHidden {
+				members[i].Reach = roster.Reach{Hidden: true, Homes: [2]roster.Box{home, "s5-0"}}.Pack()
 			}
-			time.Sleep(time.Second)
-			w.cutOffWithAHome()
-			w.mustGiveUp(t, firstHolder, rehomeTime)
-			w.mustGiveUp(t, firstHolder, 0)
-		})
-	}
+		}
+		w.members = roster.New(members)
+		w.IsolateSites("s1", "s2", "s3", "s4")
+		l := w.locators[reader]
+		for _, holder := range []roster.Box{"s1-0", "s2-0", "s1-1"} {
+			began := time.Now()
+			_, err := l.askDirectly(t.Context(), holder, nil)
+			if took, want := time.Since(began), 2*l.Liveness.Patience(); !errors.Is(err, errSilent) || took != want {
+				t.Errorf("%s was waited for for %v, not %v: %v", holder, took, want, err)
+			}
+			if !l.stillSilent(holder, began) {
+				t.Errorf("the next read would wait for %s again", holder)
+			}
+		}
+	})
 }

@@ -78,7 +78,6 @@ type Locator struct {
 	canvass allowance
 	// rescues has the keepers that were lately turned to.
 	rescues *lru.Cache[object.Version, rescue]
-	onsets  onsets
 }
 
 // New makes a Locator, and has it answer other boxes.

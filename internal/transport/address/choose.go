@@ -16,7 +16,7 @@ const (
 	leastGain = 2 * time.Millisecond
 )
 
-// candidates lists the boxes that self would have as homes, best first.
+// candidates lists the boxes that self would have as homes, best first. Those behind thin or metered uplinks come last.
 //
 // What is spliced to a box goes by way of its home, so the nearest make the shortest detours. Each hidden box ranks a site's
 // boxes differently, which spreads them. The present homes are always among the candidates.
@@ -43,13 +43,14 @@ func candidates(self roster.Box, members *roster.Roster, present []roster.Box, r
 			all = append(all, m)
 		}
 	}
+	byCost := func(a, b roster.Member) int { return cmp.Compare(members.HomeCost(a, self), members.HomeCost(b, self)) }
 	slices.SortFunc(all, func(a, b roster.Member) int {
-		return cmp.Or(cmp.Compare(distances[a.Box], distances[b.Box]), cmp.Compare(roster.Score(b.Box, key), roster.Score(a.Box, key)))
+		return cmp.Or(byCost(a, b), cmp.Compare(distances[a.Box], distances[b.Box]), cmp.Compare(roster.Score(b.Box, key), roster.Score(a.Box, key)))
 	})
 	// The present ones keep their order too, unless that is clearly wrong.
 	if first := slices.IndexFunc(all, isPresent); first >= 0 && all[first].Box != present[0] {
 		second := slices.IndexFunc(all, func(m roster.Member) bool { return m.Box == present[0] })
-		if second >= 0 && distances[present[0]]-distances[all[first].Box] < leastGain {
+		if second >= 0 && byCost(all[first], all[second]) == 0 && distances[present[0]]-distances[all[first].Box] < leastGain {
 			all[first], all[second] = all[second], all[first]
 		}
 	}

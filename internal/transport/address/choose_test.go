@@ -59,3 +59,21 @@ func TestHiddenBoxesSpreadOverTheBoxesOfTheirNearestSite(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfHome(t *testing.T) {
+	members := roster.New([]roster.Member{
+		{Box: "metered", Site: "metered", Trusted: true}, {Box: "thin", Site: "thin"}, {Box: "a", Site: "a"}, {Box: "b", Site: "b"},
+	}).WithVenues(map[roster.Site]roster.Venue{"metered": {Metered: true}, "thin": {UplinkMbit: 1}, "b": {UplinkMbit: 100}})
+	rtt := func(site roster.Site) (time.Duration, bool) {
+		return map[roster.Site]time.Duration{"metered": 1, "thin": 2, "a": 30, "b": 40}[site] * time.Millisecond, true
+	}
+	for i := range 20 {
+		ward := roster.Box(fmt.Sprint("venue-", i))
+		chosen := candidates(ward, members, []roster.Box{"metered", "a"}, rtt, func(roster.Box) bool { return true })
+		for _, homes := range [][]roster.Member{chosen, members.Homes(ward, [2]roster.Box{})} {
+			if len(homes) != 4 || homes[2].Box != "thin" || homes[3].Box != "metered" {
+				t.Fatalf("%s would try %v", ward, homes)
+			}
+		}
+	}
+}

@@ -37,14 +37,15 @@ type Finder struct {
 	Host Host
 	// Given is the operator's word, if any. It stands, unless it was an address of this host and is one no longer.
 	Given string
+	// GivenWasOwn says that it has been one. Find sets it.
+	GivenWasOwn bool
 	// Listening is the address of the peer port.
 	Listening netip.AddrPort
 	// Proxied is set if other boxes are dialled through a proxy, so that this host's routes say nothing.
 	Proxied bool
 
-	place       Place
-	givenWasOwn bool
-	resolved    map[string][]netip.Addr
+	place    Place
+	resolved map[string][]netip.Addr
 }
 
 // Find looks again. peers are addresses of other boxes, best first, which show the interface that counts.
@@ -56,7 +57,7 @@ func (f *Finder) Find(peers []string) Place {
 	ips := f.Host.IPs()
 	if slices.ContainsFunc(f.resolve(f.Given), func(ip netip.Addr) bool { return ip.IsLoopback() || slices.Contains(ips, ip) }) {
 		_, err := netip.ParseAddrPort(f.Given)
-		f.givenWasOwn = err == nil // a name may follow the host
+		f.GivenWasOwn = err == nil // a name may follow the host
 		f.place = Place{Addr: f.Given}
 		return f.place
 	}
@@ -66,7 +67,7 @@ func (f *Finder) Find(peers []string) Place {
 	case !ip.IsValid() && f.place.Addr == "":
 		f.place.Addr = f.Given
 	case !ip.IsValid():
-	case f.Given == "" || f.givenWasOwn:
+	case f.Given == "" || f.GivenWasOwn:
 		f.place = Place{Addr: own}
 	case ip.IsLoopback():
 		f.place = Place{Addr: f.Given}

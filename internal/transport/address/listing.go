@@ -7,8 +7,8 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Every box stores every entry. A new way to reach this box is listed at once. Anything less is paid for from a
-// budget, since others can bring it about: a home that lies about the address it sees, or a second copy of this box.
+// Every box stores every entry. A new way to reach this box is listed at once, and so is a public address that the leader sees too. Anything
+// less is paid for from a budget, since others can bring it about: a home that lies about the address it sees, or a second copy of this box.
 const (
 	minorEntryEvery = 10 * time.Minute
 	minorEntryBurst = 8 * minorEntryEvery
@@ -60,8 +60,10 @@ func (t *Tracker) keepListed(ctx context.Context) {
 			t.Log.Debug("can't list this box's address yet", "err", err)
 			continue
 		}
+		member, _ = t.Register.Roster().Lookup(t.self.Box)
+		isConfirmed := want.reach.Observed != listed.reach.Observed && want != told && listingOf(member) == want
 		told = want
-		if isMinor {
+		if isMinor && !isConfirmed {
 			budgetFullAt = time.Now().Add(owed)
 		}
 	}

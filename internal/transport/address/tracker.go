@@ -70,12 +70,7 @@ type Status struct {
 }
 
 // InSite is the host and port by which the box is known in its own site.
-func (s Status) InSite() string {
-	if s.Undialable {
-		return cmp.Or(s.Local, s.Addr)
-	}
-	return s.Addr
-}
+func (s Status) InSite() string { return cmp.Or(s.Local, s.Addr) }
 
 // A Tracker follows one box's whereabouts.
 type Tracker struct {

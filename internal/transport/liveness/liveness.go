@@ -46,8 +46,8 @@ func (d *Detector) Answered(p Path, took time.Duration) {
 	}
 }
 
-// timeout is how long a peer may ignore a probe before it is suspected. A mistake costs a needless request elsewhere.
-func (d *Detector) timeout(p Path) time.Duration {
+// Timeout is how long a peer may ignore a probe before it is suspected. A mistake costs a needless request elsewhere.
+func (d *Detector) Timeout(p Path) time.Duration {
 	return leastTimeout + 2*(p.RTT+d.queueOn(p).length())
 }
 
@@ -157,7 +157,7 @@ func (r *Record) SilentSince() time.Time {
 // Suspect reports whether the peer has failed, or has been silent for longer than its answers take.
 func (r *Record) Suspect() bool {
 	d := r.silence.Load()
-	return d != nil && (d.detector == nil || d.detector.Since(d.since) >= d.detector.timeout(d.path))
+	return d != nil && (d.detector == nil || d.detector.Since(d.since) >= d.detector.Timeout(d.path))
 }
 
 // An Instant is a time that can be shared without a lock, and keeps its monotonic reading.

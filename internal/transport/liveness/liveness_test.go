@@ -91,12 +91,12 @@ func TestAChokedUplinkLengthensTimeoutsUntilItClears(t *testing.T) {
 		for queue := 0 * ms; queue <= 1500*ms; queue += 50 * ms {
 			d.Answered(far, far.RTT+queue)
 		}
-		if d.timeout(far) < 3*time.Second || d.Patience() < 5*time.Second || untilSuspect(d, mate) != 24*ms {
-			t.Errorf("behind a queue of 1.5 s, a far box has %v and %v, and a site-mate %v", d.timeout(far), d.Patience(), d.timeout(mate))
+		if d.Timeout(far) < 3*time.Second || d.Patience() < 5*time.Second || untilSuspect(d, mate) != 24*ms {
+			t.Errorf("behind a queue of 1.5 s, a far box has %v and %v, and a site-mate %v", d.Timeout(far), d.Patience(), d.Timeout(mate))
 		}
 		time.Sleep(20 * time.Second)
-		if d.timeout(far) > 110*ms || d.Patience() != time.Second {
-			t.Errorf("long after, a far box has %v and %v", d.timeout(far), d.Patience())
+		if d.Timeout(far) > 110*ms || d.Patience() != time.Second {
+			t.Errorf("long after, a far box has %v and %v", d.Timeout(far), d.Patience())
 		}
 	})
 }
@@ -105,8 +105,8 @@ func TestOneAnswerFromAPeerThatWasPausedIsNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := new(Detector)
 		d.Answered(far, time.Minute)
-		if d.timeout(far) > 150*ms {
-			t.Errorf("every far box now has %v", d.timeout(far))
+		if d.Timeout(far) > 150*ms {
+			t.Errorf("every far box now has %v", d.Timeout(far))
 		}
 	})
 }

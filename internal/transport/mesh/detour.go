@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"errors"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -79,13 +78,15 @@ func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present ti
 	if !reach.Hidden {
 		return route{addr: other.Addr}, other.Addr != ""
 	}
-	if r, found := m.routeSparingLocked(c.home, other); found {
+	if r, found := m.routeSparingLocked(c, other); found {
 		return r, true
 	}
 	shortest := present - max(leastSaving, present/leastSavingParts)
+	carrier, _ := m.roster.Lookup(c.home)
 	for i, home := range reach.Homes {
 		listed, _ := m.roster.Lookup(home)
-		if home == "" || !listed.CanBeHome() || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {
+		costsMore := m.spliceCostLocked(listed, other) > m.spliceCostLocked(carrier, other)
+		if home == "" || !listed.CanBeHome() || costsMore || home == c.home || c.link.shuns(home) || m.suspectLocked(home) {
 			continue
 		}
 		if path := m.pathThrough(m.roster, reach, i); path < shortest {
@@ -94,16 +95,6 @@ func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present ti
 		}
 	}
 	return best, best.home != ""
-}
-
-var errHomeSilent = errors.New("the home that carried the connection has stopped answering")
-
-// watchHomeLocked closes a silent spliced connection if its home is silent too, before the other box's site is blamed. Its calls can then go by another home.
-func (m *Mesh) watchHomeLocked(c *connection) {
-	m.probeLocked(m.linkLocked(c.home))
-	if c.watch.unanswered >= replaceTicks-1 && m.suspectLocked(c.home) {
-		c.Close(errHomeSilent)
-	}
 }
 
 // plannedSplices is how many spliced connections a hidden box may plan, so that all plans together take half of the homes' room at most.

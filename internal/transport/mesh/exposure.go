@@ -57,17 +57,35 @@ func (m *Mesh) answerDialMe(ctx context.Context, from roster.Member, addr string
 	return true, nil
 }
 
-// SeenAt is the IP address at the other end of the connection to a box in another site. It is empty if there is none, or a home is between.
+// SeenAt is the IP address from which a box in another site connects to this one. It is empty if there is no connection, or a home carries it.
+// It may take two round trips.
 func (m *Mesh) SeenAt(box roster.Box) string {
 	c := m.current(box)
 	if c == nil || c.spliced || !c.isFar() {
 		return ""
 	}
-	tcp, isTCP := c.remote.(*net.TCPAddr)
+	tcp, isTCP := m.remoteOf(c).(*net.TCPAddr)
 	if !isTCP {
 		return ""
 	}
 	return tcp.IP.String()
+}
+
+// remoteOf is the peer's own address, or nil. The home that arranged a dial back knew its ticket, and may have
+// presented that itself. So the peer is then given one that no home sees.
+func (m *Mesh) remoteOf(c *connection) net.Addr {
+	if c.home == "" || c.home == m.cfg.Self.Box {
+		return c.remote
+	}
+	if c.provenRemote.Load() == nil {
+		socket, err := m.beDialledBack(m.life, c.peer.Box, m.cfg.Self.Box)
+		if err != nil {
+			return nil
+		}
+		defer socket.Close()
+		c.provenRemote.Store(new(socket.RemoteAddr()))
+	}
+	return *c.provenRemote.Load()
 }
 
 // Hide says whether this box is hidden, and which homes to stay connected to.

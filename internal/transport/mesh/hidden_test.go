@@ -204,24 +204,43 @@ func TestAHomeThatHoldsUpWhatItCarriesIsLeft(t *testing.T) {
 	})
 }
 
-func TestANewPublicAddressIsListedAndReachedWithinFifteenSeconds(t *testing.T) {
+func TestEachNewPublicAddressIsListedAndReachedWithinFifteenSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 8, 2, DefaultWarmBoxes, everySecond)
 		time.Sleep(time.Minute)
-		v.natted.Store(roster.Site("s3"), "198.51.100.9")
-		v.mu.Lock()
-		for _, p := range v.dialled {
-			if (p.host.member.Site == "s3") != (p.other.host.member.Site == "s3") {
-				p.dead.Store(true)
-				p.other.dead.Store(true)
+		for change := range 10 {
+			public := fmt.Sprint("198.51.100.", 1+change)
+			v.natted.Store(roster.Site("s3"), public)
+			v.mu.Lock()
+			for _, p := range v.dialled {
+				if (p.host.member.Site == "s3") != (p.other.host.member.Site == "s3") {
+					p.dead.Store(true)
+					p.other.dead.Store(true)
+				}
 			}
+			v.mu.Unlock()
+			time.Sleep(15 * time.Second)
+			if seen := v.reachOf("s3-1").Observed; seen != public {
+				t.Fatalf("after a move to %s it is listed at %s", public, seen)
+			}
+			v.mustAllTalk()
 		}
-		v.mu.Unlock()
-		time.Sleep(15 * time.Second)
-		if seen := v.reachOf("s3-1").Observed; seen != "198.51.100.9" {
-			t.Errorf("it is listed at %s", seen)
+	})
+}
+
+func TestNoIdleLaneOutlastsANATsMemoryOfIt(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window = firstWindow
+		w.inline = func(*host, roster.Member, peer.Message) {}
+		a, b := w.pair(nil)
+		(&venues{world: w}).list("a", roster.Reach{Hidden: true}.Pack())
+		a.sendChunks(b, peer.Urgent, 1)
+		time.Sleep(time.Second)
+		opened := a.Stats().Lanes
+		time.Sleep(20 * time.Second)
+		if left := a.Stats().Lanes; opened == 0 || left > 0 || a.echo("b") != nil {
+			t.Errorf("of %d lanes, %d are left", opened, left)
 		}
-		v.mustAllTalk()
 	})
 }
 

@@ -24,6 +24,10 @@ const (
 	// laneBackoff follows a lane that could not be opened.
 	laneBackoff = 5 * time.Second
 	idBytes     = 16
+	// laneIdle is how long a lane is kept unused. It is long because a link that has been idle needs its lanes most.
+	laneIdle = 2 * time.Minute
+	// natLaneIdle is that of one which crosses a NAT. Some forget a silent connection after 30 s, with no sign to either end.
+	natLaneIdle = 10 * time.Second
 )
 
 var errNoLane = errors.New("there is no room for a lane, or no connection to add it to")
@@ -89,12 +93,22 @@ func (c *connection) runLane() {
 	m.mu.Unlock()
 	if err == nil {
 		m.traffic.handshakes.Add(1)
-		c.SendOn(wire, stream.Conn)
+		c.SendOn(wire, stream.Conn, c.laneIdle())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c.lanes.out--
 	m.lanesOut--
+}
+
+func (c *connection) laneIdle() time.Duration {
+	members := c.mesh.cfg.Roster()
+	self, _ := members.Lookup(c.mesh.cfg.Self.Box)
+	other, _ := members.Lookup(c.peer.Box)
+	if c.isFar() && (self.IsBehindNAT() || other.IsBehindNAT()) {
+		return natLaneIdle
+	}
+	return laneIdle
 }
 
 func (m *Mesh) acceptLane(wire *mux.Wire, stream *secured) error {

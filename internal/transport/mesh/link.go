@@ -84,11 +84,16 @@ type connection struct {
 	outbound bool
 	opened   time.Time
 	answered atomic.Bool // it has carried a frame, so the peer has accepted this box's certificate
+	heard    liveness.Instant
 
 	passage
 	remote net.Addr
+	// provenRemote is where the peer dialled from on this box's own summons, if a home arranged the connection.
+	provenRemote atomic.Pointer[net.Addr]
 	// splicedRTT is the least round trip of a spliced connection, whose path is its own and not its site's.
 	splicedRTT atomic.Int64
+	// homeInDoubt is set while its silence may be its home's. It is guarded by Mesh.mu.
+	homeInDoubt bool
 
 	olderWire *mux.Wire // nil unless it speaks formerProtocol
 
@@ -116,12 +121,16 @@ func (c *connection) Go(job func()) { c.mesh.jobs.Go(job) }
 
 func (c *connection) Heard(now time.Time) {
 	c.answered.Store(true)
+	c.heard.Store(now)
 	c.link.alive.Hear(now)
 	c.site.Hear(now)
 }
 
 // call makes a call of the box at the other end. A small one is a sample of the round trip too.
 func (c *connection) call(ctx context.Context, msg peer.Message) (peer.Reply, error) {
+	if c.spliced {
+		defer c.doubtIfSilent()()
+	}
 	reply, err := c.Call(ctx, msg)
 	if err == nil && len(msg.Body)+len(reply.Body) <= maxSampleBytes {
 		c.Measured(reply.Transit)
@@ -339,4 +348,8 @@ func (m *Mesh) ended(c *connection, why error) {
 		l.shun(c.home)
 	}
 	m.failedLocked(l, time.Now(), explain(why))
+	// A box that wakes from a pause finds others' dials waiting for it, unless it is hidden.
+	if m.hidden.Load() && c.isFar() && !c.spliced && time.Since(c.opened) >= crossingWindow {
+		m.redialNowLocked(l)
+	}
 }

@@ -102,7 +102,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	m.wakeLocked(l)
 	m.expireWardLocked(l, now)
 	if c := l.current; c != nil {
-		if c.watch.unanswered == 0 && c.answered.Load() {
+		if c.watch.unanswered == 0 && c.answered.Load() && !c.homeInDoubt {
 			l.failures = 0
 			m.endDialLocked(l) // it needs no replacement after all
 		}
@@ -143,7 +143,7 @@ func (m *Mesh) watchLocked(c *connection) {
 	count(&w.calling, activity.Calling || retired || c.link.alive.Suspect())
 	count(&w.noticed, activity.Noticed || w.noticed > 0)
 	count(&w.unanswered, activity.Pinged)
-	// All of a silent home's splices are tried at once, idle or not, since reads wait for new ones only at the onset.
+	// All of a silent home's splices are tried at once, idle or not, so that they are replaced before a read needs them.
 	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks || c.spliced && m.suspectLocked(c.home) {
 		c.Ping()
 	}
@@ -151,7 +151,7 @@ func (m *Mesh) watchLocked(c *connection) {
 		c.link.alive.TimeSilence(m.cfg.Liveness, c.path())
 	}
 	if c.spliced && w.unanswered > 0 {
-		m.watchHomeLocked(c)
+		m.doubtHomeLocked(c)
 	}
 	if w.unanswered == replaceTicks && !retired {
 		c.link.shun(c.home)

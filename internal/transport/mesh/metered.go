@@ -27,15 +27,22 @@ func (m *Mesh) spareIfMeteredLocked(box roster.Box, link *peer.Link) {
 	}
 }
 
-// routeSparingLocked finds another way to a hidden box, however long, if the home of the present one has become metered.
-func (m *Mesh) routeSparingLocked(present roster.Box, other roster.Member) (r route, found bool) {
-	if home, _ := m.roster.Lookup(present); home.CanBeHome() {
+// routeSparingLocked finds another way to a hidden box, however long, if the home of the present one is behind a thinner uplink, or a metered one.
+func (m *Mesh) routeSparingLocked(c *connection, other roster.Member) (r route, found bool) {
+	present, _ := m.roster.Lookup(c.home)
+	cost := m.spliceCostLocked(present, other)
+	if present.CanBeHome() && cost == 0 {
 		return route{}, false
 	}
 	for _, home := range m.roster.Homes(other.Box, other.Reach.Unpack().Homes) {
-		if !m.suspectLocked(home.Box) {
+		isBetter := !present.CanBeHome() || m.spliceCostLocked(home, other) < cost && !c.link.shuns(home.Box)
+		if isBetter && !m.suspectLocked(home.Box) {
 			return route{home: home.Box}, true
 		}
 	}
 	return route{}, false
+}
+
+func (m *Mesh) spliceCostLocked(home, other roster.Member) int {
+	return min(m.roster.HomeCost(home, m.cfg.Self.Box), m.roster.HomeCost(home, other.Box))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 const (
@@ -67,11 +68,8 @@ func (m *Mesh) routesByHomes(box roster.Box, homes []roster.Member) (routes []ro
 	var last []route
 	allLost := true
 	for _, home := range homes {
-		r := route{home: home.Box}
-		if !m.suspectLocked(home.Box) {
-			r.headStart = homeHeadStart
-			allLost = false
-		}
+		r := route{home: home.Box, headStart: homeHeadStart}
+		allLost = allLost && m.suspectLocked(home.Box)
 		if l := m.links[box]; l != nil && l.shuns(home.Box) {
 			last = append(last, r)
 		} else {
@@ -109,23 +107,29 @@ func (l *link) shun(home roster.Box) {
 	}
 }
 
-// race tries routes in order until one works. It begins each when the one before has failed, or has had its head start.
+// race tries routes in order until one works. It begins each when the one before has failed, or has had its head start, or its home is a suspect.
 func (m *Mesh) race(ctx context.Context, routes []route, try func(route) error) error {
 	if len(routes) == 1 {
 		return try(routes[0])
 	}
+	racing, stop := context.WithCancel(ctx)
+	defer stop()
 	results := make(chan error, len(routes))
 	failure := errNoAddress
 	running := 0
 	absences := 0
 	for {
-		var headStartOver <-chan time.Time
+		headStartOver := make(chan struct{})
 		if len(routes) > 0 && absences < keptHomes && ctx.Err() == nil {
 			next := routes[0]
-			routes = routes[1:]
+			rest := routes[1:]
+			routes = rest
 			running++
 			m.workers.Go(func() { results <- try(next) }) // the caller is a worker, so Run is still waiting
-			headStartOver = time.After(next.headStart)
+			m.workers.Go(func() {
+				m.awaitHeadStart(racing, next, rest)
+				close(headStartOver)
+			})
 		}
 		if running == 0 {
 			return failure
@@ -144,6 +148,32 @@ func (m *Mesh) race(ctx context.Context, routes []route, try func(route) error) 
 			if failure == errNoAddress || !errors.Is(err, errRefused) && !errors.Is(failure, errAbsent) {
 				failure = err
 			}
+		}
+	}
+}
+
+// awaitHeadStart waits out a route's head start, unless its home proves silent. Homes are often lost together,
+// so those of the other routes are then probed all at once, and their silences don't add up.
+func (m *Mesh) awaitHeadStart(ctx context.Context, r route, rest []route) {
+	if r.home == "" || r.home == m.cfg.Self.Box {
+		sleep.For(ctx, r.headStart)
+		return
+	}
+	m.probeHomes(r)
+	for began := time.Now(); !m.Link(r.home).Suspect; {
+		if time.Since(began) >= r.headStart || !sleep.For(ctx, suspicionPoll) {
+			return
+		}
+	}
+	m.probeHomes(rest...)
+}
+
+func (m *Mesh) probeHomes(routes ...route) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range routes {
+		if r.home != m.cfg.Self.Box {
+			m.probeLocked(m.linkLocked(r.home))
 		}
 	}
 }

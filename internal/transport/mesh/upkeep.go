@@ -58,6 +58,13 @@ func (m *Mesh) setDueLocked(due []*link) {
 	m.keepUpLocked()
 }
 
+// redialNowLocked spares a link the wait for its backoff and the next tick. The dial still needs credit.
+func (m *Mesh) redialNowLocked(l *link) {
+	l.nextDial = time.Now()
+	m.upkeep.again = append(m.upkeep.again, l)
+	m.keepUpLocked()
+}
+
 // keepUpLocked begins as many of the dials that are due as there is room and credit for.
 func (m *Mesh) keepUpLocked() {
 	u := &m.upkeep

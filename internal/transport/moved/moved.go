@@ -1,7 +1,7 @@
-// Package moved lets trusted boxes that have changed their addresses together find each other.
+// Package moved lets trusted boxes, or the boxes of one site, find each other after they have changed their addresses together.
 //
 // Only the ledger can record a new address, and voters that can't reach each other can elect no leader to record it.
-// So a trusted box that is not where the roster says tells some boxes that it can reach, and they tell it of any others
+// Nor can a site that is cut off. So a box that is not where the roster says tells some boxes that it can reach, and they tell it of any others
 // that have done so. These are only hints, to be dialled besides the roster's address: the handshake shows who is there.
 package moved
 
@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// A box that has moved tells hubsPerRound trusted boxes, and as many of any kind, every roundTime. All go through
-	// the same rounds in turn, so they meet at some box that has stayed, however large the network.
+	// A box that has moved tells hubsPerRound site-mates every roundTime. A trusted one also tells as many trusted boxes, and as many of any kind.
+	// All go through the same rounds in turn, so they meet at some box that has stayed, however large the network.
 	roundTime    = time.Second
 	hubsPerRound = 4
 	rounds       = 16
@@ -52,8 +52,8 @@ type Hints struct {
 func New(net peer.Network, addr func() string, members func() *roster.Roster) *Hints {
 	h := &Hints{net: net, addr: addr, roster: members, byBox: map[roster.Box]map[roster.Box]hint{}}
 	wire.Handle(net, peer.KindMoved, func(_ context.Context, from roster.Member, addr string) (map[roster.Box]string, error) {
-		if !from.Trusted {
-			return nil, object.Refuse(object.Forbidden, "an ordinary box's move can wait for the ledger")
+		if !h.mayHearOf(from) {
+			return nil, object.Refuse(object.Forbidden, "outside its site, an ordinary box's move can wait for the ledger")
 		}
 		h.note(from.Box, from.Box, addr)
 		return h.firstHand(), nil
@@ -61,26 +61,25 @@ func New(net peer.Network, addr func() string, members func() *roster.Roster) *H
 	return h
 }
 
+// mayHearOf reports whether this box takes hints of another's moves.
+func (h *Hints) mayHearOf(m roster.Member) bool { return m.Trusted || m.Site == h.net.Self().Site }
+
 // Run tells of this box's address for as long as the roster has another, until ctx ends.
 func (h *Hints) Run(ctx context.Context) error {
 	self := h.net.Self()
-	for round := uint64(0); self.Trusted && sleep.For(ctx, roundTime); round++ {
+	for round := uint64(0); sleep.For(ctx, roundTime); round++ {
 		if listed, known := h.roster().Lookup(self.Box); known && listed.Addr != h.addr() {
 			h.tell(ctx, round%rounds)
 		}
 	}
-	<-ctx.Done()
 	return nil
 }
 
 func (h *Hints) tell(ctx context.Context, round uint64) {
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
-	self := h.net.Self()
-	others := slices.DeleteFunc(slices.Clone(h.roster().Members()), func(m roster.Member) bool { return m.Box == self.Box })
-	trusted := slices.DeleteFunc(slices.Clone(others), func(m roster.Member) bool { return !m.Trusted })
 	var wg sync.WaitGroup
-	for _, hub := range slices.Concat(roster.Pick(trusted, round, hubsPerRound), roster.Pick(others, round, hubsPerRound)) {
+	for _, hub := range h.hubs(round) {
 		wg.Go(func() {
 			moved, _ := wire.Ask[map[roster.Box]string](ctx, h.net, hub.Box, peer.KindMoved, peer.Urgent, h.addr())
 			for box, addr := range moved {
@@ -91,8 +90,23 @@ func (h *Hints) tell(ctx context.Context, round uint64) {
 	wg.Wait()
 }
 
+// hubs are the boxes to tell in a round.
+func (h *Hints) hubs(round uint64) []roster.Member {
+	self := h.net.Self()
+	pick := func(among []roster.Member, isLeftOut func(roster.Member) bool) []roster.Member {
+		return roster.Pick(slices.DeleteFunc(slices.Clone(among), isLeftOut), round, hubsPerRound)
+	}
+	isSelf := func(m roster.Member) bool { return m.Box == self.Box }
+	mates := pick(h.roster().In(self.Site), isSelf)
+	if !self.Trusted {
+		return mates
+	}
+	all := h.roster().Members()
+	return slices.Concat(mates, pick(all, isSelf), pick(all, func(m roster.Member) bool { return isSelf(m) || !m.Trusted }))
+}
+
 func (h *Hints) note(teller, box roster.Box, addr string) {
-	if listed, _ := h.roster().Lookup(box); !listed.Trusted || enrol.CheckAddr(addr) != nil {
+	if listed, _ := h.roster().Lookup(box); !h.mayHearOf(listed) || enrol.CheckAddr(addr) != nil {
 		return
 	}
 	h.mu.Lock()

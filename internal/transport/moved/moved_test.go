@@ -20,7 +20,7 @@ func TestBoxesThatHaveMovedMeetAmongManyThoughHalfOfThemLie(t *testing.T) {
 		defer world.Close()
 		var members []roster.Member
 		for i := range 400 {
-			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: "s", Addr: "old:1", Trusted: i < 2})
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: roster.Site(fmt.Sprint("s", i)), Addr: "old:1", Trusted: i < 2})
 		}
 		listed := roster.New(members)
 		var movers []*Hints
@@ -55,6 +55,25 @@ func TestBoxesThatHaveMovedMeetAmongManyThoughHalfOfThemLie(t *testing.T) {
 		time.Sleep(2 * hintLife)
 		if got := movers[0].Elsewhere("b1"); len(got) > 0 {
 			t.Errorf("%v is never forgotten", got)
+		}
+	})
+}
+
+func TestOrdinarySiteMatesThatHaveMovedMeetAtOneThatStayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world := peertest.New(1)
+		defer world.Close()
+		hints := map[roster.Box]*Hints{}
+		for name, addr := range map[roster.Box]string{"a": "new-a:1", "b": "new-b:1", "stayer": "old:1"} {
+			box := world.Add(roster.Member{Box: name, Site: "quay", Addr: "old:1"})
+			hints[name] = New(box, func() string { return addr }, world.Roster)
+			go hints[name].Run(box.Context())
+		}
+		world.CutOneWay("a", "b")
+		world.CutOneWay("b", "a")
+		time.Sleep(5 * roundTime)
+		if a, b := hints["b"].Elsewhere("a"), hints["a"].Elsewhere("b"); !slices.Contains(a, "new-a:1") || !slices.Contains(b, "new-b:1") {
+			t.Errorf("they look for each other at %v and %v", a, b)
 		}
 	})
 }

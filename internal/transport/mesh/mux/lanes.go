@@ -10,12 +10,8 @@ import (
 	"time"
 )
 
-const (
-	// laneIdle is how long a lane is kept unused. It is long because a link that has been idle needs its lanes most.
-	laneIdle = 2 * time.Minute
-	// laneSilence is how long a lane may hold bytes that it can't deliver. Pings can't tell, as they take another.
-	laneSilence = 8 * time.Second
-)
+// laneSilence is how long a lane may hold bytes that it can't deliver. Pings can't tell, as they take another.
+const laneSilence = 8 * time.Second
 
 // A lane is one TCP connection. A Conn's first goes both ways. The others are written only by the box that opened
 // them, so that either box can close its own at any time and lose nothing.
@@ -30,8 +26,8 @@ type lane struct {
 	watched      time.Time
 }
 
-// SendOn adds a lane that this box has opened, and returns when it is closed.
-func (c *Conn) SendOn(wire *Wire, stream io.ReadWriter) {
+// SendOn adds a lane that this box has opened, and returns when it is closed. It closes one that has been unused for idle.
+func (c *Conn) SendOn(wire *Wire, stream io.ReadWriter, idle time.Duration) {
 	defer wire.Close()
 	defer context.AfterFunc(c.life, func() { wire.Close() })()
 	wire.tcp.AskForBBR()
@@ -42,21 +38,21 @@ func (c *Conn) SendOn(wire *Wire, stream io.ReadWriter) {
 	c.mu.Unlock()
 	c.resume()
 	for {
-		_ = wire.SetReadDeadline(time.Now().Add(laneIdle / 2)) // if it is closed, the read says so
+		_ = wire.SetReadDeadline(time.Now().Add(idle / 2)) // if it is closed, the read says so
 		if _, err := wire.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			c.Close(fmt.Errorf("a lane broke: %v", err))
 			return
 		}
-		if c.dropIfIdle(l) {
+		if c.dropIfIdle(l, idle) {
 			return
 		}
 	}
 }
 
-func (c *Conn) dropIfIdle(l *lane) bool {
+func (c *Conn) dropIfIdle(l *lane, idle time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.writing || time.Since(l.used) < laneIdle {
+	if c.writing || time.Since(l.used) < idle {
 		return false
 	}
 	c.lanes = slices.DeleteFunc(slices.Clone(c.lanes), func(other *lane) bool { return other == l })
