@@ -9,7 +9,7 @@ A head that is only *beyond* the log is proof once a leader has confirmed, after
 
 ## What a dismissal covers
 
-Whoever has one head of a branch has all before it, and a head says only its position, term and hash. These were weighed by reasoning, and only the last was built.
+Whoever has one head of a branch has all before it, and a head says only its position, term and hash. These were weighed by reasoning, and only the last two were built.
 
 | a branch is known by | why not |
 | --- | --- |
@@ -17,9 +17,10 @@ Whoever has one head of a branch has all before it, and a head says only its pos
 | the box that showed it | That box could never prove a later fork, and each honest box of the branch would need an order. |
 | its term | One order for each leader that the branch had. |
 | its epoch | A real fork after the dismissal would pass unnoticed. |
-| **its term, and all that can't descend from the alarm:** a lower term or position | Taken. A fork after the alarm still raises its own. |
+| its term, and all that can't descend from the alarm: a lower term or position | Used before format 5. A third branch that is older than the alarm was dismissed with the second. |
+| **its term, and all from the same witness that can't descend from the alarm** | Taken. A fork after the alarm still raises its own. |
 
-So a third branch that is older than the alarm is dismissed with the second. And a branch that had several leaders in terms beyond this one's needs an order for each that is shown only later. Revoking the witness ends that.
+So a branch whose boxes show heads of several leaders needs an order for each that is shown only later. Revoking the witness ends that.
 
 ## What still stops a voter
 

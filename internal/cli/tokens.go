@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
@@ -75,11 +76,13 @@ func revokeToken(in *invocation) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id := access.IDOf(args[0]) // a whole token will do, and its secret stays out of the URL
 			path := "/v1/tokens/"
+			var order any
 			if join, err := identity.ParseToken(args[0]); err == nil {
+				order = admin.JoinToken{Token: args[0]}
 				id = join.ID()
 				path = "/v1/invitations/"
 			}
-			if err := in.admin(cmd.Context(), http.MethodDelete, path+url.PathEscape(id), nil, nil); err != nil {
+			if err := in.admin(cmd.Context(), http.MethodDelete, path+url.PathEscape(id), order, nil); err != nil {
 				return err
 			}
 			return in.say(map[string]string{"revoked": id}, "revoked token %s", id)

@@ -115,12 +115,15 @@ func TestAThiefThatKeptHeadsOfAnotherBranchCostsOneOrder(t *testing.T) {
 				earlier.Hash[0]++
 				head := earlier
 				alter(&head)
-				defer n.showForEver("s1-1", head)()
+				stop := n.showForEver("s1-1", head)
 				n.alarmed(5*time.Second, voters)
 				n.must(n.at(voters[0]).DismissForks(n.Context()))
 
+				stop()
+				n.start("s1-1")
 				earlier.Position--
-				defer n.showForEver("s2-1", earlier)()
+				defer n.showForEver("s1-1", earlier)()
+				defer n.showForEver("s2-1", head)()
 				n.publishesAgain(voters)
 
 				n.kill(voters...) // with no leader, a head that is beyond would hold up the election

@@ -28,7 +28,7 @@ func TestARecoveryOfALedgerFromBeforeFormat4WaitsForNoUpgrade(t *testing.T) {
 func TestRevokingABoxWhoseJoinARecoveryGaveUpEndsEarlierJoinTokensThoughItStayedAway(t *testing.T) {
 	simulate(t, threeOfFiveTrusted, func(n *network) {
 		box := n.all[0]
-		admission := roster.Admission{Token: "the-quays", MadeUnix: n.at(box).Now().Unix() - 1}
+		admission := roster.Admission{Token: "the-quays", AnyName: true, MadeUnix: n.at(box).Now().Unix() - 1}
 		n.kill(n.all...)
 		n.recoverOn(box)
 		n.start(n.all...)

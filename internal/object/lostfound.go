@@ -1,5 +1,7 @@
 package object
 
+import "fmt"
+
 // LostFound is the private bucket that has the uploads of unknown fate. Only the ledger puts anything in it.
 // No other bucket can have its name, since a '+' is not allowed there.
 const LostFound = "lost+found"
@@ -13,4 +15,14 @@ func CheckOwnBucket(bucket string) error {
 		return Refuse(Forbidden, "%s is the network's own: a publisher can only list, read and release what is in it", LostFound)
 	}
 	return nil
+}
+
+// LostFoundName is "lost+found/PATH@POSITION-ID": what an upload was meant for, where it was in its own history, and the end of its id.
+func LostFoundName(path string, position Version, upload UploadID) Name {
+	const idBytes = 4
+	name := fmt.Sprintf("%s/%s@%d-%x", LostFound, path, position, upload[len(upload)-idBytes:])
+	if upload.IsEncoded() {
+		name += ".compressed"
+	}
+	return Name(name)
 }

@@ -9,7 +9,6 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -86,7 +85,7 @@ func (rp *Repairer) Restore(ctx context.Context, rec object.Record, bytes io.Rea
 // offerToHolders returns nil once three holders in two sites have this box's copy.
 func (rp *Repairer) offerToHolders(ctx context.Context, rec object.Record, set object.Copyset) error {
 	holders := custody.Members(set.Holders, rp.cfg.Ledger.Roster())
-	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: wholeDiskPercent, Intent: rp.intentOf(rec)}
+	request := adoption{Version: rec.Version, Intent: rp.intentOf(rec)}
 	var offers errgroup.Group
 	for _, m := range holders {
 		offers.Go(func() error {

@@ -122,8 +122,24 @@ func (fe *Frontend) dismissForks(r *http.Request) (any, error) {
 	return nil, fe.cfg.Ledger.DismissForks(r.Context())
 }
 
+// A JoinToken may come with the order to end it. The ledger has no list of them, so only the token itself shows that its ID is no slip.
+type JoinToken struct {
+	Token string `json:"token"`
+}
+
 func (fe *Frontend) uninvite(r *http.Request) (any, error) {
-	return nil, fe.cfg.Ledger.Uninvite(r.Context(), r.PathValue("id"))
+	id := r.PathValue("id")
+	if r.ContentLength != 0 {
+		var given JoinToken
+		if err := decode(r, &given); err != nil {
+			return nil, err
+		}
+		token, err := identity.ParseToken(given.Token)
+		if err != nil || token.ID() != id || fe.cfg.CheckJoinToken(given.Token) != nil {
+			return nil, object.Refuse(object.Malformed, "this network takes no such join token, so nothing was revoked; see that it was copied exactly")
+		}
+	}
+	return nil, fe.cfg.Ledger.Uninvite(r.Context(), id)
 }
 
 // A DiskAllowance is the largest disk that a box is believed to have.

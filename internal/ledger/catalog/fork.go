@@ -19,7 +19,7 @@ const (
 	OpAlarm Op = 42
 )
 
-// maxForks are remembered. A branch needs more than one only for leaders whose terms are beyond this branch's.
+// maxForks are remembered. A branch needs more than one only if its boxes show heads of different leaders.
 const maxForks = 32
 
 // A Fork is another branch of the history, of which there is proof.
@@ -33,10 +33,9 @@ type Fork struct {
 	Dismissed bool           `cbor:"5,keyasint,omitempty"`
 }
 
-// covers reports whether a head is of this fork's leader, or can't have descended from the alarm. Whoever has one
-// head of a branch has all those before it, and the operator's one choice must hold against them all.
-func (f Fork) covers(head chain.Mark) bool {
-	return head.Term == f.Term || head.Term < f.NotedIn || head.Position < f.NotedAt
+// isLaterThan reports whether a head can't have descended from the alarm.
+func (f Fork) isLaterThan(head chain.Mark) bool {
+	return head.Term < f.NotedIn || head.Position < f.NotedAt
 }
 
 // isOfEpoch reports whether a fork is of a position's epoch. A later one supersedes both branches.
@@ -44,9 +43,14 @@ func (f Fork) isOfEpoch(position object.Version) bool {
 	return object.Epoch(f.NotedAt) == object.Epoch(position)
 }
 
-// KnowsFork reports whether a head that this history lacks has had its alarm, dismissed or not.
-func (s *Summary) KnowsFork(head chain.Mark) bool {
-	return slices.ContainsFunc(s.Forks, func(f Fork) bool { return f.isOfEpoch(head.Position) && f.covers(head) })
+// KnowsFork reports whether a head that this history lacks has had its alarm, dismissed or not: it is of that fork's leader, or is an
+// earlier one from the same witness. Whoever has one head of a branch has all those before it, and one choice must hold against them all.
+// Another box's may be of a third branch, though before Format5 the leader may raise no alarm for that.
+func (s *Summary) KnowsFork(witness roster.Box, head chain.Mark) bool {
+	return slices.ContainsFunc(s.Forks, func(f Fork) bool {
+		mayBeAncestor := f.isLaterThan(head) && (witness == f.Witness || s.Format < Format5)
+		return f.isOfEpoch(head.Position) && (head.Term == f.Term || mayBeAncestor)
+	})
 }
 
 // alarm names the witness of the latest fork, unless that has been dismissed or superseded.

@@ -46,6 +46,10 @@ func (s *step) refer(name object.Name, v object.Version) object.Version {
 
 // unrefer undoes refer.
 func (s *step) unrefer(name object.Name, v object.Version) {
+	if name.Bucket() == object.LostFound { // whose links lead to other names' versions
+		file, _ := get[object.Record](&s.View, records, numberKey(v))
+		name = file.Name
+	}
 	if references, ok := get[int](&s.View, staged, nameKey(name, v)); ok {
 		s.Put(staged, nameKey(name, v), encodeRow(references-1))
 		s.discard(name, v)

@@ -79,6 +79,9 @@ func (s *step) changeVoters(c Command) {
 		set.Leader = c.Seat.Box
 		set.Forming = max(s.Format, c.Format) >= Format4
 		s.Dated = false
+		if s.Format >= Format5 {
+			s.linkUnclaimed()
+		}
 		if !set.Forming {
 			s.Origin = cmp.Or(s.Origin, c.Seat.ID) // a recovery founds a new epoch of the same ledger
 		}

@@ -159,7 +159,7 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 	genuine := c.replica.Meet(box, t.Origin) == nil && !c.replica.IsProvisional() && c.isGenuine(t.Head, t.Seal)
 	member, _ := c.replica.Catalog.Roster().Lookup(box)
 	e := exhibit{head: t.Head, shown: time.Now(), hasLeader: t.Fresh && member.Trusted}
-	stands := genuine && c.weigh(&e)
+	stands := genuine && c.weigh(box, &e)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before, known := c.exhibits[box]
@@ -180,11 +180,11 @@ func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
 }
 
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.
-func (c *Court) weigh(e *exhibit) bool {
+func (c *Court) weigh(box roster.Box, e *exhibit) bool {
 	confirmed := c.replica.Lease.Proven()
 	summary := c.replica.Catalog.Summary() // after the lease, which it must cover, and before the comparison
 	position := summary.Mark.Position
-	if object.Epoch(e.head.Position) < object.Epoch(position) || summary.KnowsFork(e.head) {
+	if object.Epoch(e.head.Position) < object.Epoch(position) || summary.KnowsFork(box, e.head) {
 		return false
 	}
 	e.contradicts = e.contradicts || c.replica.Contradicts(e.head)
@@ -260,11 +260,11 @@ func (c *Court) review(ctx context.Context) (standing, damning []roster.Box) {
 	c.mu.Unlock()
 	for box, was := range exhibits {
 		e := was
-		stands := c.weigh(&e) && !c.replica.Catalog.Revoked(box)
+		stands := c.weigh(box, &e) && !c.replica.Catalog.Revoked(box)
 		isSameEpoch := object.Epoch(e.head.Position) == object.Epoch(c.replica.Position())
 		if stands && e.provesFork() && isSameEpoch {
 			c.OnProof(ctx, box, e.head)
-			stands = c.weigh(&e)
+			stands = c.weigh(box, &e)
 		}
 		c.replace(box, was, e, stands)
 		if !stands {

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"harborline.example/tidewater/lab/harness"
@@ -11,17 +13,16 @@ func TestARestoreBringsBackFilesWhoseLossNoBoxHasNoticed(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
 	dir := t.TempDir()
-	objects := n.stock("tiles/", 600, 1000)
+	objects := n.stock("tiles/", 300, 1000)
 	n.backUp(dir)
-	var removed []string
 	for _, b := range n.Boxes {
-		for _, o := range objects[:20] {
-			removed = append(removed, b.FloorFile(o.Bytes))
-		}
-	}
-	for _, path := range removed {
-		harness.Must(t, os.Remove(path))
+		harness.Must(t, filepath.WalkDir(filepath.Join(b.DataDir, "floor"), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return os.Remove(path)
+		}))
 	}
 	n.restoreFiles(dir)
-	expectVersions(t, n.Boxes, objects[:20])
+	expectVersions(t, n.Boxes, objects)
 }

@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"harborline.example/tidewater/internal/object"
+)
+
+// linkUnclaimed gives a name in object.LostFound to each staged file that nothing refers to, since a recovery may have given up the release that did.
+func (s *step) linkUnclaimed() {
+	var unclaimed []object.Version
+	s.Ascend(staged, "", func(key string, references []byte) bool {
+		if decode[int](references) == 0 {
+			_, v := splitNameKey(key)
+			unclaimed = append(unclaimed, v)
+		}
+		return true
+	})
+	for _, v := range unclaimed {
+		file, _ := get[object.Record](&s.View, records, numberKey(v))
+		if file.Upload.IsEncoded() {
+			continue
+		}
+		link := s.linkTo(file, Command{Record: file})
+		link.Name = object.LostFoundName(string(file.Name), v, file.Upload)
+		link.Encoded = object.Encoded{}
+		s.link(link, object.Record{}, object.Record{})
+		s.countLinks(object.LostFound, 1)
+	}
+}

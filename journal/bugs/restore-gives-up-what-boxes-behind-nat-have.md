@@ -1,0 +1,13 @@
+# restore-gives-up-what-boxes-behind-nat-have: a restore took running boxes behind NAT for silent
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** With every trusted disk lost, all that came after the backup was given up, though three venues had it.
+
+**Cause.** Their homes were down, and the command listened where nobody could dial it.
+
+**Fix.** It listens at the box's own peer port, waits up to 8 s for dials, and asks whoever comes. On a machine at a new address, those boxes must first be given it with `--join`. The command names any that stay silent.
+
+**Test.** `TestARecoveryKeepsWhatOnlyABoxBehindNATHas` in `internal/box`.
+
+**Cost.** Up to 8 s for each run.
