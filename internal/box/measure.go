@@ -59,7 +59,7 @@ func (b *box) measureCustody(p *metrics.Page) {
 	floor := b.repairer.Status()
 	p.Gauge("floor_copies", "Floor copies on the box.", float64(floor.Copies))
 	p.Gauge("floor_copies_short", "Floor copies here whose version seems to lack three boxes in two sites, and the versions that should be here and are not.", float64(floor.BelowFloor+floor.Missing+floor.Lost))
-	p.Gauge("floor_versions_lost", "Versions that the box is named for, or on a trusted box that no box that answers is, with no floor copy to be found.", float64(floor.Lost))
+	p.Gauge("floor_versions_lost", "Versions that the box is named for, or on a trusted box that no box that answers is, with no floor copy to be found.", float64(floor.Lost+floor.Unreachable))
 	p.Gauge("floor_orphans", "Files of unknown fate that have yet to be adopted into lost+found.", float64(floor.Orphans))
 	lostFound, _ := b.ledger.Usage(object.LostFound)
 	p.Gauge("lost_found_bytes", "The size of the versions in lost+found.", float64(lostFound))

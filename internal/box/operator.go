@@ -99,8 +99,9 @@ func (b *box) health() diagnosis.Health {
 		DiskFault:         b.describeDiskFault(),
 		FloorCopies:       floor.Copies,
 		Orphans:           floor.Orphans,
-		BelowFloor:        floor.BelowFloor + floor.Rotten + floor.Missing,
+		BelowFloor:        floor.BelowFloor + floor.Rotten + floor.Missing + floor.Unreachable,
 		Lost:              floor.Lost,
+		Unreachable:       floor.Unreachable,
 
 		LostFoundBytes: lostFound,
 	}

@@ -22,7 +22,7 @@ func (l *Ledger) FloorHolders(rec object.Record) []roster.Box {
 	if slices.ContainsFunc(holders, l.catalog.Removed) {
 		holders = slices.DeleteFunc(slices.Clone(holders), l.catalog.Removed)
 	}
-	for _, box := range l.board.Announced(rec.Version, present.Copyset) {
+	for _, box := range l.board.Announced(present.Copyset) {
 		if !slices.Contains(holders, box) {
 			holders = append(slices.Clip(holders), box)
 		}

@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// BeginKeeping has the trusted boxes keep copies from now on, as they do once an upgrade is finished.
+// BeginKeeping has the trusted boxes keep copies from now on. Until then they keep and hold nothing, so that custody's other tests see only the floor.
 func (l *Log) BeginKeeping() { l.keeps.Store(true) }
 
 // wireKeeper gives a box's repairer its keeper and its census, as package box does.
@@ -32,7 +32,7 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 	cfg.Census = counts
 	b.Keeper = keep.New(keep.Config{
 		Net:    b.Net,
-		Ledger: keepersView{b.view},
+		Ledger: keepersView{view: b.view, alone: roster.New([]roster.Member{b.Net.Self()})},
 		Floor:  b.Floor,
 		Shelf:  b.Shelf,
 		Census: counts,
@@ -42,17 +42,43 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
 	})
-	cfg.Keepers = b.Keeper
+	cfg.Keepers = dormantKeeper{Keeper: b.Keeper, box: b}
 }
 
-// A keepersView has a format and a time of its own, so that custody's other tests have no kept copies.
-type keepersView struct{ *view }
+// A dormantKeeper holds nothing until keeping begins.
+type dormantKeeper struct {
+	*keep.Keeper
+	box *Box
+}
+
+func (k dormantKeeper) Discard(was object.Record, wasSeen bool) error {
+	if !k.box.view.log.keeps.Load() {
+		return k.box.Floor.Remove(was.Upload)
+	}
+	return k.Keeper.Discard(was, wasSeen)
+}
+
+// A keepersView has a time of its own, and no other box until keeping begins.
+type keepersView struct {
+	*view
+	alone *roster.Roster
+}
+
+func (v keepersView) Roster() *roster.Roster {
+	if !v.log.keeps.Load() {
+		return v.alone
+	}
+	return v.view.Roster()
+}
+
+// SetUpgrading says whether keepers see the format before the newest.
+func (l *Log) SetUpgrading(is bool) { l.isUpgrading.Store(is) }
 
 func (v keepersView) Format() catalog.Format {
-	if v.log.keeps.Load() {
+	if v.log.isUpgrading.Load() {
 		return catalog.Format4
 	}
-	return 0
+	return catalog.Format5
 }
 
 func (v keepersView) Age(rec object.Record) time.Duration {

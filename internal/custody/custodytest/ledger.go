@@ -24,10 +24,10 @@ type Log struct {
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
 	// These are what keepers see of its format, its buckets and its time.
-	keeps, allowsUnkept atomic.Bool
-	skipped             atomic.Int64
-	members             *roster.Roster
-	refuse              func() (commit bool, err error)
+	keeps, isUpgrading, allowsUnkept atomic.Bool
+	skipped                          atomic.Int64
+	members                          *roster.Roster
+	refuse                           func() (commit bool, err error)
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.CopysetID

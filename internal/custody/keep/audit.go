@@ -8,7 +8,6 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -83,7 +82,7 @@ func (k *Keeper) auditIfDistrusted(rec object.Record) {
 
 // ReportLost implements repair.Keepers. Any version may have kept copies, since its holders may be standing in for ordinary ones.
 func (k *Keeper) ReportLost(records []object.Record) {
-	if len(records) == 0 || k.cfg.Ledger.Format() < catalog.Format4 {
+	if len(records) == 0 {
 		return
 	}
 	var versions []object.Version

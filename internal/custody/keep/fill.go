@@ -6,6 +6,8 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -147,9 +149,20 @@ func (k *Keeper) stage(size int64) *stage {
 
 // install is the stage's, and also sees to a version that was released while its bytes were on their way.
 func (k *Keeper) install(st *stage, rec object.Record) error {
-	err := st.install(rec)
-	if k.hasLeftTheCatalogue(rec) {
-		k.shelf.remove(rec.Upload)
+	had := k.KeptState(rec)
+	err := st.install(rec, k.placeOf(rec))
+	if had == custody.Lacks && k.hasLeftTheCatalogue(rec) {
+		k.shelf.remove(rec.Upload) // which nothing has counted on yet
 	}
 	return err
+}
+
+// placeOf is zero unless this box's history has the version. It also is until an upgrade has finished, since an earlier build would not find the file.
+func (k *Keeper) placeOf(rec object.Record) ledger.Place {
+	place := k.cfg.Ledger.PlaceOf(rec.Version)
+	present, _ := k.cfg.Ledger.Lookup(rec.Version) // after the place, so that both are of one history
+	if present.Upload != rec.Upload || k.cfg.Ledger.Format() < catalog.Format5 || place.Tenure == 0 {
+		return ledger.Place{}
+	}
+	return place
 }

@@ -12,15 +12,42 @@ import (
 
 // A file goes between floor/ and kept/ by being renamed. So that needs no room, and the box is never without the bytes.
 
-// Keeps implements repair.Keepers.
-func (k *Keeper) Keeps(rec object.Record) bool { return k.shelf.Has(rec) }
+// Candidates implements repair.Keepers. Kept copies may outlast the last ordinary box, so it lists none only where trusted boxes are too many to ask.
+func (k *Keeper) Candidates() []roster.Box {
+	const mostAsked = 32
+	keepers := k.membership().keepers
+	if len(keepers) > mostAsked && !k.membership().hasOrdinary() {
+		return nil
+	}
+	return custody.Boxes(keepers)
+}
+
+// KeptState implements repair.Keepers.
+func (k *Keeper) KeptState(rec object.Record) custody.CopyState {
+	c, found := k.shelf.look(rec.Upload)
+	switch {
+	case !found:
+		return custody.Lacks
+	case c.bad:
+		return custody.Rotten
+	}
+	return custody.Holds
+}
+
+// UnverifiedChunk implements repair.Keepers.
+func (k *Keeper) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
+	if k.KeptState(rec) == custody.Lacks || index < 0 || index >= rec.Chunks() {
+		return nil, errAbsent
+	}
+	return k.shelf.readChunk(rec, index)
+}
 
 // Promote implements repair.Keepers.
 func (k *Keeper) Promote(rec object.Record, as store.Label, intent []byte) error {
 	if !k.shelf.Has(rec) {
 		return errAbsent
 	}
-	err := k.cfg.Floor.TakeIn(keptPath(rec.Upload, rec.Size), as, rec, intent)
+	err := k.cfg.Floor.TakeIn(k.shelf.pathOf(rec.Upload), as, rec, intent)
 	if err != nil {
 		return errors.Join(err, k.shelf.verify(rec)) // which condemns the copy if it is at fault
 	}
@@ -54,7 +81,7 @@ func (k *Keeper) Retire(rec object.Record) error {
 	if k.shelf.Has(rec) && k.shelf.verify(rec) == nil {
 		return k.cfg.Floor.Remove(rec.Upload)
 	}
-	_, err := k.shelf.enter(rec, 0, func(to string) error { return k.cfg.Floor.MoveOut(rec.Upload, to) })
+	_, err := k.shelf.enter(rec, k.placeOf(rec), 0, func(to string) error { return k.cfg.Floor.MoveOut(rec.Upload, to) })
 	return err
 }
 

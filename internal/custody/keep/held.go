@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 )
@@ -93,7 +95,7 @@ func (s *Shelf) hold(was object.Record, nowMs int64) {
 	defer s.lockFiles()()
 	c, found := s.look(was.Upload)
 	h := heldFile{upload: was.Upload, size: c.size, sinceMs: nowMs}
-	rename := func(to string) error { return s.disk.Rename(keptPath(was.Upload, c.size), to) }
+	rename := func(to string) error { return s.disk.Rename(c.path(was.Upload), to) }
 	if !found {
 		return
 	}
@@ -156,7 +158,30 @@ func (s *Shelf) writeNote(h heldFile, note []byte) error {
 		return err
 	}
 	_, err = out.WriteAt(note[:min(len(note), noteBytes)], 0)
+	s.mu.Lock()
+	s.unsynced = append(s.unsynced, h.path()+noteSuffix)
+	s.mu.Unlock()
 	return errors.Join(err, out.Close())
+}
+
+// syncNotes syncs the latest notes together, so that they share the file system's commits.
+func (s *Shelf) syncNotes() {
+	s.mu.Lock()
+	paths := s.unsynced
+	s.unsynced = nil
+	s.mu.Unlock()
+	var syncs errgroup.Group
+	syncs.SetLimit(maxFetching)
+	for _, path := range paths {
+		syncs.Go(func() error {
+			note, err := s.disk.Edit(path)
+			if err != nil {
+				return err
+			}
+			return errors.Join(note.Sync(), note.Close())
+		})
+	}
+	_ = syncs.Wait() // the bytes are worth holding without them
 }
 
 // shareWithDemand holds them to half of the room that is to spare. A live stream would otherwise take it all from demand copies.
@@ -168,7 +193,7 @@ func (s *Shelf) shareWithDemand() {
 
 // dropHeld deletes the oldest until so many bytes are free, and returns how many are.
 func (s *Shelf) dropHeld(need int64) (freed int64) {
-	for freed < need {
+	for freed < need && s.budget.IsExact() {
 		bytes := s.dropOldestIf(func(heldFile) bool { return true })
 		if bytes == 0 {
 			break

@@ -494,6 +494,7 @@ func TestWhatARuleReleasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
 
 func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		n.Log.SetUpgrading(true) // so that its name says nothing of its history
 		fork := n.Fork()
 		fork.BeginKeeping()
 		publishUntil(t, n, 0, 2000)

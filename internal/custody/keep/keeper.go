@@ -34,6 +34,8 @@ type Ledger interface {
 	Format() catalog.Format
 	Bucket(name string) object.Bucket
 	Position() object.Version
+	PlaceOf(object.Version) ledger.Place
+	Outcomes([]ledger.Provenance) []ledger.Fate
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Contents(object.CopysetID) []object.FloorFile
@@ -159,16 +161,15 @@ func (k *Keeper) membership() *membership {
 		if was != nil && !known.hasKeepersOf(was) {
 			k.needsSweep.Store(true)
 		}
-		k.shelf.budget.SetDemandRoom(known.demandRoom)
+		if k.shelf != nil {
+			k.shelf.budget.SetDemandRoom(known.demandRoom)
+		}
 	}
 	return known
 }
 
-// hasBegun is false until every box runs a build that knows of kept copies.
-func (k *Keeper) hasBegun() bool { return k.shelf != nil && k.cfg.Ledger.Format() >= catalog.Format4 }
-
 // isNeeded reports whether the network has any box that might be stolen. If not, no copy is made, and nothing is sent.
-func (k *Keeper) isNeeded() bool { return k.hasBegun() && k.membership().hasOrdinary() }
+func (k *Keeper) isNeeded() bool { return k.shelf != nil && k.membership().hasOrdinary() }
 
 // isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
 func (k *Keeper) isActive() bool {

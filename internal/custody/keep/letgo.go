@@ -66,7 +66,7 @@ func (k *Keeper) evict(ctx context.Context, rec object.Record, others []roster.M
 
 // MakeWay implements repair.Keepers.
 func (k *Keeper) MakeWay(ctx context.Context, bytes int64) bool {
-	if k.shelf == nil {
+	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
 	var freed atomic.Int64

@@ -23,9 +23,7 @@ func (s *Shelf) Chunk(rec object.Record, index int) ([]byte, error) {
 	if index < 0 || index >= rec.Chunks() {
 		return nil, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
 	}
-	span := rec.ChunkSpan(index)
-	chunk := make([]byte, span.Length)
-	err = store.ReadFull(s.disk, keptPath(rec.Upload, rec.Size), chunk, span.Offset)
+	chunk, err := s.readChunk(rec, index)
 	if err == nil && !hashes.Verify(index, chunk) {
 		err = errCorrupt
 	}
@@ -33,6 +31,12 @@ func (s *Shelf) Chunk(rec object.Record, index int) ([]byte, error) {
 		return nil, s.condemn(rec, err)
 	}
 	return chunk, nil
+}
+
+func (s *Shelf) readChunk(rec object.Record, index int) ([]byte, error) {
+	span := rec.ChunkSpan(index)
+	chunk := make([]byte, span.Length)
+	return chunk, store.ReadFull(s.disk, s.pathOf(rec.Upload), chunk, span.Offset)
 }
 
 // ChunkHashes returns the version's, checked against its record. Do not modify them. The first call reads the whole copy.
@@ -62,7 +66,7 @@ func (s *Shelf) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 
 // verify reads the whole copy again, from the medium. One that was bad counts again if it is right.
 func (s *Shelf) verify(rec object.Record) error {
-	store.Uncache(s.disk, keptPath(rec.Upload, rec.Size))
+	store.Uncache(s.disk, s.pathOf(rec.Upload))
 	_, err := s.hash(rec)
 	c, _ := s.look(rec.Upload)
 	if err == nil && c.bad && s.disk.SyncDir(keptDir) == nil { // which may be what failed at the start
@@ -72,7 +76,7 @@ func (s *Shelf) verify(rec object.Record) error {
 }
 
 func (s *Shelf) hash(rec object.Record) (object.ChunkHashes, error) {
-	hashes, err := hashFile(s.disk, keptPath(rec.Upload, rec.Size), rec.Size)
+	hashes, err := hashFile(s.disk, s.pathOf(rec.Upload), rec.Size)
 	if err == nil && !rec.Matches(hashes) {
 		err = errCorrupt
 	}

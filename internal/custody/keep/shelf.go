@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -48,6 +49,8 @@ type Shelf struct {
 	mu     sync.Mutex // never held across I/O
 	copies map[object.UploadID]*keptCopy
 	held   []heldFile // oldest first
+	// unsynced are the paths of their latest notes.
+	unsynced []string
 	// isHeld has their uploads, and heldBytes is what they are charged.
 	isHeld    map[object.UploadID]bool
 	heldBytes int64
@@ -56,6 +59,10 @@ type Shelf struct {
 // A keptCopy's fields are guarded by Shelf.mu.
 type keptCopy struct {
 	size int64
+	// place is the version's in the history that it was kept for. The file's name has it, unless it is zero.
+	place ledger.Place
+	// orphaned is since when the ledger has had neither its record, nor proof that it may go.
+	orphaned time.Time
 	// version is zero from the start until a sweep of the catalogue has met the record.
 	version object.Version
 	// made is when it was written, if that was since the start. seen is when its record was last known to be there.
@@ -85,10 +92,11 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	// The last process may have died between a rename and its sync, and this one will vouch for the file.
 	unsynced := len(names) > 0 && s.disk.SyncDir(keptDir) != nil
 	for _, name := range names {
-		upload, size, ok := parseFileName(name)
+		upload, c, ok := parseKeptName(name)
 		if ok {
-			s.copies[upload] = &keptCopy{size: size, bad: unsynced}
-			budget.AddKept(budget.Footprint(size))
+			c.bad = unsynced
+			s.copies[upload] = &c
+			budget.AddKept(budget.Footprint(c.size))
 		} else if strings.HasPrefix(name, incomingPrefix) {
 			_ = s.disk.Remove(keptDir + "/" + name) // if it stays, its name is used again
 		}
@@ -101,8 +109,39 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 // fileName has the size, so that a start need not look at a million files.
 func fileName(upload object.UploadID, size int64) string { return fmt.Sprintf("%x.%d", upload, size) }
 
-func keptPath(upload object.UploadID, size int64) string {
-	return keptDir + "/" + fileName(upload, size)
+// placeSuffix ends a kept copy's name, if its place is known.
+const placeSuffix = "@%d-%x"
+
+func (c keptCopy) path(upload object.UploadID) string {
+	path := keptDir + "/" + fileName(upload, c.size)
+	if c.place.Tenure == 0 {
+		return path
+	}
+	return path + fmt.Sprintf(placeSuffix, c.place.Position, c.place.Tenure)
+}
+
+func (s *Shelf) pathOf(upload object.UploadID) string {
+	c, _ := s.look(upload)
+	return c.path(upload)
+}
+
+func parseKeptName(name string) (upload object.UploadID, c keptCopy, ok bool) {
+	plain, _, _ := strings.Cut(name, "@")
+	upload, c.size, ok = parseFileName(plain)
+	_, _ = fmt.Sscanf(name[len(plain):], placeSuffix, &c.place.Position, &c.place.Tenure) // the comparison shows any fault
+	return upload, c, ok && c.path(upload) == keptDir+"/"+name
+}
+
+// label puts a place in the name of a copy that has none.
+func (s *Shelf) label(upload object.UploadID, place ledger.Place) (isRenamed bool) {
+	defer s.lockFiles()()
+	c, found := s.look(upload)
+	labelled := keptCopy{size: c.size, place: place}
+	isRenamed = found && c.place.Tenure == 0 && place.Tenure != 0 && s.disk.Rename(c.path(upload), labelled.path(upload)) == nil
+	if isRenamed {
+		s.edit(upload, func(c *keptCopy) { c.place = place })
+	}
+	return isRenamed
 }
 
 func parseFileName(name string) (upload object.UploadID, size int64, ok bool) {
@@ -221,7 +260,7 @@ func (s *Shelf) renew(upload object.UploadID) {
 
 func (s *Shelf) removeLocked(upload object.UploadID) (freed int64) {
 	c, found := s.look(upload)
-	if !found || !s.removeFile(keptPath(upload, c.size)) {
+	if !found || !s.removeFile(c.path(upload)) {
 		return 0
 	}
 	s.forget(upload)

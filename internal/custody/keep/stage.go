@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -94,12 +95,12 @@ func (st *stage) check(rec object.Record) error {
 }
 
 // install makes a finished stage the version's kept copy, durably. It replaces any other.
-func (st *stage) install(rec object.Record) error {
+func (st *stage) install(rec object.Record, place ledger.Place) error {
 	err := st.check(rec)
 	if err != nil {
 		return err
 	}
-	isMoved, err := st.shelf.enter(rec, st.reserved, st.rename)
+	isMoved, err := st.shelf.enter(rec, place, st.reserved, st.rename)
 	if isMoved {
 		st.reserved = 0
 	}
@@ -127,8 +128,8 @@ func (s *Shelf) moveTo(to string, rename renamer) error {
 }
 
 // enter makes a synced file, for which so many kept bytes are charged already, a version's copy. That doesn't count until its name is synced.
-func (s *Shelf) enter(rec object.Record, charged int64, rename renamer) (isMoved bool, _ error) {
-	c, err := s.moveIn(rec, charged, rename)
+func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rename renamer) (isMoved bool, _ error) {
+	c, err := s.moveIn(rec, place, charged, rename)
 	if err != nil {
 		return false, err
 	}
@@ -141,9 +142,13 @@ func (s *Shelf) enter(rec object.Record, charged int64, rename renamer) (isMoved
 	return true, err
 }
 
-func (s *Shelf) moveIn(rec object.Record, charged int64, rename renamer) (*keptCopy, error) {
+func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, rename renamer) (*keptCopy, error) {
 	defer s.lockFiles()()
-	err := s.moveTo(keptPath(rec.Upload, rec.Size), rename)
+	named, found := s.look(rec.Upload)
+	if !found {
+		named = keptCopy{size: rec.Size, place: place, bad: true}
+	}
+	err := s.moveTo(named.path(rec.Upload), rename)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +156,7 @@ func (s *Shelf) moveIn(rec object.Record, charged int64, rename renamer) (*keptC
 	defer s.mu.Unlock()
 	c := s.copies[rec.Upload]
 	if c == nil {
-		c = &keptCopy{size: rec.Size, bad: true}
+		c = &named
 		s.copies[rec.Upload] = c
 		charged -= s.budget.Footprint(rec.Size)
 	}

@@ -65,8 +65,7 @@ func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 	if k.catalogues.Load() != catalogue || k.cfg.Ledger.Position() < position {
 		return pages, false
 	}
-	k.holdUnrecorded(began)
-	return pages, true
+	return pages, k.settleUnrecorded(began)
 }
 
 // followCopysets looks at the versions of each large copyset that has new holders, at a sweep's pace.
@@ -97,23 +96,5 @@ func (k *Keeper) takeReassigned(yield func(object.Record) bool) {
 				return
 			}
 		}
-	}
-}
-
-// holdUnrecorded sees to the copies whose records a whole sweep has not met. They went while the box was away, or in a recovery.
-// It can't tell whether anybody meant that, so they are held like what a rule released.
-func (k *Keeper) holdUnrecorded(sweptFrom time.Time) {
-	k.collect() // those whose releases it did hear of
-	var unrecorded []object.UploadID
-	position := k.cfg.Ledger.Position()
-	k.shelf.each(func(upload object.UploadID, c *keptCopy) bool {
-		isAhead := c.version > position
-		if c.seen.Before(sweptFrom) && !isAhead {
-			unrecorded = append(unrecorded, upload)
-		}
-		return true
-	})
-	for _, upload := range unrecorded {
-		k.shelf.hold(object.Record{Upload: upload}, k.ledgerMs())
 	}
 }

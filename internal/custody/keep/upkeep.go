@@ -2,9 +2,11 @@ package keep
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -41,14 +43,21 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 	if isKeptHere {
 		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
 	}
-	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && k.cfg.Floor.Has(rec) {
+	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && k.cfg.Floor.Has(rec) && !k.isThirdHolder(rec) {
 		k.releases.onFloor[rec.Upload] = rec
 	}
 }
 
+// isThirdHolder reports whether two other sites will hold a version. While its copies are moving, their names don't show that.
+func (k *Keeper) isThirdHolder(rec object.Record) bool {
+	counted := custody.Boxes(custody.Counted(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())))
+	isAtRest := len(rec.Holders) == custody.FloorBoxes && slices.Contains(rec.Holders, k.self.Box)
+	return isAtRest && len(counted) == custody.KeptSites && !slices.Contains(counted, k.self.Box)
+}
+
 // isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
 func (k *Keeper) isWorthHolding(was object.Record) bool {
-	return k.hasBegun() && was.Origin == nil && !was.Upload.IsEncoded()
+	return k.shelf != nil && was.Origin == nil && !was.Upload.IsEncoded()
 }
 
 // ledgerMs is the ledger's own time, which no one box's clock can move.
@@ -81,6 +90,7 @@ func (k *Keeper) tidy(ctx context.Context) {
 	hasServed := func(h heldFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= HoldFor }
 	for sleep.Tick(ctx, tick) {
 		k.collect()
+		k.shelf.syncNotes()
 		for k.shelf.dropOldestIf(hasServed) > 0 {
 		}
 		k.membership()

@@ -219,6 +219,7 @@ type job struct {
 
 // examine surveys those of some versions that concern this box, and brings their tasks up to date.
 func (k *Keeper) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
+	k.labelCopies(records)
 	candidates := k.atWork()
 	isInCharge := func(rec object.Record) bool {
 		isFirst := custody.RanksFirst(k.self.Box, candidates, rec.Version)

@@ -40,7 +40,7 @@ type seal struct {
 	Size   int64         `cbor:"1,keyasint"`
 	Root   object.Hash   `cbor:"2,keyasint"`
 	Ticket ledger.Ticket `cbor:"3,keyasint"`
-	// Intent is signed. A publisher of an earlier release sends none.
+	// Intent is signed.
 	Intent []byte `cbor:"76,keyasint,omitempty"`
 }
 

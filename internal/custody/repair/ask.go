@@ -40,9 +40,6 @@ func (rp *Repairer) answer(ctx context.Context, _ roster.Box, asked copyReport) 
 	return reply, nil
 }
 
-// agree answers a KindCompare request. Without that, a box from before format 4 would take this one for dead.
-func agree(context.Context, roster.Box, uint64) (bool, error) { return true, nil }
-
 // await finds the record of a version that another box has named, catching up with the ledger if need be.
 func (rp *Repairer) await(ctx context.Context, v object.Version) (object.Record, bool) {
 	rec, found, released := rp.lookup(v)
@@ -57,7 +54,11 @@ func (rp *Repairer) await(ctx context.Context, v object.Version) (object.Record,
 }
 
 // whereabouts are what some boxes said of a version, the quickest first. Those that are sure that they lack it are left out.
-type whereabouts struct{ have, unsure, silent []roster.Box }
+type whereabouts struct {
+	have, unsure, silent []roster.Box
+	// isKept says that one of the unsure has a kept copy.
+	isKept bool
+}
 
 // findCopies asks each box that is listed for any of up to maxListed versions one question, except perhaps one.
 func (rp *Repairer) findCopies(ctx context.Context, records []object.Record, except roster.Box) map[object.Version]whereabouts {
@@ -97,6 +98,7 @@ func (rp *Repairer) survey(ctx context.Context, records []object.Record, whom fu
 			reply, err := call[inventoryReply](ctx, rp, box, peer.KindInventory, versions, askTimeout)
 			slices.Sort(reply.Lacks)
 			slices.Sort(reply.Unsure)
+			slices.Sort(reply.Kept)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, v := range versions {
@@ -120,6 +122,8 @@ func (rp *Repairer) survey(ctx context.Context, records []object.Record, whom fu
 func (w whereabouts) with(box roster.Box, v object.Version, reply inventoryReply, err error) whereabouts {
 	_, lacks := slices.BinarySearch(reply.Lacks, v)
 	_, unsure := slices.BinarySearch(reply.Unsure, v)
+	_, isKept := slices.BinarySearch(reply.Kept, v)
+	w.isKept = w.isKept || isKept
 	switch {
 	case err != nil:
 		w.silent = append(w.silent, box)

@@ -211,8 +211,12 @@ func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []
 			continue
 		}
 		reply.Lacks = append(reply.Lacks, v)
-		if rp.mayHave(v) {
+		kept := rp.cfg.Keepers.KeptState(rec)
+		if kept != custody.Lacks || rp.mayHave(v) {
 			reply.Unsure = append(reply.Unsure, v)
+		}
+		if kept == custody.Holds {
+			reply.Kept = append(reply.Kept, v)
 		}
 	}
 	return reply, nil

@@ -41,6 +41,8 @@ type source struct {
 	// from are known to have the bytes.
 	from []roster.Box
 	pull pullFunc
+	// isDamaged says that no copy is whole, so one must be put together from several.
+	isDamaged bool
 	// intent is saved with the copy, if a trusted box signed it for that version.
 	intent []byte
 }
@@ -121,6 +123,9 @@ func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.La
 	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec)) {
 		stage, err = rp.cfg.Floor.Stage(rec.Size)
 	}
+	if noRoom && err != nil && rp.patch(rec) {
+		return nil
+	}
 	if err != nil {
 		return notStored(err)
 	}
@@ -128,7 +133,8 @@ func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.La
 	if rp.wouldOverfill(t.fillPercent, 0) {
 		return errSpareRoom
 	}
-	if rec.Size > 0 && (len(s.from) > 0 || !rp.salvage(rec, stage)) {
+	isDamaged := s.isDamaged || len(s.from) == 0 && rp.hasFile(rec.Upload)
+	if rec.Size > 0 && (!isDamaged || !rp.salvage(rec, stage)) {
 		pulling, w, end := rp.beginTransfer(rec.Version, diskWriter{io.NewOffsetWriter(stage, 0)})
 		err = s.pull(pulling, rec, s.from, t.isUrgent(), w)
 		end()
@@ -166,21 +172,22 @@ func (rp *Repairer) labelFor(rec object.Record) (store.Label, error) {
 
 // freeRoomOfBadCopy reports whether this box's own copy has made room for its replacement.
 func (rp *Repairer) freeRoomOfBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
-	return rp.cfg.Floor.UnchargeIfMissing(rec) || rp.mayDropCorruptCopy(ctx, rec, sources) && rp.cfg.Floor.Remove(rec.Upload) == nil
+	return rp.cfg.Floor.UnchargeIfMissing(rec) || rp.mayDropBadCopy(ctx, rec, sources) && rp.cfg.Floor.Remove(rec.Upload) == nil
 }
 
-// mayDropCorruptCopy reports whether this box's copy may go before its replacement has come. One that is only unreadable
-// or missing never may, since it could be the last that is intact. One that is corrupt may still have chunks that
-// nobody else has, so it goes only when one of the sources has just re-read all of its own.
-func (rp *Repairer) mayDropCorruptCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
-	if !rp.cfg.Floor.Corrupt(rec) {
+// mayDropBadCopy reports whether this box's copy may go before its replacement has come. It may have chunks that nobody else has,
+// or be intact and only unreadable for now. So it goes only when one of the sources has just re-read all of its own, and never while it is out of sight.
+func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
+	_, err := rp.cfg.Floor.Size(rec.Upload)
+	if err != nil || !errors.Is(rp.cfg.Floor.Verify(rec), store.ErrRotten) {
 		return false
 	}
 	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}
-	return slices.ContainsFunc(sources, func(box roster.Box) bool {
-		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout)
-		return err == nil && said.CopyState.Vouches() && said.Verify
+	isWholeElsewhere := slices.ContainsFunc(sources, func(box roster.Box) bool {
+		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout+custody.ReadTime(rec.Size))
+		return box != rp.self.Box && err == nil && said.CopyState.Vouches() && said.Verify
 	})
+	return isWholeElsewhere && !rp.cfg.Floor.Has(rec) // if it counts again, another box may have gone by it
 }
 
 // freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.

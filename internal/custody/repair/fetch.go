@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -102,7 +103,7 @@ var (
 
 // fetchCopy makes a copy, if by now it is still wanted.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, t terms) error {
-	hasBytes := rp.cfg.Keepers.Keeps(rec) || rp.hasFile(rec.Upload) // with a corrupt file, its good chunks may yet do
+	hasBytes := rp.cfg.Keepers.KeptState(rec) == custody.Holds || rp.hasFile(rec.Upload) // with a corrupt file, its good chunks may yet do
 	if len(s.from) == 0 && rec.Size > 0 && !hasBytes {
 		return errNoSource
 	}

@@ -2,8 +2,11 @@ package repair
 
 import (
 	"context"
+	"io"
 	"maps"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +17,8 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A holder that lacks a version, and can't find it, shows it as lost. If all of its holders are silent, their stand-ins do.
+// A holder that lacks a version, and can't find it, shows that. If all of its holders are silent, their stand-ins do. The advice for a
+// lost version is to release it. So none is called that while a box that may have it is silent, a keeper has it, or it may have been released already.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -24,6 +28,8 @@ const (
 	scanRest = 5 * time.Millisecond
 	// maxLossesNamed is how many lost versions are logged at a time, or listed by a check.
 	maxLossesNamed = 100
+	// maxSalvaged is how many a box tries to put together from other boxes' damaged copies, each time that it looks.
+	maxSalvaged = 8
 )
 
 // A plight is what was last found of a version that this box answers for, and lacks.
@@ -33,6 +39,7 @@ const (
 	// plightShort is also that of a version which has yet to be looked for.
 	plightShort plight = iota
 	plightWholeElsewhere
+	plightUnreachable
 	plightLost
 )
 
@@ -96,7 +103,7 @@ func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
 			continue
 		}
 		_, hasFile := rp.cfg.Floor.Label(a.upload)
-		if !hasFile || p == plightLost && !rp.cfg.Floor.Has(object.Record{Upload: a.upload}) {
+		if !hasFile || p >= plightUnreachable && !rp.cfg.Floor.Has(object.Record{Upload: a.upload}) {
 			versions = append(versions, v)
 		}
 	}
@@ -113,35 +120,79 @@ func (rp *Repairer) isMissing(rec object.Record) bool {
 
 func (rp *Repairer) watchForLosses(ctx context.Context) {
 	for sleep.For(ctx, lossInterval) {
-		_ = rp.findLost(ctx) // it fails only when ctx ends
+		damaged, _ := rp.findLost(ctx) // it fails only when ctx ends
+		rand.Shuffle(len(damaged), reflect.Swapper(damaged))
+		for _, rec := range damaged[:min(len(damaged), maxSalvaged)] {
+			_ = rp.makeCopy(ctx, rec, source{pull: pullNothing, isDamaged: true}, atOnce) // or it stays lost
+		}
 	}
 }
 
-// findLost brings the losses up to date.
-func (rp *Repairer) findLost(ctx context.Context) error {
+func pullNothing(context.Context, object.Record, []roster.Box, bool, io.Writer) error {
+	return errNoSource
+}
+
+// findLost brings the losses up to date. It lists the versions of which only other boxes have anything, and that is damaged.
+func (rp *Repairer) findLost(ctx context.Context) (damaged []object.Record, _ error) {
 	leave, err := acquireSlot(ctx, rp.losses.looking)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer leave()
 	logged := 0
 	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
-		missing := rp.stillMissing(page)
-		found := rp.findCopies(ctx, missing, "")
+		unfound := rp.findFloors(ctx, rp.stillMissing(page))
+		found := rp.survey(ctx, unfound, rp.holdersAndKeepers, askTimeout)
+		isCurrent := len(unfound) > 0 && rp.cfg.Ledger.CatchUp(ctx) == nil // other holders may have heard of a release first
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
-		for _, rec := range missing {
-			p := rp.plightOf(found[rec.Version])
-			isNews := rp.losses.setPlight(rec.Version, p)
-			if isNews && p == plightLost && logged < maxLossesNamed {
+		for _, rec := range unfound {
+			where := found[rec.Version]
+			p := rp.plightOfUnfound(rec, where, isCurrent)
+			if rp.losses.setPlight(rec.Version, p) && p == plightLost && logged < maxLossesNamed {
 				rp.cfg.Log.Error("no floor copy of a version can be found", "name", rec.Name, "version", rec.Version, "holders", rec.Holders)
 				logged++
 			}
+			if p >= plightUnreachable && len(where.unsure) > 1 && !rp.hasFile(rec.Upload) && len(damaged) < scanPage {
+				damaged = append(damaged, rec)
+			}
 		}
-		rp.cfg.Keepers.ReportLost(slices.DeleteFunc(missing, func(rec object.Record) bool { return len(found[rec.Version].have) > 0 }))
+		rp.cfg.Keepers.ReportLost(unfound)
 	}
-	return nil
+	return damaged, nil
+}
+
+// findFloors notes the plight of each version that has a floor copy in reach, and lists the rest.
+func (rp *Repairer) findFloors(ctx context.Context, missing []object.Record) (unfound []object.Record) {
+	found := rp.findCopies(ctx, missing, "")
+	for _, rec := range missing {
+		if len(found[rec.Version].have) > 0 {
+			rp.losses.setPlight(rec.Version, rp.plightOf(found[rec.Version]))
+		} else {
+			unfound = append(unfound, rec)
+		}
+	}
+	return unfound
+}
+
+// plightOfUnfound goes by what a version's holders and the keepers have said. isCurrent is whether the ledger has caught up since.
+func (rp *Repairer) plightOfUnfound(rec object.Record, where whereabouts, isCurrent bool) plight {
+	members := rp.cfg.Ledger.Roster()
+	mayHave := func(box roster.Box) bool {
+		hasOrdinary := len(members.Members()) > len(rp.cfg.Keepers.Candidates())
+		return hasOrdinary || slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box)
+	}
+	present, _, _ := rp.lookup(rec.Version)
+	switch {
+	case rp.hasLeftTheCatalogue(rec.Version):
+		return plightWholeElsewhere // until it is forgotten
+	case where.isKept || len(where.have) > 0:
+		return plightShort
+	case !isCurrent || !slices.Equal(present.Holders, rec.Holders) || slices.ContainsFunc(where.silent, mayHave):
+		return plightUnreachable
+	}
+	return plightLost
 }
 
 func (rp *Repairer) plightOf(where whereabouts) plight {
@@ -242,7 +293,8 @@ func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (int, error) {
 	var lost []object.Version
 	in.unread = nil
 	for page := range slices.Chunk(held, maxListed) {
-		found := rp.findCopies(ctx, page, "")
+		others := rp.listedBut(func(box roster.Box) bool { return box == in.box || rp.isGone(box) })
+		found := rp.survey(ctx, page, func(rec object.Record) []roster.Box { return append(others(rec), in.box) }, askTimeout)
 		for _, rec := range page {
 			where := found[rec.Version]
 			isLost, left := where.endWith(in.box)
@@ -264,20 +316,28 @@ func (rp *Repairer) hasLeftTheCatalogue(v object.Version) bool {
 	return passed
 }
 
-// atStakeWith lists the versions that a box is named for, and those that it has announced, unless they have a floor without it.
+// atStakeWith lists the versions that a box is named for, and those that it has announced or may keep, unless they have a floor without it.
 // Otherwise a stolen box could put its revocation off, by announcing all that there is.
 func (rp *Repairer) atStakeWith(ctx context.Context, box roster.Box) (held []object.Record, err error) {
-	var announced []object.Record
+	var announced, others []object.Record
+	m, _ := rp.cfg.Ledger.Roster().Lookup(box)
 	err = rp.eachRecord(ctx, func(rec object.Record) {
-		brief := object.Record{Version: rec.Version, Holders: rec.Holders}
+		brief := object.Record{Version: rec.Version, Size: rec.Size, Upload: rec.Upload, Holders: rec.Holders}
 		switch {
 		case !needsCopies(rec):
 		case slices.Contains(rec.Holders, box):
 			held = append(held, brief)
 		case slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box):
 			announced = append(announced, brief)
+		case m.Trusted:
+			others = append(others, brief)
+		}
+		if len(others) == maxListed {
+			announced = append(announced, rp.mayBeKeptBy(ctx, box, others)...)
+			others = nil
 		}
 	})
+	announced = append(announced, rp.mayBeKeptBy(ctx, box, others)...)
 	for page := range slices.Chunk(announced, maxListed) {
 		found := rp.findCopies(ctx, page, box)
 		for _, rec := range page {
@@ -287,6 +347,16 @@ func (rp *Repairer) atStakeWith(ctx context.Context, box roster.Box) (held []obj
 		}
 	}
 	return held, err
+}
+
+// mayBeKeptBy lists those of some versions that a trusted box says that it keeps. If it is silent, that may be any that needs a keeper.
+func (rp *Repairer) mayBeKeptBy(ctx context.Context, box roster.Box, records []object.Record) []object.Record {
+	found := rp.survey(ctx, records, func(object.Record) []roster.Box { return []roster.Box{box} }, askTimeout)
+	return slices.DeleteFunc(records, func(rec object.Record) bool {
+		where := found[rec.Version]
+		mayHave := len(where.silent) > 0 && custody.IsExposed(rec, rp.cfg.Ledger.Roster())
+		return !mayHave && !where.isKept && len(where.have) == 0
+	})
 }
 
 func (l *losses) isLost(v object.Version) bool {

@@ -68,7 +68,7 @@ func TestAVersionWhoseHoldersAreAllRevokedIsShown(t *testing.T) {
 	})
 }
 
-func TestAVersionWhoseHoldersAreAllSilentIsShownUntilTheyReturn(t *testing.T) {
+func TestAVersionWhoseHoldersAreAllSilentIsShownAsOutOfReachUntilTheyReturn(t *testing.T) {
 	for name, c := range map[string]struct{ crash, strangers bool }{
 		"they crash":                        {crash: true},
 		"they fall silent":                  {},
@@ -89,7 +89,10 @@ func TestAVersionWhoseHoldersAreAllSilentIsShownUntilTheyReturn(t *testing.T) {
 				expectLost(t, n, onlooker)
 				time.Sleep(4 * deadline)
 				onlooker = without(n.Log.Copyset(rec).Holders, rec.Holders...)[0]
-				expectLost(t, n, onlooker, rec)
+				expectLost(t, n, onlooker)
+				if s := n.Box(onlooker).Repairer.Status(); s.Unreachable != 1 {
+					t.Errorf("it shows %+v", s)
+				}
 
 				n.Heal()
 				if c.crash {
@@ -97,7 +100,7 @@ func TestAVersionWhoseHoldersAreAllSilentIsShownUntilTheyReturn(t *testing.T) {
 				}
 				time.Sleep(3 * deadline)
 				expectLost(t, n, onlooker)
-				if s := n.Box(onlooker).Repairer.Status(); s.Missing != 0 {
+				if s := n.Box(onlooker).Repairer.Status(); s.Missing+s.Unreachable != 0 {
 					t.Errorf("it still shows %+v", s)
 				}
 			})

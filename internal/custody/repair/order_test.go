@@ -133,7 +133,6 @@ func TestAThiefsOrdersTakeAtMostATenthOfAnyDisk(t *testing.T) {
 		mostBytes int64
 	}{
 		{says: custody.Holds, mostBytes: 0},
-		{says: custody.Leaving, mostBytes: diskBytes / 10},
 		{says: custody.Holds, dead: []roster.Box{"s1-0", "s0-1"}, mostBytes: diskBytes / 10},
 	} {
 		t.Run(fmt.Sprint("it says ", c.says, " with dead ", c.dead), func(t *testing.T) {

@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
+
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -16,8 +18,11 @@ type Keepers interface {
 	// Discard takes the file of an upload that was released or refused out of the floor. wasSeen is false if the box may have
 	// missed the entry that says why. The record may then have only its Upload.
 	Discard(was object.Record, wasSeen bool) error
-	// Keeps reports whether the box has a kept copy, and Promote makes that its floor copy.
-	Keeps(object.Record) bool
+	// Candidates lists the boxes that may have kept copies.
+	Candidates() []roster.Box
+	// KeptState says whether this box has one, UnverifiedChunk reads it even if it is damaged, and Promote makes it the floor copy.
+	KeptState(object.Record) custody.CopyState
+	UnverifiedChunk(rec object.Record, index int) ([]byte, error)
 	Promote(rec object.Record, as store.Label, intent []byte) error
 	// MakeWay tries to free so many bytes of kept copies, and reports whether it has freed any.
 	MakeWay(ctx context.Context, bytes int64) bool

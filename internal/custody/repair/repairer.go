@@ -161,7 +161,6 @@ func New(cfg Config) *Repairer {
 	rp.life, rp.stop = context.WithCancel(context.Background())
 	handle(rp, peer.KindAsk, rp.answer)
 	handle(rp, peer.KindAdopt, rp.adopt)
-	handle(rp, peer.KindCompare, agree)
 	handle(rp, peer.KindInventory, rp.answerInventory)
 	handle(rp, peer.KindSalvage, rp.answerSalvage)
 	handle(rp, peer.KindBundle, rp.answerBundle)

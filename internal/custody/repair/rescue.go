@@ -123,7 +123,7 @@ func (rp *Repairer) inquire(ctx context.Context, rec object.Record, boxes []rost
 // One that has said yes before is not asked again, or it could take every rescue and keep none.
 func (rp *Repairer) rescue(ctx context.Context, demand *auditedCopy, reports []custody.Report) bool {
 	rec := demand.rec
-	request := adoption{Version: rec.Version, From: []roster.Box{rp.self.Box}, FillPercent: wholeDiskPercent}
+	request := adoption{Version: rec.Version}
 	var recipients []roster.Box
 	for _, r := range reports {
 		if r.CopyState != custody.Silent && !slices.Contains(demand.recipients, r.Box) {

@@ -11,7 +11,7 @@ import (
 // Boxes that follow two different ledgers have one roster, and use the same numbers for different objects. Neither may
 // take a copy from the other, or count the other's as a reason to let its own go: the other's ledger may release it.
 
-// A subject says what the sender of a request means by a version's number. It is zero from a box of an earlier release.
+// A subject says what the sender of a request means by a version's number.
 type subject struct {
 	// Place is where the sender's ledger is.
 	Place  ledger.Place    `cbor:"1,keyasint,omitzero"`

@@ -24,9 +24,9 @@ type Status struct {
 	// Copies is how many floor copies the box has. BelowFloor is how many of them it believes
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
-	// Of the versions that it answers for, and lacks, Lost have no floor copy to be found anywhere.
+	// Of the versions that it answers for, and lacks, Lost have no copy anywhere, and Unreachable none on the boxes that answer.
 	// Missing are the others that it doesn't know to be whole without it.
-	Lost, Missing int
+	Lost, Unreachable, Missing int
 	// Orphans is how many files of unknown fate it keeps that have yet to be adopted into lost+found.
 	Orphans int
 	// SilentCoHolders is how many of the boxes with which it shares versions it can't hear from.
@@ -45,14 +45,15 @@ func (rp *Repairer) Rotted() int64 { return rp.counts.rotted.Load() }
 // Status sends nothing.
 func (rp *Repairer) Status() Status {
 	s := Status{
-		Lost:     len(rp.missingIn(plightLost)),
-		Missing:  len(rp.missingIn(plightShort)),
-		Rotten:   rp.countRotten(),
-		Adopted:  rp.counts.adopted.Load(),
-		LetGo:    rp.counts.letGo.Load(),
-		Rotted:   rp.counts.rotted.Load(),
-		Rescued:  rp.counts.rescued.Load(),
-		Balanced: rp.counts.balanced.Load(),
+		Lost:        len(rp.missingIn(plightLost)),
+		Unreachable: len(rp.missingIn(plightUnreachable)),
+		Missing:     len(rp.missingIn(plightShort)),
+		Rotten:      rp.countRotten(),
+		Adopted:     rp.counts.adopted.Load(),
+		LetGo:       rp.counts.letGo.Load(),
+		Rotted:      rp.counts.rotted.Load(),
+		Rescued:     rp.counts.rescued.Load(),
+		Balanced:    rp.counts.balanced.Load(),
 	}
 	short := map[object.CopysetID]int{}
 	lacks := map[object.CopysetID]int{}
@@ -128,7 +129,7 @@ type Findings struct {
 
 // Check re-reads every floor copy now, and asks its other holders for theirs. It also looks for those that the box should have, and has not.
 func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
-	err := rp.findLost(ctx)
+	_, err := rp.findLost(ctx)
 	if err != nil {
 		return Findings{}, err
 	}

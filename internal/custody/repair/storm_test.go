@@ -115,7 +115,7 @@ func FuzzHostileMessages(f *testing.F) {
 	for kind, body := range map[peer.Kind]any{
 		peer.KindAsk:           fields{1: 1, 2: 3, 3: []string{"s0-0", "nobody", "s3-0"}, 4: true},
 		peer.KindAdopt:         fields{1: 1, 2: []string{"s3-0", "nobody"}, 3: -5},
-		peer.KindCompare:       7,
+		peer.KindSalvage:       fields{1: 1, 2: -2},
 		peer.KindBundle:        []uint64{0, 1, 1, 1 << 63},
 		peer.KindVouch:         fields{2: map[int][]byte{1: make([]byte, 16)}},
 		peer.KindCustodyProbe:  fields{3: map[int]int{1: -5}, 4: -1},

@@ -37,7 +37,6 @@ type copyReport struct {
 }
 
 // An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
-// Only a build from before format 4 goes by From and FillPercent.
 type adoption struct {
 	Version     object.Version `cbor:"1,keyasint"`
 	From        []roster.Box   `cbor:"2,keyasint"`
@@ -53,6 +52,8 @@ type inventoryReply struct {
 	Lacks []object.Version `cbor:"1,keyasint,omitempty"`
 	// Unsure are those that the box can't account for. They are among Lacks too.
 	Unsure []object.Version `cbor:"2,keyasint,omitempty"`
+	// Kept are those of which it has a kept copy that is not known to be bad. They are among Unsure too.
+	Kept []object.Version `cbor:"3,keyasint,omitempty"`
 }
 
 type nothing struct{}

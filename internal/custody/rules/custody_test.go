@@ -16,9 +16,9 @@ func member(name string) roster.Member {
 	return roster.Member{Box: roster.Box(name), Site: roster.Site(name[:1])}
 }
 
-// reports reads "a1 b1:leaving c1:40s", where a duration is a silence and no mark is Holds.
+// reports reads "a1 b1:back c1:40s", where a duration is a silence and no mark is Holds.
 func reports(text string) (all []Report) {
-	copyStates := map[string]CopyState{"": Holds, "leaving": Leaving, "back": SteppedBack, "rotten": Rotten, "lacks": Lacks, "unsure": Unsure, "unread": Holds}
+	copyStates := map[string]CopyState{"": Holds, "back": SteppedBack, "rotten": Rotten, "lacks": Lacks, "unsure": Unsure, "unread": Holds}
 	for _, field := range strings.Fields(text) {
 		name, mark, _ := strings.Cut(field, ":")
 		r := Report{Member: member(name), CopyState: copyStates[mark], Verified: mark != "unread"}
@@ -39,7 +39,7 @@ func network(sites, boxes int) (members []roster.Member) {
 
 func TestOnlyThreeFreshWitnessesInTwoSitesLetACopyGo(t *testing.T) {
 	for answers, want := range map[string]bool{
-		"a2 a3 b1": true, "a2 b1:leaving c1": true,
+		"a2 a3 b1": true, "a2 b1 c1": true,
 		"a2 a3 a4": false, "a1 b1 c1": false, "b1 b1 c1": false,
 		"b1 c1 d1:back": false, "b1 c1 d1:rotten": false, "b1 c1 d1:unread": false, "b1 c1 d1:unsure": false, "b1 c1 d1:1s": false,
 	} {

@@ -22,8 +22,7 @@ const (
 	Rotten
 	// Holds: it vouches for its copy.
 	Holds
-	// Leaving: it vouches for its copy, which it is moving. Only a build from before format 4 says so.
-	Leaving
+	_ // is retired
 	// SteppedBack: it has a copy that it may delete at any moment.
 	SteppedBack
 	// Silent is never said: it stands for a holder that didn't answer.
@@ -31,7 +30,7 @@ const (
 )
 
 // Vouches reports whether a box with this state counts toward the floor.
-func (s CopyState) Vouches() bool { return s == Holds || s == Leaving }
+func (s CopyState) Vouches() bool { return s == Holds }
 
 // Has reports whether a box with this state has the bytes.
 func (s CopyState) Has() bool { return s.Vouches() || s == SteppedBack }
@@ -65,4 +64,12 @@ func MayLetGo(self roster.Box, answers []Report, age time.Duration) bool {
 		}
 	}
 	return age <= AnswerLifetime && Whole(witnesses)
+}
+
+// slowestReadBytesPerS is a poor memory card's pace, while it is busy with other work too.
+const slowestReadBytesPerS = 1_000_000
+
+// ReadTime is what a box is allowed for reading so many bytes of its own disk, besides the time of any question.
+func ReadTime(bytes int64) time.Duration {
+	return time.Duration(bytes/slowestReadBytesPerS) * time.Second
 }

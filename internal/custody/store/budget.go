@@ -21,8 +21,10 @@ type Budget struct {
 	usage Usage
 	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
 	unwritten int64
-	reclaim   func(needBytes int64)
-	kept      keptShare
+	// presumed counts the floor files that are charged presumedBytes.
+	presumed int
+	reclaim  func(needBytes int64)
+	kept     keptShare
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -170,6 +172,22 @@ func (b *Budget) addFloor(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.usage.Floor += n
+	switch n {
+	case b.presumedBytes():
+		b.presumed++
+	case -b.presumedBytes():
+		b.presumed--
+	}
+}
+
+// presumedBytes is the charge for a file whose size can't be read. It is one more than any version's, so that it can be told from a size.
+func (b *Budget) presumedBytes() int64 { return b.Footprint(object.MaxBytes) + 1 }
+
+// IsExact is false while any file has that charge. The room may then be far more than it seems, so nothing of value should be deleted for it.
+func (b *Budget) IsExact() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.presumed == 0
 }
 
 func (b *Budget) freeLocked() int64 {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -99,10 +101,13 @@ func (d *Dir) anywhere(op, path string, call func(dir int) error) error {
 func (d *Dir) MakeDir(dir string) error {
 	err := d.mkdir(dir)
 	if err != nil && !errors.Is(err, ErrDisplaced) {
-		_, found := d.Stat(dir + "/") // which fails for anything but a folder
+		found := durable.Insist(d.path, func() error {
+			_, err := d.Stat(dir + "/") // which fails for anything but a folder
+			return err
+		})
 		if found == nil {
 			err = nil
-		} else if durable.Damaged(found) && d.setAside(dir) == nil {
+		} else if errors.Is(found, durable.ErrCorrupt) && d.Rename(dir, asideName(dir)) == nil {
 			err = d.mkdir(dir)
 		}
 	}
@@ -120,11 +125,8 @@ func (d *Dir) mkdir(path string) error {
 	return d.inPlace("mkdir", path, func(dir int) error { return unix.Mkdirat(dir, path, 0o755) })
 }
 
-// setAside is durable.SetAside for a name in the folder.
-func (d *Dir) setAside(path string) error {
-	_ = d.root.RemoveAll(path + ".damaged") // if this matters, the rename will say so
-	return d.Rename(path, path+".damaged")
-}
+// asideName is where something damaged is kept, as by durable.SetAside.
+func asideName(path string) string { return fmt.Sprintf("%s.damaged-%016x", path, rand.Uint64()) }
 
 // List implements Disk.
 func (d *Dir) List(dir string) ([]string, error) {
@@ -149,6 +151,9 @@ func (d *Dir) SyncDir(dir string) error {
 func (d *Dir) Create(path string) (File, error) {
 	return asFile(d.open(path, unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC))
 }
+
+// Edit implements Disk.
+func (d *Dir) Edit(path string) (File, error) { return asFile(d.open(path, unix.O_RDWR)) }
 
 // Open implements Disk.
 func (d *Dir) Open(path string) (File, error) { return asFile(d.open(path, unix.O_RDONLY)) }

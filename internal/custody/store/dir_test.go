@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -146,6 +147,9 @@ func TestWhatStandsInAFoldersPlaceIsSetAsideAndALinkToAFolderIsFollowed(t *testi
 		}
 	}
 	names, _ := dir.List(".")
+	for i := range names {
+		names[i], _, _ = strings.Cut(names[i], "-")
+	}
 	slices.Sort(names)
 	if !slices.Equal(names, []string{"file", "file.damaged", "link", "loop", "loop.damaged"}) {
 		t.Errorf("the folder has %v", names)

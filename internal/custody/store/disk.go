@@ -11,6 +11,8 @@ type Disk interface {
 	SyncDir(dir string) error
 	// Create makes an empty file, for reading and writing.
 	Create(path string) (File, error)
+	// Edit opens a file that exists, for reading and writing, and Open only for reading.
+	Edit(path string) (File, error)
 	Open(path string) (File, error)
 	Stat(path string) (Stamp, error)
 	// Rename replaces whatever is at to, atomically.

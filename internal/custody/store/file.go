@@ -127,7 +127,8 @@ func (f *Floor) recharge(c file, fromBytes, toBytes int64) (isDone bool) {
 		}
 	})
 	if isDone {
-		f.budget.addFloor(toBytes - fromBytes)
+		f.budget.addFloor(toBytes)
+		f.budget.addFloor(-fromBytes)
 	}
 	return isDone
 }

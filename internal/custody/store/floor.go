@@ -128,7 +128,7 @@ func (f *Floor) UnchargeIfMissing(rec object.Record) bool {
 
 // Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.
 func (f *Floor) Weigh(rec object.Record) {
-	if c := f.find(rec.Upload); c.charged() == f.presumedBytes() {
+	if c := f.find(rec.Upload); c.charged() == f.budget.presumedBytes() {
 		f.recharge(c, c.charged(), f.budget.Footprint(rec.Size))
 	}
 }

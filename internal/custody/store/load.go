@@ -3,13 +3,14 @@ package store
 import (
 	"errors"
 	"io"
+	"path"
 	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 const (
@@ -38,12 +39,46 @@ func (f *Floor) load(dir string) error {
 	}
 	// The last process may have died between a rename and its sync, and this one will vouch for the file.
 	unsynced := f.faults.note(f.disk.SyncDir(dir)) != nil
-	return f.disk.survey(dir, func(name string, found sighting) {
+	err := f.disk.survey(dir, func(name string, found sighting) {
 		label, ok := parseLabel(name)
 		if ok && (file{upload: label.Upload}).dir() == dir { // or it is somebody else's file
 			f.admit(label, found, unsynced)
 		}
 	})
+	if err != nil && f.disk.isUnlistable(dir) {
+		f.faults.note(err)
+		return f.replaceFolder(dir)
+	}
+	return err
+}
+
+// isUnlistable reports whether a folder itself is damaged, on a disk that otherwise works.
+func (w *Watchdog) isUnlistable(dir string) bool {
+	d, isDir := w.Disk.(*Dir)
+	list := func() error {
+		_, err := d.List(dir)
+		return err
+	}
+	return isDir && errors.Is(durable.Insist(d.path, list), durable.ErrCorrupt)
+}
+
+// replaceFolder sets a damaged folder aside, and moves the copies that were found in it to a new one. The rest stay where they are.
+func (f *Floor) replaceFolder(dir string) error {
+	aside := asideName(dir)
+	err := f.disk.Rename(dir, aside)
+	if err == nil {
+		err = f.disk.MakeDir(dir)
+	}
+	if err != nil {
+		return err
+	}
+	for label := range f.All() {
+		c := f.find(label.Upload)
+		if c.dir() == dir && f.disk.Rename(aside+"/"+path.Base(c.path()), c.path()) != nil {
+			f.Forget(label.Upload)
+		}
+	}
+	return f.disk.SyncDir(dir)
 }
 
 // admit takes in a file that was found at the start.
@@ -59,13 +94,10 @@ func (f *Floor) admit(label Label, found sighting, unsynced bool) {
 // footprintOf is what a file that was found at the start is charged. One whose size can't be read may be as large as any, until Weigh.
 func (f *Floor) footprintOf(found sighting) int64 {
 	if found.err != nil {
-		return f.presumedBytes()
+		return f.budget.presumedBytes()
 	}
 	return f.budget.Footprint(found.stamp.Bytes)
 }
-
-// presumedBytes is that charge. It is one more than any version's, so that it can be told from a size.
-func (f *Floor) presumedBytes() int64 { return f.budget.Footprint(object.MaxBytes) + 1 }
 
 // A sighting is what Stat gave for a file.
 type sighting struct {

@@ -160,9 +160,13 @@ func (w *Watchdog) Remove(path string) error {
 	return w.Disk.Remove(path)
 }
 
-func (w *Watchdog) Create(path string) (File, error) {
+func (w *Watchdog) Create(path string) (File, error) { return w.openToWrite(path, w.Disk.Create) }
+
+func (w *Watchdog) Edit(path string) (File, error) { return w.openToWrite(path, w.Disk.Edit) }
+
+func (w *Watchdog) openToWrite(path string, open func(string) (File, error)) (File, error) {
 	defer w.time(path)()
-	f, err := w.Disk.Create(path)
+	f, err := open(path)
 	if err != nil {
 		return nil, err
 	}

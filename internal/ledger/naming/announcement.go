@@ -23,39 +23,21 @@ const (
 type announcement struct {
 	Box roster.Box `cbor:"1,keyasint"`
 	// Tick is the ledger's, and Serial is one more than that of the announcement that this one replaced.
-	Tick   uint64 `cbor:"2,keyasint"`
-	Serial uint64 `cbor:"3,keyasint"`
-	// Versions are announced only by builds from before format 4.
-	Versions  []object.Version   `cbor:"4,keyasint,omitempty"`
+	Tick      uint64             `cbor:"2,keyasint"`
+	Serial    uint64             `cbor:"3,keyasint"`
 	Copysets  []object.CopysetID `cbor:"112,keyasint,omitempty"`
 	Signature []byte             `cbor:"5,keyasint"`
 }
 
 func (a *announcement) statement() []byte {
-	fields := []any{"announcement", a.Box, a.Tick, a.Serial, append([]object.Version{}, a.Versions...)}
+	fields := []any{"announcement", a.Box, a.Tick, a.Serial, []any{}} // the empty list stands for field 4, which is retired
 	if len(a.Copysets) > 0 {
 		fields = append(fields, a.Copysets)
 	}
 	return wire.Encode(fields)
 }
 
-// A subject is one thing that is announced: a copyset, or else a version.
-type subject struct {
-	copyset object.CopysetID
-	version object.Version
-}
-
-func (a *announcement) size() int { return len(a.Versions) + len(a.Copysets) }
-
-func (a *announcement) subjects() (all []subject) {
-	for _, v := range a.Versions {
-		all = append(all, subject{version: v})
-	}
-	for _, id := range a.Copysets {
-		all = append(all, subject{copyset: id})
-	}
-	return all
-}
+func (a *announcement) size() int { return len(a.Copysets) }
 
 func (a *announcement) hasExpired(tick uint64) bool { return tick > a.Tick+announcementTicks }
 

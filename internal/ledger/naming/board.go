@@ -42,9 +42,9 @@ type Board struct {
 	mu       sync.RWMutex
 	sections [sectionCount]map[roster.Box]*posting
 	summary  summary
-	// lingering are the postings that have lately been taken down, oldest first. bySubject has those too.
+	// lingering are the postings that have lately been taken down, oldest first. byCopyset has those too.
 	lingering []*posting
-	bySubject map[subject][]*posting
+	byCopyset map[object.CopysetID][]*posting
 	// own is what this box wanted to have announced at ownTick.
 	ownTick  uint64
 	own      []object.CopysetID
@@ -57,7 +57,7 @@ func NewBoard(cfg BoardConfig) *Board {
 		cfg:       cfg,
 		self:      cfg.Net.Self().Box,
 		wake:      make(chan struct{}, 1),
-		bySubject: map[subject][]*posting{},
+		byCopyset: map[object.CopysetID][]*posting{},
 		contacts:  map[roster.Box]*contact{},
 	}
 	wire.Handle(cfg.Net, peer.KindBoardSummary, b.answerSummary)
@@ -75,11 +75,11 @@ func (b *Board) Announce(copysets []object.CopysetID) {
 	nudge(b.wake)
 }
 
-// Announced lists the boxes that say that they have unrecorded floor copies in a version's copyset. Nobody vouches for them.
-func (b *Board) Announced(v object.Version, copyset object.CopysetID) (boxes []roster.Box) {
+// Announced lists the boxes that say that they have unrecorded floor copies in a copyset. Nobody vouches for them.
+func (b *Board) Announced(copyset object.CopysetID) (boxes []roster.Box) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for _, p := range slices.Concat(b.bySubject[subject{copyset: copyset}], b.bySubject[subject{version: v}]) {
+	for _, p := range b.byCopyset[copyset] {
 		if !slices.Contains(boxes, p.Box) {
 			boxes = append(boxes, p.Box)
 		}
@@ -189,9 +189,9 @@ func (b *Board) putLocked(p *posting) {
 	p.up = time.Now()
 	b.sections[section][p.Box] = p
 	b.toggleLocked(p)
-	for _, about := range p.subjects() {
-		if !slices.Contains(b.bySubject[about], p) {
-			b.bySubject[about] = append(b.bySubject[about], p)
+	for _, about := range p.Copysets {
+		if !slices.Contains(b.byCopyset[about], p) {
+			b.byCopyset[about] = append(b.byCopyset[about], p)
 		}
 	}
 }
@@ -232,10 +232,10 @@ func (b *Board) sweep() {
 }
 
 func (b *Board) forgetLocked(p *posting) {
-	for _, about := range p.subjects() {
-		b.bySubject[about] = slices.DeleteFunc(b.bySubject[about], func(other *posting) bool { return other == p })
-		if len(b.bySubject[about]) == 0 {
-			delete(b.bySubject, about)
+	for _, about := range p.Copysets {
+		b.byCopyset[about] = slices.DeleteFunc(b.byCopyset[about], func(other *posting) bool { return other == p })
+		if len(b.byCopyset[about]) == 0 {
+			delete(b.byCopyset, about)
 		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // A view is one box's catalogue, which may be behind the others'.
@@ -96,7 +95,7 @@ func (n *tree) poll(length time.Duration) {
 
 func (n *tree) expectKnown(reader int, v object.CopysetID, announcer int) {
 	n.t.Helper()
-	got := n.boards[reader].Announced(0, v)
+	got := n.boards[reader].Announced(v)
 	if !slices.Equal(got, []roster.Box{boxAt(announcer)}) {
 		n.t.Errorf("%s has copyset %d announced by %v, not %s", boxAt(reader), v, got, boxAt(announcer))
 	}
@@ -108,7 +107,7 @@ func TestAnAnnouncementThatCameBeforeItsBoxWasKnownIsTakenOnceItIs(t *testing.T)
 		everyone := n.views[1].members.Swap(roster.New(nil))
 		n.boards[0].Announce([]object.CopysetID{7})
 		n.poll(3 * time.Second)
-		got := n.boards[1].Announced(0, 7)
+		got := n.boards[1].Announced(7)
 		if len(got) > 0 {
 			n.t.Errorf("it has believed %v, whom it doesn't know", got)
 		}
@@ -138,31 +137,6 @@ func TestABoxThatIsEnrolledAgainWithANewKeyIsBelievedOnceThatIsKnown(t *testing.
 			})
 		})
 	}
-}
-
-func TestOneCopysetAnnouncesAnyNumberOfUnnamedCopies(t *testing.T) {
-	onATree(t, 2, inALine, func(n *tree) {
-		n.boards[0].Announce([]object.CopysetID{7})
-		n.poll(3 * time.Second)
-		for v := range object.Version(2 * maxAnnounced) {
-			if len(n.boards[1].Announced(v, 7)) != 1 || len(n.boards[1].Announced(v, 8)) != 0 {
-				t.Fatalf("version %d is not found by its copyset alone", v)
-			}
-		}
-	})
-}
-
-func TestAnEarlierBuildsAnnouncementOfVersionsIsPassedOn(t *testing.T) {
-	onATree(t, 3, inALine, func(n *tree) {
-		n.Kill(boxAt(0))
-		a := &announcement{Box: boxAt(0), Versions: []object.Version{7}}
-		a.Signature = keyHolder(n.members[0]).SignAsBox(wire.Encode([]any{"announcement", a.Box, 0, 0, a.Versions}))
-		n.boards[1].take(a)
-		n.poll(3 * time.Second)
-		if got := n.boards[2].Announced(7, 0); !slices.Equal(got, []roster.Box{a.Box}) {
-			t.Errorf("it is announced by %v", got)
-		}
-	})
 }
 
 // Behind a cut no tick passes, so the box's first announcement after the restart has the same numbers as its first before.

@@ -102,7 +102,7 @@ func (l *line) expectAnnounced(v object.CopysetID, want ...roster.Box) {
 	l.t.Helper()
 	l.poll(6 * time.Second)
 	for box, board := range l.boards {
-		got := slices.Sorted(slices.Values(board.Announced(0, v)))
+		got := slices.Sorted(slices.Values(board.Announced(v)))
 		if !slices.Equal(got, want) {
 			l.t.Errorf("%s has copyset %d announced by %v, not %v", box, v, got, want)
 		}
@@ -131,7 +131,7 @@ func TestAnAnnouncementOutlastsAnyCutButNotItsBoxOnceThereIsALeader(t *testing.T
 			l.boards["b4"].Announce([]object.CopysetID{7}) // as custody does, every second
 			l.poll(10 * time.Second)
 		}
-		got := l.boards["b0"].Announced(0, 7)
+		got := l.boards["b0"].Announced(7)
 		if !slices.Equal(got, []roster.Box{"b4"}) {
 			t.Errorf("it is announced by %v", got)
 		}
@@ -165,7 +165,7 @@ func TestALiarCannotWithdrawAnothersAnnouncementOrMakeOneUp(t *testing.T) {
 		liar.mu.Unlock()
 		for second := range 10 { // all along, since the boxes that were lied about would soon put it right
 			l.poll(time.Second)
-			got := l.boards["b4"].Announced(0, 7)
+			got := l.boards["b4"].Announced(7)
 			if !slices.Equal(got, []roster.Box{"b1"}) {
 				t.Errorf("after %d s it is announced by %v", second+1, got)
 			}
@@ -197,7 +197,7 @@ func TestALiarCannotChooseASerialThatCancelsOthersAnnouncements(t *testing.T) {
 		a := &announcement{Box: "b5", Serial: serialScoring("b5", l.boards["b4"].Digest())}
 		a.Signature = ownKey("b5").SignAsBox(a.statement())
 		l.boards["b4"].take(a)
-		got := l.boards["b4"].Announced(0, 7)
+		got := l.boards["b4"].Announced(7)
 		if !slices.Equal(got, []roster.Box{"b1"}) {
 			t.Errorf("it is announced by %v", got)
 		}

@@ -75,6 +75,7 @@ const (
 	failing
 	silent
 	lost
+	unreachable
 	tooFewVoters
 	undialable
 	lying
@@ -102,7 +103,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
 		"full", "keepers-full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
 	}[k]
 }
@@ -203,13 +204,32 @@ func (d *diagnosing) votersAmong(among func(Box) bool, format string) string {
 	return fmt.Sprintf(format, List(voters, len(voters)))
 }
 
-// findLost takes the most that any one box misses, since several may miss the same versions.
 func (d *diagnosing) findLost() {
+	d.findMissed(lost, func(h *Health) int { return h.Lost }, Finding{
+		Title:  "no floor copy to be found",
+		Advice: "Run `tidewater fsck` there for their names. Restore them from a backup, or publish them again and release the lost versions.",
+	})
+	d.findMissed(unreachable, outOfReachOf, Finding{
+		Title:  "no copy on any box that answers",
+		Advice: "Bring back the silent boxes, which may have them. If those are gone for good, revoke them.",
+	})
+}
+
+// outOfReachOf takes no word from a box that is behind the ledger, since the versions may have been released or moved.
+func outOfReachOf(h *Health) int {
+	if !h.Fresh {
+		return 0
+	}
+	return h.Unreachable
+}
+
+// findMissed takes the most versions that any one box misses, since several may miss the same. It completes the finding's title.
+func (d *diagnosing) findMissed(k kind, missed func(*Health) int, f Finding) {
 	most := 0
 	var witnesses []roster.Box
 	for _, b := range d.View.Boxes {
-		if b.Health != nil && b.Health.Lost > 0 {
-			most = max(most, b.Health.Lost)
+		if b.Health != nil && missed(b.Health) > 0 {
+			most = max(most, missed(b.Health))
 			witnesses = append(witnesses, b.Name)
 		}
 	}
@@ -217,11 +237,9 @@ func (d *diagnosing) findLost() {
 		return
 	}
 	const mostNamed = 5
-	d.report(lost, Finding{
-		Title:  "At least " + count(most, "version has", "versions have") + " no floor copy to be found",
-		Detail: fmt.Sprintf("They are missed by %s.", List(witnesses, mostNamed)),
-		Advice: "Bring back any silent box. Otherwise run `tidewater fsck` there for their names, publish them again, and release the lost versions.",
-	})
+	f.Title = "At least " + count(most, "version has", "versions have") + " " + f.Title
+	f.Detail = fmt.Sprintf("They are missed by %s.", List(witnesses, mostNamed))
+	d.report(k, f)
 }
 
 // findBelowFloor blames nobody: the boxes that notice are the ones that still have their copies.

@@ -39,6 +39,8 @@ type Health struct {
 	BelowFloor int `cbor:"8,keyasint" json:"below_floor"`
 	// Lost is how many versions it answers for of which no floor copy can be found.
 	Lost int `cbor:"40,keyasint,omitempty" json:"lost,omitempty"`
+	// Unreachable is how many more have none on the boxes that answer, but may have on one that doesn't.
+	Unreachable int `cbor:"86,keyasint,omitempty" json:"unreachable,omitempty"`
 	// Orphans is how many files of unknown fate it keeps that have yet to be adopted into lost+found.
 	Orphans int `cbor:"50,keyasint,omitempty" json:"orphans,omitempty"`
 	// LostFoundBytes is the size of the versions in lost+found.

@@ -161,3 +161,5 @@ func (c *contents) share(data []byte) []byte {
 	}
 	return kept.([]byte)
 }
+
+func (d *disk) Edit(path string) (store.File, error) { return d.Open(path) }

@@ -31,6 +31,8 @@ type Disk struct {
 }
 
 type inode struct {
+	// badSectors are the offsets that give EIO until they are written.
+	badSectors    []int64
 	bytes, synced []byte // synced is never written in place
 	modified      int64
 	spoiled       error // what any look at the file gives
@@ -110,7 +112,7 @@ func (d *Disk) Durable(prefix string) ([]byte, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for name, n := range d.files {
-		if strings.HasPrefix(name, prefix) && d.synced[name] == n && n.spoiled == nil {
+		if strings.HasPrefix(name, prefix) && d.synced[name] == n && n.spoiled == nil && len(n.badSectors) == 0 {
 			return n.synced, true
 		}
 	}
@@ -161,6 +163,21 @@ func (d *Disk) Spoil(prefix string, err error) {
 			n.spoiled = err
 		}
 	}
+}
+
+// BreakSector has one offset of each file with the prefix fail its reads.
+func (d *Disk) BreakSector(prefix string, offset int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, n := range d.files {
+		if strings.HasPrefix(name, prefix) {
+			n.badSectors = append(n.badSectors, int64(offset))
+		}
+	}
+}
+
+func within(offset int64, p []byte) func(int64) bool {
+	return func(at int64) bool { return at >= offset && at < offset+int64(len(p)) }
 }
 
 // RefuseChanges has every change fail with an error, as on a file system that has gone read-only. nil ends that.
@@ -256,6 +273,8 @@ func (m *mount) Create(path string) (store.File, error) {
 	})
 }
 
+func (m *mount) Edit(path string) (store.File, error) { return m.Open(path) }
+
 func (m *mount) Open(path string) (store.File, error) {
 	f := &file{mount: m, path: path}
 	return f, m.with("", path, func(n *inode) { f.inode = n })
@@ -285,6 +304,9 @@ type file struct {
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.mount.do("", f.path, func() error {
+		if slices.ContainsFunc(f.inode.badSectors, within(offset, p)) {
+			return syscall.EIO
+		}
 		n = copy(p, f.inode.bytes[min(int(offset), len(f.inode.bytes)):])
 		if n < len(p) {
 			return io.EOF
@@ -296,6 +318,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.mount.do("write", f.path, func() error {
+		f.inode.badSectors = slices.DeleteFunc(f.inode.badSectors, within(offset, p))
 		more := max(0, int(offset)+len(p)-len(f.inode.bytes))
 		if path.Dir(f.path) != store.SidecarDir && f.mount.usedLocked()+int64(more) > f.mount.capacity {
 			return syscall.ENOSPC

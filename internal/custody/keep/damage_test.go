@@ -1,0 +1,104 @@
+package keep_test
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestTwoKeptCopiesWithDifferentBadChunksRebuildALostFloor(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 3*object.ChunkBytes)
+		time.Sleep(soon)
+		for i, box := range n.Keeping(rec) {
+			n.Box(box).Disk.Rot("kept/", i*object.ChunkBytes)
+		}
+		for _, box := range rec.Holders {
+			n.Wipe(box)
+		}
+		time.Sleep(later)
+		n.ExpectFloor(rec)
+	})
+}
+
+func TestAKeptCopyCountsAsALastCopyOnceItsFloorHasGone(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		keeper := n.Keeping(rec)[0]
+		expectLast := func(want int) {
+			t.Helper()
+			last, err := n.Box(without(keepers, keeper)[0]).Repairer.LastCopies(t.Context(), keeper)
+			if err != nil || last != want {
+				t.Errorf("it has %d last copies, want %d: %v", last, want, err)
+			}
+		}
+		expectLast(0)
+		for _, box := range rec.Holders {
+			n.Crash(box)
+		}
+		expectLast(1)
+		n.Crash(keeper)
+		expectLast(1)
+	})
+}
+
+func TestNothingIsDeletedForTheRoomOfFloorFilesWhoseSizesCannotBeRead(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		records := publishMany(t, n, 20, 2000)
+		publishUntil(t, n, 2, 2000)
+		time.Sleep(soon)
+		for _, rec := range records {
+			n.Log.Release(rec, true)
+		}
+		time.Sleep(soon)
+		for _, box := range keepers {
+			n.Box(box).Disk.Spoil("floor/", syscall.EACCES)
+			n.LoseLedger(box) // so that no record gives the sizes for some seconds
+		}
+		time.Sleep(soon)
+		for _, rec := range records {
+			if count := len(held(n)[rec.Name]); count != 2 {
+				t.Fatalf("%d boxes hold version %d", count, rec.Version)
+			}
+		}
+	})
+}
+
+func TestWhatARuleReleasedOutlastsACutOfPowerWithItsNote(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 2, 2000)
+		time.Sleep(soon)
+		content, _ := n.Box(rec.Holders[0]).Disk.Durable(custodytest.Path(rec))
+		n.Log.Release(rec, true)
+		time.Sleep(soon)
+		for _, box := range keepers {
+			n.Box(box).Disk.LosePower(true)
+		}
+		if !slices.EqualFunc(held(n)[rec.Name], [][]byte{content, content}, bytes.Equal) {
+			t.Error("two boxes don't hold it under its name")
+		}
+	})
+}
+
+func TestAGivenUpVersionThatOnlyAKeeperHasIsAdoptedIntoLostAndFound(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		fork := n.Fork()
+		fork.BeginKeeping()
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		for range rec.Version { // so that the fork has gone past it
+			fork.Edit(slices.Clone)
+		}
+		n.Follow(fork, keepers...)
+		time.Sleep(later)
+		if !slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root }) {
+			t.Errorf("it was not adopted, and its keeper has %v", n.Box(keepers[0]).Disk.Paths())
+		}
+	})
+}

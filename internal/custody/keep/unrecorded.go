@@ -1,0 +1,75 @@
+package keep
+
+import (
+	"cmp"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
+)
+
+// orphanWait is how long a given-up version's holders have to get it adopted, under its name, before a kept copy is offered without one.
+const orphanWait = 30 * time.Second
+
+// settleUnrecorded sees to the copies whose records a whole sweep has not met, and reports whether that is the end of them all.
+// They went while the box was away, or in a recovery.
+func (k *Keeper) settleUnrecorded(sweptFrom time.Time) (areSettled bool) {
+	k.collect() // those whose releases it did hear of
+	var unrecorded []ledger.Provenance
+	position := k.cfg.Ledger.Position()
+	k.shelf.each(func(upload object.UploadID, c *keptCopy) bool {
+		isAhead := c.version > position
+		if c.seen.Before(sweptFrom) && !isAhead {
+			unrecorded = append(unrecorded, ledger.Provenance{Upload: upload, Version: c.place.Position, Ticket: ledger.Ticket{Tenure: c.place.Tenure}})
+		}
+		return true
+	})
+	areSettled = true
+	for i, fate := range k.cfg.Ledger.Outcomes(unrecorded) {
+		areSettled = k.settle(unrecorded[i], fate.Outcome) && areSettled
+	}
+	return areSettled
+}
+
+// settle holds a copy that was released, since it can't tell whether a rule did that. One that was given up goes to lost+found.
+func (k *Keeper) settle(p ledger.Provenance, outcome ledger.UploadOutcome) (isSettled bool) {
+	switch {
+	case outcome == ledger.Pending || outcome == ledger.Committed:
+		return false
+	case outcome == ledger.Orphaned && p.Ticket.Tenure != 0:
+		return k.offerAsOrphan(p)
+	}
+	k.shelf.hold(object.Record{Upload: p.Upload}, k.ledgerMs())
+	return true
+}
+
+// offerAsOrphan moves a copy into the floor, once it has waited, and reports whether it has. The repairer has it adopted from there.
+func (k *Keeper) offerAsOrphan(p ledger.Provenance) bool {
+	k.shelf.edit(p.Upload, func(c *keptCopy) { c.orphaned = cmp.Or(c.orphaned, time.Now()) })
+	c, found := k.shelf.look(p.Upload)
+	_, isOnFloor := k.cfg.Floor.Label(p.Upload)
+	if !found || isOnFloor || time.Since(c.orphaned) < orphanWait {
+		return false
+	}
+	hashes, err := hashFile(k.shelf.disk, c.path(p.Upload), c.size)
+	if err != nil {
+		return false
+	}
+	as := store.Label{Upload: p.Upload, Version: p.Version, Tenure: p.Ticket.Tenure}
+	return k.Promote(object.Record{Upload: p.Upload, Size: c.size, Root: hashes.Root()}, as, nil) == nil
+}
+
+// labelCopies gives a place to each of these versions' copies that came before its record, or from an earlier build.
+func (k *Keeper) labelCopies(records []object.Record) {
+	anyRenamed := false
+	for _, rec := range records {
+		c, found := k.shelf.look(rec.Upload)
+		if found && c.place.Tenure == 0 && k.shelf.label(rec.Upload, k.placeOf(rec)) {
+			anyRenamed = true
+		}
+	}
+	if anyRenamed {
+		_ = k.shelf.disk.SyncDir(keptDir) // either name will do after a loss of power
+	}
+}

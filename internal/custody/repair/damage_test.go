@@ -1,0 +1,66 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestCopiesWithDifferentBadPlacesAreJoinedOnRoomyDisksAndFullOnes(t *testing.T) {
+	const size = 4 * object.ChunkBytes
+	for _, disk := range []int64{size, roomy} {
+		for name, damage := range map[string]func(*storetest.Disk, string, int){"rot": (*storetest.Disk).Rot, "bad sectors": (*storetest.Disk).BreakSector} {
+			t.Run(fmt.Sprint(name, " on ", disk), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					n := custodytest.Start(t, 1, 3, 1, disk)
+					rec := n.Publish(1, size)[0]
+					for i, box := range rec.Holders {
+						damage(n.Box(box).Disk, custodytest.Path(rec), i*object.ChunkBytes)
+					}
+					time.Sleep(2 * deadline)
+					expectAllToVerify(t, n, rec)
+				})
+			})
+		}
+	}
+}
+
+func expectAllToVerify(t *testing.T, n *custodytest.Network, rec object.Record) {
+	t.Helper()
+	for _, box := range rec.Holders {
+		err := n.Box(box).Floor.Verify(rec)
+		if err != nil {
+			t.Errorf("%s: %v", box, err)
+		}
+	}
+}
+
+func TestACopyWithABadSectorIsReplacedOnAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := custodytest.Start(t, 1, 3, 1, 5000)
+		rec := n.Publish(1, 5000)[0]
+		n.Box("s0-0").Disk.BreakSector(custodytest.Path(rec), 100)
+		time.Sleep(2 * deadline)
+		expectAllToVerify(t, n, rec)
+	})
+}
+
+func TestABoxThatHasNotHeardOfAReleaseDoesNotCallTheVersionLost(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 2000)[0]
+		n.Blind("s2-0")
+		n.Log.Release(rec, false)
+		time.Sleep(time.Second)
+		n.Box("s2-0").Disk.Delete("floor/")
+		n.Restart("s2-0")
+		time.Sleep(deadline)
+		if n.Box("s2-0").Repairer.Status().Lost > 0 {
+			t.Error("it is called lost")
+		}
+	})
+}
