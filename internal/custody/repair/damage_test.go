@@ -64,3 +64,17 @@ func TestABoxThatHasNotHeardOfAReleaseDoesNotCallTheVersionLost(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatHasYetToBeAdoptedCountsAsALastCopy(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		fork := n.Fork()
+		fork.SetLeader(false)
+		n.Publish(1, 2000)
+		n.Follow(fork, n.Names()...)
+		time.Sleep(deadline)
+		last, err := n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
+		if err != nil || last != 1 {
+			t.Errorf("it has %d last copies: %v", last, err)
+		}
+	})
+}

@@ -259,7 +259,7 @@ type Census interface {
 	ReadElsewhere(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]roster.Box
 }
 
-// LastCopies counts the versions that would be lost with a box, whether the ledger names its copies or it has only announced them.
+// LastCopies counts the versions that would be lost with a box, whether its copies are named, announced, kept or orphans.
 // Another box's copy counts only if it has been read again, and that box still has it afterwards. So this may take as long as reading
 // all that the box holds. Holders die and restart meanwhile, so what is left in doubt is read again for as long as that gets less.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error) {
@@ -268,7 +268,8 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 		maps.Copy(in.readBy, rp.cfg.Census.ReadElsewhere(ctx, box, in.unread))
 		lost, err := rp.takeStockOf(ctx, &in)
 		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
-			return lost + len(in.unread), err
+			said, _ := rp.askHealth(ctx, box) // nothing shows what a silent box has besides its versions
+			return lost + len(in.unread) + int(said.Orphans), err
 		}
 		before = len(in.unread)
 	}

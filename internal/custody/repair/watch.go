@@ -56,6 +56,8 @@ type health struct {
 	SpareBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MayLackMore is set if Lacks is cut short, or is being brought up to date.
 	MayLackMore bool `cbor:"5,keyasint,omitempty"`
+	// Orphans counts its files that have yet to be adopted into lost+found.
+	Orphans uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // A coHolder is a box that is named for some of the same copysets, or one that the leader is looking into. Repairer.mu guards it.
@@ -236,6 +238,7 @@ func (rp *Repairer) health() health {
 			own.Lacks[id] = h.lacks
 		}
 	}
+	own.Orphans = uint32(len(rp.orphans))
 	own.MayLackMore = len(own.Lacks) == maxCopysetsListed || len(rp.toReview) > 0 || rp.isReviewing.Load() || !rp.HasTakenStock()
 	return own
 }

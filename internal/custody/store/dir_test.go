@@ -165,3 +165,18 @@ func TestAFileBehindALinkToAVolumeThatIsAwayIsNotTakenForDeleted(t *testing.T) {
 		t.Error("the box would start again with no ledger")
 	}
 }
+
+func TestSettingAFolderAsideKeepsWhatWasSetAsideBefore(t *testing.T) {
+	data := t.TempDir()
+	dir := storetest.Dir(t, data)
+	for range 2 {
+		err := errors.Join(os.RemoveAll(data+"/floor"), os.WriteFile(data+"/floor", nil, 0o600), dir.MakeDir("floor"))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	names, _ := dir.List(".")
+	if len(names) != 3 {
+		t.Errorf("the folder has %v", names)
+	}
+}
