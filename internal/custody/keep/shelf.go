@@ -109,15 +109,14 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 // fileName has the size, so that a start need not look at a million files.
 func fileName(upload object.UploadID, size int64) string { return fmt.Sprintf("%x.%d", upload, size) }
 
-// placeSuffix ends a kept copy's name, if its place is known.
-const placeSuffix = "@%d-%x"
+// placeFormat follows the upload in a kept copy's name, if its place is known.
+const placeFormat = "%d-%x"
 
 func (c keptCopy) path(upload object.UploadID) string {
-	path := keptDir + "/" + fileName(upload, c.size)
 	if c.place.Tenure == 0 {
-		return path
+		return keptDir + "/" + fileName(upload, c.size)
 	}
-	return path + fmt.Sprintf(placeSuffix, c.place.Position, c.place.Tenure)
+	return fmt.Sprintf("%s/%x@"+placeFormat+".%d", keptDir, upload, c.place.Position, c.place.Tenure, c.size)
 }
 
 func (s *Shelf) pathOf(upload object.UploadID) string {
@@ -126,9 +125,10 @@ func (s *Shelf) pathOf(upload object.UploadID) string {
 }
 
 func parseKeptName(name string) (upload object.UploadID, c keptCopy, ok bool) {
-	plain, _, _ := strings.Cut(name, "@")
-	upload, c.size, ok = parseFileName(plain)
-	_, _ = fmt.Sscanf(name[len(plain):], placeSuffix, &c.place.Position, &c.place.Tenure) // the comparison shows any fault
+	stem, size, _ := strings.Cut(name, ".")
+	id, place, _ := strings.Cut(stem, "@")
+	upload, c.size, ok = parseFileName(id + "." + size)
+	_, _ = fmt.Sscanf(place, placeFormat, &c.place.Position, &c.place.Tenure) // the comparison shows any fault
 	return upload, c, ok && c.path(upload) == keptDir+"/"+name
 }
 
