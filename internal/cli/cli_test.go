@@ -156,7 +156,7 @@ func TestRmReportsWhatTheLedgerDidWhateverAReadSays(t *testing.T) {
 				switch {
 				case r.Method != http.MethodDelete:
 					w.WriteHeader(ofRead)
-				case r.Header.Get("If-Match") == "*":
+				case r.Header.Get("If-Match") == "*" || ofLedger == http.StatusServiceUnavailable:
 					w.WriteHeader(ofLedger)
 				default:
 					w.WriteHeader(http.StatusNoContent)
@@ -166,6 +166,20 @@ func TestRmReportsWhatTheLedgerDidWhateverAReadSays(t *testing.T) {
 				t.Errorf("with %d for a read, and %d from the ledger, rm said: %s", ofRead, ofLedger, said)
 			}
 		}
+	}
+}
+
+func TestRmTakesAFileDownThoughItsOriginCannotBeAsked(t *testing.T) {
+	_, err := run(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodDelete || r.Header.Get("If-Match") != "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Tidewater-Version", "5")
+		w.WriteHeader(http.StatusNoContent)
+	}, "rm", "assets/leak.pdf")
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -30,6 +31,7 @@ var (
 		`\b(basic-auth|allowedRoles)\b|\b(role|country|cookie|signed)"?\s*=`,
 		`\bstatus(code)?"?\s*[=:]\s*["']?(401|403|451)\b|[ \t](401|403|4[0-9]{2}!)[ \t]*$`,
 		`\bstatus\s*=\s*4[0-9]{2}[^\[]*\bforce\s*=\s*true|\bforce\s*=\s*true[^\[]*\bstatus\s*=\s*4[0-9]{2}`,
+		`"(route|src|source)"\s*:\s*"\^?/\w[^{}]*"status(code)?"\s*:\s*4|"status(code)?"\s*:\s*4[^{}]*"(route|src|source)"\s*:\s*"\^?/\w`,
 		// IIS
 		`<(\w+:)?(deny\w*|authorization|authentication|ipSecurity|hiddenSegments)\b|\ballowed\s*=\s*["']false|\bAbortRequest\b|\bCustomResponse\b|\bHttp(Forbidden|NotFound)Handler\b`,
 		// Apache
@@ -42,14 +44,16 @@ var (
 	letsAllIn = regexp.MustCompile(`(?i)^\s*(Require\s+all\s+granted|Allow\s+from\s+all|Order\s+deny,\s*allow|Satisfy\s+any)\s*$`)
 	// allowsAllFirst is how an older Apache lets everyone in. That Order alone would keep everyone out.
 	allowsAllFirst = regexp.MustCompile(`(?i)Order[ \t]+allow,[ \t]*deny(\s+Allow[ \t]+from[ \t]+all)`)
+	// errorPage matches the start of IIS's element that only names the page for a status.
+	errorPage = regexp.MustCompile(`(?i)<(error|remove)[ \t][^>\n]*`)
 	// comment has the start of a line, up to a # that begins a word outside quotes.
 	comment = regexp.MustCompile(`(?m)^((?:[^"'#\n]|"[^"\n]*"|'[^'\n]*')*[ \t])?#.*`)
 	// serverCode matches the code that Cloudflare Pages or Netlify runs, and never serves.
 	serverCode = regexp.MustCompile(`^(_worker\.js(/.*)?|netlify/(edge-)?functions/.*|functions/(.*/)?_middleware\.[jt]s)$`)
 	// mayBeServerCode matches scripts in the folders where Cloudflare, Netlify, Firebase and Vercel look for a handler. A page's own may lie there too.
-	mayBeServerCode = regexp.MustCompile(`^(functions|api)/.*\.[cm]?[jt]sx?$`)
+	mayBeServerCode = regexp.MustCompile(`^((functions|api)/.*|middleware)\.[cm]?[jt]sx?$`)
 	// handler matches the export by which those hosts call a script.
-	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+handler\b`)
+	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|middleware|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+(handler|middleware)\b`)
 	// mayBePHP matches the files that Apache would run, and phpTag what it would run in them.
 	mayBePHP = regexp.MustCompile(`(?i)\.(php[0-9]?|phtml)$`)
 	phpTag   = regexp.MustCompile(`(?i)<\?(php|=|\s)`)
@@ -70,6 +74,9 @@ func checkForeignRules(folder *os.Root, listed listing) error {
 		if isCode {
 			return fmt.Errorf("%s is a server's code, which may guard the site: a box would not run it, and anyone could read it. %s", key, keepPrivate)
 		}
+		if key == "AUTH" {
+			return fmt.Errorf("AUTH is where Surge keeps a site's passwords: a box asks for none, and anyone could read them. %s", keepPrivate)
+		}
 		if !isForeignSettings(key) {
 			continue
 		}
@@ -78,9 +85,9 @@ func checkForeignRules(folder *os.Root, listed listing) error {
 			return err
 		}
 		if ignoreList.MatchString(key) {
-			err = checkIgnoreList(key, text, listed.files)
+			err = checkIgnoreList(key, strings.Split(text, "\n"), listed.files)
 		} else {
-			err = checkAccessRules(key, text)
+			err = cmp.Or(checkAccessRules(key, text), checkIgnoreList(key, ignoredInJSON(text), listed.files))
 		}
 		if err != nil {
 			return err
@@ -103,7 +110,7 @@ func readSettings(folder *os.Root, key, path string) (string, error) {
 }
 
 func checkAccessRules(key, text string) error {
-	text = allowsAllFirst.ReplaceAllString(text, "$1")
+	text = errorPage.ReplaceAllString(allowsAllFirst.ReplaceAllString(text, "$1"), "")
 	for _, found := range accessRule.FindAllStringIndex(text, -1) {
 		if !letsAllIn.MatchString(text[found[0]:found[1]]) {
 			line := 1 + strings.Count(text[:found[0]], "\n")
@@ -114,25 +121,39 @@ func checkAccessRules(key, text string) error {
 }
 
 // checkIgnoreList refuses a list, in the form of a .gitignore, that names a file of the release.
-func checkIgnoreList(key, text string, files []object.File) error {
-	patterns := strings.Split(text, "\n")
+func checkIgnoreList(key string, patterns []string, files []object.File) error {
 	for _, file := range files {
-		ignoredAt := 0
-		for i, line := range patterns {
+		ignoredBy := ""
+		for _, line := range patterns {
 			pattern, isException := strings.CutPrefix(strings.TrimSpace(line), "!")
 			switch {
 			case !ignores(pattern, file.Key):
 			case isException:
-				ignoredAt = 0
+				ignoredBy = ""
 			default:
-				ignoredAt = i + 1
+				ignoredBy = pattern
 			}
 		}
-		if ignoredAt != 0 {
-			return fmt.Errorf("%s:%d keeps %s from being published, and has no effect here. %s", key, ignoredAt, file.Key, keepPrivate)
+		if ignoredBy != "" {
+			return fmt.Errorf("%s keeps %s from being published, by %q, and has no effect here. %s", key, file.Key, ignoredBy, keepPrivate)
 		}
 	}
 	return nil
+}
+
+var (
+	jsonIgnoreList = regexp.MustCompile(`"ignore"\s*:\s*\[((?:\s*"[^"]*"\s*,?)*)`)
+	jsonString     = regexp.MustCompile(`"([^"]*)"`)
+)
+
+// ignoredInJSON gives the patterns of Firebase's lists.
+func ignoredInJSON(text string) (patterns []string) {
+	for _, list := range jsonIgnoreList.FindAllStringSubmatch(text, -1) {
+		for _, item := range jsonString.FindAllStringSubmatch(list[1], -1) {
+			patterns = append(patterns, item[1])
+		}
+	}
+	return patterns
 }
 
 func ignores(pattern, key string) bool {

@@ -154,7 +154,7 @@ func rm(in *invocation) *cobra.Command {
 			return in.say(map[string]any{"name": name, "released": version},
 				"released version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
 		}
-		deletion, err := deleteIfThere(cmd.Context(), c, name)
+		deletion, err := in.deleteIfThere(cmd.Context(), c, name)
 		if errors.Is(err, client.ErrConditionFailed) {
 			return fmt.Errorf("there is no %s to delete; see: tidewater ls", name)
 		}
@@ -168,13 +168,17 @@ func rm(in *invocation) *cobra.Command {
 }
 
 // deleteIfThere leaves it to the ledger to say that a name doesn't exist, since a plain deletion of a mistyped one would succeed.
-// A name that is listed needs no condition, which would wait for its origin, and so hold up a takedown while that is down.
-func deleteIfThere(ctx context.Context, c *client.Client, name string) (uint64, error) {
-	for newest, err := range c.Versions(ctx, name) {
-		if err == nil && !newest.Deleted {
-			return c.Delete(ctx, name)
-		}
-		break
+// That condition waits for the bucket's origin, and a takedown must not fail because that is down.
+func (in *invocation) deleteIfThere(ctx context.Context, c *client.Client, name string) (uint64, error) {
+	deletion, err := c.DeleteExisting(ctx, name)
+	untested, isRefused := errors.AsType[*client.Refusal](err)
+	if !isRefused || !errors.Is(err, client.ErrUnsure) {
+		return deletion, err
 	}
-	return c.DeleteExisting(ctx, name)
+	fmt.Fprintf(in.errOut, "warning: deleting %s without knowing that it exists: %v\n", name, untested)
+	deletion, again := c.Delete(ctx, name)
+	if again != nil {
+		return 0, err // the first may yet happen, whatever became of the second
+	}
+	return deletion, nil
 }

@@ -6,7 +6,7 @@
 
 **Cause.** It believed a `HEAD`, which a box answers from what it knows.
 
-**Fix.** Unless the name is listed, `rm` sends its deletion with `If-Match: *`, so only the ledger can say that there is none. A listed name gets no condition, since that would wait for its origin.
+**Fix.** `rm` sends its deletion with `If-Match: *`, so only the ledger can say that there is none.
 
 **Test.** `TestRmReportsWhatTheLedgerDidWhateverAReadSays` in `internal/cli`.
 

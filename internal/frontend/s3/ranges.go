@@ -14,15 +14,15 @@ func (c *call) refuseUnpinnedRange(answer *api.Answer) error {
 	if !c.isUnpinnedLaterRange(served) || c.Catalog.Bucket(c.bucket).UnpinnedRanges {
 		return nil
 	}
-	if !c.hasOtherVersions(served) && !answer.Stale && !c.isPublishersRead() {
+	if !c.mayHaveHadOthers(served) && !answer.Stale && !c.isPublishersRead() {
 		// The first part may have come from a box that is ahead of this one. A box that is cut off must go on serving, and says so.
 		_, err := api.Confirm(c.ctx, c.Catalog)
 		answer.Stale = err != nil
 	}
-	if !c.hasOtherVersions(served) {
+	if !c.mayHaveHadOthers(served) {
 		return nil
 	}
-	return object.Refuse(object.ConditionFailed, "%s has had other versions, so this range could join two of them. Send If-Match or versionId, as newer tools do; "+
+	return object.Refuse(object.ConditionFailed, "%s has had other versions, or may have, so this range could join two of them. Send If-Match or versionId, as newer tools do; "+
 		"or download it in one request, as aws s3api get-object does; or accept the risk with: tidewater bucket %s --pinned-ranges=false", c.name, c.bucket)
 }
 
@@ -42,7 +42,8 @@ func (c *call) namesVersion() bool {
 	return version != 0
 }
 
-func (c *call) hasOtherVersions(served *object.Record) bool {
+// mayHaveHadOthers is true of every name in a bucket that has forgotten any, since one that comes back looks new.
+func (c *call) mayHaveHadOthers(served *object.Record) bool {
 	newest, _ := c.Catalog.Newest(c.name)
-	return served.Previous != 0 || newest.Version > served.Version
+	return served.Previous != 0 || newest.Version > served.Version || c.Catalog.Forgotten(c.name) != 0
 }

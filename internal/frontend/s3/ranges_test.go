@@ -99,3 +99,10 @@ func TestTheFirstPartOfAnObjectIsAllOfIt(t *testing.T) {
 	first.PartNumber = new(int32(1))
 	r.reads(first, "bbbb")
 }
+
+func TestABareLaterRangeIsRefusedIfItsNameMayHaveBeenForgotten(t *testing.T) {
+	r := newRig(t)
+	r.box.Horizon = 1
+	r.put("tiles", "bbbb")
+	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
+}
