@@ -123,7 +123,7 @@ func (b *box) recover(ctx context.Context, files ledger.Config, order RecoveryOr
 		return Recovery{}, err
 	}
 	defer search.Close()
-	if err := search.AddSetAside(b.cfg.LedgerDir()); err != nil {
+	if err := errors.Join(search.AddSetAside(b.cfg.LedgerDir()), search.AddOwnHalt(b.cfg.LedgerDir())); err != nil {
 		return Recovery{}, err
 	}
 	if order.FromDisk != "" {
@@ -240,9 +240,9 @@ func (b *box) consultOthers(ctx context.Context, search *recovery.Search, order 
 	})
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
+	connected, stop := context.WithCancel(context.WithoutCancel(ctx)) // so that a halt is undone after an interruption too
 	defer stop()
-	running.Go(func() { _ = others.Run(ctx) }) // it never fails
+	running.Go(func() { _ = others.Run(connected) }) // it never fails
 	if err := search.Ask(ctx, others, takesDials); err != nil {
 		return Recovery{}, err
 	}
@@ -250,8 +250,14 @@ func (b *box) consultOthers(ctx context.Context, search *recovery.Search, order 
 	if err != nil || !order.Force {
 		return r, err
 	}
-	interruption := search.Halt(ctx, others)
-	r, err = order.judge(search, self)
+	err = search.Halt(ctx, others, r.Epoch)
+	if err == nil {
+		r, err = order.judge(search, self)
+	}
+	if err != nil {
+		search.UndoHalt(connected, others)
+		return r, err
+	}
 	r.HasHalted = r.Answered > 0
-	return r, cmp.Or(interruption, err)
+	return r, nil
 }

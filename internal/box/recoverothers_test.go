@@ -173,3 +173,19 @@ func TestARecoveryUsesALedgerThatWasSetAside(t *testing.T) {
 	}
 	n.awaitBody("mall-1", "menus/today", "soup")
 }
+
+func TestARecoveryOpensAHigherEpochThanAnEarlierOneWhoseBoxNeverStarted(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	expectEpoch := func(box string, want uint64) {
+		t.Helper()
+		n.stopEach(box)
+		if r := must(Recover(t.Context(), n.configs[box], RecoveryOrder{Force: true})); r.Epoch != want {
+			t.Errorf("%s opened epoch %d, and not %d", box, r.Epoch, want)
+		}
+	}
+	n.stopEach("quay-1")
+	expectEpoch("depot-1", 1)
+	expectEpoch("quay-1", 2) // by mall-1's word
+	expectEpoch("mall-1", 3) // by its own
+}

@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/voting"
-	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -41,10 +40,7 @@ func Recover(c Config, recovery Recovery) (err error) {
 	if recovery.InDoubt || r.Catalog.IsInDoubt() {
 		hold = catalog.HoldInDoubt
 	}
-	if err := voting.Found(c.Dir, r, self, epoch, hold(epoch, r.Catalog.Summary().Tick)); err != nil {
-		return err
-	}
-	return witness.LiftHalt(c.Dir)
+	return voting.Found(c.Dir, r, self, epoch, hold(epoch, r.Catalog.Summary().Tick))
 }
 
 // Recoverer is a box as it will be in the roster once it has recovered from a catalogue, which need not have heard of it.

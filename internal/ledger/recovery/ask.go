@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/follow"
 	"harborline.example/tidewater/internal/ledger/snapshot"
+	"harborline.example/tidewater/internal/ledger/witness"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -47,6 +48,7 @@ type head struct {
 // A reply is a box's latest answer, and what came of it.
 type reply struct {
 	head
+	standing                     witness.Standing
 	questions                    int
 	parted, unobtained, unhalted bool
 }
@@ -81,6 +83,7 @@ func (s *Search) Ask(ctx context.Context, net peer.Network, takesDials bool) err
 		}
 		sleep.For(ctx, dialInPoll)
 	}
+	s.askStandings(ctx, net)
 	return ctx.Err()
 }
 

@@ -50,7 +50,7 @@ type Report struct {
 	Hidden []roster.Box
 	// Led are the boxes that say that they still have a leader.
 	Led []roster.Box
-	// Unhalted are the trusted ones among those that Halt could not stop.
+	// Unhalted are the trusted ones among those that can't be halted.
 	Unhalted []roster.Box
 	// Parted have another history, which is to be given up. So has the box's own disk, if OwnParted.
 	Parted    []Head
@@ -60,7 +60,7 @@ type Report struct {
 	// LacksBackup says that a backup was offered, and has entries which the history that was chosen has not.
 	LacksBackup bool
 
-	// emptied counts the boxes that answered with no ledger, and othersReached is how far any that was halted had ever got.
+	// emptied counts the boxes that answered with no ledger, and othersReached is how far any that answered had ever got.
 	emptied       int
 	othersReached object.Version
 }

@@ -81,7 +81,7 @@ type Court struct {
 
 	dir     string
 	halting sync.Mutex // held while halt and its file change
-	halt    atomic.Pointer[halt]
+	halt    atomic.Pointer[Halt]
 
 	mu       sync.Mutex
 	exhibits map[roster.Box]exhibit
