@@ -109,6 +109,7 @@ const (
 	KindServiceInvite
 	KindServiceLog
 	KindServiceReadLog
+	KindServiceClient
 )
 
 // Operators' questions.
