@@ -124,7 +124,7 @@ func confirmUnchanged(file *os.File, opened os.FileInfo) error {
 
 // looksUnchanged goes by size and times.
 func looksUnchanged(before, now os.FileInfo) bool {
-	return now.Size() == before.Size() && now.ModTime().Equal(before.ModTime()) && changedAt(now) == changedAt(before)
+	return now.Size() == before.Size() && now.ModTime().Equal(before.ModTime()) && !wasTouched(before, now)
 }
 
 // endsAt reports whether a file has exactly so many bytes. Those under /proc and /sys have not as many as their size.

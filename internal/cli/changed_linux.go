@@ -5,5 +5,9 @@ import (
 	"syscall"
 )
 
-// changedAt is when a file last changed in any way. Unlike its date, no build can set that.
-func changedAt(info os.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
+// wasTouched goes by the inode's time of change, which no build can set. An open file that has only lost its name, as to a rename, is untouched.
+func wasTouched(before, now os.FileInfo) bool {
+	was := before.Sys().(*syscall.Stat_t)
+	is := now.Sys().(*syscall.Stat_t)
+	return is.Ctim != was.Ctim && !(os.SameFile(before, now) && is.Nlink < was.Nlink)
+}

@@ -23,3 +23,20 @@ func TestAFileThatIsRebuiltWithTheSameSizeAndDateHasChanged(t *testing.T) {
 		t.Error("it looks unchanged")
 	}
 }
+
+func TestAnOpenFileThatIsReplacedByARenameHasNotChanged(t *testing.T) {
+	_, path := folderWithFile(t)
+	_, next := folderWithFile(t)
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	opened, _ := file.Stat()
+	time.Sleep(50 * time.Millisecond)
+	err = os.Rename(next, path)
+	now, _ := file.Stat()
+	if err != nil || !looksUnchanged(opened, now) {
+		t.Errorf("it looks changed: %v", err)
+	}
+}

@@ -4,4 +4,4 @@ package cli
 
 import "os"
 
-func changedAt(info os.FileInfo) int64 { return info.ModTime().UnixNano() }
+func wasTouched(before, now os.FileInfo) bool { return !os.SameFile(before, now) }
