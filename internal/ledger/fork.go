@@ -33,9 +33,12 @@ func (l *Ledger) checkAlarm() error {
 	return object.Refuse(object.NotNow, "%s has proved that the ledger has forked, and an operator must choose a branch; see `tidewater status`", witness)
 }
 
+// HaltedBy names the box whose forced recovery has halted this one, if any has.
+func (l *Ledger) HaltedBy() roster.Box { return l.court.HaltedBy() }
+
 // checkHalt refuses while a recovery has halted this box.
 func (l *Ledger) checkHalt() error {
-	by := l.court.HaltedBy()
+	by := l.HaltedBy()
 	if by == "" {
 		return nil
 	}
