@@ -45,6 +45,11 @@ func (b *box) wireServices() error {
 		b.services.Run(ctx)
 		return nil
 	})
+	b.addAt(doors, "forwarded calls", func(ctx context.Context) error {
+		<-ctx.Done()
+		b.services.Drain()
+		return nil
+	})
 	return nil
 }
 

@@ -16,8 +16,6 @@ const (
 	// maxRuns bounds how often one call is run, and leastRunTime must be left for another.
 	maxRuns      = 32
 	leastRunTime = 2 * time.Second
-	// replayHeader is added to an answer that is given again.
-	replayHeader = "Idempotent-Replayed: true\r\n"
 )
 
 // An attempt is one run of a call.
@@ -35,6 +33,7 @@ func (f *files) attempt(ctx context.Context, v *version, c *call) attempt {
 	if f.powers != nil {
 		run.Writable = f.powers.Writable
 	}
+	f.call = c
 	a := attempt{files: f}
 	a.Outcome, a.err = v.program.Run(ctx, run, f.answer)
 	if errors.Is(a.err, sandbox.ErrBusy) {
@@ -53,10 +52,10 @@ func (f *files) attempt(ctx context.Context, v *version, c *call) attempt {
 	return a
 }
 
-// transact runs a call in a bucket that has writable names, until it commits or can't be run again.
-// blank has come across nothing but the service. If another box took the call over, its result is returned too.
+// transact runs a call in a bucket that has writable names. blank has come across nothing but the service.
+// If another box took the call over, or it turns out to be a retry, that result is returned too.
 func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call, blank func() *files) (attempt, *result) {
-	t, err := s.Transactions.Begin(ctx, c.Name.Bucket(), c.idempotencyKey(), !isSafe(c.variable("REQUEST_METHOD")))
+	t, err := s.Transactions.Begin(ctx, c.Name.Bucket(), c.idempotencyKey(), s.callerOf(c), !isSafe(c.variable("REQUEST_METHOD")))
 	if err != nil {
 		return attempt{files: blank(), err: err}, nil
 	}
@@ -65,10 +64,8 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		f := blank()
 		f.transaction = t
 		t.BeginRun()
-		answer, written, err := t.Replay(ctx)
-		if written != 0 || err != nil {
-			f.noteWritable(written)
-			return attempt{Outcome: sandbox.Outcome{Stdout: append([]byte(replayHeader), answer...)}, files: f, err: err}, nil
+		if t.IsRetry() {
+			return attempt{files: f}, new(s.replay(ctx, c))
 		}
 		arbiter, isReady := s.readyArbiter(h)
 		t.MayHandOver = isReady && !c.IsHandedOver
@@ -81,18 +78,17 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 			continue
 		}
 		a.err = a.settle(ctx)
-		conflict, isConflict := errors.AsType[*transact.Conflict](a.err)
-		if !isConflict {
-			return a, nil
+		if conflict, isConflict := errors.AsType[*transact.Conflict](a.err); isConflict {
+			if conflict.Elsewhere {
+				s.prepareArbiter(h)
+			}
+			a.err = whyNotAgain(ctx, runs, f.hasSent)
+			if a.err == nil {
+				continue
+			}
 		}
-		if t.IsRetry() {
-			continue // to be given the first answer
-		}
-		if conflict.Elsewhere {
-			s.prepareArbiter(h)
-		}
-		a.err = whyNotAgain(ctx, runs, f.hasSent)
-		if a.err != nil {
+		a.err = confirmUnwritten(ctx, t, c, a.err)
+		if a.err == nil || !t.IsRetry() {
 			return a, nil
 		}
 	}
@@ -123,9 +119,14 @@ func (a attempt) settle(ctx context.Context) error {
 		}
 		return a.err
 	}
-	changes := transact.Changes{Files: a.Files, Removed: a.Removed, Appends: a.Appends}
+	changes := transact.Changes{Files: a.Files, Removed: a.Removed, Appends: a.Appends, Sources: a.Sources}
 	if slices.ContainsFunc(changes.Keys(), func(key string) bool { return !guest.IsKey(key) || !f.powers.IsWritable(key) }) {
 		return object.Refuse(object.ServiceFailed, "the service wrote to a name that is too long, or not writable, so nothing was written")
+	}
+	if !changes.IsEmpty() {
+		if err := f.checkRight(); err != nil {
+			return err
+		}
 	}
 	written, err := f.transaction.Commit(ctx, changes, a.Stdout)
 	if written != 0 {
@@ -134,27 +135,13 @@ func (a attempt) settle(ctx context.Context) error {
 	return err
 }
 
-// idempotencyKey is nil if the request has none.
-func (c *call) idempotencyKey() *transact.Key {
-	key := c.variable("HTTP_IDEMPOTENCY_KEY")
-	if key == "" {
-		return nil
-	}
-	body := object.Sum(c.Stdin)
-	request := body[:]
-	for _, variable := range []string{"REQUEST_METHOD", "REQUEST_URI", "HTTP_AUTHORIZATION", "HTTP_COOKIE"} {
-		request = append(append(request, c.variable(variable)...), 0)
-	}
-	return transact.NewKey(c.Name, key, request)
-}
-
 // isRepeatable reports whether a call may be run again when it is unknown whether it ran.
 func (c *call) isRepeatable(powers *object.Powers) bool {
 	switch {
 	case powers.MayFetch():
 		return false
 	case powers.MayWrite():
-		return c.variable("HTTP_IDEMPOTENCY_KEY") != ""
+		return c.variable(keyVariable) != ""
 	}
 	return idempotent(c.variable("REQUEST_METHOD"))
 }

@@ -201,7 +201,7 @@ func (r response) write(w http.ResponseWriter, method string) {
 	h := w.Header()
 	for name, values := range r.header {
 		switch name {
-		case "Status", "Content-Length", "Connection", "Keep-Alive", "Transfer-Encoding", "Trailer", "Upgrade",
+		case "Status", "Content-Length", "Connection", "Keep-Alive", "Transfer-Encoding", "Trailer", "Upgrade", "Te", "Proxy-Connection",
 			"Clear-Site-Data", "Alt-Svc", "Strict-Transport-Security": // these would speak for the whole box
 		case "Set-Cookie":
 			h[name] = append(h[name], slices.DeleteFunc(values, session.IsOurs)...)

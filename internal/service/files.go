@@ -29,6 +29,7 @@ const (
 type files struct {
 	services *Services
 	bucket   string
+	call     *call
 	// jar is all that the client has seen. Its Shown is what this call has come across.
 	jar  session.Jar
 	lost session.Lost
@@ -134,10 +135,13 @@ func (f *files) isAFolder(ctx context.Context, name object.Name) bool {
 	return f.list(ctx, string(name)+"/", 1).Dir
 }
 
-// hasRecord reports whether the box knows of an object with a name, or of its deletion.
-func (f *files) hasRecord(name object.Name) bool {
+// newestRecord is what the box knows of a name. It may be a deletion.
+func (f *files) newestRecord(name object.Name) (object.Record, bool) {
 	first := f.services.Catalog.List(string(name), "", 1)
-	return len(first) > 0 && first[0].Name == name
+	if len(first) == 0 || first[0].Name != name {
+		return object.Record{}, false
+	}
+	return first[0], true
 }
 
 // isOnlyAFolder reports whether there are objects below a name, and neither the box nor the client knows of one that hides them.
@@ -148,7 +152,8 @@ func (f *files) isOnlyAFolder(ctx context.Context, name object.Name) bool {
 	if bounds.MinVersion != 0 {
 		return false
 	}
-	return !f.hasRecord(name) && f.isAFolder(ctx, name)
+	_, hasRecord := f.newestRecord(name)
+	return !hasRecord && f.isAFolder(ctx, name)
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/auth/private"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/hosting"
+	"harborline.example/tidewater/internal/service/transact"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -66,6 +68,9 @@ type call struct {
 	Rest *answerRef `cbor:"163,keyasint,omitempty"`
 	// MayReadAll is set if the client has shown a right to all of the bucket's private names.
 	MayReadAll bool `cbor:"164,keyasint,omitempty"`
+	// Client and Right are tested before the call has an effect.
+	Client *transact.Client `cbor:"165,keyasint,omitempty"`
+	Right  private.Right    `cbor:"166,keyasint,omitzero"`
 }
 
 // query asks for the service's module, within the client's bounds.
@@ -123,10 +128,11 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 		}
 	}()
 	self := s.Net.Self()
+	mayAnswer := func() bool { return s.mayRun(c.Name) && (self.Trusted || !s.isRetry(&c)) }
 	var avoid []roster.Box
 	fitsMessage := len(c.Env)+len(c.Stdin) <= maxForwardedBytes
 	failure := result{}.refused(errNeedsTrusted)
-	for attempt := 0; attempt < maxAttempts && (fitsMessage || !s.mayRun(c.Name)) && ctx.Err() == nil; attempt++ {
+	for attempt := 0; attempt < maxAttempts && (fitsMessage || !mayAnswer()) && ctx.Err() == nil; attempt++ {
 		powers := s.powersOf(c.Name)
 		c.KnowsPowers = powers != nil
 		host, report, known := s.choose(c.Name, avoid)
@@ -135,7 +141,7 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 			host, report, known = s.choose(c.Name, avoid)
 			c.Start = true
 		}
-		if !known && !s.mayRun(c.Name) { // the registrars may be beyond a cut
+		if (!known || host.Box == self.Box) && !mayAnswer() { // the registrars may be beyond a cut
 			host, known = s.nearestOf(s.trustedHosts(), avoid)
 		}
 		if !known || host.Box == self.Box {
@@ -160,11 +166,11 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 			failure = r
 			mayHaveWritten = mayHaveWritten || powers.MayWrite()
 		}
-		c.Start = c.Start || !s.mayRun(c.Name) // this box is no last resort
+		c.Start = c.Start || !mayAnswer() // this box is no last resort
 		avoid = append(avoid, host.Box)
 		s.unlearn(c.Name, host.Box)
 	}
-	if !s.mayRun(c.Name) {
+	if !mayAnswer() {
 		return failure, api.FromRemote
 	}
 	c.KnowsPowers = true
@@ -353,6 +359,10 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	if _, err := object.ParseName(string(c.Name)); err != nil || !isService(c.Name) || len(c.Distances) > maxDistances {
 		return result{}, object.Refuse(object.Malformed, "that is not a call to a service")
 	}
+	if !s.forwarded.enter() {
+		return result{}.refused(errStopping), nil
+	}
+	defer s.forwarded.leave()
 	if !s.calls.take(c.Name.Bucket()) {
 		return result{}.refused(errTooManyCalls), nil
 	}

@@ -30,7 +30,9 @@ const (
 
 var (
 	errTooManyCalls = object.Refuse(object.NotNow, "this box has too many service calls in hand")
-	errBehindHost   = object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
+	errRightEnded   = object.Refuse(object.NotNow, "the caller's right ended during the call, which may have been written, whole; "+
+		"a retry with a new link or token, and the same Idempotency-Key, counts once")
+	errBehindHost = object.Refuse(object.NotNow, "this box is behind the one that ran the service; try again, or try another box")
 )
 
 // ServeHTTP answers /-/run/{bucket}/{key}.wasm[/path] and /-/stderr/{bucket}/{key}.wasm.
@@ -101,8 +103,8 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	c.Env = append(c.Env, siteVariable+"="+string(s.Net.Self().Site)+"\x00"...)
 
 	ctx := r.Context()
+	client := api.ClientOf(ctx)
 	if !isSafe(r.Method) {
-		client := api.ClientOf(ctx)
 		ctx = api.WithClient(client.Kept(), client) // a client may close its side to mark the end of what it sends
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -111,11 +113,12 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	q := c.query(&jar)
 	reply.Speculative(w, &q, s.Catalog.Position())
 	newest, err := s.newest(ctx, q)
+	c.Right = s.Gate.RightOf(name, proof)
 	// Again, since the box may have just caught up, and the client chose how long its body took.
 	if err := admit(); err != nil {
 		return err
 	}
-	if err != nil {
+	if err != nil && !s.isRetry(&c) {
 		jar.Shown.Note(name, object.AsRefusal(err).Version)
 		s.setCookies(w, name, &jar)
 		return err
@@ -131,7 +134,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	source := api.FromBox
 	result, isReused := s.answers.reuse(ctx, &c, &newest.Record, &jar, func() (r result) {
-		r, source = s.dispatch(ctx, c)
+		r, source = s.dispatchFor(ctx, client, c)
 		return r
 	})
 	result.Stale = result.Stale || isReused && newest.Stale
@@ -141,10 +144,32 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {
 		return errBehindHost
 	}
-	if err := admit(); err != nil {
+	err = admit()
+	if err != nil && result.mayHaveHadEffect() && (c.KnowsPowers || s.powersOf(name) != nil) {
+		return errRightEnded
+	}
+	if err != nil {
 		return err
 	}
 	return s.answer(w, r.Method, &c, &jar, pathInfo, result, source)
+}
+
+// dispatchFor dispatches a call, and meanwhile answers for its client.
+func (s *Services) dispatchFor(ctx context.Context, client api.Peer, c call) (result, api.Source) {
+	c.Client = s.clients.enter(s.Net.Self().Box, client, s.Catalog.Position())
+	r, source := s.dispatch(ctx, c)
+	if wasWaiting := s.clients.leave(c.Client.ID); !wasWaiting && r.Reason == 0 && c.KnowsPowers {
+		// It may have closed only its own side. Its next call is then fenced by how far this box had got when that came.
+		ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+		defer cancel()
+		_ = s.Catalog.Await(ctx, r.AsOf)
+	}
+	return r, source
+}
+
+// mayHaveHadEffect is false only if the host too found that the caller's right had ended.
+func (r result) mayHaveHadEffect() bool {
+	return r.Reason != object.Unauthenticated && r.Reason != object.Forbidden
 }
 
 // newest looks a name up in this box's catalogue. Asking for no bytes keeps the reader from looking for a copy.

@@ -66,6 +66,12 @@ func (l *longAnswers) keep(owner roster.Box, stdout []byte) (answerRef, error) {
 	return answerRef{ID: id, Bytes: len(stdout)}, nil
 }
 
+func (l *longAnswers) isEmpty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.answers) == 0
+}
+
 func (l *longAnswers) dropLocked(id uint64) {
 	if answer := l.answers[id]; answer != nil {
 		l.bytes -= len(answer.stdout)

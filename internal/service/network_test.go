@@ -166,6 +166,8 @@ func (view) Bucket(name string) object.Bucket {
 	return object.Bucket{}
 }
 
+func (view) Receipt(object.ReceiptID) (object.Receipt, bool) { return object.Receipt{}, false }
+
 func (view) Recovered() bool { return true }
 
 func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }

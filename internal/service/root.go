@@ -94,9 +94,9 @@ func (f *files) fetch(ctx context.Context, text []byte) guest.FileAnswer {
 	if f.fetches > maxFetches && f.refusal == nil {
 		f.refusal = object.Refuse(object.ServiceFailed, "the service passed its limit of %d requests to /fetch", maxFetches)
 	}
-	if f.refusal == nil && !isSafe(request.Method) && !f.hasSent {
+	if f.refusal == nil && !isSafe(request.Method) {
 		f.refusal = f.prepareToSend(ctx)
-		f.hasSent = f.refusal == nil
+		f.hasSent = f.hasSent || f.refusal == nil
 	}
 	if f.refusal != nil {
 		return guest.FileAnswer{Failed: true}
@@ -104,12 +104,22 @@ func (f *files) fetch(ctx context.Context, text []byte) guest.FileAnswer {
 	return guest.FileAnswer{Window: f.services.outbound.Do(ctx, request)}
 }
 
-// prepareToSend is the last chance to run a call again, and so comes before its first request that may have an effect.
-// What the call has read is then committed and current, and an earlier try with its Idempotency-Key has not taken effect.
+// prepareToSend comes before each request that may have an effect. What the call has read is then committed and current,
+// an earlier try with its Idempotency-Key has not taken effect, and its caller still has the right.
 func (f *files) prepareToSend(ctx context.Context) error {
-	if f.transaction == nil {
-		return nil
+	if f.transaction != nil {
+		f.transaction.MayHandOver = false
+		if err := f.transaction.PrepareToSend(ctx); err != nil {
+			return err
+		}
 	}
-	f.transaction.MayHandOver = false
-	return f.transaction.PrepareToSend(ctx)
+	return f.checkRight()
+}
+
+// checkRight comes before each effect. A link need only last until the first, or an order might be paid for and not saved.
+func (f *files) checkRight() error {
+	if err := f.services.permit(f.call); err != nil || f.hasSent {
+		return err
+	}
+	return f.services.Gate.CheckExpiry(f.call.Right)
 }

@@ -87,6 +87,9 @@ func (v *version) mayStandIn(next *version, bounds api.Query) bool {
 
 // run makes a call on this box. from is the box that the client came to.
 func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
+	if s.isRetry(&c) {
+		return s.replay(ctx, &c)
+	}
 	var r result
 	h := s.admit(from, c)
 	if h == nil {
@@ -97,8 +100,13 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	lost := jar.Lost(c.Name) // this box may be able to tell more than the client's
 	c.Lost = session.Lost{Names: cmp.Or(lost.Names, c.Lost.Names), Release: max(lost.Release, c.Lost.Release)}
 	v, stale, err := s.versionFor(ctx, h, c, c.query(&jar))
+	if err == nil {
+		defer v.program.Hold()() // a conflict may have it run again after a new version has come
+	}
 	powers := s.powersOf(c.Name) // after any wait for the ledger
 	switch {
+	case s.isRetry(&c):
+		return s.replay(ctx, &c)
 	case powers.IsWritable(c.Name.Key()):
 		return r.refused(errWritable)
 	case powers != nil && !s.Net.Self().Trusted:
@@ -296,7 +304,7 @@ func (s *Services) installLocked(h *hosted, v *version) {
 		h.registered = time.Time{}
 	}
 	if outgoing != nil {
-		// Calls that have chosen it, and not yet asked for a worker, get a moment to do so.
+		// Calls that have chosen it, and don't yet hold it, get a moment to do so.
 		time.AfterFunc(s.tickEvery(), outgoing.program.Close)
 	}
 }

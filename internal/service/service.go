@@ -59,6 +59,7 @@ type Catalog interface {
 	Roster() *roster.Roster
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
+	Receipt(object.ReceiptID) (object.Receipt, bool)
 	// At finds one of a name's unreleased versions.
 	At(object.Name, object.Version) (object.Record, bool)
 	// List gives the newest record of each name, deletions included, in order of name.
@@ -100,6 +101,8 @@ type Services struct {
 	logs      logs
 	long      longAnswers
 	calls     callSlots
+	forwarded forwardedCalls
+	clients   *clients
 	answers   *answers
 	// collecting bounds the long bodies of forwarded calls.
 	collecting *semaphore.Weighted
@@ -120,6 +123,7 @@ func New(config Config) *Services {
 		Config:     config,
 		sandbox:    sandbox.New(config.Worker, config.Dir),
 		answers:    newAnswers(),
+		clients:    newClients(),
 		collecting: semaphore.NewWeighted(maxLongBytes),
 		outbound:   outbound.New(),
 		wake:       make(chan struct{}, 1),
@@ -140,6 +144,7 @@ func New(config Config) *Services {
 	wire.Handle(s.Net, peer.KindServiceInvite, s.serveInvitation)
 	wire.Handle(s.Net, peer.KindServiceLog, s.logs.add)
 	wire.Handle(s.Net, peer.KindServiceReadLog, s.logs.read)
+	wire.Handle(s.Net, peer.KindServiceClient, s.clients.look)
 	return s
 }
 

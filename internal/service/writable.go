@@ -28,8 +28,8 @@ func (f *files) isTransactional(q guest.FileQuestion) bool {
 }
 
 func (f *files) hasFile(name object.Name) bool {
-	first := f.services.Catalog.List(string(name), "", 1)
-	return len(first) > 0 && first[0].Name == name && !first[0].Deleted
+	record, isKnown := f.newestRecord(name)
+	return isKnown && !record.Deleted
 }
 
 func (f *files) answerInTransaction(ctx context.Context, q guest.FileQuestion) guest.FileAnswer {
@@ -73,12 +73,12 @@ func (f *files) findWritable(ctx context.Context, q guest.FileQuestion) (guest.F
 		return guest.FileAnswer{}, err
 	}
 	switch {
-	case !file.Exists:
+	case !file.Exists || q.Op == guest.StatFolder:
 		folder, err := f.look(ctx, q.Path+"/", object.FolderExists)
 		isFolder := folder.Exists || f.powers.LeadsToWritable(q.Path+"/")
 		return guest.FileAnswer{Dir: isFolder, Missing: !isFolder}, err
 	case file.Version == 0: // it has no version to ask for the rest by
-		return guest.FileAnswer{Size: int64(len(file.Bytes)), Window: file.Bytes}, nil
+		return guest.FileAnswer{Version: file.Inode, ModifiedMs: file.Date.UnixMilli(), Size: int64(len(file.Bytes)), Window: file.Bytes}, nil
 	}
 	if q.Op == guest.Open {
 		f.readAhead(name)

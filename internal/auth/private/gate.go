@@ -122,23 +122,40 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 	return true, err
 }
 
-func (g *Gate) check(name object.Name, text string) error {
+func (g *Gate) linkOf(text string) (link, bool) {
 	l, ok := g.verified.Get(text)
-	if !ok {
-		l, ok = verify(g.cfg.Authority, text)
-		if !ok {
-			return object.Refuse(object.Forbidden, "the link's signature is not one of this network's; was it copied whole?")
-		}
+	if ok {
+		return l, true
+	}
+	l, ok = verify(g.cfg.Authority, text)
+	if ok {
 		g.verified.Add(strings.Clone(text), l)
 	}
+	return l, ok
+}
+
+func (g *Gate) checkExpiry(expires time.Time) error {
+	if g.cfg.Clock.Now().Before(expires) {
+		return nil
+	}
+	if date, current := g.cfg.Clock.Date(); !current && date.Before(expires) {
+		return api.ErrUndated
+	}
+	return object.Refuse(object.Forbidden, "the link expired at %s; ask for a new one", expires.UTC().Format(time.RFC3339))
+}
+
+func (g *Gate) check(name object.Name, text string) error {
+	l, ok := g.linkOf(text)
 	switch {
+	case !ok:
+		return object.Refuse(object.Forbidden, "the link's signature is not one of this network's; was it copied whole?")
 	case !strings.HasPrefix(string(name), l.prefix):
 		return object.Refuse(object.Forbidden, "the link is only for names that begin with %s", l.prefix)
-	case !g.cfg.Clock.Now().Before(l.expires):
-		if date, current := g.cfg.Clock.Date(); !current && date.Before(l.expires) {
-			return api.ErrUndated
-		}
-		return object.Refuse(object.Forbidden, "the link expired at %s; ask for a new one", l.expires.UTC().Format(time.RFC3339))
+	}
+	if err := g.checkExpiry(l.expires); err != nil {
+		return err
+	}
+	switch {
 	case g.cfg.Keyring.Revoked(l.signer):
 		return object.Refuse(object.Forbidden, "the token that made this link has been revoked; ask for a new link")
 	case !g.cfg.Clock.Latest().Before(l.expires):

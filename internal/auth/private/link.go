@@ -3,6 +3,7 @@ package private
 import (
 	"cmp"
 	"encoding/base64"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -91,4 +92,10 @@ func LinkIn(rawQuery string) string {
 		return ""
 	}
 	return Parameter + "=" + text
+}
+
+// WithoutLink leaves the rest of a query as it was spelt.
+func WithoutLink(rawQuery string) string {
+	isLink := func(parameter string) bool { return strings.HasPrefix(parameter, Parameter+"=") }
+	return strings.Join(slices.DeleteFunc(strings.Split(rawQuery, "&"), isLink), "&")
 }

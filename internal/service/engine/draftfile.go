@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	wasi "github.com/tetratelabs/wazero/experimental/sys"
 	"github.com/tetratelabs/wazero/sys"
 
@@ -8,11 +10,26 @@ import (
 )
 
 // A draft is the bytes of a file that the guest is writing. All who have it open share it.
-type draft struct{ bytes []byte }
+type draft struct {
+	bytes []byte
+	// source is the key of the object that it began as, if any.
+	source   string
+	isEdited bool
+	// inode and modified are provisional, once it is edited.
+	inode    uint64
+	modified time.Time
+}
+
+func newDraft() *draft { return &draft{inode: guest.ProvisionalInode(), modified: time.Now()} }
 
 func (d *draft) resize(all *drafts, size int64) {
 	growth := min(size, guest.MaxWrittenBytes+1) - int64(len(d.bytes))
 	all.charge(growth)
+	d.modified = time.Now()
+	if !d.isEdited {
+		d.inode = guest.ProvisionalInode()
+	}
+	d.isEdited = true
 	d.bytes = append(d.bytes, make([]byte, max(growth, 0))...)[:size]
 }
 
@@ -29,7 +46,8 @@ type draftFile struct {
 func (f *draftFile) size() int64 { return int64(len(f.bytes)) }
 
 func (f *draftFile) Stat() (sys.Stat_t, wasi.Errno) {
-	return sys.Stat_t{Dev: deviceOf(f.path), Mode: 0o644, Nlink: 1, Size: f.size()}, 0
+	modified := f.modified.Truncate(time.Millisecond).UnixNano()
+	return sys.Stat_t{Dev: deviceOf(f.path), Ino: f.inode, Mode: 0o644, Nlink: 1, Size: f.size(), Mtim: modified, Ctim: modified}, 0
 }
 
 func (f *draftFile) IsAppend() bool { return f.isAppending }

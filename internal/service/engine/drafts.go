@@ -3,9 +3,9 @@ package engine
 import (
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
+	"time"
 
 	wasi "github.com/tetratelabs/wazero/experimental/sys"
 
@@ -26,11 +26,14 @@ type drafts struct {
 	files, appends map[string]*draft
 	// folders were made by the guest. They outlast the call only if it leaves files in them.
 	folders map[string]bool
-	bytes   int64
+	// removedFolders have nothing left of what the box has in them.
+	removedFolders map[string]bool
+	bytes          int64
 }
 
 func newDrafts(writable []string, ask func(guest.FileQuestion) guest.FileAnswer) *drafts {
 	d := &drafts{askBox: ask, powers: &object.Powers{Writable: writable}, files: map[string]*draft{}, appends: map[string]*draft{}, folders: map[string]bool{}}
+	d.removedFolders = map[string]bool{}
 	d.ask = d.answer
 	return d
 }
@@ -47,11 +50,13 @@ func (d *drafts) charge(bytes int64) {
 func (d *drafts) report(done *guest.Done) {
 	done.Files = map[string][]byte{}
 	done.Appends = map[string][]byte{}
+	done.Sources = map[string]string{}
 	for key, file := range d.files {
 		if file == nil {
 			done.Removed = append(done.Removed, key)
-		} else {
+		} else if file.isEdited || file.source != key { // and not merely opened for writing
 			done.Files[key] = file.bytes
+			done.Sources[key] = file.source
 		}
 	}
 	for folder, file := range d.appends {
@@ -70,12 +75,15 @@ func (d *drafts) answer(q guest.FileQuestion) guest.FileAnswer {
 	case q.Op == guest.List:
 		return d.list(q)
 	case file != nil:
-		return guest.FileAnswer{Size: int64(len(file.bytes))}
+		return guest.FileAnswer{Version: file.inode, ModifiedMs: file.modified.UnixMilli(), Size: int64(len(file.bytes))}
 	case d.folders[q.Path]:
 		return guest.FileAnswer{Dir: true}
 	}
 	answer := guest.FileAnswer{Missing: true}
-	if !isChanged {
+	if isChanged {
+		q.Op = guest.StatFolder // which the file may have hidden
+	}
+	if !d.removedFolders[q.Path] {
 		answer = d.askBox(q)
 	}
 	if answer.Missing && len(d.entriesIn(q.Path+"/")) > 0 {
@@ -89,9 +97,13 @@ func (d *drafts) list(q guest.FileQuestion) guest.FileAnswer {
 	folder := strings.TrimPrefix(q.Path+"/", "/")
 	entries := slices.DeleteFunc(answer.Entries, func(entry string) bool {
 		_, isChanged := d.files[folder+entry]
-		return isChanged
+		subfolder, isFolder := strings.CutSuffix(folder+entry, "/")
+		return isChanged || isFolder && d.removedFolders[subfolder]
 	})
-	entries = append(entries, d.entriesIn(folder)...)
+	entries = slices.DeleteFunc(append(entries, d.entriesIn(folder)...), func(entry string) bool {
+		subfolder, isFolder := strings.CutSuffix(folder+entry, "/")
+		return isFolder && d.files[subfolder] != nil // an object hides a folder
+	})
 	slices.Sort(entries)
 	answer.Entries = slices.Compact(entries)
 	return answer
@@ -130,7 +142,7 @@ func (d *drafts) mayChange(key string) wasi.Errno {
 }
 
 func (d *drafts) OpenFile(name string, flag wasi.Oflag, mode fs.FileMode) (wasi.File, wasi.Errno) {
-	key := path.Clean(name)
+	key := keyOf(name)
 	if flag&writeFlags == 0 && d.files[key] == nil {
 		return d.objects.OpenFile(name, flag, mode)
 	}
@@ -167,13 +179,17 @@ func (d *drafts) draftOf(key string, flag wasi.Oflag) (*draft, wasi.Errno) {
 	}
 	file := d.files[key]
 	if file == nil {
-		file = &draft{}
+		file = newDraft()
 		if old != nil && flag&wasi.O_TRUNC == 0 {
+			file.source = key
 			about, _ := old.Stat()
 			file.resize(d, about.Size)
 			if _, errno := old.Pread(file.bytes, 0); errno != 0 {
 				return nil, errno
 			}
+			file.isEdited = false
+			file.inode = about.Ino
+			file.modified = time.Unix(0, about.Mtim)
 		}
 	}
 	if flag&wasi.O_TRUNC != 0 {
@@ -205,7 +221,7 @@ func (d *drafts) findFile(key string, wantsBytes bool) (wasi.File, wasi.Errno) {
 }
 
 func (d *drafts) Unlink(name string) wasi.Errno {
-	key := path.Clean(name)
+	key := keyOf(name)
 	if errno := d.mayChange(key); errno != 0 {
 		return errno
 	}
@@ -218,19 +234,19 @@ func (d *drafts) Unlink(name string) wasi.Errno {
 
 // Rename is for files only.
 func (d *drafts) Rename(from, to string) wasi.Errno {
-	if errno := d.mayChange(path.Clean(to)); errno != 0 {
+	if errno := d.mayChange(keyOf(to)); errno != 0 {
 		return errno
 	}
-	file, errno := d.draftOf(path.Clean(from), wasi.O_RDWR)
+	file, errno := d.draftOf(keyOf(from), wasi.O_RDWR)
 	if errno == 0 {
-		d.set(path.Clean(from), nil)
-		d.set(path.Clean(to), file)
+		d.set(keyOf(from), nil)
+		d.set(keyOf(to), file)
 	}
 	return errno
 }
 
 func (d *drafts) Mkdir(name string, _ fs.FileMode) wasi.Errno {
-	key := path.Clean(name)
+	key := keyOf(name)
 	_, errno := d.find(guest.Stat, key)
 	if errno == 0 {
 		return wasi.EEXIST
@@ -246,7 +262,7 @@ func (d *drafts) Mkdir(name string, _ fs.FileMode) wasi.Errno {
 }
 
 func (d *drafts) Rmdir(name string) wasi.Errno {
-	key := path.Clean(name)
+	key := keyOf(name)
 	if errno := d.mayChange(key + "/"); errno != 0 {
 		return errno
 	}
@@ -258,6 +274,9 @@ func (d *drafts) Rmdir(name string) wasi.Errno {
 	if len(entries) > 0 {
 		return wasi.ENOTEMPTY
 	}
-	delete(d.folders, key)
+	if errno == 0 {
+		delete(d.folders, key)
+		d.removedFolders[key] = true
+	}
 	return errno
 }

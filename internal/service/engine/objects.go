@@ -41,8 +41,11 @@ func (o *objects) Stat(name string) (sys.Stat_t, wasi.Errno) {
 
 func (o *objects) Lstat(name string) (sys.Stat_t, wasi.Errno) { return o.Stat(name) }
 
+// keyOf cleans a name. The engine gives one that is relative to an open top folder a leading slash.
+func keyOf(name string) string { return path.Clean(strings.TrimLeft(name, "/")) }
+
 func (o *objects) find(op guest.FileOp, name string) (wasi.File, wasi.Errno) {
-	name = path.Clean(name)
+	name = keyOf(name)
 	if len(name) > guest.MaxPathBytes {
 		return nil, wasi.ENAMETOOLONG
 	}

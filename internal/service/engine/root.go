@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"io/fs"
-	"path"
 	"strings"
 
 	wasi "github.com/tetratelabs/wazero/experimental/sys"
@@ -30,7 +29,10 @@ func newRoot(d *drafts) *root {
 }
 
 func (r *root) OpenFile(name string, flag wasi.Oflag, mode fs.FileMode) (wasi.File, wasi.Errno) {
-	name = path.Clean(name)
+	if key, ok := inObjects(name); ok {
+		return r.drafts.OpenFile(key, flag, mode)
+	}
+	name = keyOf(name)
 	if name == "fetch" {
 		return &fetchFile{ask: r.ask}, 0
 	}
@@ -44,15 +46,36 @@ func (r *root) OpenFile(name string, flag wasi.Oflag, mode fs.FileMode) (wasi.Fi
 		return nil, errno
 	}
 	if d.appends[folder] == nil {
-		d.appends[folder] = &draft{}
+		d.appends[folder] = newDraft()
 		d.charge(0)
 	}
 	return &draftFile{draft: d.appends[folder], drafts: d, path: "/" + name, isAppending: true}, 0
 }
 
+// inObjects gives a name's part below /objects. The engine crosses into no other mount from a folder that is open.
+func inObjects(name string) (key string, ok bool) {
+	name = keyOf(name)
+	if name == "objects" {
+		return ".", true
+	}
+	return strings.CutPrefix(name, "objects/")
+}
+
+func (r *root) Stat(name string) (sys.Stat_t, wasi.Errno) {
+	if key, ok := inObjects(name); ok {
+		return r.drafts.Stat(key)
+	}
+	return r.objects.Stat(name)
+}
+
+func (r *root) Lstat(name string) (sys.Stat_t, wasi.Errno) { return r.Stat(name) }
+
 // Mkdir has nothing to do in /outbox, where a program may well make a file's folder first.
-func (r *root) Mkdir(name string, _ fs.FileMode) wasi.Errno {
-	if strings.HasPrefix(path.Clean(name), "outbox/") {
+func (r *root) Mkdir(name string, mode fs.FileMode) wasi.Errno {
+	if key, ok := inObjects(name); ok {
+		return r.drafts.Mkdir(key, mode)
+	}
+	if strings.HasPrefix(keyOf(name), "outbox/") {
 		return 0
 	}
 	return wasi.EROFS

@@ -4,6 +4,7 @@
 package guest
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -41,6 +42,12 @@ const (
 func IsKey(key string) bool {
 	_, err := object.ParseName("bucket/" + key)
 	return err == nil
+}
+
+// ProvisionalInode is for a file that has no version yet. It is above every version, and fits a signed number.
+func ProvisionalInode() uint64 {
+	const least = 1 << 62
+	return least + rand.Uint64N(least)
 }
 
 // An Order goes from the box to a worker. Exactly one field is set.
@@ -90,6 +97,8 @@ type Done struct {
 	// Files, Removed and Appends are what a Run wrote, by key. An append's is its folder, with a final slash.
 	Files, Appends map[string][]byte
 	Removed        []string
+	// Sources has the key that each of Files was moved or edited from, if any.
+	Sources map[string]string
 	// CPU is the processor time that a Load took, and Checksum is that of the module in its Dir.
 	CPU      time.Duration
 	Checksum uint32
@@ -101,11 +110,12 @@ type Done struct {
 type FileOp uint8
 
 const (
-	Stat  FileOp = iota + 1 // what is at Path
-	Open                    // the same, with the first window of a file
-	Read                    // the window at Offset of the Version that Open gave
-	List                    // what is in the directory at Path
-	Fetch                   // the answer to Request, in Window
+	Stat       FileOp = iota + 1 // what is at Path
+	Open                         // the same, with the first window of a file
+	Read                         // the window at Offset of the Version that Open gave
+	List                         // what is in the directory at Path
+	Fetch                        // the answer to Request, in Window
+	StatFolder                   // Stat, as if a writable Path had no file
 )
 
 // A FileQuestion is about a Path below /objects, which is "" for /objects itself.

@@ -52,13 +52,17 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // Parse reads what a service has written. If that may not be sent, it gives the answer that says why.
 func Parse(text []byte, allowed []string) (request *http.Request, refusal []byte) {
-	request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(text)))
+	written := bufio.NewReader(bytes.NewReader(text))
+	request, err := http.ReadRequest(written)
 	var body []byte
 	if err == nil {
 		body, err = io.ReadAll(request.Body)
 	}
 	if err != nil {
 		return nil, refuse(http.StatusBadRequest, "/fetch takes one whole HTTP/1.1 request, with an absolute URL")
+	}
+	if rest, _ := io.ReadAll(written); len(bytes.Trim(rest, "\r\n")) > 0 {
+		return nil, refuse(http.StatusBadRequest, "more was written than the request's Content-Length, which counts bytes")
 	}
 	target, ok := normalise(request.URL)
 	if !ok || request.Method == http.MethodConnect || !isAllowed(target, allowed) {

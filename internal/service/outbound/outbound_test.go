@@ -80,3 +80,12 @@ func TestAnUpstreamIsAskedOnceAndWithinBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestThatIsLongerThanItSaysIsNotSent(t *testing.T) {
+	for body, isSent := range map[string]bool{"125": true, "125\r\n": true, "1250": false} {
+		request, _ := Parse([]byte("POST http://api.test/ HTTP/1.1\r\nContent-Length: 3\r\n\r\n"+body), []string{"http://api.test"})
+		if (request != nil) != isSent {
+			t.Errorf("with the body %q, sending is %v", body, !isSent)
+		}
+	}
+}

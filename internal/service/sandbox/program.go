@@ -48,7 +48,9 @@ type Program struct {
 	starting int
 	checksum uint32    // of the module in dir
 	failed   time.Time // when a worker last failed to start
-	closed   bool
+	// closed is set once Close has been called, and nobody holds the program.
+	closed, isClosing bool
+	holds             int
 }
 
 // Compile turns a module into a Program with one worker. The caller must Close it.
@@ -128,9 +130,10 @@ func estimateResident(moduleBytes int) int64 {
 // An Outcome is what a call left behind, whether or not it succeeded.
 type Outcome struct {
 	Stdout, Stderr []byte
-	// Files, Appends and Removed are as in guest.Done.
+	// Files, Appends, Removed and Sources are as in guest.Done.
 	Files, Appends map[string][]byte
 	Removed        []string
+	Sources        map[string]string
 	// Queued is how long it waited for a worker.
 	Queued time.Duration
 }
@@ -158,6 +161,7 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 	outcome.Files = done.Files
 	outcome.Appends = done.Appends
 	outcome.Removed = done.Removed
+	outcome.Sources = done.Sources
 	if err != nil {
 		p.discard(w)
 	} else {
@@ -334,10 +338,31 @@ func (p *Program) HasWorker() bool {
 	return p.workers > 0
 }
 
+// Hold puts off any Close until release is called.
+func (p *Program) Hold() (release func()) {
+	p.sandbox.mu.Lock()
+	defer p.sandbox.mu.Unlock()
+	p.holds++
+	return func() {
+		p.sandbox.mu.Lock()
+		defer p.sandbox.mu.Unlock()
+		p.holds--
+		p.closeIfDueLocked()
+	}
+}
+
 // Close refuses new calls with ErrBusy. Calls that are running or waiting go on to their end.
 func (p *Program) Close() {
 	p.sandbox.mu.Lock()
 	defer p.sandbox.mu.Unlock()
+	p.isClosing = true
+	p.closeIfDueLocked()
+}
+
+func (p *Program) closeIfDueLocked() {
+	if !p.isClosing || p.holds > 0 {
+		return
+	}
 	p.closed = true
 	for len(p.idle) > 0 {
 		p.stopIdlestLocked()

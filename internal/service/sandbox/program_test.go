@@ -127,3 +127,15 @@ func TestNothingIsCompiledWhileItsVolumeIsAway(t *testing.T) {
 		t.Errorf("compiling gave %v, and made %v", err, made)
 	}
 }
+
+func TestAProgramThatIsHeldRunsUntilItIsReleased(t *testing.T) {
+	t.Parallel()
+	p := compileProbe(t)
+	release := p.Hold()
+	p.Close()
+	expectAnswer(t, p)
+	release()
+	if _, err := p.Run(t.Context(), guest.Run{}, nil); !errors.Is(err, ErrBusy) {
+		t.Errorf("once released, it gave %v", err)
+	}
+}

@@ -2,9 +2,12 @@ package transact
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +20,10 @@ import (
 const (
 	// commitTime is as long as any of a group's calls can wait.
 	commitTime = 9 * time.Second
+	// A group that is refused waits releaseWait for its files to be released, so that the next has their room.
+	// That is tried releaseTries times in all, with as long between them.
+	releaseWait  = time.Second
+	releaseTries = 60
 	// stagedAtOnce bounds a group's uploads.
 	stagedAtOnce = 64
 	// appendedNameBytes is what appendedKey adds to a folder.
@@ -29,22 +36,34 @@ const (
 type file struct {
 	key     string
 	bytes   []byte
+	headers headers
 	version object.Version
+}
+
+type headers struct {
+	contentType string
+	meta        map[string]string
 }
 
 // commit gives a group's files the floor, and then has one entry make them their names' newest.
 func (b *bucket) commit(g group) (object.Version, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
 	defer cancel()
+	for _, w := range g.overlay.writes {
+		w.isSent.Store(true)
+	}
+	vetted := make(chan error, 1)
+	go func() { vetted <- b.vetCallers(ctx, g) }() // now, so that the ledger's own test seldom has to ask another box
 	t, files := g.contents()
 	answers, err := b.answersOf(g)
 	all := append(answers, files...)
 	if err == nil {
 		err = b.stage(ctx, all)
 	}
+	err = cmp.Or(<-vetted, unwritten(b.name, err))
 	if err != nil {
-		go b.release(all)
-		return 0, unwritten(b.name, err)
+		b.release(all)
+		return 0, err
 	}
 	for _, f := range files {
 		t.Files = append(t.Files, f.version)
@@ -52,12 +71,14 @@ func (b *bucket) commit(g group) (object.Version, error) {
 	for _, f := range answers {
 		t.Answers = f.version
 	}
-	version, err := b.Ledger.Transact(ctx, b.name, t)
+	version, err := b.Ledger.Transact(b.onBehalf(ctx, g), b.name, t)
 	if err != nil {
-		return 0, b.abandon(files, err)
+		return 0, b.abandon(files, answers, err)
 	}
-	for _, w := range g.overlay.writes {
-		w.version.Store(uint64(version))
+	for _, m := range g.members {
+		for key := range m.writes {
+			b.writers.Add(key, writer{client: m.caller.Client, version: version})
+		}
 	}
 	b.turns.noteCommit(version)
 	return version, nil
@@ -65,6 +86,9 @@ func (b *bucket) commit(g group) (object.Version, error) {
 
 // unwritten explains a failure before the commit. It doesn't quote that, which may name another caller's file.
 func unwritten(bucket string, err error) error {
+	if err == nil {
+		return nil
+	}
 	if object.AsRefusal(err).Reason == object.NoRoom {
 		return object.Refuse(object.NoRoom, "bucket %s is at its quota, or the boxes' disks are full, so nothing was written", bucket)
 	}
@@ -72,13 +96,14 @@ func unwritten(bucket string, err error) error {
 }
 
 // abandon follows a commit that failed. The ledger releases no file that a name has come to refer to, and has seen to those of a conflict.
-func (b *bucket) abandon(files []*file, err error) error {
+func (b *bucket) abandon(files, answers []*file, err error) error {
 	reason := object.AsRefusal(err).Reason
-	if reason != object.Conflict {
-		go b.release(files)
-	}
 	if reason == object.NotNow {
+		b.release(files)
 		return errInDoubt
+	}
+	if reason != object.Conflict || blamesCaller(err) {
+		b.release(slices.Concat(files, answers))
 	}
 	return err
 }
@@ -92,7 +117,7 @@ func (g group) contents() (t object.Transaction, files []*file) {
 		if w.removes {
 			t.Removed = append(t.Removed, key)
 		} else {
-			files = append(files, &file{key: key, bytes: w.bytes})
+			files = append(files, &file{key: key, bytes: w.bytes, headers: w.headers})
 		}
 	}
 	for folder := range g.overlay.appended {
@@ -115,12 +140,18 @@ func appendedKey(folder string) string {
 	return fmt.Sprintf("%s%013d-%.16s", folder, time.Now().UnixMilli(), rand.Text())
 }
 
+// stage lets the uploads that have begun end, even after one has failed. One that was called off might leave a version that nobody knows of.
 func (b *bucket) stage(ctx context.Context, files []*file) error {
-	uploads, ctx := errgroup.WithContext(ctx)
+	uploads, wanted := errgroup.WithContext(ctx)
 	uploads.SetLimit(stagedAtOnce)
 	for _, f := range files {
 		uploads.Go(func() error {
+			if wanted.Err() != nil {
+				return wanted.Err()
+			}
 			upload := api.Upload{Name: b.nameOf(f.key), Size: int64(len(f.bytes)), Body: bytes.NewReader(f.bytes), Staged: true}
+			upload.ContentType = f.headers.contentType
+			upload.Meta = f.headers.meta
 			if strings.HasSuffix(f.key, ".wasm") {
 				upload.Tags = ModuleTags
 			}
@@ -132,15 +163,35 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 	return uploads.Wait()
 }
 
-// release gives up staged files. If it can't, the ledger does after a day.
+// release gives up staged files in one entry: a transaction that can't hold. If that fails, the ledger does it after a day.
 func (b *bucket) release(files []*file) {
-	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
-	defer cancel()
+	never := object.Transaction{Reads: []object.Read{{Subject: object.Subject{Key: answersKey}, State: math.MaxUint64}}}
 	for _, f := range files {
-		if f.version != 0 && ctx.Err() == nil {
-			_, _ = b.Publisher.Release(ctx, b.nameOf(f.key), f.version)
+		if f.version != 0 {
+			never.Files = append(never.Files, f.version)
 		}
 	}
+	if len(never.Files) == 0 {
+		return
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for try := 0; try < releaseTries && !b.isRefused(never); try++ {
+			time.Sleep(releaseWait)
+		}
+	}()
+	select {
+	case <-ended:
+	case <-time.After(releaseWait):
+	}
+}
+
+func (b *bucket) isRefused(t object.Transaction) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), commitTime)
+	defer cancel()
+	_, err := b.Ledger.Transact(ctx, b.name, t)
+	return err != nil && object.AsRefusal(err).Reason == object.Conflict
 }
 
 func (b *bucket) nameOf(key string) object.Name { return object.Name(b.name + "/" + key) }

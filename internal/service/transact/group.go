@@ -26,6 +26,7 @@ type size struct {
 }
 
 func sizeOf(m *member) (s size) {
+	s.entryBytes = len(m.caller.Token) + itemBytes
 	for subject, r := range m.reads {
 		s.entryBytes += len(subject.Key) + itemBytes
 		s.listed += r.Listed
@@ -80,6 +81,9 @@ func (b *bucket) form(waiting []*member) (g group, refused []*member) {
 	roomBytes := b.roomBytes(settings)
 	g.reads = map[object.Subject]uint64{}
 	for _, m := range waiting {
+		if len(g.members) > 0 && g.members[0].goesAlone {
+			break
+		}
 		err := b.vet(m, settings.Powers, roomBytes)
 		if err == nil {
 			err = b.test(m.reads, m.key, m.isTorn, base, g.overlay)
@@ -117,6 +121,9 @@ func (b *bucket) roomBytes(settings object.Bucket) int64 {
 func (b *bucket) vet(m *member, powers *object.Powers, roomBytes int64) error {
 	if m.ctx.Err() != nil {
 		return errInDoubt
+	}
+	if err := m.caller.Permit(); err != nil {
+		return err
 	}
 	if m.size.storedBytes > roomBytes {
 		return object.Refuse(object.NoRoom, "bucket %s is at its quota, so nothing was written; "+

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -34,6 +35,9 @@ type Found struct {
 	// Version is a file's, or zero if its write is still queued. Bytes are then its bytes, which must not be modified.
 	Version object.Version
 	Bytes   []byte
+	// Inode and Date are a queued file's.
+	Inode uint64
+	Date  time.Time
 	// Entries are a folder's, as in object.Sighting. So are Newest and Listed.
 	Entries []string
 	Newest  object.Version
@@ -43,7 +47,7 @@ type Found struct {
 // Look reads a subject, and makes the run depend on it.
 func (c *Call) Look(ctx context.Context, subject object.Subject) (Found, error) {
 	if c.isLastRun {
-		if err := c.confirm(ctx); err != nil {
+		if err := c.Confirm(ctx); err != nil {
 			return Found{}, err
 		}
 	}
@@ -54,7 +58,7 @@ func (c *Call) Look(ctx context.Context, subject object.Subject) (Found, error) 
 			return Found{}, err
 		}
 		position = math.MaxUint64
-		queued = c.bucket.ordered.bearingOn(subject) // first, so that a write that is committed meanwhile is in one or the other
+		queued = c.queuedOver(ctx, subject) // first, so that a write that is committed meanwhile is in one or the other
 	}
 	r, err := c.bucket.look(subject, position)
 	if err != nil {
@@ -69,6 +73,8 @@ func (c *Call) Look(ctx context.Context, subject object.Subject) (Found, error) 
 	found := Found{Exists: r.State != 0 || r.from != nil, Entries: r.Entries, Newest: r.Newest, Listed: r.Listed}
 	if r.from != nil {
 		found.Bytes = r.from.bytes
+		found.Inode = r.from.inode
+		found.Date = r.from.date
 	} else if subject.Aspect == object.FileVersion {
 		found.Version = object.Version(r.State)
 	}
@@ -91,13 +97,7 @@ func (b *bucket) look(subject object.Subject, position object.Version) (r readin
 
 // agreesWith reports whether a later reading of the same subject shows no change.
 func (r reading) agreesWith(later reading) bool {
-	switch {
-	case later.from != nil:
-		return r.from == later.from
-	case r.from != nil:
-		return later.State != 0 && later.State == r.from.version.Load()
-	}
-	return r.State == later.State
+	return r.from == later.from && r.State == later.State
 }
 
 // past is the catalogue as of a position. Where the version that a name had then has been released, it gives a later one.

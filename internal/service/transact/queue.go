@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/service/guest"
 )
 
 // appendGap is the least time between the starts of two groups of appends, once calls come together. Each group is an object, which every box lists.
@@ -28,8 +29,13 @@ var (
 type write struct {
 	bytes   []byte
 	removes bool
-	// version is set once it has been committed, unless another in its group replaced it.
-	version atomic.Uint64
+	headers headers
+	// inode and date are provisional.
+	inode uint64
+	date  time.Time
+	// isSent is set once its group takes no more members, and settled is closed once it has left the queue.
+	isSent  atomic.Bool
+	settled <-chan struct{}
 }
 
 // A member is a run that waits in a queue. Its version and err may be read once done is closed.
@@ -44,6 +50,13 @@ type member struct {
 	answer  []byte
 	size    size
 
+	caller Caller
+	// fence is a position at which its client was still waiting. hasOutlastedQueue is set if it was after the earlier members had joined.
+	fence             object.Version
+	hasOutlastedQueue bool
+	// goesAlone is set once it has been in a group for which there was no room.
+	goesAlone bool
+
 	done    chan struct{}
 	version object.Version
 	err     error
@@ -51,20 +64,36 @@ type member struct {
 
 func newMember(ctx context.Context, c *Call, changes Changes, answer []byte) *member {
 	m := &member{
-		ctx: ctx, reads: maps.Clone(c.reads), isTorn: c.isTorn, key: c.key,
+		ctx: ctx, reads: maps.Clone(c.reads), isTorn: c.isTorn, key: c.key, caller: c.caller,
 		writes: map[string]*write{}, appends: changes.Appends, done: make(chan struct{}),
 	}
+	if c.caller.Client != nil {
+		m.fence = c.caller.Client.Fence
+	}
 	for _, key := range changes.Removed {
-		m.writes[key] = &write{removes: true}
+		m.writes[key] = &write{removes: true, settled: m.done}
 	}
 	for key, bytes := range changes.Files {
-		m.writes[key] = &write{bytes: bytes}
+		m.writes[key] = &write{bytes: bytes, headers: c.headersOf(changes.Sources[key]), inode: guest.ProvisionalInode(), date: c.bucket.Ledger.Now(), settled: m.done}
 	}
 	if m.leavesReceipt() {
 		m.answer = answer
 	}
 	m.size = sizeOf(m)
 	return m
+}
+
+// headersOf are those of a file that the run has read, or none.
+func (c *Call) headersOf(key string) headers {
+	r := c.reads[object.Subject{Key: key}]
+	if r.from != nil {
+		return r.from.headers
+	}
+	if r.State == 0 {
+		return headers{}
+	}
+	record, _ := c.bucket.Ledger.At(c.bucket.nameOf(key), object.Version(r.State)) // if it is gone, the run has a conflict
+	return headers{contentType: record.ContentType, meta: record.Meta}
 }
 
 func (m *member) leavesReceipt() bool { return m.key != nil && len(m.writes)+len(m.appends) > 0 }
@@ -81,19 +110,18 @@ type queue struct {
 }
 
 // await has a run take its place in a queue, and waits for what becomes of it.
-func (c *Call) await(m *member, joined func()) (object.Version, error) {
+func (c *Call) await(m *member) (object.Version, error) {
 	q := &c.bucket.ordered
 	if len(m.reads)+len(m.writes) == 0 {
 		q = &c.bucket.appending
 	}
 	err := q.join(m)
-	joined()
+	c.endTurn() // the next in line can read these writes as soon as they are queued
 	if err != nil {
 		return 0, err
 	}
 	select {
 	case <-m.done:
-		c.confirmed = c.confirmed || m.err == nil
 		return m.version, m.err
 	case <-m.ctx.Done():
 		return 0, errInDoubt
@@ -107,6 +135,11 @@ func (q *queue) join(m *member) error {
 	err := q.bucket.test(m.reads, m.key, m.isTorn, q.bucket.newSnapshot(), q.overlay)
 	if err != nil && err != errVague {
 		return err
+	}
+	for subject, r := range m.reads {
+		if r.from != nil && r.from.isSent.Load() {
+			return q.bucket.turns.noteConflict(subject, r)
+		}
 	}
 	if !q.bucket.queuedBytes.TryAcquire(m.size.storedBytes) {
 		return errQueueFull
@@ -124,10 +157,13 @@ func (q *queue) join(m *member) error {
 func (q *queue) bearingOn(subject object.Subject) overlay {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if subject.Aspect == object.FileVersion {
-		return overlay{writes: map[string]*write{subject.Key: q.overlay.writes[subject.Key]}}
-	}
 	writes := map[string]*write{}
+	if subject.Aspect == object.FileVersion {
+		if w := q.overlay.writes[subject.Key]; w != nil {
+			writes[subject.Key] = w
+		}
+		return overlay{writes: writes}
+	}
 	for key, w := range q.overlay.writes {
 		if strings.HasPrefix(key, subject.Key) {
 			writes[key] = w
@@ -166,6 +202,9 @@ func (b *bucket) test(reads map[object.Subject]reading, key *Key, isTorn bool, b
 // drain commits groups until the queue is empty. A group that the ledger refuses is formed again, without the runs that were at fault.
 func (q *queue) drain() {
 	for {
+		if q == &q.bucket.ordered {
+			q.bucket.turns.gather(q.length)
+		}
 		q.mu.Lock()
 		waiting := slices.Clone(q.members)
 		q.isDraining = len(waiting) > 0
@@ -179,19 +218,34 @@ func (q *queue) drain() {
 		if len(g.members) == 0 {
 			continue
 		}
-		version, err := q.bucket.commit(g)
-		if err != nil && object.AsRefusal(err).Reason == object.Conflict {
-			continue
-		}
-		for _, m := range g.members {
-			m.version = version
-			m.err = err
-		}
-		q.finish(g.members)
+		q.finish(g.settle(q.bucket.commit(g)))
 		if q == &q.bucket.appending && len(g.members) > 1 {
 			time.Sleep(appendGap - time.Since(began))
 		}
 	}
+}
+
+func (q *queue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.members)
+}
+
+// settle follows a group's commit, and gives the members that it has ended. The others go into the next group.
+func (g group) settle(version object.Version, err error) (ended []*member) {
+	for _, m := range g.members {
+		switch {
+		case err != nil && object.AsRefusal(err).Reason == object.NoRoom && len(g.members) > 1:
+			m.goesAlone = true
+		case err == nil || object.AsRefusal(err).Reason != object.Conflict && !blamesCaller(err):
+			m.version = version
+			m.err = err
+			ended = append(ended, m)
+		case m.isRefused():
+			ended = append(ended, m)
+		}
+	}
+	return ended
 }
 
 // finish takes members out of the queue, and wakes their calls.

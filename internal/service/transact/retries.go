@@ -20,10 +20,10 @@ type Key struct {
 	Request object.Hash
 }
 
-// NewKey makes the Key of a request to a service.
-func NewKey(service object.Name, key string, request []byte) *Key {
+// ReceiptOf is the ID of an Idempotency-Key at a service.
+func ReceiptOf(service object.Name, key string) object.ReceiptID {
 	sum := object.Sum([]byte(string(service) + "\x00" + key))
-	return &Key{ID: object.ReceiptID(sum[:]), Request: object.Sum(request)}
+	return object.ReceiptID(sum[:])
 }
 
 type keptAnswer struct {
@@ -92,22 +92,19 @@ func (b *bucket) answersPurpose() string { return "answers " + b.name }
 // IsRetry reports whether a call with this one's key has taken effect.
 func (c *Call) IsRetry() bool { return c.bucket.hasReceipt(c.key) }
 
-// Replay gives what an earlier call with this one's key was answered, and the version that it wrote. That is zero if the box knows of none.
-func (c *Call) Replay(ctx context.Context) (answer []byte, written object.Version, err error) {
-	if c.key == nil {
-		return nil, 0, nil
-	}
-	b := c.bucket
-	receipt, found := b.Ledger.Receipt(c.key.ID)
+// Replay gives what the call that took effect under a key was answered, and the version that it wrote.
+func (m *Manager) Replay(ctx context.Context, bucket string, key *Key) (answer []byte, written object.Version, err error) {
+	b := m.bucket(bucket)
+	receipt, found := b.Ledger.Receipt(key.ID)
 	if !found {
-		return nil, 0, nil
+		return nil, 0, object.Refuse(object.NotNow, "a call with this Idempotency-Key took effect an hour ago, and its answer has just been dropped")
 	}
 	answers, err := b.readAnswers(ctx, receipt.Answers)
 	if err != nil {
 		return nil, 0, object.Refuse(object.NotNow, "a call with this Idempotency-Key has taken effect, but its answer can't be read now: %v", err)
 	}
 	for _, kept := range answers {
-		if kept.ID == c.key.ID && kept.Asked == c.key.Request {
+		if kept.ID == key.ID && kept.Asked == key.Request {
 			return kept.Stdout, receipt.Position, b.Ledger.Save(ctx, receipt.Position)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package transact makes a call to a service one serialisable transaction over its bucket's writable names.
 //
 // A call runs without asking anybody, and notes what it reads (look.go). If it has changed anything it then joins its bucket's
-// queue at this box (queue.go), where later calls can read its writes. The head of the queue goes to the ledger as one entry,
+// queue at this box (queue.go), where later calls can read its writes (queued.go). The head of the queue goes to the ledger as one entry,
 // on the condition that what those calls read is unchanged (group.go, commit.go). So one round trip serves any number of calls,
 // even if all of them write one name. Nothing is answered before what it rests on has been committed.
 //
@@ -14,7 +14,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/api"
@@ -31,6 +33,8 @@ type Ledger interface {
 	object.NewestRecords
 	At(object.Name, object.Version) (object.Record, bool)
 	Forgotten(object.Name) object.Version
+	LastWritten(object.Name) object.Version
+	Now() time.Time
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	Receipt(object.ReceiptID) (object.Receipt, bool)
@@ -76,6 +80,7 @@ type bucket struct {
 	// Calls that only append have a queue of their own, so that no conflict holds them up.
 	ordered, appending queue
 	turns              *turns
+	writers            *lru.Cache[string, writer]
 }
 
 func (m *Manager) bucket(name string) *bucket {
@@ -84,6 +89,7 @@ func (m *Manager) bucket(name string) *bucket {
 	b := m.buckets[name]
 	if b == nil {
 		b = &bucket{Manager: m, name: name, turns: newTurns()}
+		b.writers, _ = lru.New[string, writer](rememberedWriters) // fails only for a size below one
 		b.ordered.bucket = b
 		b.appending.bucket = b
 		m.buckets[name] = b
@@ -95,6 +101,8 @@ func (m *Manager) bucket(name string) *bucket {
 type Changes struct {
 	Files   map[string][]byte
 	Removed []string
+	// Sources has the key that each of Files was moved or edited from, if any. It keeps that file's headers.
+	Sources map[string]string
 	// Appends are by folder, with its final slash.
 	Appends map[string][]byte
 }
@@ -124,6 +132,7 @@ func (c *Conflict) Error() string { return "/objects/" + c.Subject.Key + " chang
 type Call struct {
 	bucket *bucket
 	key    *Key
+	caller Caller
 	// MayHandOver has Look give ErrContended, if the call would do better at another box.
 	MayHandOver bool
 	// expectsToWrite has a run read the newest of everything, queued writes included. Otherwise it reads as of position, and nothing disturbs it.
@@ -136,14 +145,18 @@ type Call struct {
 	isTorn                   bool
 	hasAskedForTurn, hasTurn bool
 	isLastRun                bool
+	// committedOnly are the subjects for which a run waits until their queued writes have been committed.
+	committedOnly map[object.Subject]bool
+	// waited is how long this run has waited for commits.
+	waited time.Duration
 }
 
 // Begin starts a call, once no other with its key is in hand. key may be nil. The caller must End it.
-func (m *Manager) Begin(ctx context.Context, bucket string, key *Key, expectsToWrite bool) (*Call, error) {
+func (m *Manager) Begin(ctx context.Context, bucket string, key *Key, by Caller, expectsToWrite bool) (*Call, error) {
 	if err := m.claim(ctx, key); err != nil {
 		return nil, err
 	}
-	return &Call{bucket: m.bucket(bucket), key: key, expectsToWrite: expectsToWrite}, nil
+	return &Call{bucket: m.bucket(bucket), key: key, caller: by, expectsToWrite: expectsToWrite, committedOnly: map[object.Subject]bool{}}, nil
 }
 
 // BeginRun comes before each run of the service.
@@ -153,6 +166,7 @@ func (c *Call) BeginRun() {
 	c.beganConfirmed = c.confirmed
 	c.reads = map[object.Subject]reading{}
 	c.isTorn = false
+	c.waited = 0
 	c.hasAskedForTurn = false
 }
 
@@ -173,15 +187,22 @@ func (c *Call) Commit(ctx context.Context, changes Changes, answer []byte) (obje
 	if err := m.size.check(); err != nil {
 		return 0, err
 	}
-	return c.await(m, c.endTurn) // the next in line can read these writes as soon as they are queued
+	isKept := func(subject object.Subject, r reading) bool { return r.from != nil && m.writes[subject.Key] == nil }
+	if err := c.rejectQueued(ctx, isKept); err != nil {
+		return 0, err
+	}
+	return c.await(m)
 }
 
 // Verify returns once all that the run has read so far is committed, and was true at one moment since the call began.
 func (c *Call) Verify(ctx context.Context) error { return c.verify(ctx, c.endTurn) }
 
 // PrepareToSend is Verify for a run that goes on, and won't be run again. It keeps its turn, and reads nothing that is out of date from then on.
+// Its reads must hold now, and not just at some moment of the call.
 func (c *Call) PrepareToSend(ctx context.Context) error {
 	c.isLastRun = true
+	c.confirmed = false
+	c.beganConfirmed = false
 	return c.verify(ctx, func() {})
 }
 
@@ -190,30 +211,21 @@ func (c *Call) verify(ctx context.Context, beforeWait func()) error {
 	if len(c.reads) == 0 && c.key == nil {
 		return nil
 	}
-	for subject, r := range c.reads {
-		if !r.isQueued {
-			continue
-		}
-		m := newMember(ctx, c, Changes{}, nil)
-		if m.size.check() != nil {
-			c.expectsToWrite = false // so the next run reads only what is committed, which needs no entry
-			return &Conflict{Subject: subject}
-		}
-		_, err := c.await(m, beforeWait)
+	if err := c.rejectQueued(ctx, func(_ object.Subject, r reading) bool { return r.isQueued }); err != nil {
 		return err
 	}
 	beforeWait()
 	if c.isSnapshot() {
 		return nil
 	}
-	if err := c.confirm(ctx); err != nil {
+	if err := c.Confirm(ctx); err != nil {
 		return err
 	}
 	return c.bucket.test(c.reads, c.key, c.isTorn, c.bucket.newSnapshot(), overlay{})
 }
 
-// confirm returns once the box has all that was acknowledged before the call began.
-func (c *Call) confirm(ctx context.Context) error {
+// Confirm returns once the box has all that was acknowledged before the call began.
+func (c *Call) Confirm(ctx context.Context) error {
 	if c.confirmed {
 		return nil
 	}

@@ -18,6 +18,8 @@ const (
 	contendedFor = 10 * time.Second
 	// turnWait is well within a call's running time. A call that has waited so long goes on, and risks a conflict.
 	turnWait = 2 * time.Second
+	// gatherTime is how long a group waits for the calls that are taking turns to join it.
+	gatherTime = 250 * time.Millisecond
 	// maxContended subjects, and the positions of this box's last maxOwnCommits, are remembered for each bucket.
 	maxContended  = 1024
 	maxOwnCommits = 256
@@ -31,12 +33,13 @@ type contention struct{ until, elsewhereUntil time.Time }
 
 type turns struct {
 	turn       chan struct{} // full during one
+	hurry      chan struct{} // full if a run waits for the next group
 	contended  *lru.Cache[object.Subject, contention]
 	ownCommits *lru.Cache[object.Version, bool]
 }
 
 func newTurns() *turns {
-	t := &turns{turn: make(chan struct{}, 1)}
+	t := &turns{turn: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
 	t.contended, _ = lru.New[object.Subject, contention](maxContended) // fails only for a size below one
 	t.ownCommits, _ = lru.New[object.Version, bool](maxOwnCommits)
 	return t
@@ -81,5 +84,28 @@ func (c *Call) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
 		<-c.bucket.turns.turn
+	}
+}
+
+// gather gives the calls that wait for the turn some time to have it, for as long as they add to the queue.
+func (t *turns) gather(queued func() int) {
+	late := time.After(gatherTime)
+	for before := 0; before < queued(); {
+		before = queued()
+		select {
+		case t.turn <- struct{}{}: // which comes after all that were waiting
+			<-t.turn
+		case <-t.hurry:
+			return
+		case <-late:
+			return
+		}
+	}
+}
+
+func (t *turns) endGathering() {
+	select {
+	case t.hurry <- struct{}{}:
+	default:
 	}
 }

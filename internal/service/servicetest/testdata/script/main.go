@@ -12,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -49,6 +50,26 @@ func do(verb, key, value string) (string, error) {
 		if err == nil && value != "" {
 			os.Stat("/objects/" + value)
 		}
+	case "within": // an open folder
+		folder, err := os.OpenRoot(path)
+		if err != nil {
+			return "", err
+		}
+		text, err := folder.ReadFile(value)
+		return string(text), err
+	case "hold": // a file, unless it was written within the hour
+		about, err := os.Stat(path)
+		if err == nil && time.Since(about.ModTime()) < time.Hour {
+			return fmt.Sprint("held by ", about.Sys().(*syscall.Stat_t).Ino), nil
+		}
+		return write(path, os.O_TRUNC, "")
+	case "need":
+		if _, err := os.Stat(path); err != nil {
+			os.Exit(1)
+		}
+	case "open":
+		_, err := os.OpenFile(path, os.O_RDWR, 0)
+		return "ok", err
 	case "put":
 		return write(path, os.O_TRUNC, value)
 	case "push":
