@@ -72,8 +72,7 @@ func inCookies(header string, name object.Name) iter.Seq[string] {
 		left := maxCookies
 		var other string
 		var hasOther bool
-		for cookie := range strings.SplitSeq(header, ";") {
-			key, text, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+		for key, text := range session.Cookies(header) {
 			switch {
 			case !strings.HasPrefix(key, cookiePrefix):
 			case claimsToCover(text, name):
