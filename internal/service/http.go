@@ -250,6 +250,6 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 
 func (s *Services) setCookies(w http.ResponseWriter, service object.Name, jar *session.Jar) {
 	if !s.Catalog.Bucket(service.Bucket()).NoCookie {
-		w.Header()["Set-Cookie"] = jar.SetCookies()
+		w.Header()["Set-Cookie"] = append(w.Header()["Set-Cookie"], jar.SetCookies()...)
 	}
 }
