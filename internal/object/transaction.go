@@ -36,6 +36,8 @@ const (
 	FileVersion   Aspect = iota // a file's newest version, or zero if there is no such file
 	FolderExists                // 1 if a folder has any file below it, or else zero
 	FolderEntries               // a hash of what is directly in a folder
+	// FolderUnfilled is only for a Read, from the ledger's format 5 on. Its State is a position since which no file has been put below a writable folder.
+	FolderUnfilled
 )
 
 // A Subject is something that can be read. A folder's Key is "" or ends in a slash.
@@ -60,6 +62,8 @@ type Sighting struct {
 	// Newest is the highest version among the records that were looked at, deletions included. Listed counts those, for a folder.
 	Newest Version
 	Listed int
+	// Witness is, for FolderExists, the file that was found. While that holds, so does this.
+	Witness Read
 }
 
 // NewestRecords is a catalogue, as far as Look needs one. Its records may be deletions.
@@ -94,6 +98,7 @@ func (s Subject) Look(in NewestRecords, bucket string, maxListed int) (found Sig
 		if record.Deleted {
 			continue
 		}
+		found.Witness = Read{Subject: Subject{Key: record.Name.Key()}, State: uint64(record.Version)}
 		entry, isFolder := EntryOf(after[len(path):])
 		found.Entries = append(found.Entries, entry)
 		if isFolder {
