@@ -13,24 +13,28 @@ import (
 )
 
 const (
-	// roundGap is the least time between the rounds that one box sends up the tree. All who wait meanwhile, its own
-	// readers and its children, share the next. So no load makes the leader's work exceed 20 probes a second.
-	roundGap = 50 * time.Millisecond
-	// roundRetry is how long a round may take to be answered before there is another, and a backup parent is asked as well.
+	// roundRetry is how long a round may take to be answered before there is another, and a backup parent may be asked as well.
 	roundRetry = 400 * time.Millisecond
 	// calibrationGap is the least time between a box's challenges to others whose word it can't check.
 	calibrationGap = replica.RenewEvery / 2
 )
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough
-// holds, or with ctx's error. It takes no ordinary box's word for that, and asks for a lease renewal to come early.
+// holds, or with ctx's error. It takes no ordinary box's word for that, and asks for a lease renewal to come early, unless the voters are strained.
 func (f *Follower) Confirm(ctx context.Context, enough func() bool) error {
+	return f.confirm(ctx, f.replica.Moved, true, enough)
+}
+
+// confirm is Confirm for a caller that need only be woken by some signal.
+func (f *Follower) confirm(ctx context.Context, changes *replica.Signal, mayRest bool, enough func() bool) error {
 	since := time.Now()
 	confirmed := func() bool { return !f.replica.Lease.Proven().Before(since) || enough() }
 	for {
-		f.joinRound("", poll{WantRenewal: true})
+		if !mayRest || !f.strain.isResting() {
+			f.joinRound("", poll{WantRenewal: true})
+		}
 		attempt, cancel := context.WithTimeout(ctx, roundRetry)
-		err := f.replica.Moved.Until(attempt, confirmed)
+		err := changes.Until(attempt, confirmed)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err
@@ -63,7 +67,7 @@ func (f *Follower) joinRound(asker roster.Box, p poll) *round {
 func (f *Follower) answerChallenge(ctx context.Context, asker roster.Box, p poll, arrived time.Time) proof.Proof {
 	if f.notary.trusted {
 		if p.WantRenewal {
-			_ = f.Confirm(ctx, func() bool { return false }) // the statement says how it went
+			_ = f.confirm(ctx, &f.replica.Lease.Renewed, false, func() bool { return false }) // the statement says how it went
 		}
 		return f.notary.sign(p.Challenge, arrived)
 	}
@@ -72,45 +76,6 @@ func (f *Follower) answerChallenge(ctx context.Context, asker roster.Box, p poll
 		return proof.Proof{}
 	}
 	return joined.await(ctx)
-}
-
-// sendRounds passes each round up the tree, or renews the lease if this box leads.
-func (f *Follower) sendRounds(ctx context.Context) {
-	var requests sync.WaitGroup // each ends within its timeouts, and they are spaced
-	defer requests.Wait()
-	for {
-		select {
-		case <-f.roundWanted:
-		case <-ctx.Done():
-			return
-		}
-		next := f.takeRound()
-		if next == nil {
-			continue
-		}
-		parent := f.Parent()
-		if _, leading := f.voting(); leading {
-			f.renewLease(ctx)
-		} else if parent != "" {
-			next.close()
-			requests.Go(func() { f.challenge(ctx, parent, next) })
-			requests.Go(func() {
-				isLate := f.net.Link(parent).Suspect || sleep.For(ctx, roundRetry)
-				if isLate && !next.isAnswered() {
-					f.challenge(ctx, anyOf(f.backupParents()), next)
-				}
-			})
-		}
-		sleep.For(ctx, roundGap)
-	}
-}
-
-func (f *Follower) takeRound() *round {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	next := f.nextRound
-	f.nextRound = nil
-	return next
 }
 
 // calibrateClocks challenges boxes whose word has outrun their proof. An honest one passes on statements
@@ -169,16 +134,16 @@ func (f *Follower) endChallenge(box roster.Box) {
 	delete(f.challenged, box)
 }
 
-// challenge sends a round to a box, and takes the freshness that comes back.
-func (f *Follower) challenge(ctx context.Context, box roster.Box, sent *round) {
+// challenge sends a round to a box, and takes the freshness that comes back. It reports whether that was the round's first answer.
+func (f *Follower) challenge(ctx context.Context, box roster.Box, sent *round) bool {
 	if box == "" {
-		return
+		return false
 	}
 	// The answer brings its own entries, since the poll that waits at the parent may be gathering a batch.
 	fed, _ := f.voting()
 	r, err := f.ask(ctx, box, poll{Bare: fed, WantRenewal: sent.renew, Challenge: sent.folded}, holdTime+answerTime)
 	if err != nil {
-		return
+		return false
 	}
 	if f.replica.Position() < r.position {
 		defer f.Expedite()()
@@ -187,9 +152,7 @@ func (f *Follower) challenge(ctx context.Context, box roster.Box, sent *round) {
 	}
 	answered := f.notary.calibrate(r.proof, sent.folded, sent.drawn)
 	f.adoptFreshness(r)
-	if answered && sent.isServedBy(r.proof, f.replica.Position()) { // otherwise the backup parent is still asked
-		sent.finish(r.proof)
-	}
+	return answered && sent.isServedBy(r.proof, f.replica.Position()) && sent.finish(r.proof)
 }
 
 // adoptFreshness takes on a box's freshness, as far as it is proven, if this box has everything that the other had.

@@ -80,6 +80,8 @@ type Follower struct {
 	contacts    contacts
 	adverts     adverts
 	window      window
+	waits       roundWaits
+	strain      strain
 	wanted      wantedSeries
 
 	mu       sync.Mutex

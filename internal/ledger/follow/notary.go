@@ -36,7 +36,7 @@ func (n *notary) current() proof.Proof {
 	defer n.mu.Unlock()
 	proven := n.replica.Lease.Proven()
 	if n.trusted && proven.After(n.bestAt) {
-		n.best = n.signLocked(proof.Challenge{}, n.began)
+		n.best = n.seal(n.stateLocked(proof.Challenge{}, n.began))
 		n.bestAt = proven
 	}
 	return n.best
@@ -45,23 +45,27 @@ func (n *notary) current() proof.Proof {
 // sign states what this box knows for certain, in answer to a challenge that arrived at some time. It gives none if it knows nothing.
 func (n *notary) sign(challenge proof.Challenge, arrived time.Time) proof.Proof {
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.signLocked(challenge, arrived)
+	statement, isKnown := n.stateLocked(challenge, arrived)
+	n.mu.Unlock() // before the signature, or every poll would queue behind all the challenges
+	return n.seal(statement, isKnown)
 }
 
-func (n *notary) signLocked(challenge proof.Challenge, arrived time.Time) proof.Proof {
+func (n *notary) stateLocked(challenge proof.Challenge, arrived time.Time) (_ proof.Statement, isKnown bool) {
 	n.forgetIfSuspendedLocked()
 	proven := n.replica.Lease.Proven() // after the clock's name, which must hold for it, and before the position, which must cover it
-	if proven.IsZero() {
-		return proof.Proof{}
-	}
-	statement := proof.Statement{
+	return proof.Statement{
 		Origin:     n.replica.Origin(),
 		Clock:      n.clock,
 		Position:   n.replica.Position(),
 		Complete:   proven.Sub(n.began),
 		Challenge:  challenge,
 		Challenged: arrived.Sub(n.began),
+	}, !proven.IsZero()
+}
+
+func (n *notary) seal(statement proof.Statement, isKnown bool) proof.Proof {
+	if !isKnown {
+		return proof.Proof{}
 	}
 	seal, err := n.replica.Signer.Sign(statement.Claim())
 	if err != nil {

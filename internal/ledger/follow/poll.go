@@ -81,6 +81,8 @@ type answer struct {
 	Fetching bool `cbor:"20,keyasint,omitempty"`
 	// Crowded means that the box has children enough, and the asker should follow another if it can.
 	Crowded bool `cbor:"21,keyasint,omitempty"`
+	// Strained means that the box, or one above it, is short of time for rounds.
+	Strained bool `cbor:"50,keyasint,omitempty"`
 	// Furthest is a signed head beyond Run, for an asker that is late. It is this box's own, or one that it was shown and is catching
 	// up with. That goes only with entries, so that it can't be passed round for ever. Number 22 was the same with no signature.
 	Furthest signedHead `cbor:"30,keyasint,omitzero"`
@@ -139,6 +141,7 @@ func (f *Follower) vouch(a *answer, arrived time.Time) {
 	asOf := f.replica.Lease.AsOf()
 	if !proven.IsZero() && time.Since(asOf) < replica.LeaseTime {
 		a.Confirmed = true
+		a.Strained = f.strain.isSaid()
 		a.AfterMs = millisecondsAfter(arrived, asOf)
 		a.ProvenAfterMs = millisecondsAfter(arrived, proven)
 		if a.Proof.Seal == nil {
@@ -202,6 +205,9 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	f.board.Compare(box, a.Board)
 	r.position = a.Position
 	r.crowded = a.Crowded
+	if a.Strained && box == f.Parent() {
+		f.hearStrain()
+	}
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
 	ahead := a.Confirmed || a.Position > p.Position

@@ -69,12 +69,14 @@ func (r *round) isServedBy(p proof.Proof, position object.Version) bool {
 	return renewed && position >= p.Statement.Position && pathChallenges <= maxPathChallenges
 }
 
-// finish gives the askers the first answer that comes.
-func (r *round) finish(p proof.Proof) {
+// finish gives the askers the first answer that comes, and reports whether this is it.
+func (r *round) finish(p proof.Proof) (isFirst bool) {
 	r.answerOnce.Do(func() {
 		r.answer = p.Through(r.challenges)
 		close(r.answered)
+		isFirst = true
 	})
+	return isFirst
 }
 
 func (r *round) isAnswered() bool {

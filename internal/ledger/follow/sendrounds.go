@@ -1,0 +1,161 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+// Every box's rounds end at the voters, so when those are busy, all rounds are late together.
+// A box therefore asks less often the longer the answers take.
+
+const (
+	// roundGap is the least time between the rounds that one box sends up the tree. All who wait meanwhile, its own
+	// readers and its children, share the next. So no load makes the leader's work exceed 20 probes a second.
+	roundGap = 50 * time.Millisecond
+	// roundsPerWait is how many rounds are sent in the time that one takes. Each hop adds an eighth to the mean wait.
+	roundsPerWait = 4
+	// maxRoundWait bounds the estimate of that time. A child's challenge is held for no longer.
+	maxRoundWait = holdTime
+	// maxUnhedged is more rounds than are sent between two hedges, and fewer than maxRoundChallenges.
+	maxUnhedged = 2 * int(maxRoundWait/roundGap)
+)
+
+// A roundSender passes a box's rounds up the tree.
+type roundSender struct {
+	*Follower
+	requests sync.WaitGroup // each ends within its timeouts, and they are spaced
+	unhedged chan *round    // those that have been sent, oldest first
+}
+
+// sendRounds passes each round up the tree, or renews the lease if this box leads.
+func (f *Follower) sendRounds(ctx context.Context) {
+	s := &roundSender{Follower: f, unhedged: make(chan *round, maxUnhedged)}
+	defer s.requests.Wait()
+	s.requests.Go(func() { s.hedgeLateRounds(ctx) })
+	for {
+		select {
+		case <-f.roundWanted:
+		case <-ctx.Done():
+			return
+		}
+		next := f.takeRound()
+		if next == nil {
+			continue
+		}
+		began := time.Now()
+		var gap time.Duration
+		parent := f.Parent()
+		if _, leading := f.voting(); leading {
+			f.renewLease(ctx)
+		} else if parent != "" {
+			next.close()
+			s.waits.noteSent(next.drawn)
+			s.requests.Go(func() { s.askParent(ctx, parent, next) })
+			select {
+			case s.unhedged <- next:
+			default:
+			}
+			gap = s.waits.estimate(next.drawn) / roundsPerWait
+			sleep.OrWake(ctx, gap, next.answered)
+		}
+		due := began.Add(max(roundGap, gap))
+		sleep.For(ctx, roundGap-time.Since(began))
+		f.NoteLateness(time.Since(due))
+	}
+}
+
+func (f *Follower) takeRound() *round {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.nextRound
+	f.nextRound = nil
+	return next
+}
+
+// askParent sends a round to the parent, or to a backup parent in place of a suspect.
+func (s *roundSender) askParent(ctx context.Context, parent roster.Box, sent *round) {
+	if s.net.Link(parent).Suspect {
+		parent = cmp.Or(anyOf(s.backupParents()), parent)
+	}
+	if s.challenge(ctx, parent, sent) {
+		s.waits.noteAnswer(sent.drawn, time.Now())
+	}
+}
+
+// hedgeLateRounds has a backup parent asked too when a round is late, but only once in the time that a round takes.
+func (s *roundSender) hedgeLateRounds(ctx context.Context) {
+	for {
+		var oldest *round
+		select {
+		case oldest = <-s.unhedged:
+		case <-ctx.Done():
+			return
+		}
+		sleep.OrWake(ctx, roundRetry-time.Since(oldest.drawn), oldest.answered)
+		if oldest.isAnswered() || s.strain.isResting() {
+			continue
+		}
+		rounds := []*round{oldest}
+		for range len(s.unhedged) {
+			rounds = append(rounds, <-s.unhedged)
+		}
+		s.requests.Go(func() { s.hedge(ctx, rounds) })
+		sleep.For(ctx, max(roundRetry, s.waits.estimate(time.Now())))
+	}
+}
+
+// hedge sends some rounds to a backup parent as one, just as a round carries children's challenges.
+func (s *roundSender) hedge(ctx context.Context, rounds []*round) {
+	all := newRound()
+	for _, r := range rounds {
+		all.challenges = append(all.challenges, r.folded)
+		all.renew = all.renew || r.renew
+	}
+	all.close()
+	if s.challenge(ctx, anyOf(s.backupParents()), all) {
+		for _, r := range rounds {
+			if r.finish(all.answer) {
+				s.waits.noteAnswer(all.drawn, time.Now()) // not from r.drawn, or each hedge would put off the next
+			}
+		}
+	}
+}
+
+// roundWaits estimates how long a round now takes. The zero value has seen none.
+type roundWaits struct {
+	mu sync.Mutex
+	// latest is how long the last answer took.
+	latest time.Duration
+	// unansweredSince is when the first round after that answer was sent, or zero.
+	unansweredSince time.Time
+}
+
+func (w *roundWaits) estimate(now time.Time) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait := w.latest
+	if !w.unansweredSince.IsZero() {
+		wait = max(wait, now.Sub(w.unansweredSince))
+	}
+	return min(wait, maxRoundWait)
+}
+
+func (w *roundWaits) noteSent(now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.unansweredSince.IsZero() {
+		w.unansweredSince = now
+	}
+}
+
+func (w *roundWaits) noteAnswer(sent, now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.latest = now.Sub(sent)
+	w.unansweredSince = time.Time{}
+}
