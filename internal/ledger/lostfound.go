@@ -184,16 +184,11 @@ func unsignedFolder(holder roster.Member) string {
 	return "-/" + string(holder.Box) + "/"
 }
 
-// lostFoundName is "lost+found/BUCKET/KEY@POSITION-ID": the name that an upload was meant for, where it was in its own history, and its id.
+// lostFoundName is that of an upload which was meant for a name.
 func lostFoundName(folder string, meant object.Name, p Provenance) object.Name {
 	meant = object.Name(strings.TrimPrefix(string(meant.WithoutQuery()), object.LostFound+"/"))
 	if _, err := object.ParseName(string(meant)); err != nil {
 		meant = ""
 	}
-	const idBytes = 4
-	name := fmt.Sprintf("%s/%s%s@%d-%x", object.LostFound, folder, cmp.Or(meant, "-/unnamed"), p.place().Position, p.Upload[len(p.Upload)-idBytes:])
-	if p.Upload.IsEncoded() {
-		name += ".compressed"
-	}
-	return object.Name(name)
+	return object.LostFoundName(folder+string(cmp.Or(meant, "-/unnamed")), p.place().Position, p.Upload)
 }
