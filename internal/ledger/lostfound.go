@@ -119,7 +119,7 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 	for _, o := range orphans {
 		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
 			r := intent.Record
-			disputed[r.Upload] = o.Disputed && intent.Provenance().place().Position <= l.catalog.Summary().Attestation().First
+			disputed[r.Upload] = o.Disputed && l.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
 			r.Name = lostFoundName("", r.Name, intent.Provenance())
 			uploads = append(uploads, intent.Provenance())
 			records = append(records, r)

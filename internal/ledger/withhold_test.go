@@ -9,9 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -143,30 +141,5 @@ func TestAParentThatProvesNothingKeepsNoBoxFromBecomingFresh(t *testing.T) {
 		})
 		n.start(victim)
 		n.within(15*time.Second, "the victim is fresh", func() bool { return n.at(victim).Status().Fresh })
-	})
-}
-
-// A build from before proofs gives the age of its confirmation, and nothing of how old the proven one is.
-func TestATrustedBoxOfAnEarlierBuildMakesNoBoxFresherThanItself(t *testing.T) {
-	simulate(t, shape{sites: 4, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}, func(n *network) {
-		leader := n.status().Leader
-		old := without([]roster.Box{"s2-0", "s3-0"}, leader)[0]
-		upgraded := without(n.inSite(old), old)[0]
-		n.kill(old)
-		defer n.Kill(old)
-		cut := time.Now()
-		wire.Handle(n.Add(n.members[old]), peer.KindLedgerPoll, func(ctx context.Context, _ roster.Member, poll fields) (fields, error) {
-			age := time.Since(cut)
-			sleep.For(ctx, 100*time.Millisecond)
-			return fields{positionKey: poll[positionKey], confirmedKey: wire.Encode(age < replica.LeaseTime), afterKey: wire.Encode(-age.Milliseconds())}, nil
-		})
-		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
-			ends := []roster.Box{from, to}
-			return slices.Contains(ends, old) == slices.Contains(ends, upgraded)
-		})
-		time.Sleep(10 * time.Second)
-		if n.at(upgraded).Status().Fresh {
-			n.Errorf("%s is fresh 10 s after its site was cut off", upgraded)
-		}
 	})
 }

@@ -10,7 +10,7 @@ That breaks P17 and the fourth promise. Any other entry could go in the same way
 **Fix.** The log is synced before its entries are shown, however long that takes, and at a start. A run whose sync fails is written again.
 At first a box waited only 250 ms, since the wait was in Raft's loop and a box with a hung disk was thought to have to serve. Now Raft applies on another goroutine, and a box whose sync is 2 s late answers 503.
 
-**Left.** `progress` is synced every 5 s, so a power cut that is followed by an old disk can hide that much.
+A power cut that is followed by an old disk was [mended later](k16-power-cut-and-old-disk-forget-a-deletion.md).
 
 **Test.** `TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted` in `lab/e2e/disks`. `TestNoEntryIsShownBeforeItIsSyncedHoweverSlowTheDisk` and `TestAReplicaSaysSoWhileASyncIsTwoSecondsLate` in `internal/ledger/replica`.
 

@@ -8,12 +8,10 @@
 
 **Fix.** The Go client leaves that part out when it compares them.
 
-**Open.** The tags still differ, so another client that compares them begins again. A 206 could spell the tag that the client holds, but one that resumed after its path was led away and back would then keep the old position,
-and a box that is behind could lead it back: `TestACopyFromBeforeAPathWasLedAwayAndBackGetsANewTag` forbids that.
-The earlier fix stays, since the old bug was worse: it served another bucket's bytes, and this only sends the right ones twice.
+The tags differed because the boxes' catalogues did. Those are now [made equal](upgraded-boxes-disagree-on-a-quota-and-lose-a-publish.md) when format 5 begins.
 
 **Test.** `TestAReadIsResumedAtABoxThatDatesItsPathDifferently` in `client`, which fails without the fix. The case passes on real boxes.
-`TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` in `internal/frontend/web` shows what is open.
+`TestABoxThatCountsAQuotaDifferentlyAcknowledgesNothingThatTheOthersRefuse` has a box whose row for a bucket differs.
 
 **Cost.** The Go client knows one part of a tag's form.
 

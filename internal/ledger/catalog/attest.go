@@ -40,6 +40,11 @@ func (s Summary) AwaitsComparison() bool {
 	return s.Format < Format4 || s.Upgraded && s.Format >= Format5
 }
 
+// MayHaveDiffered reports whether a box can be believed, that its catalogue had another result at a position.
+func (s Summary) MayHaveDiffered(at object.Version) bool {
+	return s.Upgraded && at <= s.Attestation().First
+}
+
 // awaitsFirstAttestation holds sweeps back, since each would take catalogues that differ further apart.
 func (s *Summary) awaitsFirstAttestation() bool { return s.Attested == nil && s.AwaitsComparison() }
 

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestProgressThatAnEarlierBuildRecordedStillCounts(t *testing.T) {
@@ -78,4 +81,23 @@ func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot(t *testing
 		}
 	}
 	must(t, r.Close())
+}
+
+func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot(t *testing.T) {
+	boot := func(dir string) *Replica {
+		return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Note: filepath.Join(t.TempDir(), "note")})
+	}
+	image := t.TempDir()
+	r := boot(t.TempDir())
+	commitUpTo(t, r, 3)
+	must(t, os.CopyFS(image, os.DirFS(r.dir)))
+	commitUpTo(t, r, 5)
+	must(t, r.Close())
+	r = boot(image)
+	defer r.Close()
+	var symptom error
+	if reached := max(r.Reached(), r.Noted()); reached < 5 {
+		symptom = fmt.Errorf("it remembers reaching only %d", reached)
+	}
+	knownbug.Expect(t, "k17-restored-image-serves-a-deleted-file", symptom)
 }

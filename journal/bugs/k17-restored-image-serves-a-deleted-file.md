@@ -1,0 +1,15 @@
+# k17-restored-image-serves-a-deleted-file: a box that was put back with its credentials served a deleted file
+
+**Found by** an independent check of the promises.
+
+**Showed.** It was marked stale.
+
+**Cause.** `progress` went back with the disk.
+
+**Fix.** The position is also noted in `/dev/shm`. The box refuses until it has that, or a leader confirms it.
+
+**Open.** After a reboot the machine has exactly the bytes that it would have after a power cut at the moment of the image. No rule can serve in one case and refuse in the other, and a box must serve after a power cut in a cut.
+
+**Test.** `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot`. `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` shows what is open.
+
+**Cost.** A write to memory for each batch.

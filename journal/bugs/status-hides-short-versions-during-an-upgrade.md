@@ -1,0 +1,13 @@
+# status-hides-short-versions-during-an-upgrade: status said that nothing was wrong
+
+**Found by** an independent tester of the operator's tools.
+
+**Showed.** 20 of 60 versions had one copy.
+
+**Cause.** Below format 4 an upgraded box watched no other holder.
+
+**Fix.** This build no longer runs beside 0.1.0, and refuses to try before it changes a disk. With every box restarted, the new format begins at the first leader, and waits for no box that is away. An upgrade from format 4 keeps its copysets, so repair and `status` go on.
+
+**Test.** `TestTheDisksOfEachEarlierFormatOpenWhole` in `lab/e2e/upgrade` sees the refusal. The case passes when it upgrades from `d7303520`.
+
+**Cost.** An upgrade from 0.1.0 stops the whole network for a moment.
