@@ -46,6 +46,7 @@ func (unknownClient) Unvouch()                              {}
 func (unknownClient) Kept() context.Context                 { return context.Background() }
 func (unknownClient) Place() Place                          { return Place{Opened: time.Now(), Arrived: time.Now()} }
 func (unknownClient) Fence() object.Version                 { return 0 }
+func (unknownClient) SeenOpen() object.Version              { return 0 }
 func (unknownClient) Heard() (time.Time, bool)              { return time.Now(), false }
 func (unknownClient) Limit(v object.Version) object.Version { return v }
 func (c unknownClient) HasLeft() bool                       { return c.request.Err() != nil }

@@ -22,7 +22,9 @@ type Peer interface {
 	IsWaitingAt(object.Version) bool
 	// HasLeft reports whether the client surely won't get an answer. In doubt, both this and IsWaitingAt are false.
 	HasLeft() bool
-	// Heard is when the request reached the box. Until it is whole, that goes by its header.
+	// SeenOpen is a position that the ledger had reached while the connection was still open. Unlike Fence, it rises in doubt too.
+	SeenOpen() object.Version
+	// Heard is when the request's header reached the box. The rest may have been sent by then too, and be held up behind it.
 	Heard() (at time.Time, isWhole bool)
 	// Limit is the highest fence that the request can have, given the present position. That is lower if a cut or a pause
 	// has held the request up, since its client may have left unseen.
@@ -49,7 +51,7 @@ func FenceOf(peer Peer, position object.Version) object.Fence {
 	if peer.IsWaitingAt(position) {
 		return object.Fence{Position: position, IsAwaited: true}
 	}
-	return object.Fence{Position: peer.Fence()}
+	return object.Fence{Position: min(position, peer.Fence())}
 }
 
 // OnBehalf names a request's client, who has shown a grant, as the caller of whatever is changed under the request's context.

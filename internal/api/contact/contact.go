@@ -22,6 +22,8 @@ const (
 	answerTrips = 4
 	// unaskedSilence is allowed on top when the box has not asked. The leader renews its lease every second.
 	unaskedSilence = 2 * time.Second
+	// pulseEvery is how often an idle box looks, so as to notice that it has been paused.
+	pulseEvery = 250 * time.Millisecond
 	// rememberedOutages bounds the list. Older ones are merged, which can only refuse a request.
 	rememberedOutages = 64
 )
@@ -59,13 +61,14 @@ type Watch struct {
 	confirmed time.Time
 	lastSign  time.Time
 	allowed   time.Duration
+	lastLook  time.Time
 	outages   []outage // oldest first
 }
 
 // New makes a Watch, which must be run.
 func New(cfg Config) *Watch {
 	position, _ := cfg.Progress()
-	return &Watch{cfg: cfg, wanted: make(chan struct{}, 1), position: position, lastSign: time.Now(), allowed: ShortestOutage}
+	return &Watch{cfg: cfg, wanted: make(chan struct{}, 1), position: position, lastSign: time.Now(), lastLook: time.Now(), allowed: ShortestOutage}
 }
 
 // Run watches until ctx ends.
@@ -73,6 +76,11 @@ func (w *Watch) Run(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { w.ask(ctx) })
+	asking.Go(func() {
+		for sleep.Tick(ctx, pulseEvery) {
+			w.look()
+		}
+	})
 	for ctx.Err() == nil {
 		changed := w.cfg.Changed()
 		w.look()
@@ -141,6 +149,10 @@ func (w *Watch) look() (silence time.Duration, isBusy bool) {
 	defer w.mu.Unlock()
 	position, confirmed := w.cfg.Progress()
 	now := time.Now()
+	if now.Sub(w.lastLook) >= ShortestOutage+pulseEvery {
+		w.addLocked(outage{position: w.position, ended: now})
+	}
+	w.lastLook = now
 	isBusy = w.requests > 0
 	silence = min(now.Sub(w.lastSign), now.Sub(w.busySince))
 	if position == w.position && !confirmed.After(w.confirmed) {

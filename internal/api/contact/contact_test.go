@@ -89,6 +89,22 @@ func TestARequestThatLayUnreadThroughAPauseMayReplaceOnlyWhatCameBefore(t *testi
 	})
 }
 
+func TestAnIdleBoxNoticesAPauseOfASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		position := object.Version(10)
+		paused := New(Config{ // and so not running
+			Progress:  func() (object.Version, time.Time) { return position, time.Time{} },
+			RoundTrip: func() time.Duration { return 0 },
+		})
+		heard := time.Now()
+		time.Sleep(time.Second)
+		position++
+		if got := paused.Limit(heard, position); got != 10 {
+			t.Errorf("the limit is %d", got)
+		}
+	})
+}
+
 func TestARequestThatIsOnlySlowHasNoLimitHoweverFarTheVotersAre(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 80 * time.Millisecond, 700 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {

@@ -119,6 +119,8 @@ func (v view) Place() api.Place {
 
 func (v view) Fence() object.Version { return object.Version(v.writes[v.number].connectionFence) }
 
+func (v view) SeenOpen() object.Version { return v.Fence() }
+
 func (v view) Heard() (time.Time, bool) { return time.Time{}, true }
 
 func (v view) Limit(position object.Version) object.Version { return position }

@@ -23,6 +23,7 @@ func (c stillClient) Place() api.Place                      { return api.Place{O
 func (c stillClient) Heard() (time.Time, bool)              { return c.opened, true }
 func (c stillClient) Limit(v object.Version) object.Version { return cmp.Or(c.limit, v) }
 func (c stillClient) IsWaitingAt(object.Version) bool       { return !c.isHidden }
+func (stillClient) SeenOpen() object.Version                { return 90 }
 func (stillClient) HasLeft() bool                           { return false }
 func (stillClient) Fence() object.Version                   { return 0 }
 
@@ -65,6 +66,15 @@ func TestAWriteThatMayHaveBeenAnsweredGivesWayOnlyToTheNextOnItsConnection(t *te
 	}
 	if got := fenceAfter(t, pipelined, stillClient{opened: pipelined.opened.Add(time.Second), isHidden: true}); got != 0 {
 		t.Errorf("one on a newer connection has the fence %d", got)
+	}
+}
+
+func TestANewNameFromAClientThatNeverStopsSendingHasARecentFence(t *testing.T) {
+	for limit, want := range map[object.Version]object.Version{0: 90, 10: 10} {
+		encoder := api.WithClient(t.Context(), stillClient{isHidden: true, limit: limit})
+		if fence, err := New(farOn{}).Join(encoder, "live/7.ts").Fence(nil); fence.Position != want {
+			t.Errorf("with the limit %d, it got %+v and %v", limit, fence, err)
+		}
 	}
 }
 

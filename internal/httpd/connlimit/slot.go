@@ -18,6 +18,8 @@ type Slot struct {
 	Accepted time.Time
 	// Fence is the port's own: a position in the ledger at which the client had yet to leave.
 	Fence atomic.Uint64
+	// SeenOpen is the port's too: a position at which that leaving had yet to be seen.
+	SeenOpen atomic.Uint64
 	// Kept ends when the connection is evicted or closed.
 	Kept context.Context
 

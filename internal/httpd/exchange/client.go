@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -47,18 +48,20 @@ func (x *Exchange) Place() api.Place {
 	return place
 }
 
-// noteHeard asks the kernel, since a box that was paused reads a request long after it came.
-func (x *Exchange) noteHeard() {
-	var unread time.Duration
-	if x.conn.Socket.Received() > 0 { // or the kernel won't say
-		unread = x.conn.Socket.SinceData()
+// noteArrival is for a request that may change something. It asks the kernel, since a box that was paused reads one long after it came.
+func (x *Exchange) noteArrival() {
+	position := x.port.Fences.Position()
+	if !x.conn.Socket.HungUp() {
+		raise(&x.conn.Slot.SeenOpen, position)
 	}
-	x.heard.Store(int64(time.Since(x.opened) - unread))
+	if x.conn.Socket.Received() > 0 { // or the kernel won't say
+		x.layUnread = max(0, x.conn.Socket.SinceData()-time.Since(x.opened))
+	}
 }
 
 // Heard implements api.Peer.
 func (x *Exchange) Heard() (at time.Time, isWhole bool) {
-	return x.opened.Add(time.Duration(x.heard.Load())), x.hasWholeRequest.Load()
+	return x.opened.Add(-x.layUnread), x.hasWholeRequest.Load()
 }
 
 // Limit implements api.Peer.
@@ -85,15 +88,25 @@ func (x *Exchange) Fence() object.Version {
 func (x *Exchange) IsWaitingAt(position object.Version) bool {
 	// A client that is found waiting may leave at once, and send its next write on a new connection.
 	x.port.Fences.Advance()
-	if x.stream.MayHaveLeft() || x.HasLeft() {
+	mayHaveLeft := x.stream.MayHaveLeft()
+	if x.HasLeft() {
 		return false
 	}
-	fence := &x.conn.Slot.Fence
-	for was := fence.Load(); was < uint64(position); was = fence.Load() {
-		fence.CompareAndSwap(was, uint64(position))
+	raise(&x.conn.Slot.SeenOpen, position)
+	if !mayHaveLeft {
+		raise(&x.conn.Slot.Fence, position)
 	}
-	return true
+	return !mayHaveLeft
 }
+
+func raise(mark *atomic.Uint64, position object.Version) {
+	for was := mark.Load(); was < uint64(position); was = mark.Load() {
+		mark.CompareAndSwap(was, uint64(position))
+	}
+}
+
+// SeenOpen implements api.Peer.
+func (x *Exchange) SeenOpen() object.Version { return object.Version(x.conn.Slot.SeenOpen.Load()) }
 
 // beforeAnswer matters to a request that may have changed something. Whatever its client sends after the answer may replace that.
 func (x *Exchange) beforeAnswer() {

@@ -56,8 +56,8 @@ type Exchange struct {
 	// isDirect is set if a Reader has the request.
 	isDirect, isSigned bool
 	held, vouched      atomic.Int64
-	// heard is how long after opened the request's last bytes reached the box. It is negative if they had lain unread.
-	heard atomic.Int64
+	// layUnread is how long before opened the request had reached the box, at least.
+	layUnread time.Duration
 
 	watch
 }
@@ -119,7 +119,7 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	x.conn.Slot.Begin(r.Body == nil)
 	x.Hold(bytes)
 	if !x.isRead {
-		x.noteHeard()
+		x.noteArrival()
 		defer x.port.Fences.Attend()()
 	}
 	isWhole = x.handle() && x.parts.response.finish()
@@ -192,9 +192,6 @@ func (b body) Read(p []byte) (int, error) {
 	slot.Moved(n)
 	if err == io.EOF {
 		slot.WaitsForBox(true)
-	}
-	if err == io.EOF && !b.x.hasWholeRequest.Load() {
-		b.x.noteHeard()
 	}
 	if err != nil {
 		b.x.hasWholeRequest.Store(true)

@@ -107,7 +107,7 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 }
 
 // wasRemoved reports whether a publisher has deleted a file's name since that last had the file, whatever it has published there since.
-// A later release calls a deletion off, unless it was this very file that was taken down.
+// It passes over the deletion of another release's file, if a release has since given the name one again.
 func (c *Catalog) wasRemoved(file object.Record) bool {
 	isDeployedSince := false
 	isTakenDown := false
@@ -119,9 +119,9 @@ func (c *Catalog) wasRemoved(file object.Record) bool {
 			isTakenDown = isTakenDown || c.isPublishersDeletion(r)
 		case object.SameFile(r, file):
 			return isTakenDown
-		default:
+		case r.Stored != 0:
 			isTakenDown = false
-			isDeployedSince = isDeployedSince || r.Stored != 0
+			isDeployedSince = true
 		}
 	}
 	return false

@@ -181,7 +181,13 @@ func TestARollbackKnowsOfATakedownWhateverWasPublishedInItsPlace(t *testing.T) {
 	}{
 		"a notice":          {then: func(s *site) { s.write("leak", 9) }, isRemoved: true},
 		"a deployed notice": {then: func(s *site) { s.deploy(s.stage("leak", 9)) }, isRemoved: true},
-		"the same file":     {then: func(s *site) { s.write("leak", 1) }},
+		"a deployed notice, though it had been overwritten first": {isRemoved: true, then: func(s *site) {
+			s.write("leak", 1)
+			s.write("leak", 8)
+			s.write("leak", 0)
+			s.deploy(s.stage("leak", 9))
+		}},
+		"the same file": {then: func(s *site) { s.write("leak", 1) }},
 	} {
 		s := newSiteOf(t, Format5)
 		leak := s.stage("leak", 1)
