@@ -6,7 +6,7 @@
 
 **Cause.** A copy had its source's date, so that [a mirror would miss no slow upload](s3-mirror-misses-a-slow-upload.md).
 
-**Fix.** From format 5 a copy is dated at its commit, and the ledger notes that date beside its source. An upload that began before it is dated at its own commit. If the source is replaced while the copy is being made, the copy is dated just before the new version.
+**Fix.** From format 5 a copy is dated at its commit, and the ledger notes that date beside its source. An upload that began before it is dated just after it. If the source is replaced while the copy is being made, the copy is dated just before the new version.
 
 **Test.** `TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion` in `internal/ledger/catalog`.
 

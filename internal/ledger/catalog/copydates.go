@@ -42,7 +42,9 @@ func (s *step) datedAfterCopies(r, previous object.Record) object.Record {
 	}
 	copiedMs, _ := get[int64](&s.View, settings, copiedKey(&previous))
 	if copiedMs >= r.DateUnixMs() {
-		r.Dating.AheadMs = max(0, copiedMs+1-r.PublishedUnixMs)
+		// No later than is needed, since a sync from a disk misses a change that was made before this date. Some tools go by whole seconds.
+		const secondMs = 1000
+		r.Dating.AheadMs = max(copiedMs+1, min(copiedMs+secondMs, r.PublishedUnixMs)) - r.PublishedUnixMs
 	}
 	return r
 }

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion(t *testing.T) {
@@ -36,4 +38,27 @@ func TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion(t *testing.T) {
 			t.Error("a note of the copy outlives its source")
 		}
 	}
+}
+
+// missedEdit has a file change on its publisher's disk during an upload that lasts from 2 to 20 s. The old version is copied at 5 s.
+func missedEdit(t *testing.T, editedMs int64) error {
+	s := newSiteOf(t, Format5)
+	source := &object.Source{Name: "app/fares", Version: s.write("fares", 1)}
+	s.order(Command{Op: OpPublish, Record: object.Record{Name: "app/mirror", PublishedUnixMs: 5000, Copied: source}})
+	s.order(Command{Op: OpPublish, Record: object.Record{Name: source.Name, BeganUnixMs: 2000, PublishedUnixMs: 20_000}})
+	uploaded, _ := s.Before(source.Name, anyVersion)
+	if uploaded.DateUnixMs() >= editedMs {
+		return fmt.Errorf("the upload is dated %d, so a sync takes the edit of %d to have been sent", uploaded.DateUnixMs(), editedMs)
+	}
+	return nil
+}
+
+func TestAnUploadIsDatedBeforeAnEditThatFollowedACopy(t *testing.T) {
+	if err := missedEdit(t, 7000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed(t *testing.T) {
+	knownbug.Expect(t, "s3-copy-postdates-anothers-upload", missedEdit(t, 3000))
 }
