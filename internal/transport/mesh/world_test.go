@@ -79,6 +79,7 @@ func newWorld(t testing.TB) *world {
 	}
 	w := &world{t: t, authority: authority, hosts: map[string]*host{}}
 	w.members.Store(roster.New(nil))
+	t.Cleanup(func() { time.Sleep(time.Microsecond) }) // a dial that has just begun is asleep, and a bubble's time ends with its test
 	w.oneWay = func(a, b roster.Site) time.Duration {
 		if a == b {
 			return time.Millisecond
