@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -40,5 +41,29 @@ func TestBoxesThatAllStartWithADifferentRottenPageMendEachOther(t *testing.T) {
 		if !n.each(n.all, func(r *run) bool { return len(r.Settings("large/")) == settings }) {
 			n.Error("settings were lost")
 		}
+	})
+}
+
+func TestBoxesThatAllSetTheirLedgersAsideTakeThemBackOnceTheFaultHasPassed(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1, remembers: true}, func(n *network) {
+		last := n.publish(n.all[0], "maps/north")
+		time.Sleep(5 * time.Second)
+		n.kill(n.all...)
+		packs, _ := filepath.Glob(filepath.Join(n.dir, "*", "*.packs", "*"))
+		for _, pack := range packs {
+			n.require(os.Rename(pack, pack+".away"))
+		}
+		n.start(n.all...)
+		time.Sleep(30 * time.Second)
+		if n.status().Position != 0 {
+			n.Fatal("some box did not notice")
+		}
+		packs, _ = filepath.Glob(filepath.Join(n.dir, "*", "aside-*", "*.packs", "*"))
+		for _, pack := range packs {
+			n.require(os.Rename(pack, strings.TrimSuffix(pack, ".away")))
+		}
+		n.seen(time.Minute, last, n.all)
+		n.settle(3)
+		n.publish(n.all[1], "maps/next")
 	})
 }

@@ -91,8 +91,8 @@ func reachedBy(aside string) (reached object.Version, isAside bool) {
 
 // An Aside is a history that was set aside, and whose checkpoint's manifest is sound.
 type Aside struct {
-	dir      string
-	Manifest tables.Manifest
+	dir string
+	tables.Remnant
 }
 
 // FurthestAside gives the one that had got furthest, if the replica still lacks some of it, and no leader has confirmed another.
@@ -102,11 +102,11 @@ func (r *Replica) FurthestAside() (_ Aside, exists bool) {
 	}
 	all, _ := SetAside(r.dir) // the caller asks again
 	for _, dir := range slices.Backward(all) {
-		m, err := tables.ManifestAt(filepath.Join(dir, CatalogFile))
+		remnant, err := tables.RemnantAt(filepath.Join(dir, CatalogFile))
 		reached, _ := reachedBy(dir)
-		isOurs := catalog.CheckpointOf(m).Origin == r.Origin() && r.Origin() != 0 && object.Epoch(reached) == object.Epoch(r.Reached())
+		isOurs := catalog.CheckpointOf(remnant.Manifest).Origin == r.Origin() && r.Origin() != 0 && object.Epoch(reached) == object.Epoch(r.Reached())
 		if err == nil && isOurs && reached > r.Position() {
-			return Aside{dir: dir, Manifest: m}, true
+			return Aside{dir: dir, Remnant: remnant}, true
 		}
 	}
 	return Aside{}, false

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
-	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/ledger/replica"
 )
 
 // takeBackEvery is how long a box that has set its history aside waits for another box's, before each try at mending its own.
@@ -28,7 +28,7 @@ func (s *Service) takeBack(ctx context.Context) {
 	}
 	var err error
 	if s.Replica.Position() < catalog.CheckpointOf(aside.Manifest).Mark.Position {
-		err = s.assemble(ctx, aside.Manifest)
+		err = s.assemble(ctx, aside)
 	}
 	if err == nil {
 		err = s.Replica.Replay(aside)
@@ -42,17 +42,20 @@ func (s *Service) takeBack(ctx context.Context) {
 }
 
 // assemble adopts one of this box's own checkpoints, with each page that it lacks from whichever box has that.
-func (s *Service) assemble(ctx context.Context, m tables.Manifest) error {
+func (s *Service) assemble(ctx context.Context, aside replica.Aside) error {
 	for {
-		missing, err := s.store.Expect(m)
+		missing, err := s.store.Expect(aside.Manifest)
 		if err != nil {
 			return err
 		}
 		if len(missing) == 0 {
-			return s.Replica.Adopt(m)
+			return s.Replica.Adopt(aside.Manifest)
 		}
 		for _, page := range missing {
-			data := s.fetchFromAny(ctx, page)
+			data := aside.Page(page) // its error may have passed
+			if data == nil {
+				data = s.fetchFromAny(ctx, page)
+			}
 			if data == nil {
 				return fmt.Errorf("no box in reach has page %x", page[:8])
 			}

@@ -78,15 +78,24 @@ func decodeRoot(data []byte) (root, error) {
 	return wire.DecodeRow[root](body)
 }
 
-// ManifestAt reads that of a store that is closed, whatever has become of its pages.
-func ManifestAt(path string) (Manifest, error) {
+// A Remnant is a store that is closed, and whose root is sound, whatever has become of its pages.
+type Remnant struct {
+	root
+	path string
+}
+
+// RemnantAt reads a store's root.
+func RemnantAt(path string) (Remnant, error) {
 	data, err := readRoot(path)
 	if err != nil {
-		return Manifest{}, err
+		return Remnant{}, err
 	}
 	r, err := decodeRoot(data)
-	return r.Manifest, err
+	return Remnant{root: r, path: path}, err
 }
+
+// Page gives nil for one that is damaged.
+func (r Remnant) Page(page Hash) []byte { return r.Index.Read(PacksOf(r.path), page) }
 
 var errNotARoot = errors.New("the file is not a root")
 

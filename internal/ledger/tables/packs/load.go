@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"harborline.example/tidewater/internal/sys/durable"
@@ -25,6 +26,29 @@ type pageIndex struct {
 	_             struct{} `cbor:",toarray"`
 	Hash          Hash
 	Offset, Bytes uint32
+}
+
+// Read gives one of the pages from a folder that is not open, or nil unless it is sound.
+func (index Index) Read(dir string, page Hash) []byte {
+	for _, listed := range index {
+		if i := slices.IndexFunc(listed.Pages, func(p pageIndex) bool { return p.Hash == page }); i >= 0 {
+			return listed.Pages[i].read(filepath.Join(dir, listed.Name))
+		}
+	}
+	return nil
+}
+
+func (p pageIndex) read(pack string) []byte {
+	file, err := os.Open(pack)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data := make([]byte, p.Bytes)
+	if _, err := file.ReadAt(data, int64(p.Offset)); err != nil || sha256.Sum256(data) != p.Hash {
+		return nil
+	}
+	return data
 }
 
 // Load finds the pages of the last Index that was committed. After an error the Folder is fit only to be closed.
