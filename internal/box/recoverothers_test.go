@@ -106,7 +106,8 @@ func (n *network) joinHidden(name string) {
 	n.join(name, "depot-1", false)
 	n.stopEach(name)
 	cfg := n.configs[name]
-	cfg.Advertise = n.configure("nobody-1").PeerListen
+	cfg.Advertise = cfg.PeerListen
+	cfg.PeerListen = n.configure("unlisted-1").PeerListen
 	cfg.Join = ""
 	n.configs[name] = cfg
 	n.start(name)
