@@ -88,10 +88,11 @@ func (s *step) endGrace() {
 	for _, key := range ended {
 		s.Delete(due, key)
 		name, v := splitNameKey(key[numberKeyBytes:])
-		if newest, _ := before(&s.View, name, anyVersion); newest.Version == v {
-			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
-		} else {
+		isServicesNow := s.Format >= Format5 && s.buckets.byName[name.Bucket()].Powers.IsWritable(name.Key())
+		if newest, _ := before(&s.View, name, anyVersion); newest.Version != v {
 			s.discard(name, v)
+		} else if !isServicesNow {
+			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		}
 	}
 }
