@@ -156,7 +156,7 @@ func TestASitesSettingsAreCheckedMergedShownAndCleared(t *testing.T) {
 	expect(first, false, "is everybody", venue, "--riders", "0.0.0.0/0")
 	expect(first, false, "is neither", venue, "--riders", "wifi")
 	expect(first, false, "is neither", venue, "--uplink-mbit", "-1")
-	expect(first, false, "is neither", venue, "--uplink-mbit", "NaN")
+	expect(first, false, "decimal digits", venue, "--uplink-mbit", "NaN")
 	expect(first, false, "unmetered", venue, "--metered", "--unmetered")
 
 	first.Kill()
