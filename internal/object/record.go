@@ -92,6 +92,8 @@ type Origin struct {
 	Server uint64 `cbor:"6,keyasint,omitempty"`
 	// IsShareable is set from the ledger's format 5 on. Before that, an answer that set a cookie was published if it had a max-age.
 	IsShareable bool `cbor:"7,keyasint,omitempty"`
+	// ToCDNs are the caching directives that readers are not sent. They too are kept from format 5 on.
+	ToCDNs string `cbor:"8,keyasint,omitempty"`
 }
 
 // A Condition is what must be true of a name's newest record for a write to go ahead.

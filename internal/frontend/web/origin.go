@@ -49,10 +49,13 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 // ownParameters begins the names of the box's parameters, but for a link's and "version".
 const ownParameters = "tidewater-"
 
+// forOrigin is put before a parameter in an origin's redirect that a box would take for its own, such as "version=1.2".
+const forOrigin = ownParameters + "origin-"
+
 // tellOrigin adds to a query how the reader spelt its name. It always does, since a box that is behind may hear of the origin only as it reads.
 func (fe *Frontend) tellOrigin(a *ask, q *api.Query) {
 	hasOrigin := a.site.HasOrigin || a.site.Bucket == "" && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin != ""
-	q.Asked = api.Spelling{Name: q.Name, Path: a.escapedKey(), Query: withoutParameters(a.rawQuery, a.isOwnParameter)}
+	q.Asked = api.Spelling{Name: q.Name, Path: a.escapedKey(), Query: a.originsQuery()}
 	if hasOrigin && q.Version == 0 && !q.SawLost {
 		// A tag may be of another of the key's answers, if the bucket has begun to ignore queries.
 		q.MinPosition = max(q.MinPosition, q.MinVersion)
@@ -80,6 +83,12 @@ func (a *ask) isOwnParameter(name string) bool {
 	return name == private.Parameter || strings.HasPrefix(name, ownParameters) || name == "version" && a.site.Bucket == ""
 }
 
+// originsQuery is the request's, less the box's own parameters.
+func (a *ask) originsQuery() string {
+	query := withoutParameters(a.rawQuery, func(name string) bool { return a.isOwnParameter(name) && !strings.HasPrefix(name, forOrigin) })
+	return strings.ReplaceAll(strings.TrimPrefix(query, forOrigin), "&"+forOrigin, "&")
+}
+
 // withoutParameters leaves the rest of a query as it was spelt.
 func withoutParameters(query string, unwanted func(name string) bool) string {
 	if query == "" {
@@ -100,6 +109,12 @@ func isDeniedByOrigin(refusal *object.Refusal) bool {
 func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, refusal *object.Refusal) {
 	to := refusal.Redirect
 	location := to.Location
+	if !to.InBucket && a.site.Bucket == "" && strings.HasPrefix(location, "/") && !strings.HasPrefix(location, "//") {
+		outside := *refusal
+		outside.Detail += " to a path above its URL, which here would be another bucket's"
+		reply.Problem(w, &outside)
+		return
+	}
 	if to.InBucket {
 		location = a.placeInBucket(name.Bucket(), location)
 	}
@@ -117,7 +132,7 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 
 // placeInBucket gives a URL below a bucket as this reader would ask for it, with its link if it came by one.
 func (a *ask) placeInBucket(bucket, below string) string {
-	below = a.withoutOwnParameters(below)
+	below = a.markOriginsParameters(below)
 	link := private.LinkIn(a.rawQuery)
 	if mayClimbOut(below) {
 		link = ""
@@ -133,11 +148,17 @@ func (a *ask) placeInBucket(bucket, below string) string {
 	return "/" + withParameter(below, link)
 }
 
-// withoutOwnParameters takes from an origin's URL what a box would take for its own, such as "version=1.2".
-func (a *ask) withoutOwnParameters(target string) string {
+// markOriginsParameters keeps a box from taking any in an origin's URL for its own.
+func (a *ask) markOriginsParameters(target string) string {
 	end := strings.IndexByte(target+"#", '#')
 	path, query, _ := strings.Cut(target[:end], "?")
-	return withParameter(path+target[end:], withoutParameters(query, a.isOwnParameter))
+	parameters := strings.Split(query, "&")
+	for i, parameter := range parameters {
+		if name, _, _ := strings.Cut(parameter, "="); a.isOwnParameter(name) {
+			parameters[i] = forOrigin + parameter
+		}
+	}
+	return withParameter(path+target[end:], strings.Join(parameters, "&"))
 }
 
 // mayClimbOut reports whether a browser may take a URL below a bucket out of it. It resolves escaped dots, and backslashes, which Go doesn't.

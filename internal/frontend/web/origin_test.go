@@ -84,3 +84,12 @@ func TestAnOriginIsToldOnlyTheKeysPartOfAPathAndNoneOfTheBoxsParameters(t *testi
 		}
 	}
 }
+
+func TestAnOriginsRedirectAboveItsURLLeadsIntoNoOtherBucket(t *testing.T) {
+	w := httptest.NewRecorder()
+	refusal := &object.Refusal{Reason: object.ServiceFailed, Redirect: &object.Redirect{Status: http.StatusFound, Location: "/menus/today"}}
+	passRedirectOn(w, w.Header().Add, &ask{}, "old/menu", refusal)
+	if w.Code != http.StatusBadGateway || w.Header().Get("Location") != "" {
+		t.Errorf("got %d %v", w.Code, w.Header())
+	}
+}

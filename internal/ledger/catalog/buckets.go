@@ -61,6 +61,9 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 			return object.ConditionFailed
 		}
 	}
+	if was := s.buckets.byName[name]; s.Format >= Format5 && was.Origin != "" && (b.Origin == "" || b.IgnoreQuery != was.IgnoreQuery) {
+		b.QueriesSince = s.Mark.Position
+	}
 	s.freeHosts(s.buckets.byName[name].Hosts, b.Hosts)
 	s.putBucket(name, b)
 	return 0

@@ -51,12 +51,16 @@ func TestAListingLeavesOutTheAnswersToQueries(t *testing.T) {
 	}
 }
 
-func TestTheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
+func TestTheAnswersToQueriesOutlastTheirOriginUntilTheirRoomIsNeeded(t *testing.T) {
 	s := newSite(t, "https://old.example", megabyte)
 	s.pull("a", leastPulledBytes)
 	s.pull(queryOf("a", 1), leastPulledBytes)
 	s.configure(object.BucketChange{Origin: new("")})
-	if got := s.Usage("app").Bytes; got != leastPulledBytes {
+	if got := s.Usage("app").Bytes; got != 2*leastPulledBytes {
 		t.Errorf("the bucket counts %d bytes", got)
+	}
+	s.answers(s.put("rest", megabyte-leastPulledBytes), 0)
+	if got := s.Usage("app"); got.Bytes != megabyte || got.Queries.Records != 0 {
+		t.Errorf("once it is full, the bucket counts %+v", got)
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // ask has the bucket's puller bring a name up to date, and waits for the result to reach this box.
-// It asks again while the answer dates from before a purge that this box knows of.
+// It asks again while the answer dates from before a purge or a setting that this box knows of.
 func (r *Reader) ask(ctx context.Context, q question, forWrite bool) (verdict, error) {
 	request := q.request()
 	request.ForWrite = forWrite && r.cfg.Ledger.Format() >= catalog.Format4
@@ -22,14 +22,14 @@ func (r *Reader) ask(ctx context.Context, q question, forWrite bool) (verdict, e
 		if err != nil {
 			return v, err
 		}
-		if v.Purged >= q.purged {
+		if v.Purged >= q.purged && (v.Server == 0 || v.Server == object.OriginServer(q.origin)) && v.QueriesSince >= q.queriesSince {
 			return v, r.awaitArrival(ctx, v.Version)
 		}
 		if !sleep.For(ctx, askAgainPause) {
 			break
 		}
 	}
-	return verdict{}, object.Refuse(object.NotNow, "the box that fetches %s from its origin has yet to hear of a purge; try again", request.Name)
+	return verdict{}, object.Refuse(object.NotNow, "the box that fetches %s from its origin has yet to hear of a purge or a setting; try again", request.Name)
 }
 
 func (r *Reader) awaitArrival(ctx context.Context, v object.Version) error {
@@ -49,12 +49,12 @@ func (r *Reader) askPullers(ctx context.Context, request pullRequest) (verdict, 
 		kind = peer.KindPull
 		message = request.Name
 	}
-	trusted := slices.DeleteFunc(slices.Clone(r.cfg.Ledger.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
-	for _, puller := range roster.Pick(trusted, roster.Score(request.Name.Bucket(), 0), pullers) {
+	for _, puller := range r.pullersOf(request.Name.Bucket()) {
 		alive, cancel := peer.WhileAlive(ctx, r.cfg.Net, puller.Box)
 		reply, err := wire.Ask[pullReply](alive, r.cfg.Net, puller.Box, kind, peer.Urgent, message)
 		cancel()
 		if err != nil {
+			r.cfg.Net.Probe(puller.Box) // so that it is passed over next time, if it is down
 			continue
 		}
 		err = r.awaitArrival(ctx, reply.AsOf)
@@ -67,4 +67,21 @@ func (r *Reader) askPullers(ctx context.Context, request pullRequest) (verdict, 
 		return reply.Verdict, nil
 	}
 	return verdict{}, errNoPuller
+}
+
+// pullersOf gives the first few in a bucket's order of trusted boxes that are not thought to be down. If there are too few, the first that are make up the number.
+func (r *Reader) pullersOf(bucket string) []roster.Member {
+	var inReach, suspects []roster.Member
+	for _, m := range r.cfg.Ledger.Roster().Members() {
+		switch {
+		case !m.Trusted:
+		case r.cfg.Net.Link(m.Box).Suspect:
+			suspects = append(suspects, m)
+		default:
+			inReach = append(inReach, m)
+		}
+	}
+	order := roster.Score(bucket, 0)
+	all := slices.Concat(roster.Pick(inReach, order, pullers), roster.Pick(suspects, order, pullers))
+	return all[:min(len(all), pullers)]
 }

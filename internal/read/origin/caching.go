@@ -3,10 +3,13 @@ package origin
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -39,6 +42,7 @@ func directivesToCDNs(h http.Header) directives {
 			lines = append(lines, values...)
 		}
 	}
+	slices.Sort(lines)
 	return directives(strings.Join(lines, ","))
 }
 
@@ -88,14 +92,62 @@ func (d directives) maxAge() (time.Duration, bool) {
 	return seconds(value), found
 }
 
-// forbidsStale reports whether an answer may not be served past its lifetime, even if the origin is out of reach (4.2.4).
-func (d directives) forbidsStale() bool {
+// staleFor is how long past its lifetime an answer may be served, if the origin is out of reach (4.2.4, and RFC 5861).
+func (d directives) staleFor() time.Duration {
 	ifError, hasIfError := d.get("stale-if-error")
-	if d.has("must-revalidate") || d.has("proxy-revalidate") || ifError == "0" {
-		return true
+	meanwhile, _ := d.get("stale-while-revalidate")
+	switch {
+	case d.has("must-revalidate") || d.has("proxy-revalidate") || ifError == "0":
+		return 0
+	case hasIfError || d.has("no-cache") || d.has("s-maxage"):
+		return max(seconds(ifError), seconds(meanwhile))
 	}
-	allows := hasIfError || d.has("stale-while-revalidate")
-	return (d.has("no-cache") || d.has("s-maxage")) && !allows
+	return math.MaxInt64
+}
+
+// unsentDirectives are all that bears on an answer's lifetime, and is not among the headers that are kept with it.
+func unsentDirectives(h http.Header) string {
+	toCDNs := string(directivesToCDNs(h))
+	if h.Get("Vary") == "*" {
+		toCDNs += ",max-age=0"
+	}
+	if keepable(toCDNs) != toCDNs {
+		return "no-cache"
+	}
+	return toCDNs
+}
+
+// lifetimeAfter304 goes by a record's own directives, but for those that the 304 replaces.
+func lifetimeAfter304(rec *object.Record, last object.Origin, h http.Header, received time.Time) time.Duration {
+	if h.Get("Cache-Control") == "" && h.Get("Expires") == "" {
+		h.Set("Cache-Control", string(directivesIn(rec)))
+	}
+	if directivesToCDNs(h) == "" {
+		h.Set("Surrogate-Control", last.ToCDNs)
+	}
+	before := time.Duration(last.LifetimeMs) * time.Millisecond
+	if !last.IsShareable { // and so from before ToCDNs was kept
+		return min(lifetime(h, received, before), max(before, minLifetime))
+	}
+	return lifetime(h, received, before)
+}
+
+// inUTF8 takes each header that is not UTF-8 for Latin-1, as browsers do.
+func inUTF8(h http.Header) http.Header {
+	h = h.Clone()
+	for _, values := range h {
+		for i, value := range values {
+			if utf8.ValidString(value) {
+				continue
+			}
+			var text []rune
+			for _, b := range []byte(value) {
+				text = append(text, rune(b))
+			}
+			values[i] = string(text)
+		}
+	}
+	return h
 }
 
 func directivesIn(rec *object.Record) directives {
@@ -185,7 +237,7 @@ func ageOf(rec *object.Record, left time.Duration) time.Duration {
 
 // keptHeaders are those that go with an answer's bytes. Expires is kept as a max-age, which needs no clock.
 func keptHeaders(h http.Header, received time.Time) (contentType string, meta map[string]string, err error) {
-	contentType, meta, err = reply.Meta(h)
+	contentType, meta, err = reply.Meta(inUTF8(h))
 	if err != nil {
 		return "", nil, err
 	}

@@ -67,6 +67,17 @@ func (p conditional) Delete(ctx context.Context, name object.Name, c object.Cond
 	return rec, err
 }
 
+// Release finds the answer to a query by its key and number, since no client can spell its name.
+func (p conditional) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+	stored, known := p.origins.cfg.Ledger.Lookup(v)
+	if !known || stored.Name.WithoutQuery() != name {
+		return p.Publisher.Release(ctx, name, v)
+	}
+	deletion, err := p.Publisher.Release(ctx, stored.Name, v)
+	deletion.Name = deletion.Name.WithoutQuery()
+	return deletion, err
+}
+
 func asksWhatIsThere(c object.Condition) bool { return c.Absent || c.Present || len(c.OneOf) > 0 }
 
 // fetch brings a name up to date as a read would, and reports whether it then has a file from the origin.

@@ -28,7 +28,7 @@ const (
 	refreshWait = time.Second
 	// retryAfter is how long a failure stands, during which the origin isn't asked again for that name.
 	retryAfter = 2 * time.Second
-	// pullers is how many trusted boxes are tried, in turn.
+	// pullers is how many trusted boxes that are in reach are tried, in turn.
 	pullers = 3
 	// maxQuestions bounds the names of one bucket that a box has in hand, and its queries apart. The mesh carries 1,024 calls to a box at once.
 	maxQuestions = 256
@@ -56,6 +56,8 @@ type Ledger interface {
 	Newest(object.Name) (object.Record, bool)
 	List(prefix, after string, limit int) []object.Record
 	Forgotten(object.Name) object.Version
+	LastWritten(object.Name) object.Version
+	Lookup(object.Version) (object.Record, bool)
 	Bucket(name string) object.Bucket
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	RoomForFetched(bucket string) int64
@@ -116,6 +118,9 @@ type verdict struct {
 	Purged object.Version `cbor:"6,keyasint,omitempty"`
 	// Denied is the origin's status, if it gives the name to nobody without credentials.
 	Denied int `cbor:"92,keyasint,omitempty"`
+	// Server and QueriesSince stand for the settings that the puller went by.
+	Server       uint64         `cbor:"93,keyasint,omitempty"`
+	QueriesSince object.Version `cbor:"94,keyasint,omitempty"`
 }
 
 // refusal is what readers get in place of the ledger's 404, if the origin has answered with neither an object nor 404.

@@ -98,7 +98,7 @@ func TestHeadersThatChangeInA304ReachReaders(t *testing.T) {
 			t.Fatal(err)
 		}
 		newest, _ = box.Newest("old/fares")
-		newest.Origin = &object.Origin{ETag: `"1"`, Server: serverOf(server.URL)} // which this stand-in for a box does not keep
+		newest.Origin = &object.Origin{ETag: `"1"`, Server: object.OriginServer(server.URL)} // which this stand-in for a box does not keep
 		if kept := newest.Meta["content-security-policy"]; kept != sent {
 			t.Errorf("the origin sent %q, and readers get %q", sent, kept)
 		}

@@ -24,6 +24,9 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	u := api.Upload{Name: p.name, Condition: p.untouched()}
 	fetch := object.Origin{LifetimeMs: holds.Milliseconds(), Purged: p.purged, Server: p.server(), IsShareable: p.format >= catalog.Format5}
 	fetch.ETag, fetch.LastModified = validatorsOf(from.Header)
+	if fetch.IsShareable {
+		fetch.ToCDNs = unsentDirectives(from.Header)
+	}
 	u.Origin = new(fetch)
 	u.ContentType, u.Meta, err = keptHeaders(from.Header, r.cfg.Ledger.Now())
 	if err != nil {
@@ -40,7 +43,7 @@ func (r *Reader) publish(ctx context.Context, p attempt, from *response, holds t
 	}
 	defer leave()
 	body := &changedOnly{from: admitted, sum: md5.New()}
-	if p.intact && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) {
+	if p.intact && u.ContentType == old.ContentType && maps.Equal(u.Meta, old.Meta) && fetch.ToCDNs == old.Origin.ToCDNs {
 		body.old = old.MD5[:]
 	}
 	u.Size = from.ContentLength

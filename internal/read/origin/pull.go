@@ -3,10 +3,7 @@ package origin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
-	"net/url"
-	"path"
 	"strings"
 	"time"
 
@@ -23,9 +20,7 @@ func (r *Reader) pull(ctx context.Context, q question, old object.Record) (verdi
 	if !q.name.HasQuery() {
 		p.target = ownTarget(&p.bucket, q.name.Key())
 	}
-	// A purge may have ended a publisher's deletion of the key, whose version a query's answer must then pass.
-	mayBeOutranked := p.present() && q.name.HasQuery() && old.Origin.Purged < q.purged
-	p.intact = p.present() && !mayBeOutranked && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
+	p.intact = p.present() && !r.isOutranked(&old, q) && len(r.cfg.Census.Unreachable(ctx, []object.Version{old.Version})) == 0
 	if p.intact && mayBeOneReaders(&old) {
 		p.intact = q.format < catalog.Format5 // from then on, a new version can say that it has been checked
 	} else if p.intact {
@@ -89,9 +84,9 @@ func (p attempt) present() bool { return p.old.Version != 0 && !p.old.Deleted }
 // server stands for the URL that gave a name's validators. An index document's becomes its folder when its bucket gets a host name.
 func (p attempt) server() uint64 {
 	if p.target == "" || strings.HasSuffix(p.target, "/") {
-		return serverOf(p.bucket.Origin + "/")
+		return object.OriginServer(p.bucket.Origin + "/")
 	}
-	return serverOf(p.bucket.Origin)
+	return object.OriginServer(p.bucket.Origin)
 }
 
 // changesHeaders reports whether an answer says that the bytes are as they were, and that one of the headers kept with them is not.
@@ -114,48 +109,6 @@ func (p attempt) changesHeaders(answer *response, now time.Time) bool {
 // untouched lets whatever is written to the name meanwhile, by a publisher or another puller, stand.
 func (p attempt) untouched() object.Condition { return object.Condition{Below: p.old.Version + 1} }
 
-// request asks the origin. A folder and its index document are one key, and many servers have the page under only one of the two.
-// So it asks for the other if the first redirects there, or is a folder that has no page.
-func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
-	header := http.Header{}
-	maps.Copy(header, p.conditions)
-	answer, err := getTarget(ctx, p.bucket.Origin, p.target, header)
-	key := p.name.WithoutQuery().Key()
-	folder, document := path.Split(key)
-	if err != nil || document != p.bucket.IndexKey() {
-		return answer, err
-	}
-	asked, query := cutAtAny(p.target, "?")
-	other := folder
-	isFolder := decodesTo(asked, folder)
-	if isFolder {
-		other = key
-	}
-	if !answer.redirectsTo(other) && !(isFolder && answer.isNoPage()) {
-		return answer, nil
-	}
-	second, err := getTarget(ctx, p.bucket.Origin, escapeKey(other)+query, header)
-	if err == nil && hasObject(answer.StatusCode) && !hasObject(second.StatusCode) && second.StatusCode != http.StatusNotModified && !answer.mayBeListing() {
-		return answer, nil // the XML was the page after all
-	}
-	return second, err
-}
-
-func decodesTo(escapedPath, want string) bool {
-	decoded, err := url.PathUnescape(escapedPath)
-	return err == nil && decoded == want
-}
-
-func (r *response) redirectsTo(key string) bool {
-	return r.redirect != nil && r.redirect.InBucket && decodesTo(r.redirect.Location, key)
-}
-
-// isNoPage reports whether the answer for a folder is what an object store gives: a refusal, a listing or an empty marker.
-func (r *response) isNoPage() bool {
-	isStores := r.ContentLength == 0 || strings.HasPrefix(r.Header.Get("Content-Type"), "application/xml")
-	return isMissing(r.StatusCode) || isDenied(r.StatusCode) || r.StatusCode == http.StatusBadRequest || r.StatusCode == http.StatusOK && isStores
-}
-
 // record writes to the ledger what the origin's answer calls for.
 func (r *Reader) record(ctx context.Context, p attempt, answer *response) (verdict, error) {
 	status := answer.StatusCode
@@ -168,19 +121,18 @@ func (r *Reader) record(ctx context.Context, p attempt, answer *response) (verdi
 		return r.withdraw(ctx, p, verdict{For: absentFor, Missing: true}, absentFor)
 	case isDenied(status):
 		return r.withdraw(ctx, p, verdict{For: min(absentFor, missingFor), Missing: true, Denied: status}, 0)
-	case status == http.StatusBadRequest && p.name.HasQuery():
-		return verdict{}, object.Refuse(object.Malformed, "the bucket's origin answered 400 to this query")
+	case (status == http.StatusBadRequest || status == http.StatusUnprocessableEntity) && p.name.HasQuery():
+		return verdict{}, object.Refuse(object.Malformed, "the bucket's origin answered %d to this query", status)
+	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
+		return verdict{}, object.Refuse(object.NotNow, "the bucket's origin answered %d; try again", status)
 	case !hasObject(status) && !unchanged && answer.redirect == nil:
 		return verdict{}, failure(fmt.Sprintf("answered %d", status), nil)
 	case unshared != "":
 		return r.withdraw(ctx, p, verdict{For: retryAfter, Unshared: unshared}, 0)
 	case answer.redirect != nil:
 		return r.withdraw(ctx, p, verdict{For: min(holds, missingFor), Redirect: answer.redirect}, 0)
-	case unchanged && answer.Header.Get("Cache-Control") == "" && answer.Header.Get("Expires") == "":
-		answer.Header.Set("Cache-Control", p.old.Meta[object.MetaCacheControl])
-		return verdict{Version: p.old.Version, For: lifetime(answer.Header, r.cfg.Ledger.Now(), time.Duration(p.old.Origin.LifetimeMs)*time.Millisecond)}, nil
 	case unchanged:
-		return verdict{Version: p.old.Version, For: holds}, nil
+		return verdict{Version: p.old.Version, For: lifetimeAfter304(&p.old, r.lastFetchOf(p.old), answer.Header, r.cfg.Ledger.Now())}, nil
 	}
 	rec, err := r.publish(ctx, p, answer, holds)
 	return verdict{Version: rec.Version, For: holds}, err

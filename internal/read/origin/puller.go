@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -48,10 +49,12 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, request pullReq
 		return pullReply{}, err
 	}
 	v, err := r.verdictOn(ctx, q, asker{box: from.Box, isPublisher: request.ForWrite && from.Trusted})
+	v.Server = object.OriginServer(q.origin)
+	v.QueriesSince = q.queriesSince
 	reply := pullReply{Verdict: v}
 	if err != nil {
 		refusal := object.AsRefusal(err)
-		reply = pullReply{Reason: refusal.Reason, Detail: refusal.Detail}
+		reply = pullReply{Reason: refusal.Reason, Detail: strings.ToValidUTF8(refusal.Detail, "?")}
 	}
 	if settings := r.cfg.Ledger.Bucket(bucket); settings.HasPrivate() {
 		reply.AsOf = r.cfg.Ledger.Position()

@@ -20,6 +20,13 @@ type question struct {
 	mayClimb bool
 	// format is the ledger's. An answer from before an upgrade may have been judged by other rules.
 	format catalog.Format
+	// origin and queriesSince are the bucket's.
+	origin       string
+	queriesSince object.Version
+	// covers are the other names whose writing by a publisher overrules the origin's answer. Any may be empty.
+	covers [3]object.Name
+	// isOverruled is set if the read has a query, and a publisher's record of the key answers for it.
+	isOverruled bool
 }
 
 func (q question) isHidden() bool { return q.hiddenBy != 0 || q.mayClimb }
@@ -35,8 +42,13 @@ func (r *Reader) questionFor(read *api.Query) question {
 		asked.Query = ""
 	}
 	target := targetOf(&bucket, read.Name.Key(), asked.Path, asked.Query)
-	if target == ownTarget(&bucket, read.Name.Key()) || r.cfg.Ledger.Format() < catalog.Format4 || r.publishersVersion(read.Name) != 0 {
+	if target == ownTarget(&bucket, read.Name.Key()) || r.cfg.Ledger.Format() < catalog.Format4 {
 		return r.questionIn(&bucket, read.Name, "")
+	}
+	if r.publishersVersion(read.Name) != 0 {
+		q := r.questionIn(&bucket, read.Name, "")
+		q.isOverruled = true
+		return q
 	}
 	return r.questionIn(&bucket, read.Name.WithQuery(target), target)
 }
@@ -61,14 +73,20 @@ func (r *Reader) questionOf(request pullRequest) (question, error) {
 
 func (r *Reader) questionIn(bucket *object.Bucket, name object.Name, target string) question {
 	q := question{name: name, target: target, purged: bucket.Purges.Latest(name.Key()), format: r.cfg.Ledger.Format()}
+	q.origin = bucket.Origin
+	q.queriesSince = bucket.QueriesSince
 	q.mayClimb = object.MayClimb(name.WithoutQuery().Key())
 	path, query := cutAtAny(target, "?")
 	aliases := []object.Name{bucket.Canonical(name), name}
 	if strings.ContainsAny(path, ambiguous) {
 		aliases[1] = bucket.Canonical(object.Name(name.Bucket() + "/" + otherReading(path)))
 	}
-	for _, alias := range aliases {
+	if name.HasQuery() {
+		q.covers[len(aliases)] = name.WithoutQuery()
+	}
+	for i, alias := range aliases {
 		if alias != name {
+			q.covers[i] = alias
 			q.purged = max(q.purged, bucket.Purges.Latest(alias.Key()))
 			q.hiddenBy = max(q.hiddenBy, r.publishersVersion(alias))
 		}

@@ -79,7 +79,7 @@ func (r *Reader) open(ctx context.Context, q api.Query, isBacked func(*Reader, a
 	if isBacked(r, q) {
 		return r.openPatiently(ctx, q)
 	}
-	answer, err = r.cfg.Next.Open(ctx, q)
+	answer, err = r.openUnbacked(ctx, q)
 	// A box that was behind has caught up to answer, and may have heard of the origin only then.
 	if isOriginsToSay(&answer, err) && isBacked(r, q) {
 		discard(&answer)
@@ -141,7 +141,7 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 			return api.Answer{}, err
 		}
 		q.MinPosition = max(q.MinPosition, v.Version) // or a box that has yet to hear of it would say 404
-		answer, err := r.openAs(ctx, q, asked.name)
+		answer, err := r.openInOrder(ctx, q, asked)
 		if !isOriginsToSay(&answer, err) && !asked.name.HasQuery() {
 			return answer, err
 		}
@@ -159,7 +159,7 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 			stale = true
 		}
 		if err == nil {
-			return r.dated(answer, asked, v, stale)
+			return r.dated(answer, &q, asked, v, stale)
 		}
 		if object.AsRefusal(err).Reason != object.NotFound {
 			return answer, err
@@ -190,7 +190,7 @@ func errHidden(name object.Name, asked question, found *api.Answer, err error) e
 }
 
 // dated gives what came from the origin its age. If that is past its lifetime, or has been replaced, it is stale, or else refused.
-func (r *Reader) dated(answer api.Answer, asked question, v verdict, isOverdue bool) (api.Answer, error) {
+func (r *Reader) dated(answer api.Answer, read *api.Query, asked question, v verdict, isOverdue bool) (api.Answer, error) {
 	rec := &answer.Record
 	if rec.Origin == nil {
 		return answer, nil
@@ -199,7 +199,7 @@ func (r *Reader) dated(answer api.Answer, asked question, v verdict, isOverdue b
 		newest, _ := r.cfg.Ledger.Newest(asked.name)
 		isOverdue = isOverdue || newest.Version > rec.Version
 	}
-	if isOverdue && !mayServeStale(rec) {
+	if isOverdue && !r.mayServeStale(rec, asked, read) {
 		discard(&answer)
 		return api.Answer{}, object.Refuse(object.NotNow, "this box can't reach the newest %s, and its origin forbids an older one; try again, or try another box", rec.Name)
 	}
@@ -212,8 +212,19 @@ func (r *Reader) dated(answer api.Answer, asked question, v verdict, isOverdue b
 	return answer, nil
 }
 
-func mayServeStale(rec *object.Record) bool {
-	return !directivesIn(rec).forbidsStale() && !mayBeOneReaders(rec)
+// mayServeStale reports whether a record may be given to a reader though the origin has not confirmed it.
+func (r *Reader) mayServeStale(rec *object.Record, q question, read *api.Query) bool {
+	mayHaveSeenLater := rec.Version < q.queriesSince && rec.Version < max(read.MinVersion, read.MinPosition)
+	if mayHaveSeenLater || mayBeOneReaders(rec) || r.mayHaveBeenTakenDown(rec, q) {
+		return false
+	}
+	allowed := min(directivesIn(rec).staleFor(), directives(rec.Origin.ToCDNs).staleFor())
+	age := max(r.cfg.Ledger.Now().Sub(time.UnixMilli(rec.PublishedUnixMs)), r.cfg.Ledger.Age(*rec))
+	overdue := age - time.Duration(rec.Origin.LifetimeMs)*time.Millisecond
+	if until := r.asked.confirmedUntil(q, rec.Version); !until.IsZero() {
+		overdue = min(overdue, time.Since(until))
+	}
+	return allowed > 0 && overdue <= allowed
 }
 
 // hasFallenDue reports whether a box has heard, since it took a name's version for fresh, of another that is overdue.
@@ -240,7 +251,7 @@ func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v ve
 	forWrite := read.ForCondition
 	in := r.asked.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) { return r.ask(ctx, q, forWrite) })
 	hasCopy := known && !rec.Deleted
-	if hasCopy && !forWrite && mayServeStale(&rec) {
+	if hasCopy && !forWrite && r.mayServeStale(&rec, q, read) {
 		v, err = in.awaitBriefly(ctx, read.RefreshBy)
 		if err != nil {
 			return verdict{}, true, nil
@@ -265,6 +276,9 @@ func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v ve
 func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
 	if rec.Origin.LifetimeMs == 0 || rec.Origin.Purged < q.purged || mayBeOneReaders(&rec) {
 		return 0 // whichever box's clock is ahead
+	}
+	if q.origin != "" && !rec.Origin.IsFrom(q.origin) || r.isOutranked(&rec, q) {
+		return 0
 	}
 	age := r.cfg.Ledger.Now().Sub(time.UnixMilli(rec.PublishedUnixMs))
 	if age < -dateSlack {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -23,6 +24,7 @@ func isRedirect(status int) bool {
 // redirectOf is what readers are told of an origin's answer to the URL asked. A place below the
 // origin's top is in the bucket, so readers stay at the boxes. The origin's address is never added to any other.
 func redirectOf(status int, location string, top, asked *url.URL) (*object.Redirect, error) {
+	location = escape(location, func(c byte) bool { return c < utf8.RuneSelf })
 	reference, err := url.Parse(location)
 	if err != nil {
 		return nil, err

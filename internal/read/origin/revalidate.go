@@ -19,6 +19,13 @@ type revalidation struct {
 	until   time.Time
 	verdict verdict
 	err     error
+	// confirmed is the latest verdict's version, which an earlier revalidation may have had, and how long that held.
+	confirmed confirmation
+}
+
+type confirmation struct {
+	version object.Version
+	until   time.Time
 }
 
 // outcome is for a revalidation that is done.
@@ -106,6 +113,11 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		in.verdict = v
 		in.until = time.Now().Add(v.For)
 		in.err = err
+		if err == nil {
+			in.confirmed = confirmation{version: v.Version, until: in.until}
+		} else if asked {
+			in.confirmed = last.confirmed
+		}
 		close(in.done)
 		delete(s.open, q)
 		s.byGroup[of]--
@@ -114,6 +126,15 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		}
 	}()
 	return in
+}
+
+// confirmedUntil is when the origin's last word for a version lapsed, or zero if that is not remembered.
+func (s *revalidations) confirmedUntil(q question, version object.Version) time.Time {
+	last, asked := s.closed.Peek(q)
+	if !asked || last.confirmed.version != version {
+		return time.Time{}
+	}
+	return last.confirmed.until
 }
 
 func errBusy(name object.Name) error {

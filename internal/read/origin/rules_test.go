@@ -106,7 +106,7 @@ func TestWhichAnswersMayNotBeServedStale(t *testing.T) {
 		"s-maxage=60, stale-if-error=86400":  false,
 		"must-revalidate, stale-if-error=60": true,
 	} {
-		if got := control.forbidsStale(); got != want {
+		if got := control.staleFor() == 0; got != want {
 			t.Errorf("%q gives %v", control, got)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 )
 
 // A 304 confirms old bytes for another lifetime, so a validator is sent only where it can't stand for other bytes too.
@@ -16,9 +15,6 @@ const (
 	// dateStep is how finely HTTP gives a date. A file may change again within it, and keep its date.
 	dateStep = time.Second
 )
-
-// serverOf tells one origin's URL from another's.
-func serverOf(url string) uint64 { return roster.Score(url, 0) }
 
 // validatorsOf gives those of an answer that can be relied on. A file that had only just changed has none, since
 // common servers make the ETag from the date too.

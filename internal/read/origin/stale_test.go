@@ -1,0 +1,78 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+func TestStaleIfErrorEnds(t *testing.T) {
+	for overdue, wantServed := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
+		l, reader := newLoner(t)
+		l.menu = fetchedAgo(7, time.Hour+overdue)
+		l.menu.Meta = map[string]string{object.MetaCacheControl: "public, max-age=3600, stale-if-error=600"}
+		_, err := reader.Open(t.Context(), api.Query{Name: menu})
+		if (err == nil) != wantServed {
+			t.Errorf("overdue by %v, a read gives %v", overdue, err)
+		}
+	}
+}
+
+func TestWhatCDNsWereToldOutlastsA304(t *testing.T) {
+	for _, first := range []http.Header{{"Surrogate-Control": {"max-age=1"}}, {"Vary": {"*"}}} {
+		for _, last := range []object.Origin{{LifetimeMs: 1000}, {IsShareable: true, ToCDNs: unsentDirectives(first)}} {
+			if got := lifetimeAfter304(&object.Record{}, last, http.Header{"Cache-Control": {"max-age=3600"}}, time.Now()); got != time.Second {
+				t.Errorf("after %v, a 304 makes %+v last %v", first, last, got)
+			}
+		}
+	}
+}
+
+// A fallback is a read path that reaches only a key's fetched version.
+type fallback struct{}
+
+func (fallback) Open(context.Context, api.Query) (api.Answer, error) {
+	return api.Answer{Record: fetchedAgo(7, 0), Stale: true}, nil
+}
+
+func TestAKeysFetchedVersionStandsInForAPublishersOnlyAtItsOwnURL(t *testing.T) {
+	for query, wantServed := range map[string]bool{"": true, "v=2": false} {
+		l, reader := newLoner(t)
+		l.menu = object.Record{Name: menu, Version: 9}
+		reader.cfg.Next = fallback{}
+		_, err := reader.Open(t.Context(), api.Query{Name: menu, Asked: api.Spelling{Name: menu, Path: "menu", Query: query}})
+		if (err == nil) != wantServed {
+			t.Errorf("with the query %q, a read gives %v", query, err)
+		}
+	}
+}
+
+// A suspicious network takes some boxes to be down.
+type suspicious struct {
+	peer.Network
+	down []roster.Member
+}
+
+func (s suspicious) Link(box roster.Box) peer.Link {
+	return peer.Link{Suspect: slices.ContainsFunc(s.down, func(m roster.Member) bool { return m.Box == box })}
+}
+
+func TestAnotherTrustedBoxPullsWhileABucketsFirstAreAllDown(t *testing.T) {
+	l, reader := newLoner(t)
+	for i := range pullers + 1 {
+		l.world.Add(roster.Member{Box: roster.Box(fmt.Sprint("depot-", i)), Site: "depot", Trusted: true})
+	}
+	net := suspicious{Network: reader.cfg.Net, down: reader.pullersOf("old")}
+	reader.cfg.Net = net
+	if first := reader.pullersOf("old")[0]; net.Link(first.Box).Suspect {
+		t.Errorf("%s is asked, which is down", first.Box)
+	}
+}
