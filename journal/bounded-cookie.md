@@ -28,6 +28,27 @@ Each has up to 400 requests in flight, and answers that come late or never. Ther
 Two more came from reasoning. curl compares names without case, so a note's name spells its capitals. And an answer with many names sets
 a seal that its own whole lists, where the first design held the client to one position for every name.
 
+## Small jars
+
+After a first burst of 80, a jar of 50 has just the cookies that a browser has after a burst of 49. Only the `User-Agent` can tell them apart.
+
+| option | what happened |
+| --- | --- |
+| Every jar is full from 45 | Not built. A cut-off box would refuse a browser after one ordinary page. |
+| From 45, but for browsers and curl | A jar with no limit and 24 requests in flight, answered in order, was full after 23% of them. |
+| **That, unless the oldest note is still there** | Chosen. It is 0%. The whole names the oldest note that it left, and the groups that others may seal. |
+| Keeping 8 notes unsealed, or 18, so that jars stay under 2,000 bytes | A browser with four requests in flight, answered in any order, was held to one position after 62% of them, or 11%. It had been 4%. With 24 it is 1%, and a jar has up to 2,250 bytes. |
+
+Those figures are from the tests' model jars, over 400 new names. The rules are in `full.go`.
+
+## What no cookie can mend
+
+| | why |
+| --- | --- |
+| A cache with no cookies keeps its tag after a 404, and a box that is behind gives 304. | Its request is that of a cache which never saw the 404, and which a cut-off box must serve. With cookies it is refused. |
+| A client that saw a given-up version is refused until the name is published again. | Every version that is left is older, so any answer would take it backwards. |
+| A bare `Tidewater-Min-Version` is refused where a path has come to stand for an older file. | The only true answer has a lower number than the one asked for. `Tidewater-Seen` says enough to be served. |
+
 ## Two ledgers
 
 The whole names the latest four tenures of which it has positions. The first design raised the positions of a dropped tenure to the next one's start.
@@ -56,5 +77,5 @@ Real Chromium and curl 7.88 read new names, by HTTP/1.1 and by HTTP/2, and then 
 | `curl -Z` | 90: 50 | 20 |
 | `curl -Z` | 90: 6, or 400: 300 | 0 |
 
-curl sends its newest cookies first, so its answers in flight disagree on the groups. Firefox and Safari were not tried.
+Those runs were before a box put curl's cookies in order, when its answers in flight disagreed on the groups. Firefox and Safari were not tried.
 A box of an earlier build reads the whole and not the notes, so until the last is upgraded, a client with several requests in flight may go backwards there.

@@ -79,7 +79,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err := admit(); err != nil {
 		return err
 	}
-	jar := s.Network.ParseCookies(r.Header["Cookie"]...)
+	jar := s.Network.For(r.UserAgent()).ParseCookies(r.Header["Cookie"]...)
 	if jar.IsFull() && !s.Catalog.Bucket(name.Bucket()).NoCookie {
 		position, err := api.Confirm(r.Context(), s.Catalog)
 		if err != nil {
@@ -87,7 +87,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		}
 		jar.Confirmed(position)
 	}
-	c := call{Name: name, Seen: jar.Seen.Text(), Lost: jar.Lost(name)}
+	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name)}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	if err != nil && !s.isRetry(&c) {
 		jar.Shown.Note(name, object.AsRefusal(err).Version)
-		s.setCookies(w, name, &jar)
+		s.setCookies(w, name, &jar, nil)
 		return err
 	}
 	if !newest.Stale {
@@ -221,11 +221,12 @@ func idempotent(method string) bool {
 func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *session.Jar, pathInfo string, r result, source api.Source) error {
 	h := w.Header()
 	isPrivate := r.Private || s.Gate.IsPrivate(c.Name)
+	response, err := parseResponse(r.Stdout)
 	if r.Version != 0 {
 		h.Set(reply.HeaderVersion, reply.Decimal(r.Version))
 		h.Set(reply.HeaderSource, string(source))
 		jar.Shown = session.Parse(r.Shown)
-		s.setCookies(w, c.Name, jar)
+		s.setCookies(w, c.Name, jar, response.header)
 	}
 	if r.Stale {
 		h.Set(reply.HeaderStale, "1")
@@ -233,7 +234,6 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 	if r.Reason != 0 {
 		return &object.Refusal{Reason: r.Reason, Detail: r.Detail}
 	}
-	response, err := parseResponse(r.Stdout)
 	if err != nil {
 		return err
 	}
@@ -248,8 +248,12 @@ func (s *Services) answer(w http.ResponseWriter, method string, c *call, jar *se
 	return nil
 }
 
-func (s *Services) setCookies(w http.ResponseWriter, service object.Name, jar *session.Jar) {
+// setCookies leaves room for the service's own headers. A call by a site's rule has been given some cookies already.
+func (s *Services) setCookies(w http.ResponseWriter, service object.Name, jar *session.Jar, own http.Header) {
 	if !s.Catalog.Bucket(service.Bucket()).NoCookie {
-		w.Header()["Set-Cookie"] = append(w.Header()["Set-Cookie"], jar.SetCookies()...)
+		h := w.Header()
+		earlier := h["Set-Cookie"]
+		delete(h, "Set-Cookie")
+		h["Set-Cookie"] = jar.Amend(earlier, reply.HeaderBytes(w)+reply.LengthOf(own))
 	}
 }

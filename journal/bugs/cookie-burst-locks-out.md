@@ -8,6 +8,8 @@ It would be refused until it forgot them. A browser [drops some](browser-drops-c
 **Cause.** Each answer with news sets a cookie of its own, and only a later request lets a box fold them.
 
 **A limit.** The answers of a burst know nothing of each other. If they had fewer names for their cookies than there are answers, one would erase another's news. So no server can bound a jar that has no limit.
-[Smaller cookies](../bounded-cookie.md) moved it from about 540 new names in flight to about 850. It is a line in the reference.
+A stock nginx shuts it out from about 200.
 
-**Test.** `TestAfterABurstAJarSettlesAndIsSentNothingMore` in `internal/auth/session`, with 800.
+**Fix,** at a box. While it reads a long header it leaves out the notes beyond 140, as curl does. What is left is a full jar, which is confirmed, and so shrinks. It reads at most 256 KiB in that way, which is over 3,000 notes.
+
+**Test.** `TestAJarThatHasOutgrownAHeaderIsTakenForAFullOneAndNotLockedOut` in `internal/httpd/server`, and `TestAfterABurstAJarSettlesAndIsSentNothingMore` in `internal/auth/session`.

@@ -13,3 +13,5 @@ ruled out the one before it. Promise 3 admits this only for names that are newer
 and the cookie is all that it has. So a bounded cookie must err for some N, and it errs towards a refusal. The header and the `ETag` don't have the limit. It is a line in the reference.
 
 **Test.** `TestACutOffBoxRefusesLittleThatItHas` in `internal/auth/session` measures it. The fault check's judge excuses it, in `cookieRulesOut`.
+Two tests there are expected to fail: `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` and `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`.
+`curl -Z` met the limit after 32 names, since it sends its newest cookies first. A box now puts them in order: `TestACurlWithAFewRequestsAlwaysInFlightIsHeldOnlyToWhatItHasSeen`.

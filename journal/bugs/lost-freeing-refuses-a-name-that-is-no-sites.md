@@ -6,7 +6,9 @@
 
 **Cause.** A cookie or a tag has a host name's position, but doesn't say whether the name was given there or freed. The box takes it for a site that was given up, whose paths must not be read as other buckets'.
 
-**Open.** To serve every such client would bring back [that wrong answer](unknown-host-name-ignores-what-was-seen.md). To tell the two apart changes the cookie and the tag, in a way that older boxes must still honour. That has not been tried.
-The fix that caused this is kept, since it mended a wrong answer, and this is a refusal that needs both orders in the stretch that is given up. It ends when the client forgets its cookie and tag, or, by a reading of the code, when the name is given to a bucket again.
+**Fix.** Both now say so. The cookie has a second pair with the same position, and the tag's `-r` number has a leading zero. An earlier build keeps the one and reads the other as before.
+To serve every such client would have brought back [a wrong answer](unknown-host-name-ignores-what-was-seen.md).
 
-**Test.** `TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` in `internal/frontend/web` is expected to fail.
+**Test.** `TestAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` in `internal/frontend/web`, which was expected to fail.
+
+**Cost.** One more note, at a host name that has been freed.

@@ -1,17 +1,18 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
 
 const (
-	// groupNotes are sealed at a time, once there are twice as many. Groups are counted off from the oldest note,
+	// groupNotes are sealed at a time. Groups are counted off from the oldest note,
 	// so answers in flight together agree on them, and set the same few seals.
-	groupNotes = 16
-	// maxGroups are ended by an answer that has little news, maxNotes set for its news, and maxListed named in its whole. nginx takes 4 KB of an answer's headers.
-	maxGroups = 2
+	groupNotes = 8
+	// keptNotes of the newest are not, so an answer that fewer have overtaken still lists every seal.
+	keptNotes = 24
+	// maxGroups are ended by one answer, maxNotes set for its news, and maxListed named in its whole.
+	maxGroups = 4
 	maxNotes  = 3
 	maxListed = 24
 
@@ -25,27 +26,38 @@ const (
 	emptying   = "=" + emptied + "; Path=/; Max-Age=1"
 )
 
-// SetCookies gives the values of the answer's Set-Cookie headers. A client that has settled gets none. It uses the Jar up.
-func (j *Jar) SetCookies() (headers []string) {
+// SetCookies is SetCookiesBeside for an answer that has only the box's own headers.
+func (j *Jar) SetCookies() []string { return j.SetCookiesBeside(usualOtherBytes) }
+
+// SetCookiesBeside gives the values of the Set-Cookie headers of an answer whose other headers have so many bytes.
+// A client that has settled gets none. It uses the Jar up.
+func (j *Jar) SetCookiesBeside(otherBytes int) []string {
 	news := j.news()
-	ends := j.notesToEnd(len(news))
-	if len(news)+len(ends) == 0 && j.confirmed == 0 && j.lost.isEmpty() {
+	groups := j.groupsToEnd()
+	isSettled := len(news)+groups == 0 && j.confirmed == 0
+	if isSettled && j.lost.isEmpty() {
 		return nil
 	}
 	j.network.MarkOwn(&j.Shown)
 	j.addLost(j.Shown) // another box may have shown it, and follow another ledger
 	j.lost.settleBy(&j.Shown)
 	lost := j.lost.Text()
-	if lost != "" && lost != j.lostAsSent {
-		headers = append(headers, j.network.wholeName+lostSuffix+"="+lost+j.attributes())
-	}
-	if len(headers)+len(news)+len(ends) == 0 && j.confirmed == 0 {
+	if isSettled && (lost == "" || lost == j.lostAsSent) {
 		return nil
 	}
 	j.Seen.merge(j.Shown)
 	j.Seen.marks = slices.DeleteFunc(j.Seen.marks, j.isRivals)
+	most := outlay{groups: groups, textBytes: min(maxBytes, bothTextsBytes-len(lost))}
+	return fit(most, otherBytes, func(o outlay) []string { return j.cookiesFor(o, news, lost) })
+}
+
+func (j *Jar) cookiesFor(o outlay, news []note, lost string) (headers []string) {
+	if lost != "" { // even if it is unchanged, or it would be the oldest, and the first to be dropped
+		headers = append(headers, j.network.wholeName+lostSuffix+"="+lost+j.attributes())
+	}
+	ends := j.notesToEnd(o.groups * groupNotes)
 	canary := j.nextCanary(ends)
-	whole := j.network.wholeName + "=" + j.Seen.Text() + j.afterWhole(lost, news, canary) + j.attributes()
+	whole := j.network.wholeName + "=" + j.network.textOf(&j.Seen, o.textBytes) + j.afterWhole(lost, news, ends, canary) + j.attributes()
 	if j.confirmed != 0 {
 		news = append(news, note{key: confirmedKey, version: j.confirmed})
 	} else {
@@ -65,7 +77,7 @@ func (j *Jar) SetCookies() (headers []string) {
 		how = emptying
 	}
 	for _, n := range ends {
-		if n.key != confirmedKey || n.version != j.confirmed { // this answer has set that one
+		if !j.isSetAgain(n) {
 			headers = append(headers, n.name+how)
 		}
 	}
@@ -98,20 +110,21 @@ func (j *Jar) news() (news []note) {
 	return []note{seal}
 }
 
-// notesToEnd are whole groups of the oldest. A full jar stays so until it is confirmed, since that is the only sign of what it may have lost.
-// The confirmation covers all its notes, so then answers in flight end different ones, and keep up with any number of them.
-func (j *Jar) notesToEnd(news int) []note {
-	count := min(len(j.notes)/groupNotes-1, maxGroups) * groupNotes
-	if news > 1 {
-		count = min(count, groupNotes)
+// groupsToEnd is zero for a full jar until it is confirmed, since being full is the only sign of what it may have lost.
+func (j *Jar) groupsToEnd() int {
+	if j.keepsEnded || j.IsFull() {
+		return 0
 	}
-	switch {
-	case j.keepsEnded || j.IsFull() || count <= 0:
-		return nil
-	case j.confirmed != 0:
+	return max(min((len(j.notes)-keptNotes)/groupNotes, maxGroups), 0)
+}
+
+// notesToEnd are the oldest. A confirmation covers all a jar's notes, so then answers in flight end different ones, and keep up with any number of them.
+func (j *Jar) notesToEnd(count int) []note {
+	if j.confirmed != 0 && count > 0 {
 		lot := hash(j.Shown.Text()+j.whole)>>32 + uint64(j.confirmed)
-		first := int(lot%uint64(len(j.notes)/count+1)) * count
-		return j.notes[min(first, len(j.notes)-count):][:count]
+		old := j.notes[:len(j.notes)-keptNotes]
+		first := int(lot%uint64(len(old)/count+1)) * count
+		return old[min(first, len(old)-count):][:count]
 	}
 	return j.notes[:count]
 }
@@ -133,14 +146,14 @@ func (j *Jar) nextCanary(ends []note) string {
 	return ""
 }
 
-// afterWhole lists the seals that the new whole covers: its own, those that may come of the request's groups, and those that it inherits.
+// afterWhole says when the new whole was written, and lists the seals that it covers: its own, those that may come of the request's groups, and those that it inherits.
 // For a client that has sent no note it has what was lost instead. A box that has yet to hear of the recovery passes that on.
-func (j *Jar) afterWhole(lost string, news []note, canary string) string {
+func (j *Jar) afterWhole(lost string, news, ends []note, canary string) string {
 	if lost != "" && len(j.notes) == 0 {
 		return separator + lost
 	}
 	seals := slices.Clip(news)
-	for i := groupNotes; i <= min(len(j.notes), fullCookies); i += groupNotes {
+	for i := groupNotes; i <= min(len(j.notes), fullRoomyCookies); i += groupNotes {
 		seals = append(seals, sealOf(j.notes[i-groupNotes:i]))
 	}
 	for _, n := range j.notes {
@@ -154,11 +167,45 @@ func (j *Jar) afterWhole(lost string, news []note, canary string) string {
 			ids.WriteString(n.key[len(sealSign):])
 		}
 	}
-	if cmp.Or(ids.String(), canary) == "" {
-		return ""
-	}
-	return separator + separator + ids.String() + separator + canary
+	return separator + separator + j.stamp(ends) + ids.String() + separator + canary
 }
+
+// stamp has a position at or above all that this box could have shown the client, and a witness that this answer leaves alone.
+func (j *Jar) stamp(ends []note) string {
+	at := max(j.writtenAt, j.Seen.Highest())
+	if history := j.network.History; history != nil {
+		at = max(at, history.Position())
+	}
+	var room [maxWidth]byte
+	return string(spell(room[:0], uint64(at), widthOf(at))) + stampSign + j.nextWitness(ends) + stampSign
+}
+
+// nextWitness is the oldest note that stays. After a confirmation, which covers them all, the newest will do.
+func (j *Jar) nextWitness(ends []note) string {
+	notes := slices.All(j.notes)
+	if j.confirmed != 0 {
+		notes = slices.Backward(j.notes)
+	}
+	for _, n := range notes {
+		if !slices.Contains(ends, n) && !j.isSetAgain(n) {
+			return n.id()
+		}
+	}
+	return ""
+}
+
+// orderAsSet undoes the order in which curl sends notes, longest and then newest first, in which no two answers would agree on the groups.
+// Its seals, whose names are the longest, wait at the end until they make a group.
+func (j *Jar) orderAsSet() {
+	slices.Reverse(j.notes)
+	if first := slices.IndexFunc(j.notes, note.isSeal); first >= 0 {
+		end := first + (len(j.notes)-first)/groupNotes*groupNotes
+		copy(j.notes, slices.Concat(j.notes[first:end], j.notes[:first]))
+	}
+}
+
+// isSetAgain reports whether a note is the seal of a confirmation at the same position as this one.
+func (j *Jar) isSetAgain(n note) bool { return n.key == confirmedKey && n.version == j.confirmed }
 
 // attributes keep a cookie for a year, on every path, and away from scripts.
 // Max-Age overrides Expires, but without that Java sends each cookie back with its attributes, at twice the length.

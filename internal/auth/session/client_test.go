@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,8 @@ var network = NetworkOf("network")
 
 // requestsInASecond is more than a curl makes that is started for each.
 const requestsInASecond = 300
+
+const browserAgent = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Safari/537.36"
 
 type cookie struct {
 	name, value string
@@ -32,6 +35,11 @@ type client struct {
 	file   []cookie
 	// quotes sends cookies as RFC 2965 has it.
 	quotes bool
+	// room, if set, is how many cookies it keeps. It drops the one that was set longest ago.
+	room int
+	// agent is its User-Agent, if it is neither Chromium nor curl, and otherBytes the size of its answers' other headers, if unusual.
+	agent      string
+	otherBytes int
 	// heeds picks the Set-Cookie headers that it looks at, if not all.
 	heeds func([]string) []string
 	// keepsEnded ignores Max-Age, and keepsOne replaces all its cookies at once.
@@ -69,7 +77,13 @@ func (c *client) header() string {
 }
 
 func (c *client) jar() Jar {
-	n := network
+	n := network.For(c.agent)
+	if c.isChromium {
+		n = network.For(browserAgent)
+	} else if c.isCurl {
+		n = network.For(cmp.Or(c.agent, "curl/7.88.1"))
+	}
+	n.IsUpgraded = func() bool { return true }
 	n.History = c.history
 	jar := n.ParseCookies(c.header())
 	if c.tamper != nil {
@@ -115,7 +129,7 @@ func (c *client) call(shown map[object.Name]object.Version) (arrive func()) {
 		c.confirmed++
 		jar.Confirmed(c.position)
 	}
-	headers := jar.SetCookies()
+	headers := jar.SetCookiesBeside(cmp.Or(c.otherBytes, usualOtherBytes))
 	c.longestAnswer = max(c.longestAnswer, len(strings.Join(headers, "\r\nSet-Cookie: ")))
 	if c.heeds != nil && len(headers) > 0 {
 		headers = c.heeds(headers)
@@ -158,6 +172,11 @@ func (c *client) take(header string) {
 		c.cookies[at] = k
 	default:
 		c.cookies = append(c.cookies, k)
+	}
+	if c.room != 0 && len(c.cookies) > c.room {
+		oldest := slices.MinFunc(c.cookies, func(a, b cookie) int { return a.touched - b.touched })
+		c.cookies = slices.DeleteFunc(c.cookies, func(k cookie) bool { return k == oldest })
+		c.dropped++
 	}
 	if c.isChromium && len(c.cookies) > 180 {
 		notes := slices.DeleteFunc(slices.Clone(c.cookies), func(k cookie) bool { return !strings.HasPrefix(k.name, notePrefix) })
@@ -210,8 +229,11 @@ func (c *client) mustRemember(t *testing.T) {
 }
 
 // burst asks for many new names before any answer comes.
-func (c *client) burst(names int, first object.Version) {
-	var flying []func()
+func (c *client) burst(names int, first object.Version) { c.burstAfter(func() {}, names, first) }
+
+// burstAfter is burst with another answer in flight, which comes first.
+func (c *client) burstAfter(earliest func(), names int, first object.Version) {
+	flying := []func(){earliest}
 	for i := range names {
 		flying = append(flying, c.askAmidOthers(object.Name(fmt.Sprint("b/", i)), first+object.Version(i)))
 	}

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// earlierJars are the cookies that build 1134512f left with three clients. Each had read a hundred names, all but the last with many in flight.
+// earlierJars are the cookies that builds 1134512f and d7303520 left with three clients each. All had read a hundred names, most with many in flight.
 func earlierJars(t *testing.T) map[string]*client {
 	text, err := os.ReadFile("testdata/earlier-cookies.txt")
 	if err != nil {
@@ -18,7 +18,7 @@ func earlierJars(t *testing.T) map[string]*client {
 	jars := map[string]*client{}
 	for line := range strings.Lines(string(text)) {
 		kind, header, _ := strings.Cut(strings.TrimSpace(line), " ")
-		c := &client{history: recovered(0), saw: map[object.Name]object.Version{}, position: newEpoch + 100}
+		c := &client{agent: browserAgent, history: recovered(0), saw: map[object.Name]object.Version{}, position: newEpoch + 100}
 		for cookie := range strings.SplitSeq(header, "; ") {
 			c.take(cookie)
 		}

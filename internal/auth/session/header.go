@@ -11,7 +11,7 @@ func Cookies(header string) iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
 		for cookie := range strings.SplitSeq(header, ";") {
 			name, value, _ := strings.Cut(strings.TrimSpace(cookie), "=")
-			if name == "$Version" || name == "$Path" || name == "$Domain" || name == "$Port" {
+			if isAttribute(name) {
 				continue
 			}
 			if !yield(name, unquoted(value)) {
@@ -19,6 +19,10 @@ func Cookies(header string) iter.Seq2[string, string] {
 			}
 		}
 	}
+}
+
+func isAttribute(name string) bool {
+	return name == "$Version" || name == "$Path" || name == "$Domain" || name == "$Port"
 }
 
 func unquoted(value string) string {

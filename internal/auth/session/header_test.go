@@ -13,7 +13,7 @@ func TestAClientThatQuotesItsCookiesForgetsNothingAndStaysSmall(t *testing.T) {
 		c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1+i))()
 		c.mustRemember(t)
 	}
-	if len(c.cookies) > 2*groupNotes+1 || c.confirmed != 0 {
+	if len(c.cookies) > keptNotes+groupNotes+1 || c.confirmed != 0 {
 		t.Errorf("it has %d cookies, and was taken for full %d times", len(c.cookies), c.confirmed)
 	}
 }

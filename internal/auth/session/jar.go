@@ -14,21 +14,15 @@ import (
 //   - A note for each piece of news. Its name is a key and a version, so no other answer can lower it.
 //   - A seal for each group of old notes that an answer has ended. The whole lists the seals that it covers. One that it doesn't
 //     list, because an earlier whole came later, holds every name to the group's highest version.
-//
-// A browser that has too many cookies drops the oldest, and curl leaves some out. So a client that sends nearly as many is
-// held to the leader's position. Until then only its oldest notes are ended, so an answer that comes late can't hide that one was dropped.
 
 const (
 	// CookiePrefix begins the names of every network's cookies, other than its notes.
 	CookiePrefix = "tidewater-"
-	// fullCookies is a margin below the 150 that Chromium leaves when it drops some, and that curl sends.
-	fullCookies = 140
-	// curl also stops before its request's head has curlMostBytes, and its other headers are seldom longer than the difference.
-	curlFullBytes = 7400
-	curlMostBytes = 8190
 	// separator, which is no digit, parts the fields of the whole: its Versions, what was lost, its seals, and its canary.
 	// An earlier build takes all after the first for what was lost, and that for damaged if there is more than one.
 	separator = "."
+	// stampSign ends each of the two fields that lead the whole's seals: where it was written, and its witness.
+	stampSign = ":"
 )
 
 // A Jar is the cookies that came with one request.
@@ -39,6 +33,10 @@ type Jar struct {
 	network Network
 	// whole and the next three are that cookie's fields, and lostAsSent is the cookie of what was lost.
 	whole, lostInWhole, sealed, canary, lostAsSent string
+	// writtenAt is the furthest position of the boxes that wrote the whole. An earlier build's has none.
+	writtenAt object.Version
+	// witness is the id of the oldest note that the whole's answer left to the client.
+	witness string
 	// notes are in the order in which they were sent, which for a browser is oldest first.
 	notes []note
 	// lost has the positions of all the cookies that this ledger lacks.
@@ -72,6 +70,9 @@ func (j *Jar) Refill(n Network, headers ...string) {
 			j.take(name, value)
 		}
 	}
+	if isCurl(n.userAgent) {
+		j.orderAsSet()
+	}
 	j.gather()
 }
 
@@ -84,6 +85,10 @@ func (j *Jar) take(name, value string) {
 		j.whole, value, _ = strings.Cut(value, separator)
 		j.lostInWhole, value, _ = strings.Cut(value, separator)
 		j.sealed, j.canary, _ = strings.Cut(value, separator)
+		if position, rest, found := strings.Cut(j.sealed, stampSign); found {
+			j.writtenAt = number(position)
+			j.witness, j.sealed, _ = strings.Cut(rest, stampSign)
+		}
 	case isLong && suffix == lostSuffix:
 		j.lostAsSent = value
 	case !isSpelt(name):
@@ -110,23 +115,6 @@ func (j *Jar) gather() {
 		j.read(&j.notes[i], &j.Seen)
 	}
 	j.gatherLost()
-}
-
-// IsFull reports whether the client may have dropped a note, or left one out. It must then be Confirmed, or refused.
-func (j *Jar) IsFull() bool {
-	mayBeCut := curlFullBytes <= j.bytes && j.bytes <= curlMostBytes || j.whole == "" // which came with every note
-	return j.confirmed == 0 && (len(j.notes) > 0 || j.emptied != "") && (j.cookies >= fullCookies || mayBeCut)
-}
-
-// Confirmed holds a full jar to a position that the leader reached after the request came.
-func (j *Jar) Confirmed(position object.Version) {
-	if j.IsFull() {
-		j.confirmed = position
-		var all Versions
-		all.raiseAll(position)
-		j.network.MarkOwn(&all)
-		j.Seen.merge(all)
-	}
 }
 
 // IsWithin reports whether all that the client has seen is in this box's ledger, at or below a position. Nothing in its

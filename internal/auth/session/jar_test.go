@@ -25,7 +25,7 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 		"is a browser":             {isChromium: true},
 	} {
 		for seed := range uint64(6) {
-			if r := try(kind{client: c, atOnce: 1, sentBytes: 2400, keptBytes: 2400}, seed); r.fault != nil {
+			if r := try(kind{client: c, atOnce: 1, sentBytes: 2250, keptBytes: 2250}, seed); r.fault != nil {
 				t.Errorf("one that %s, with seed %d: %v", name, seed, r.fault)
 			}
 		}
@@ -53,7 +53,7 @@ func TestAfterABurstAJarSettlesAndIsSentNothingMore(t *testing.T) {
 		k.mustRemember(t)
 		sets := k.sets
 		k.ask("b/old", 1)()
-		if len(k.cookies) > 2*groupNotes || k.sets != sets {
+		if len(k.cookies) > keptNotes+groupNotes || k.sets != sets {
 			t.Errorf("%s has %d cookies, and is sent %d more", name, len(k.cookies), k.sets-sets)
 		}
 	}
@@ -156,7 +156,7 @@ func TestOurCookiesAreToldFromASitesOwn(t *testing.T) {
 			t.Errorf("%s is not taken for ours", k.name)
 		}
 	}
-	for _, theirs := range []string{"twitter_session_id=1", "tw=1", "session=tidewater-", ""} {
+	for _, theirs := range []string{"twitter_session_id=1", "tw=1", "tw2025_session=1", "tw2025_session=0123456789abcd", "session=tidewater-", ""} {
 		if IsOurs(theirs) {
 			t.Errorf("%s is taken for ours", theirs)
 		}

@@ -126,6 +126,7 @@ func (j *Jar) gatherLost() {
 	if history == nil || !hasRivals && !history.Recovered() {
 		return
 	}
+	accounted := j.lost.Highest()
 	for _, n := range j.notes {
 		if hasRivals || n.key == "" || history.GivenUp(n.version) {
 			var v Versions
@@ -134,6 +135,7 @@ func (j *Jar) gatherLost() {
 		}
 	}
 	j.addLost(Parse(j.whole))
+	j.loseDropped(accounted)
 	j.lost.settleBy(&Versions{})
 }
 
@@ -156,7 +158,7 @@ func (j *Jar) addLost(v Versions) {
 		}
 	}
 	for _, p := range v.pairs {
-		if isLost(p.version) && p.key != hostKey && j.lost.pairAt(p.key.settled()) < p.version {
+		if isLost(p.version) && !p.key.isOfHost() && j.lost.pairAt(p.key.settled()) < p.version {
 			j.lost.raise(p.key, p.version)
 		}
 	}

@@ -12,6 +12,9 @@ type Network struct {
 	HTTPS bool
 	// History, if set, tells which of a client's positions were given up.
 	History History
+	// IsUpgraded, if set, reports whether every box reads compact text.
+	IsUpgraded func() bool
+	userAgent  string
 }
 
 // NetworkOf makes a short mark, of hexadecimal digits, from a network's ID.

@@ -37,10 +37,28 @@ type note struct {
 // IsOurs reports whether a cookie is one that some network's boxes set.
 func IsOurs(cookie string) bool {
 	name, _, _ := strings.Cut(strings.TrimSpace(cookie), "=")
+	return strings.HasPrefix(name, CookiePrefix) || isNoteName(name) && strings.Trim(name[len(notePrefix):][:noteMarkDigits], "0123456789abcdef") == ""
+}
+
+// isNoteName goes by the case digits, which a site's own cookie, such as tw2025_session, does not have.
+func isNoteName(name string) bool {
 	if len(name) <= noteHead+keyDigits || !strings.HasPrefix(name, notePrefix) {
-		return strings.HasPrefix(name, CookiePrefix)
+		return false
 	}
-	return strings.Trim(name[len(notePrefix):][:noteMarkDigits], "0123456789abcdef") == ""
+	cases := casesOf(name[noteHead:])
+	return name[noteHead-caseDigits:noteHead] == string(cases[:])
+}
+
+func casesOf(text string) (cases [caseDigits]byte) {
+	for i := range len(text) {
+		if 'A' <= text[i] && text[i] <= 'Z' {
+			cases[i%caseDigits] ^= 1 << (i / caseDigits % caseBits)
+		}
+	}
+	for i, bits := range cases {
+		cases[i] = digits[bits] // the first 32 have no small letter
+	}
+	return cases
 }
 
 // parseNote takes a cookie that has the network's prefix.
@@ -49,7 +67,7 @@ func parseNote(name, value string) (n note, ok bool) {
 	if len(name) > noteHead && name[noteHead] == sealSign[0] {
 		keyEnd = noteHead + len(confirmedKey)
 	}
-	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(value) != tenureDigits+nonceDigits {
+	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(value) != tenureDigits+nonceDigits || !isNoteName(name) {
 		return n, false
 	}
 	return note{name: name, value: value, key: name[noteHead:keyEnd], version: number(name[keyEnd:])}, true
@@ -114,15 +132,8 @@ func sealOf(group []note) (seal note) {
 func (j *Jar) setNote(n note) string {
 	var room [noteHead + len(confirmedKey) + maxWidth + 1 + tenureDigits + nonceDigits]byte
 	text := spell(append(room[:noteHead], n.key...), uint64(n.version), widthOf(n.version))
-	var cases [caseDigits]byte
-	for i, c := range text[noteHead:] {
-		if 'A' <= c && c <= 'Z' {
-			cases[i%caseDigits] ^= 1 << (i / caseDigits % caseBits)
-		}
-	}
-	for i, bits := range cases {
-		text[noteHead-caseDigits+i] = digits[bits] // the first 32 have no small letter
-	}
+	cases := casesOf(string(text[noteHead:]))
+	copy(text[noteHead-caseDigits:], cases[:])
 	copy(text, j.network.notePrefix)
 	text = spell(spell(append(text, '='), j.Seen.tenureAt(n.version), tenureDigits), rand.Uint64(), nonceDigits)
 	return string(text) + j.attributes() + "; Priority=Low"

@@ -35,6 +35,8 @@ func kinds() map[string]kind {
 		"Chromium":        {client: client{isChromium: true}, atOnce: 400, sentBytes: nginxRequestBytes, keptBytes: nginxRequestBytes},
 		"curl":            {client: client{isCurl: true}, atOnce: 300, sentBytes: nginxRequestBytes, keptBytes: boxRequestBytes},
 		"curl, in a loop": {client: client{isCurl: true}, atOnce: 1, sentBytes: 5 << 10, keptBytes: 5 << 10},
+		"keeps 50":        {client: client{room: 50}, atOnce: 400, sentBytes: nginxRequestBytes, keptBytes: nginxRequestBytes},
+		"keeps 100":       {client: client{room: 100}, atOnce: 400, sentBytes: nginxRequestBytes, keptBytes: nginxRequestBytes},
 		"no limit":        {client: client{}, atOnce: 400, sentBytes: boxRequestBytes, keptBytes: boxRequestBytes},
 	}
 }
@@ -165,7 +167,7 @@ func TestNoKindOfJarForgetsAnythingOrOutgrowsItsBytes(t *testing.T) {
 				confirmed += min(r.confirmed, 1)
 			}
 			t.Logf("of %d histories, %d dropped cookies and %d were confirmed", seeds, dropped, confirmed)
-			if kinds()[name].isChromium && dropped == 0 {
+			if k := kinds()[name]; (k.isChromium || k.room != 0) && dropped == 0 {
 				t.Error("no history had an eviction")
 			}
 		})
@@ -221,6 +223,7 @@ func TestTheRandomHistoriesFailWithoutAnyOneRule(t *testing.T) {
 		"old notes are ended": {kind: "curl, in a loop", isForBytes: true, heeds: func(headers []string) []string {
 			return slices.DeleteFunc(headers, func(h string) bool { return !strings.Contains(h, "HttpOnly") })
 		}},
+		"a small jar is full sooner":     {kind: "keeps 50", tamper: func(_ *client, j *Jar) { j.network.userAgent = browserAgent }},
 		"a full browser is confirmed":    {kind: "Chromium", tamper: func(_ *client, j *Jar) { j.cookies = 0 }},
 		"a curl is, at 150 cookies":      {kind: "curl", tamper: func(_ *client, j *Jar) { j.cookies = 0 }},
 		"a curl is, without its whole":   {kind: "curl", tamper: func(_ *client, j *Jar) { j.whole = cmp.Or(j.whole, "0-") }},
@@ -245,27 +248,35 @@ func TestTheRandomHistoriesFailWithoutAnyOneRule(t *testing.T) {
 }
 
 // Random histories seldom need this rule, since some other seal is nearly always as high as the note that was dropped.
-func TestALateAnswerHidesADroppedNoteUnlessItEndsOnlyTheOldest(t *testing.T) {
-	for _, endsNewest := range []bool{false, true} {
+func TestALateAnswerHidesADroppedNoteUnlessItEndsOnlyTheOldestOrEndedNotesCount(t *testing.T) {
+	const lateAfter = 64
+	for way := range 4 {
+		endsNewest := way%2 == 1
+		countsEnded := way/2 == 1
 		c := &client{isChromium: true}
 		var flying []func()
 		for i := range 182 {
 			flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), object.Version(1000-i)))
 		}
+		c.tamper = func(_ *client, j *Jar) {
+			if !countsEnded {
+				j.writtenAt = 0
+			}
+			if endsNewest && len(j.notes) == lateAfter+1 {
+				slices.Reverse(j.notes)
+			}
+		}
 		var late func()
 		for i, arrive := range flying[:181] {
 			arrive()
-			if i == 4*groupNotes && endsNewest {
-				c.tamper = func(_ *client, j *Jar) { slices.Reverse(j.notes) }
-			}
-			if i == 4*groupNotes {
+			if i == lateAfter {
 				late = c.ask("b/late", 1)
 			}
 		}
 		late()
 		flying[181]()
-		if _, found := c.forgotten(); found != endsNewest {
-			t.Errorf("if it ends the newest is %v, and something is forgotten is %v", endsNewest, found)
+		if _, found := c.forgotten(); found != (endsNewest && !countsEnded) {
+			t.Errorf("ends the newest: %v, ended notes count: %v, and something is forgotten: %v", endsNewest, countsEnded, found)
 		}
 	}
 }

@@ -34,6 +34,11 @@ type key [keyDigits]byte
 // It bears on every read, so it is never folded: any folder that shared its cell could hold back a whole site.
 var hostKey = key{'#', '#', '#', '#'}
 
+// freedKey has the same position if the host name was freed there, and so stands for no bucket.
+var freedKey = key{'#', '#', '#', '0'}
+
+func (k key) isOfHost() bool { return k == hostKey || k == freedKey }
+
 type pair struct {
 	key     key
 	version object.Version
@@ -99,6 +104,12 @@ func (v *Versions) NoteRelease(name object.Name, release object.Version) {
 
 // NoteHost records the position at which the host name was given to the bucket that the client is about to see, or was freed.
 func (v *Versions) NoteHost(since object.Version) { v.raise(hostKey, since) }
+
+// NoteHostFreed adds to NoteHost that the host name was freed there.
+func (v *Versions) NoteHostFreed(since object.Version) { v.raise(freedKey, since) }
+
+// HostFreed is the last position at which the client has seen its host name freed, or zero.
+func (v *Versions) HostFreed() object.Version { return v.pairAt(freedKey) }
 
 // emptied has seen nothing, and has v's memory.
 func (v *Versions) emptied() Versions { return Versions{pairs: v.pairs[:0], marks: v.marks[:0]} }
@@ -170,7 +181,7 @@ func (v *Versions) merge(other Versions) {
 // fold keeps so many of the highest pairs, the host name's first, and moves the others into the cells.
 func (v *Versions) fold(keep int) {
 	rank := func(p pair) object.Version {
-		if p.key == hostKey {
+		if p.key.isOfHost() {
 			return math.MaxUint64
 		}
 		return p.version

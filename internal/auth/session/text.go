@@ -39,6 +39,10 @@ func Parse(text string) (v Versions) {
 func (v *Versions) parse(text string) {
 	const usualMarkPairs = 8 * maxMarks // so many can stay on the stack
 	*v = v.emptied()
+	if len(text) > compactHeadDigits && text[0] == compactSign {
+		v.parseCompact(text)
+		return
+	}
 	if len(text) <= headDigits || len(text) > maxBytes {
 		return
 	}
@@ -102,7 +106,10 @@ func (m mark) appendTo(text []byte, width int) []byte {
 }
 
 // Text has the latest marks, and at most maxBytes. It folds what doesn't fit.
-func (v *Versions) Text() string {
+func (v *Versions) Text() string { return v.textWithin(maxBytes) }
+
+// textWithin is longer than it is asked to be only if the cells, the marks and one pair are.
+func (v *Versions) textWithin(bytes int) string {
 	if v.isEmpty() {
 		return ""
 	}
@@ -113,7 +120,7 @@ func (v *Versions) Text() string {
 		width = max(width, widthOf(m.Through))
 		marks = m.appendTo(marks, width)
 	}
-	room := maxBytes - headDigits - len(marks)
+	room := bytes - headDigits - len(marks)
 	if len(v.cells)*width+len(v.pairs)*(keyDigits+width) > room {
 		v.fold(max((room-2*rowCells*width)/(keyDigits+width), 1))
 	}

@@ -35,7 +35,7 @@ func TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
 		},
 	} {
 		t.Run(way, func(t *testing.T) {
-			c := &client{history: ledger{position: 1200}}
+			c := &client{isChromium: true, history: ledger{position: 1200}}
 			read(c)
 			if bound := c.bound("other/name"); bound != 0 {
 				t.Errorf("it is held to %d for a name that it has never read", bound)

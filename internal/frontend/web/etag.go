@@ -26,6 +26,9 @@ const headersPrefix = "-h"
 // An earlier build takes it for part of what comes before, so it matches nothing there, and the number still counts.
 const routedPrefix = "-r"
 
+// freedDigit leads that number if the host name was freed there. An earlier build reads the same number.
+const freedDigit = "0"
+
 // markOf stands for the text of a _headers file.
 func markOf(headers string) string {
 	if headers == "" {
@@ -49,6 +52,8 @@ type tag struct {
 	headersMark string
 	// routed is zero unless it is above version.
 	routed object.Version
+	// isFreed says that since then the host name has stood for no site.
+	isFreed bool
 	// ofFallback plays no part in whether two tags match.
 	ofFallback bool
 }
@@ -63,6 +68,7 @@ func (a *ask) tagOf(rec *object.Record) tag {
 	t := tagOf(a.network, rec)
 	t.version = max(t.version, a.target.Absence)
 	t.headersMark = a.headersMark
+	t.isFreed = a.site.Bucket == "" && a.target.Since > t.version
 	if rec.Stored != 0 && rec.Version < a.target.Version && a.target.Kind == site.Own {
 		return t.routedSince(a.site.settingsSince) // an earlier release's file is served with that release's rules
 	}
@@ -86,7 +92,11 @@ func (t tag) String() string {
 		text = append(append(text, headersPrefix...), t.headersMark...)
 	}
 	if t.routed != 0 {
-		text = strconv.AppendUint(append(text, routedPrefix...), uint64(t.routed), 10)
+		text = append(text, routedPrefix...)
+		if t.isFreed {
+			text = append(text, freedDigit...)
+		}
+		text = strconv.AppendUint(text, uint64(t.routed), 10)
 	}
 	if t.ofFallback {
 		text = append(text, fallbackSuffix...)
@@ -119,6 +129,7 @@ func parseTag(n session.Network, text string) (t tag, ok bool) {
 			return t, false
 		}
 		t.routed = object.Version(position)
+		t.isFreed = strings.HasPrefix(routed, freedDigit)
 	}
 	text, t.headersMark, _ = strings.Cut(text, headersPrefix)
 	number, root, _ := strings.Cut(text, "-")
@@ -157,6 +168,7 @@ func (a *ask) listed(header string, rec *object.Record, weakWillDo bool) (tag, b
 		t.weak = t.weak && !weakWillDo
 		t.encoding = object.Plain
 		t.ofFallback = false
+		t.isFreed = want.isFreed
 		if t == want && (held.encoding == object.Plain || held.encoding == a.encoding) {
 			return held, true
 		}

@@ -23,7 +23,6 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	rec := &answer.Record
 	l.noteAnswer(answer)
 	l.noteTarget(a)
-	l.setCookies(add)
 	isFallback := a.target.Kind == site.Fallback
 	if varies := vary(isFallback, rec.Encoded != object.Encoded{}); varies != "" {
 		add("Vary", varies)
@@ -50,6 +49,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 		answer.Rest = nil
 	case http.StatusPreconditionFailed:
 		discard(answer)
+		l.setCookiesBeside(add, reply.HeaderBytes(w))
 		return &object.Refusal{
 			Reason:  object.ConditionFailed,
 			Version: rec.Version,
@@ -59,6 +59,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	case http.StatusRequestedRangeNotSatisfiable:
 		discard(answer)
 		add("Content-Range", byterange.ContentRange(span, rec.Size))
+		l.setCookiesBeside(add, reply.HeaderBytes(w))
 		return &object.Refusal{
 			Reason:  object.Unsatisfiable,
 			Version: rec.Version,
@@ -91,6 +92,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	if len(l.settings.CORS) > 0 && l.corsRule == nil {
 		reply.WithdrawCORS(addOwn, status)
 	}
+	l.setCookiesBeside(add, reply.HeaderBytes(w))
 	w.WriteHeader(status)
 	reply.Body(w, answer)
 	return nil

@@ -33,18 +33,17 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 		add("Etag", tag{version: refusal.Version, network: a.network.Mark()}.routedSince(a.target.Since).String())
 	}
 	if refusal.Redirect != nil {
-		l.setCookies(add)
+		l.setCookiesBeside(add, reply.HeaderBytes(w)+len(refusal.Redirect.Location)+len(a.rawQuery))
 		passRedirectOn(w, add, a, l.query.Name, refusal)
 		return nil
 	}
 	page, found := fe.openErrorPage(ctx, a, l)
 	if !found {
-		l.setCookies(add)
+		l.setCookiesBeside(add, reply.HeaderBytes(w))
 		return err
 	}
 	l.noteAnswer(&page)
-	l.setCookies(add)
-	sendErrorPage(w, add, a, &page, refusal)
+	sendErrorPage(w, add, a, l, &page, refusal)
 	return nil
 }
 
@@ -71,7 +70,7 @@ func (fe *Frontend) openErrorPage(ctx context.Context, a *ask, l *lookup) (api.A
 }
 
 // sendErrorPage is a refusal with another body. Its version is the deletion's, if any, and never the page's.
-func sendErrorPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, refusal *object.Refusal) {
+func sendErrorPage(w http.ResponseWriter, add adder, a *ask, l *lookup, page *api.Answer, refusal *object.Refusal) {
 	if refusal.Version != 0 {
 		add(reply.HeaderVersion, reply.Decimal(refusal.Version))
 	}
@@ -93,6 +92,7 @@ func sendErrorPage(w http.ResponseWriter, add adder, a *ask, page *api.Answer, r
 			w.Header().Set(name, value)
 		}
 	}
+	l.setCookiesBeside(add, reply.HeaderBytes(w))
 	w.WriteHeader(a.target.Status)
 	reply.Body(w, page)
 }

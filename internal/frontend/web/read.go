@@ -64,7 +64,7 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
 	l.jar = jars.Get().(*session.Jar)
 	defer jars.Put(l.jar)
-	l.jar.Refill(a.network, l.proof.Cookies)
+	l.jar.Refill(a.network.For(from.First("User-Agent")), l.proof.Cookies)
 	if ready := fe.cfg.Ready.find(ctx, a, &l); ready != nil && !a.isWrite {
 		a.site.Bucket = ready.siteBucket
 		if fe.sendReady(w, add, l.jar, ready, began) {

@@ -144,15 +144,15 @@ func (fe *Frontend) sendReady(w http.ResponseWriter, add adder, jar *session.Jar
 	answer.First = bytes.Data
 	answer.FirstRef = bytes.Ref
 	fe.cfg.Tally.Read(&answer, nil, time.Since(began))
-	if !ready.noCookie {
-		jar.Show(&ready.shown)
-		addCookies(add, jar)
-	}
 	for _, h := range ready.headers {
 		add(h.Name, h.Value)
 	}
 	for _, h := range ready.meta {
 		w.Header().Set(h.Name, h.Value)
+	}
+	if !ready.noCookie {
+		jar.Show(&ready.shown)
+		addCookies(add, jar, reply.HeaderBytes(w))
 	}
 	w.WriteHeader(http.StatusOK)
 	reply.Body(w, &answer)

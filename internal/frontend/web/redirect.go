@@ -79,7 +79,6 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 		l.jar.Shown.NoteRelease(l.query.Name, l.settings.Release)
 	}
 	l.noteTarget(a)
-	l.setCookies(add)
 	to := a.target.Route
 	if a.target.Kind == site.Redirect {
 		to = a.site.Rules().RouteAsSpelt(a.site.Host, "/"+a.path, a.rawPath)
@@ -100,5 +99,6 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	}
 	add("Content-Length", "0")
 	addHeaders(add, withoutFileHeaders(a.headers))
+	l.setCookiesBeside(add, reply.HeaderBytes(w))
 	w.WriteHeader(a.redirectStatus(to.Status))
 }

@@ -318,8 +318,7 @@ func TestABoxThatMayHaveMissedAFreeingDoesNotDenyAnotherBucketsFile(t *testing.T
 	behind.get("/-/signed/x/app/index.html", atSite).want(200)
 }
 
-// This is expected to fail: see journal/bugs/lost-freeing-refuses-a-name-that-is-no-sites.md.
-func TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed(t *testing.T) {
+func TestAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed(t *testing.T) {
 	r := newSite(t)
 	r.publish("/docs/page", "the bucket's")
 	recovered := r.box.CutOff()
@@ -336,8 +335,8 @@ func TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed(t *test
 		request.Header.Set(name, value)
 		got := httptest.NewRecorder()
 		frontendOf(recovered, func(cfg *web.Config) { cfg.Network.History = history }).ServeHTTP(got, request)
-		if got.Code == 503 {
-			t.Skipf("known bug: lost-freeing-refuses-a-name-that-is-no-sites: by %s it gets %s", name, got.Body)
+		if got.Code != 200 && got.Code != 304 {
+			t.Errorf("by %s it gets %d %s", name, got.Code, got.Body)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (fe *Frontend) mayBeAtUnknownSite(a *ask, jar *session.Jar, position object
 		return false
 	}
 	seen := max(jar.Host(), a.taggedRouting())
-	if seen > position || fe.isSiteLost(&a.site, seen) {
+	if seen > position || fe.isSiteLost(&a.site, seen) && !sawHostFreed(a, jar, seen) {
 		return true
 	}
 	least, _ := reply.MinVersion(a.minVersion)
@@ -70,6 +70,18 @@ func (fe *Frontend) mayBeAtUnknownSite(a *ask, jar *session.Jar, position object
 	}
 	_, err := object.ParseName(a.path)
 	return err != nil
+}
+
+// sawHostFreed reports whether a client's host name became no site's at a position. If that was given up, it has lost nothing.
+func sawHostFreed(a *ask, jar *session.Jar, position object.Version) bool {
+	for _, header := range [...]string{a.seen, a.ifNoneMatch, a.ifRange, a.ifMatch} {
+		for t := range tags(a.network, header) {
+			if t.isFreed && t.routed == position {
+				return true
+			}
+		}
+	}
+	return jar.Seen.HostFreed() == position
 }
 
 // awaitHost gives a box that is only a moment behind a client the time to learn what its host name stands for.
@@ -115,7 +127,7 @@ func (l *lookup) noteTarget(a *ask) {
 	if t.Route.Force {
 		hostSince = t.Since // it hides a file
 	}
-	l.jar.Shown.NoteHost(hostSince)
+	a.site.noteHost(l.jar, hostSince)
 	if t.Since > hostSince && t.Since > l.jar.Shown.Position(object.Name(a.site.Name(""))) {
 		l.jar.Shown.Note(object.Name(a.site.Name(siteKey)), t.Since)
 	}
@@ -130,6 +142,14 @@ func (l *lookup) noteTarget(a *ask) {
 	}
 }
 
+// noteHost enters in a cookie since when the host name has stood for its bucket, or for none.
+func (s *hosted) noteHost(jar *session.Jar, since object.Version) {
+	jar.Shown.NoteHost(since)
+	if s.Bucket == "" && since != 0 {
+		jar.Shown.NoteHostFreed(since)
+	}
+}
+
 // noteAnswer enters a version in the client's cookie.
 func (l *lookup) noteAnswer(answer *api.Answer) {
 	rec := &answer.Record
@@ -141,27 +161,35 @@ func (l *lookup) noteAnswer(answer *api.Answer) {
 	}
 }
 
-// setCookies has the client remember what it has now seen, if that is anything new.
-func (l *lookup) setCookies(add adder) {
+// setCookies is for a call, whose service will amend them.
+func (l *lookup) setCookies(add adder) { l.setCookiesBeside(add, 0) }
+
+// setCookiesBeside has the client remember what it has now seen, if that is anything new.
+// It comes after the answer's other headers, since cookies take only the room that those leave.
+func (l *lookup) setCookiesBeside(add adder, otherBytes int) {
 	if !l.settings.NoCookie {
-		addCookies(add, l.jar)
+		addCookies(add, l.jar, otherBytes)
 	}
 }
 
-func addCookies(add adder, jar *session.Jar) {
-	for _, cookie := range jar.SetCookies() {
+func addCookies(add adder, jar *session.Jar, otherBytes int) {
+	for _, cookie := range jar.SetCookiesBeside(otherBytes) {
 		add("Set-Cookie", cookie)
 	}
 }
+
+// receiptHeaderBytes is as much as a write's answer has still to be given, apart from its name.
+const receiptHeaderBytes = 400
 
 // noteWrite has a publisher read its own writes. A name that is only a bucket and a slash stands for a release.
 func (fe *Frontend) noteWrite(w http.ResponseWriter, r *http.Request, name object.Name, version object.Version) {
 	if fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
 		return
 	}
-	jar := fe.cfg.Network.ParseCookies(r.Header["Cookie"]...)
+	jar := fe.cfg.Network.For(r.UserAgent()).ParseCookies(r.Header["Cookie"]...)
 	jar.Confirmed(max(version, fe.cfg.Catalog.Position()))
 	jar.Shown.Note(name, version)
-	jar.Shown.NoteHost(fe.siteAt(r.Host).hostSince)
-	w.Header()["Set-Cookie"] = jar.SetCookies()
+	at := fe.siteAt(r.Host)
+	at.noteHost(&jar, at.hostSince)
+	w.Header()["Set-Cookie"] = jar.SetCookiesBeside(reply.HeaderBytes(w) + len(name) + receiptHeaderBytes)
 }

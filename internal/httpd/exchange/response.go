@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/usage"
 )
@@ -42,6 +43,15 @@ func (w *Response) reset() {
 
 // Add adds a header without the cost of a map. name must be valid, in canonical form, and not about the connection.
 func (w *Response) Add(name, value string) { w.head.add(name, value) }
+
+// HeaderBytes is for reply.HeaderBytes.
+func (w *Response) HeaderBytes() int {
+	bytes := reply.LengthOf(w.header)
+	for _, f := range w.head.Fields {
+		bytes += reply.LineBytes(f.Name, f.Value)
+	}
+	return bytes
+}
 
 // Header implements http.ResponseWriter.
 func (w *Response) Header() http.Header {

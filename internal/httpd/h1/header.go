@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
@@ -57,12 +58,17 @@ func (c *conn) gatherHeader() (text []byte, verdict int) {
 	held := 0
 	defer func() { c.wire.Slot.Hold(-held) }()
 	lineStart := 0
+	readBytes := 0
 	for lines := 0; lines < MaxHeaderLines; {
 		piece, err := c.in.ReadSlice('\n')
 		text = append(text, piece...)
 		if cap(text) > held {
 			c.wire.Slot.Hold(cap(text) - held)
 			held = cap(text)
+		}
+		readBytes += len(piece)
+		if len(text) > maxHeaderBytes && readBytes <= session.MostCookieBytes {
+			text = append(text[:lineStart], thinned(text[lineStart:])...)
 		}
 		switch {
 		case len(text) > maxHeaderBytes:
@@ -82,6 +88,16 @@ func (c *conn) gatherHeader() (text []byte, verdict int) {
 		lineStart = len(text)
 	}
 	return nil, http.StatusBadRequest
+}
+
+// thinned leaves the surplus out of a Cookie line, which may be unfinished.
+func thinned(line []byte) string {
+	name, cookies, _ := strings.Cut(string(line), ":")
+	last := strings.LastIndexByte(cookies, ';')
+	if !strings.EqualFold(name, "Cookie") || last < 0 {
+		return string(line)
+	}
+	return name + ":" + new(session.Thinner).Thin(cookies[:last]) + cookies[last:]
 }
 
 func isBlank(line []byte) bool { return string(line) == "\r\n" || string(line) == "\n" }

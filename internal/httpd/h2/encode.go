@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/wire"
 )
@@ -70,7 +71,7 @@ func (c *conn) appendGreetingLocked() {
 	for _, setting := range []http2.Setting{
 		{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
 		{ID: http2.SettingInitialWindowSize, Val: exchange.UnaskedBytes},
-		{ID: http2.SettingMaxHeaderListSize, Val: maxListBytes},
+		{ID: http2.SettingMaxHeaderListSize, Val: session.MostCookieBytes}, // or a client would not send the cookies that are to be thinned
 	} {
 		payload = binary.BigEndian.AppendUint16(payload, uint16(setting.ID))
 		payload = binary.BigEndian.AppendUint32(payload, setting.Val)

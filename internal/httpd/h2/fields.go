@@ -7,11 +7,20 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2/hpack"
 
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
 // add takes a field from the decoder, which must see the whole block even if the request is refused.
 func (b *headerBlock) add(f hpack.HeaderField) {
+	// Thinning begins at half the limit, since it keeps the first notes that it is given.
+	if f.Name == "cookie" && b.listBytes+int(f.Size()) > maxListBytes/2 && b.thinnedBytes < session.MostCookieBytes {
+		b.thinnedBytes += int(f.Size())
+		f.Value = b.thinner.Thin(f.Value)
+		if f.Value == "" {
+			return
+		}
+	}
 	b.listBytes += int(f.Size())
 	switch {
 	case b.listBytes > maxListBytes:

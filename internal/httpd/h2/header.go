@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
@@ -27,6 +28,9 @@ type headerBlock struct {
 	pseudoSeen                      uint8 // a bit for each of those
 	hasPlain, isMalformed           bool
 	sentBytes, listBytes            int
+	// thinner has been given thinnedBytes of cookies, as HPACK counts them.
+	thinner      session.Thinner
+	thinnedBytes int
 	// timer is set if the block takes more than one frame.
 	timer *time.Timer
 }
