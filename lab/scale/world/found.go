@@ -121,7 +121,7 @@ func (w *world) fillLedger(founder *run) error {
 		byName[b.Box] = b
 		writes.Go(func() error { return founder.ledger.Enrol(ctx, b.Member) })
 	}
-	err := writes.Wait()
+	err := errors.Join(writes.Wait(), allowUnkept(founder))
 	if err != nil {
 		return err
 	}

@@ -63,15 +63,15 @@ func (w *world) join(b, through *box) {
 }
 
 // allowUnkept is needed because the trusted boxes have no more disk than any other.
-func (w *world) allowUnkept(bucket string) error {
-	through := w.trusted[0]
-	defer through.machine.Enter()()
-	r := through.run.Load()
-	return r.ledger.Configure(r.ctx, bucket, object.BucketChange{AllowUnkept: new(true)})
+func allowUnkept(through *run) error {
+	allow := object.BucketChange{AllowUnkept: new(true)}
+	return errors.Join(through.ledger.Configure(through.ctx, "town", allow), through.ledger.Configure(through.ctx, "live", allow))
 }
 
 func (w *world) publishAll() error {
-	err := errors.Join(w.allowUnkept("town"), w.allowUnkept("live"))
+	leave := w.trusted[0].machine.Enter()
+	err := allowUnkept(w.trusted[0].run.Load())
+	leave()
 	if err != nil {
 		return err
 	}
