@@ -178,6 +178,9 @@ func (c *conn) fail(err error) {
 		c.appendWordsLocked(http2.FrameGoAway, 0, c.lastServed, uint32(code))
 	}
 	c.flushLocked()
+	if isExplained {
+		c.awaitSenderLocked()
+	}
 	c.isClosed = true
 	c.mu.Unlock()
 	c.block.stopTimer()
@@ -185,6 +188,15 @@ func (c *conn) fail(err error) {
 		c.wire.Linger()
 	}
 	c.wire.Slot.Close()
+}
+
+// awaitSenderLocked gives another goroutine that is sending a moment to send the last frames too. It lets go of the lock meanwhile.
+func (c *conn) awaitSenderLocked() {
+	for began := time.Now(); c.isSending && time.Since(began) < frameWait; {
+		c.mu.Unlock()
+		time.Sleep(framePoll)
+		c.mu.Lock()
+	}
 }
 
 func (c *conn) endStreamsLocked() {
