@@ -118,6 +118,9 @@ func (s *step) apply(c Command) {
 		if before < Format4 && s.Format >= Format4 {
 			s.beginCopysets()
 		}
+		if before < Format5 && s.Format >= Format5 {
+			s.beginChanges()
+		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
 	case OpAdopt:
@@ -220,6 +223,7 @@ func (s *step) publish(r, previous object.Record) {
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.setEvents(&r, false, true)
 	s.noteWithheld(r, previous)
+	s.noteChanged(&r)
 	s.newest.forget(r.Name)
 	s.changes = append(s.changes, Change{Record: r, Previous: s.variant(previous, object.Plain)})
 	s.succeed(r, previous, object.Brotli, object.Gzip)

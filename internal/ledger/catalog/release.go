@@ -166,6 +166,7 @@ func (s *step) link(r, previous, predecessor object.Record) {
 	r = s.stamp(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), encodeRow(r))
 	s.setEvents(&r, true, true)
+	s.noteChanged(&r)
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {
 		s.succeed(r, predecessor, object.Plain, object.Brotli, object.Gzip)

@@ -49,6 +49,12 @@ func (s *step) mayWrite(bucket string, files []object.Record, removed []string) 
 func (s *step) readsHold(bucket string, reads []object.Read) bool {
 	left := object.MaxListedInTransaction
 	for _, read := range reads {
+		if s.Format >= Format5 && read.Subject.Aspect == object.FolderUnfilled {
+			if !s.isUnfilled(bucket, read) {
+				return false
+			}
+			continue
+		}
 		found, ok := read.Subject.Look(newestIn{&s.View}, bucket, left)
 		if !ok || found.State != read.State {
 			return false
