@@ -33,9 +33,14 @@ type farOn struct{}
 func (farOn) Position() object.Version                 { return 100 }
 func (farOn) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
 
+// A written catalogue has a record of every name, from before any fence.
+type written struct{ farOn }
+
+func (written) Newest(object.Name) (object.Record, bool) { return object.Record{}, true }
+
 // fenceAfter gives a write's fence once another, at the same box, has become version 50.
-func fenceAfter(t *testing.T, first, second stillClient) object.Version {
-	q := New(farOn{})
+func fenceAfter(t *testing.T, catalog Catalog, first, second stillClient) object.Version {
+	q := New(catalog)
 	earlier := q.Join(api.WithClient(t.Context(), first), "live/scores")
 	if err := earlier.Await(); err != nil {
 		t.Fatal(err)
@@ -49,11 +54,11 @@ func fenceAfter(t *testing.T, first, second stillClient) object.Version {
 
 func TestAWriteThatAnOutageHeldUpReplacesOnlyItsFellowsInThatOutage(t *testing.T) {
 	held := stillClient{opened: time.Now(), limit: 10}
-	if got := fenceAfter(t, held, held); got != 50 {
+	if got := fenceAfter(t, written{}, held, held); got != 50 {
 		t.Errorf("after one that came with it, its fence is %d", got)
 	}
 	for _, successor := range []stillClient{{opened: held.opened}, {opened: held.opened.Add(time.Second), limit: 10}} {
-		if got := fenceAfter(t, successor, held); got != 10 {
+		if got := fenceAfter(t, written{}, successor, held); got != 10 {
 			t.Errorf("after %+v, its fence is %d", successor, got)
 		}
 	}
@@ -61,15 +66,18 @@ func TestAWriteThatAnOutageHeldUpReplacesOnlyItsFellowsInThatOutage(t *testing.T
 
 func TestAWriteThatMayHaveBeenAnsweredGivesWayOnlyToTheNextOnItsConnection(t *testing.T) {
 	pipelined := stillClient{opened: time.Now(), isHidden: true}
-	if got := fenceAfter(t, pipelined, pipelined); got != 50 {
+	if got := fenceAfter(t, written{}, pipelined, pipelined); got != 50 {
 		t.Errorf("the next on its connection has the fence %d", got)
 	}
-	if got := fenceAfter(t, pipelined, stillClient{opened: pipelined.opened.Add(time.Second), isHidden: true}); got != 0 {
+	if got := fenceAfter(t, written{}, pipelined, stillClient{opened: pipelined.opened.Add(time.Second), isHidden: true}); got != 0 {
 		t.Errorf("one on a newer connection has the fence %d", got)
 	}
 }
 
 func TestANewNameFromAClientThatNeverStopsSendingHasARecentFence(t *testing.T) {
+	if got := fenceAfter(t, farOn{}, stillClient{}, stillClient{isHidden: true}); got != 90 {
+		t.Errorf("a name that this box wrote, and that has expired, has the fence %d", got)
+	}
 	for limit, want := range map[object.Version]object.Version{0: 90, 10: 10} {
 		encoder := api.WithClient(t.Context(), stillClient{isHidden: true, limit: limit})
 		if fence, err := New(farOn{}).Join(encoder, "live/7.ts").Fence(nil); fence.Position != want {

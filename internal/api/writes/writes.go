@@ -176,7 +176,7 @@ func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 		fence = unansweredFence(min(t.limit, t.peer.Fence()), t.place, last)
 		// Until it is next, the newest may be of a commit that is under way, which this write will be allowed to replace.
 		newest, isKnown := q.catalog.Newest(t.name)
-		if !isKnown && last.version == 0 {
+		if !isKnown {
 			// The ledger tests a name that has no record by the last that its bucket forgot. An encoder that never stops
 			// sending is never seen waiting, so its own expired segments would turn back all its next.
 			fence.Position = max(fence.Position, min(t.limit, t.peer.SeenOpen()))
