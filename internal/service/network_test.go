@@ -168,6 +168,8 @@ func (view) Bucket(name string) object.Bucket {
 
 func (view) Receipt(object.ReceiptID) (object.Receipt, bool) { return object.Receipt{}, false }
 
+func (v view) PrivateChanges(string) (closed, changed object.Version) { return 0, v.Position() }
+
 func (view) Recovered() bool { return true }
 
 func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }

@@ -59,6 +59,8 @@ type Catalog interface {
 	Roster() *roster.Roster
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
+	// PrivateChanges gives the positions at which a bucket last made other names private, and at which any of its names last changed.
+	PrivateChanges(bucket string) (closed, changed object.Version)
 	Receipt(object.ReceiptID) (object.Receipt, bool)
 	// At finds one of a name's unreleased versions.
 	At(object.Name, object.Version) (object.Record, bool)

@@ -7,7 +7,7 @@ import (
 )
 
 // A caller's cookies must cover all that its call has come across, and tell it nothing of the names that it may not read.
-// So all of those are noted as one, at a position that the box had reached, whichever they were and whether or not they exist.
+// So all of those are noted as one, at the position of the bucket's last change, whichever they were and whether or not they exist.
 
 var errSawLost = object.Refuse(object.NotNow,
 	"this client may have seen a version of a file that was given up when the ledger was recovered; it must forget its cookies")
@@ -67,19 +67,23 @@ func (f *files) highest() object.Version { return max(f.jar.Seen.Highest(), f.ne
 
 // asOf is a position at or above all that the call has come across.
 func (f *files) asOf() object.Version {
-	switch {
-	case !f.hasUsedHidden:
+	if !f.hasUsedHidden {
 		return f.newest
-	case f.newest <= f.basis.Position:
-		return f.basis.Position
 	}
-	return max(f.newest, f.services.Catalog.Position())
+	_, changed := f.services.Catalog.PrivateChanges(f.bucket)
+	if f.newest <= f.basis.Position {
+		changed = min(changed, f.basis.Position) // so that a kept answer will do for those who have had it
+	}
+	return max(f.newest, changed)
 }
 
 // shown is for the client's box, which will set the cookies and may not have got as far as this one.
 func (f *files) shown() string {
 	if f.hasUsedHidden {
 		f.told.Note(session.PrivateNames(f.bucket), f.asOf())
+		// A box that has yet to hear that the names are private would not look at that note. So it serves none of the bucket.
+		closed, _ := f.services.Catalog.PrivateChanges(f.bucket)
+		f.told.NoteRelease(f.service, closed)
 		settings := f.services.Catalog.Bucket(f.bucket)
 		if settings.Private && !f.stale { // the hidden names may have been a release's
 			f.told.NoteRelease(f.service, settings.Release)

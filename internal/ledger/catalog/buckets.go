@@ -64,6 +64,7 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 	if was := s.buckets.byName[name]; s.Format >= Format5 && was.Origin != "" && (b.Origin == "" || b.IgnoreQuery != was.IgnoreQuery) {
 		b.QueriesSince = s.Mark.Position
 	}
+	s.noteClosed(name, s.buckets.byName[name], b)
 	s.freeHosts(s.buckets.byName[name].Hosts, b.Hosts)
 	s.putBucket(name, b)
 	return 0

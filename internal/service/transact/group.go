@@ -15,6 +15,8 @@ const (
 	itemBytes = 20
 	// maxGroupBytes bounds how long small writes wait behind large ones.
 	maxGroupBytes = 2 * guest.MaxWrittenBytes
+	// fewRecords for each folder that a call can write in are within what the ledger looks through.
+	fewRecords = object.MaxListedInTransaction / guest.MaxWrittenFiles
 	// leastStoredBytes is what an empty file counts for in a quota.
 	leastStoredBytes = 256
 )
@@ -29,7 +31,9 @@ func sizeOf(m *member) (s size) {
 	s.entryBytes = len(m.caller.Token) + itemBytes
 	for subject, r := range m.reads {
 		s.entryBytes += len(subject.Key) + itemBytes
-		s.listed += r.Listed
+		if subject.Aspect == object.FolderEntries {
+			s.listed += r.Listed
+		}
 	}
 	for key, w := range m.writes {
 		s.entryBytes += 2 * (len(key) + itemBytes) // it is in the condition too
@@ -150,8 +154,10 @@ func (g *group) with(m *member, base snapshot) (reads []object.Read, total size)
 	note := func(subject object.Subject) {
 		if _, known := g.reads[subject]; !known {
 			r, _ := base.look(subject) // only a listing can fail, and test has made those
-			reads = append(reads, object.Read{Subject: subject, State: r.State})
-			total.listed += r.Listed
+			read, listed := base.conditionFor(subject, r)
+			reads = append(reads, read)
+			total.listed += listed
+			total.entryBytes += len(read.Subject.Key) - len(subject.Key)
 		}
 	}
 	for subject := range m.reads {
@@ -161,6 +167,20 @@ func (g *group) with(m *member, base snapshot) (reads []object.Read, total size)
 		note(object.Subject{Key: key})
 	}
 	return reads, total
+}
+
+// conditionFor gives a Read by which the ledger tests that a reading still holds, and the records that it looks through for that.
+// It spares the ledger the deletions that come before a folder's first file.
+func (s snapshot) conditionFor(subject object.Subject, r reading) (_ object.Read, listed int) {
+	isLong := subject.Aspect == object.FolderExists && r.Listed > fewRecords
+	switch {
+	case isLong && r.State != 0:
+		return r.Witness, 0
+	case isLong && s.hasFormat5:
+		subject.Aspect = object.FolderUnfilled
+		return object.Read{Subject: subject, State: uint64(s.position)}, 0
+	}
+	return object.Read{Subject: subject, State: r.State}, r.Listed
 }
 
 func (g *group) add(m *member, reads []object.Read, total size) {

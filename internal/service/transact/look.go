@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -65,12 +66,16 @@ func (c *Call) Look(ctx context.Context, subject object.Subject) (Found, error) 
 		return Found{}, err
 	}
 	r = queued.over(subject, r)
-	if first, isRepeat := c.reads[subject]; !isRepeat {
+	first, isRepeat := c.reads[subject]
+	if !isRepeat {
 		c.reads[subject] = r
 	} else if !first.agreesWith(r) {
 		c.isTorn = true
 	}
 	found := Found{Exists: r.State != 0 || r.from != nil, Entries: r.Entries, Newest: r.Newest, Listed: r.Listed}
+	if isRepeat && subject.Aspect == object.FolderExists {
+		found.Listed = 0
+	}
 	if r.from != nil {
 		found.Bytes = r.from.bytes
 		found.Inode = r.from.inode
@@ -132,13 +137,14 @@ func (p past) goBack(record object.Record) object.Record {
 
 // A snapshot reads each subject once, so that a group's condition is just what its members were tested against.
 type snapshot struct {
-	bucket   *bucket
-	position object.Version
-	readings map[object.Subject]reading
+	bucket     *bucket
+	position   object.Version
+	readings   map[object.Subject]reading
+	hasFormat5 bool
 }
 
 func (b *bucket) newSnapshot() snapshot {
-	return snapshot{bucket: b, position: b.Ledger.Position(), readings: map[object.Subject]reading{}}
+	return snapshot{bucket: b, hasFormat5: b.Ledger.Format() >= catalog.Format5, position: b.Ledger.Position(), readings: map[object.Subject]reading{}}
 }
 
 func (s snapshot) look(subject object.Subject) (reading, error) {

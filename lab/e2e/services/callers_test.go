@@ -149,13 +149,17 @@ func keptAnswersFollowCalls(n town, _ *counter) {
 	riders.Wait()
 	for _, a := range answers {
 		harness.Must(n.t, a.Has(http.StatusOK))
-		var cookies []string
-		for _, line := range a.Header["Set-Cookie"] {
-			cookie, _, _ := strings.Cut(line, ";")
-			cookies = append(cookies, cookie)
-		}
-		n.expect(box.Get(page, "Cookie", strings.Join(cookies, "; ")), "ok", "[first]")
+		n.expect(box.Get(page, "Cookie", cookiesFrom(a)), "ok", "[first]")
 	}
+}
+
+func cookiesFrom(a harness.Answer) string {
+	var cookies []string
+	for _, line := range a.Header["Set-Cookie"] {
+		cookie, _, _ := strings.Cut(line, ";")
+		cookies = append(cookies, cookie)
+	}
+	return strings.Join(cookies, "; ")
 }
 
 func cutOffRetriesAreInDoubt(n town, _ *counter) {

@@ -164,7 +164,7 @@ func TestPrivacy(t *testing.T) {
 		for _, bucket := range []string{"shop", "closed", "paid"} {
 			n.Box("s0-0").Publish(bucket+"/open/script.wasm", module)
 			n.settle()
-			call := door{method: "POST", url: box.URL + "/-/run/" + bucket + "/open/script.wasm?glance,KEY;"}
+			call := door{method: "POST", url: box.URL + "/-/run/" + bucket + "/open/script.wasm?glance,KEY;&"}
 			for _, key := range []string{"s/WHO", "s/WHO,s/pages/WHO.html"} {
 				call.expectAlike(t, key, n.sign(bucket+"/open/", "1h"))
 			}
@@ -187,4 +187,30 @@ func TestPrivacy(t *testing.T) {
 	t.Run("a link reads an origin's module for browsers with a query", func(t *testing.T) {
 		harness.Must(t, box.Get("clips/open/game.wasm?v=2&"+n.sign("clips/open/", "1h")).Has(http.StatusOK))
 	})
+}
+
+func TestACallsCookiesHoldBackACutOffBoxOnlyIfItsBucketHasChanged(t *testing.T) {
+	t.Parallel()
+	n := startTown(t)
+	module := servicetest.Script(t)
+	near := n.Box("s0-0")
+	n.command("bucket", "paid", "--private")
+	for _, bucket := range []string{"app", "paid"} {
+		near.Publish(bucket+"/script.wasm", module)
+		near.Publish(bucket+"/script.txt", []byte("help"))
+		near.Publish(bucket+"/s/stock", []byte("old"))
+	}
+	link := n.sign("paid/script", "1h")
+	n.settle()
+	n.expect(n.Box("s2-0").Get("paid/script.txt?"+link), "help")
+	n.expect(n.Box("s2-0").Get("app/s/stock"), "old")
+	n.Cut("s2")
+	n.command("bucket", "app", "--writable", "s/")
+
+	wrote := n.insist(0, script+"put,s/stock,new", "write")
+	n.expect(wrote, "ok")
+	harness.Must(t, n.Box("s2-0").Get("app/s/stock", "Cookie", cookiesFrom(wrote)).Refuses(http.StatusServiceUnavailable))
+	read := n.insist(0, "paid/script.wasm?get,s/stock;&"+link, "")
+	n.expect(read, "old", "ok")
+	n.expect(n.Box("s2-0").Get("paid/script.txt?"+link, "Cookie", cookiesFrom(read)), "help")
 }

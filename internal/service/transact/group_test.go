@@ -1,0 +1,60 @@
+package transact
+
+import (
+	"fmt"
+	"sort"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+// A folderLedger has one folder's records, in order of name.
+type folderLedger struct {
+	Ledger
+	records []object.Record
+}
+
+func (l folderLedger) First(_, after string) (object.Record, bool) {
+	i := sort.Search(len(l.records), func(i int) bool { return string(l.records[i].Name) > after })
+	if i == len(l.records) {
+		return object.Record{}, false
+	}
+	return l.records[i], true
+}
+
+func (folderLedger) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
+func (folderLedger) Forgotten(object.Name) object.Version     { return 0 }
+func (folderLedger) Position() object.Version                 { return 9 }
+func (folderLedger) Format() catalog.Format                   { return catalog.Format5 }
+func (folderLedger) Now() time.Time                           { return time.Now() }
+func (folderLedger) Usage(string) (int64, int64)              { return 0, 0 }
+
+func (folderLedger) Bucket(string) object.Bucket {
+	return object.Bucket{Powers: &object.Powers{Writable: []string{"s/"}}}
+}
+
+func TestACallMayWriteInAFolderThatHasHadMoreRemovalsThanTheLedgerLooksThrough(t *testing.T) {
+	for hasFile, want := range map[bool]object.Subject{true: {Key: "s/holds/last"}, false: {Key: "s/holds/", Aspect: object.FolderUnfilled}} {
+		var ledger folderLedger
+		for i := range object.MaxListedInTransaction + 1 {
+			ledger.records = append(ledger.records, object.Record{Name: object.Name(fmt.Sprintf("app/s/holds/%05d", i)), Version: 1, Deleted: true})
+		}
+		ledger.records = append(ledger.records, object.Record{Name: "app/s/holds/last", Version: 9, Deleted: !hasFile})
+		c, err := New(Config{Ledger: ledger}).Begin(t.Context(), "app", nil, Caller{Permit: func() error { return nil }}, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.BeginRun()
+		found, err := c.Look(t.Context(), object.Subject{Key: "s/holds/", Aspect: object.FolderExists})
+		if err != nil || found.Exists != hasFile {
+			t.Fatalf("the look gave %v (%v)", found.Exists, err)
+		}
+		m := newMember(t.Context(), c, Changes{Files: map[string][]byte{"s/holds/next": nil}}, nil)
+		g, _ := c.bucket.form([]*member{m})
+		if m.size.check() != nil || m.err != nil || g.reads[want] != 9 {
+			t.Errorf("the call gets %v, and its conditions are %v", m.err, g.reads)
+		}
+	}
+}
