@@ -30,6 +30,9 @@ func (d *draft) resize(all *drafts, size int64) {
 		d.inode = guest.ProvisionalInode()
 	}
 	d.isEdited = true
+	if size == 0 && growth < 0 {
+		d.source = "" // none of its bytes are left for its headers to describe
+	}
 	d.bytes = append(d.bytes, make([]byte, max(growth, 0))...)[:size]
 }
 

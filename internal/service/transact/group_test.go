@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"errors"
 	"fmt"
 	"sort"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A folderLedger has one folder's records, in order of name.
@@ -35,19 +37,29 @@ func (folderLedger) Bucket(string) object.Bucket {
 	return object.Bucket{Powers: &object.Powers{Writable: []string{"s/"}}}
 }
 
+func folderAfter(removals int, hasFile bool) (l folderLedger) {
+	for i := range removals {
+		l.records = append(l.records, object.Record{Name: object.Name(fmt.Sprintf("app/s/holds/%05d", i)), Version: 1, Deleted: true})
+	}
+	l.records = append(l.records, object.Record{Name: "app/s/holds/last", Version: 9, Deleted: !hasFile})
+	return l
+}
+
+func beginRun(t *testing.T, ledger Ledger, key *Key) *Call {
+	c, err := New(Config{Ledger: ledger}).Begin(t.Context(), "app", key, Caller{Permit: func() error { return nil }}, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.BeginRun()
+	return c
+}
+
+var holds = object.Subject{Key: "s/holds/", Aspect: object.FolderExists}
+
 func TestACallMayWriteInAFolderThatHasHadMoreRemovalsThanTheLedgerLooksThrough(t *testing.T) {
 	for hasFile, want := range map[bool]object.Subject{true: {Key: "s/holds/last"}, false: {Key: "s/holds/", Aspect: object.FolderUnfilled}} {
-		var ledger folderLedger
-		for i := range object.MaxListedInTransaction + 1 {
-			ledger.records = append(ledger.records, object.Record{Name: object.Name(fmt.Sprintf("app/s/holds/%05d", i)), Version: 1, Deleted: true})
-		}
-		ledger.records = append(ledger.records, object.Record{Name: "app/s/holds/last", Version: 9, Deleted: !hasFile})
-		c, err := New(Config{Ledger: ledger}).Begin(t.Context(), "app", nil, Caller{Permit: func() error { return nil }}, true)
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.BeginRun()
-		found, err := c.Look(t.Context(), object.Subject{Key: "s/holds/", Aspect: object.FolderExists})
+		c := beginRun(t, folderAfter(object.MaxListedInTransaction+1, hasFile), nil)
+		found, err := c.Look(t.Context(), holds)
 		if err != nil || found.Exists != hasFile {
 			t.Fatalf("the look gave %v (%v)", found.Exists, err)
 		}
@@ -57,4 +69,29 @@ func TestACallMayWriteInAFolderThatHasHadMoreRemovalsThanTheLedgerLooksThrough(t
 			t.Errorf("the call gets %v, and its conditions are %v", m.err, g.reads)
 		}
 	}
+}
+
+func TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough(t *testing.T) {
+	_, err := beginRun(t, folderAfter(MaxListed, true), nil).Look(t.Context(), holds)
+	if err != nil && !errors.Is(err, ErrListedTooMany) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "service-is-refused-after-50000-removals", err)
+}
+
+// A fullLedger's bucket is at its quota.
+type fullLedger struct{ folderLedger }
+
+func (fullLedger) Usage(string) (int64, int64) { return 1, 1 }
+
+func (fullLedger) Receipt(object.ReceiptID) (object.Receipt, bool) { return object.Receipt{}, false }
+
+func TestACallWithAKeyMayRemoveAFileAtAFullQuota(t *testing.T) {
+	c := beginRun(t, fullLedger{}, &Key{})
+	m := newMember(t.Context(), c, Changes{Removed: []string{"s/old"}}, nil)
+	c.bucket.form([]*member{m})
+	if m.err != nil && object.AsRefusal(m.err).Reason != object.NoRoom {
+		t.Fatal(m.err)
+	}
+	knownbug.Expect(t, "keyed-removal-is-refused-at-a-full-quota", m.err)
 }

@@ -189,6 +189,11 @@ func filesBehave(n town, _ *counter) {
 	if moved.Get("Content-Type") != "text/csv" || moved.Get("Content-Language") != "cy" {
 		n.t.Errorf("the moved file has %v", moved)
 	}
+	n.expect(n.insist(0, script+"mv,s/out,s/new;put,s/new,y", "rewrite"), "ok", "ok")
+	n.settle()
+	if rewritten := n.Box("s0-0").Get("app/s/new", "Authorization", "Bearer "+n.Token).Header; rewritten.Get("Content-Language") != "" {
+		n.t.Errorf("the rewritten file has %v", rewritten)
+	}
 }
 
 func stoppingFinishesCalls(n town, c *counter) {
