@@ -29,12 +29,7 @@ func (p *ports) forRiders() []*server.Server {
 }
 
 // closeToRiders is called once every port has proved free.
-func (p *ports) closeToRiders() {
-	p.opened = make(chan struct{})
-	for _, port := range p.forRiders() {
-		port.Close()
-	}
-}
+func (p *ports) closeToRiders() { p.opened = make(chan struct{}) }
 
 // openToRiders is the part that undoes closeToRiders.
 func (b *box) openToRiders(ctx context.Context) error {

@@ -48,10 +48,6 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
-	p.web, err = server.Listen(cfg.Listen, p.room.Web, secure, cfg.Log)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
 	p.admin, err = server.Listen(cfg.AdminListen, p.room.Minor, secure, cfg.Log)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
@@ -68,10 +64,17 @@ func (p *ports) open(ctx context.Context, cfg Config) (err error) {
 			return fmt.Errorf("--redirect-listen: %w", err)
 		}
 	}
+	p.web, err = server.Prepare(cfg.Listen, p.room.Web, secure, cfg.Log)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
 	if cfg.S3Listen != "" {
-		p.s3, err = server.Listen(cfg.S3Listen, p.room.S3, secure, cfg.Log)
+		p.s3, err = server.Prepare(cfg.S3Listen, p.room.S3, secure, cfg.Log)
 		if err != nil {
 			return fmt.Errorf("--s3-listen: %w", err)
+		}
+		if p.s3.Addr().String() == p.web.Addr().String() {
+			return fmt.Errorf("--s3-listen: %w, by --listen", syscall.EADDRINUSE)
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ func listenTCP(addr string) (*net.TCPListener, error) {
 	return listener.(*net.TCPListener), nil
 }
 
-// Reopen takes a port again that was closed before it served. Call it before Serve.
+// Reopen takes a port that was only prepared, or closed before it served. Call it before Serve.
 func (s *Server) Reopen() error {
 	s.listener.advancing.Lock()
 	defer s.listener.advancing.Unlock()

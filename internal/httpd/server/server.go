@@ -58,6 +58,19 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	if err != nil {
 		return nil, err
 	}
+	return newServer(listener, listener.Addr(), limits, secure, log), nil
+}
+
+// Prepare is Listen, but only makes sure that the port is free. Connections are refused until Reopen.
+func Prepare(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.Logger) (*Server, error) {
+	at, err := tryPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	return newServer(nil, at, limits, secure, log), nil
+}
+
+func newServer(listener *net.TCPListener, addr net.Addr, limits connlimit.Limits, secure *tls.Config, log *slog.Logger) *Server {
 	secure = secure.Clone()
 	if secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
@@ -65,13 +78,13 @@ func Listen(addr string, limits connlimit.Limits, secure *tls.Config, log *slog.
 	}
 	return &Server{
 		listener:  &fencedListener{TCPListener: listener},
-		addr:      listener.Addr(),
+		addr:      addr,
 		secure:    secure,
 		log:       log,
 		limiter:   connlimit.New(limits),
 		slowRound: slowRound,
 		timeouts:  exchange.Timeouts{Header: headerTimeout, Idle: idleTimeout, Stall: reply.StallTimeout},
-	}, nil
+	}
 }
 
 // withoutLateTickets sends no session ticket after the handshake, as TLS 1.3 would, to a client that may never read. If it closes with
