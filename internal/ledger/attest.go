@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/snapshot"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -65,7 +66,7 @@ func (l *Ledger) owesAttestation() bool {
 
 func isAttestable(m tables.Manifest, s catalog.Summary) bool {
 	c := catalog.CheckpointOf(m)
-	return c.Format == s.Format && c.Origin == s.Origin && c.Mark.Position > attestedUpTo(s)
+	return c.Format == s.Format && c.MayBeOf(s.Origin) && c.Mark.Position > attestedUpTo(s)
 }
 
 // attest names a checkpoint, and reports whether it has. It asks less of the other voters the longer that has been due.
@@ -79,7 +80,7 @@ func (l *Ledger) attest(ctx context.Context, dueFor time.Duration) bool {
 	if isAttestable(own, summary) && !l.replica.Differs() || dueFor > unobtainableTime {
 		saved = slices.Insert(saved, 0, own)
 	}
-	chosen, count := commonest(saved)
+	chosen, count := snapshot.Commonest(saved)
 	if count == 0 || count <= len(voters)/2 && len(saved) < len(voters) && dueFor < majorityWait {
 		return false
 	}
@@ -89,19 +90,4 @@ func (l *Ledger) attest(ctx context.Context, dueFor time.Duration) bool {
 	}
 	_, err = l.voter.ProposeAfter(ctx, barrier, l.catalog.Summary().Attest(chosen))
 	return err == nil
-}
-
-// commonest gives the manifest that occurs most often, or the first of those that do.
-func commonest(manifests []tables.Manifest) (chosen tables.Manifest, most int) {
-	counts := map[tables.Hash]int{}
-	for _, m := range manifests {
-		counts[m.Hash()]++
-	}
-	for _, m := range manifests {
-		if count := counts[m.Hash()]; count > most {
-			chosen = m
-			most = count
-		}
-	}
-	return chosen, most
 }

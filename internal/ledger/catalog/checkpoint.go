@@ -28,6 +28,13 @@ type Checkpoint struct {
 	Mark   chain.Mark `cbor:"1,keyasint"`
 	Format Format     `cbor:"2,keyasint,omitempty"`
 	Origin uint64     `cbor:"3,keyasint,omitempty"`
+	// BeforeOrigins says that it has no Origin since it began before there were any. A box that replayed its founding may have one.
+	BeforeOrigins bool `cbor:"4,keyasint,omitempty"`
+}
+
+// MayBeOf reports whether the checkpoint may be of the ledger that has an origin, which is zero if it is not known.
+func (c Checkpoint) MayBeOf(origin uint64) bool {
+	return origin == 0 || c.Origin == origin || c.BeforeOrigins
 }
 
 // CheckpointOf reads a manifest's note. It is zero if there is none.
@@ -40,7 +47,7 @@ func CheckpointOf(m tables.Manifest) Checkpoint {
 }
 
 func (s *Summary) checkpoint() Checkpoint {
-	return Checkpoint{Mark: s.Mark, Format: s.Format, Origin: s.Origin}
+	return Checkpoint{Mark: s.Mark, Format: s.Format, Origin: s.Origin, BeforeOrigins: s.Format >= Format5 && s.Upgraded && s.Origin == 0}
 }
 
 // A cutter has what has happened since the last cut.

@@ -66,13 +66,14 @@ func (r *Replica) reviewLocked() {
 	}
 }
 
-// Realign replaces the catalogue with the one that the attested checkpoint and the log lead to. The checkpoint's
+// Realign replaces the catalogue with the one that the voters' checkpoint and the log lead to. The checkpoint's
 // pages have all come. Readers see the position stay where it is.
 func (r *Replica) Realign(m tables.Manifest) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.Hash() != r.Catalog.Summary().Attestation().Manifest {
-		return errors.New("another checkpoint has been attested meanwhile")
+	summary := r.Catalog.Summary()
+	if summary.Format >= catalog.Format5 && m.Hash() != summary.Attestation().Manifest {
+		return errors.New("the checkpoint is not the one that is attested")
 	}
 	branch, err := r.Catalog.Branch(m)
 	if err == nil {
@@ -85,7 +86,7 @@ func (r *Replica) Realign(m tables.Manifest) error {
 		err = r.Catalog.Adopt(branch)
 	}
 	if err != nil {
-		return fmt.Errorf("take the attested checkpoint: %w", err)
+		return fmt.Errorf("take the voters' checkpoint: %w", err)
 	}
 	r.noteReplacedLocked()
 	r.askForFlush()
@@ -103,6 +104,9 @@ func (r *Replica) replayOnto(branch *catalog.Catalog) error {
 			return err
 		}
 		branch.Apply(run.Entries, func(catalog.Change) {})
+	}
+	if branch.Summary().Mark != r.Catalog.Summary().Mark {
+		return errors.New("it is ahead of this box, or of another history")
 	}
 	return nil
 }

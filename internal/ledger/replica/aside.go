@@ -104,7 +104,7 @@ func (r *Replica) FurthestAside() (_ Aside, exists bool) {
 	for _, dir := range slices.Backward(all) {
 		remnant, err := tables.RemnantAt(filepath.Join(dir, CatalogFile))
 		reached, _ := reachedBy(dir)
-		isOurs := catalog.CheckpointOf(remnant.Manifest).Origin == r.Origin() && r.Origin() != 0 && object.Epoch(reached) == object.Epoch(r.Reached())
+		isOurs := catalog.CheckpointOf(remnant.Manifest).MayBeOf(r.Origin()) && object.Epoch(reached) == object.Epoch(r.Reached())
 		if err == nil && isOurs && reached > r.Position() {
 			return Aside{dir: dir, Remnant: remnant}, true
 		}
@@ -132,6 +132,6 @@ func (r *Replica) Replay(a Aside) error {
 func (r *Replica) removeIfOvertaken(aside string) (removed bool) {
 	reached, _ := reachedBy(aside)
 	position := r.Position()
-	isOvertaken := position >= reached && object.Epoch(position) == object.Epoch(reached) && r.Catalog.Summary().Origin != 0
+	isOvertaken := position >= reached && object.Epoch(position) == object.Epoch(reached) && !r.IsProvisional()
 	return isOvertaken && r.Lease.Within(LeaseTime) && os.RemoveAll(aside) == nil
 }

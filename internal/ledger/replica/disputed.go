@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -37,7 +38,7 @@ func (d *disputed) load(dir string) error {
 // add durably notes the uploads that own has, and agreed lacks.
 func (d *disputed) add(own, agreed *catalog.Catalog) error {
 	const atOnce = 1024
-	last := own.Summary().Attestation().First
+	last := cmp.Or(own.Summary().Attestation().First, own.Position())
 	for some := own.Scan(0, atOnce); len(some) > 0 && some[0].Version <= last; some = own.Scan(some[len(some)-1].Version, atOnce) {
 		for _, r := range some {
 			if _, isKept := agreed.Lookup(r.Version); !isKept && r.Version <= last && r.HasFile() && r.Origin == nil {

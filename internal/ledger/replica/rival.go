@@ -17,7 +17,13 @@ type rival struct {
 }
 
 // Origin tells this ledger from any other that was founded with the same credentials. It is zero if the box has never had one.
-func (r *Replica) Origin() uint64 { return cmp.Or(r.Catalog.Summary().Origin, r.remembered.Origin) }
+func (r *Replica) Origin() uint64 {
+	summary := r.Catalog.Summary()
+	if summary.Upgraded { // the voters' catalogue may have none, though this box's own had
+		return summary.Origin
+	}
+	return cmp.Or(summary.Origin, r.remembered.Origin)
+}
 
 // Reached is how far this box had got before this start. If the replica is short of it, its disk is old or was lost.
 func (r *Replica) Reached() object.Version { return r.remembered.Written }

@@ -38,15 +38,11 @@ func (s *Service) realign(ctx context.Context) {
 		}
 		if err := s.realignFrom(ctx, box, attested.Manifest); err != nil {
 			s.Log.Debug("could not take the attested checkpoint", "from", box, "err", err)
-		} else {
-			s.Log.Info("took the voters' catalogue", "from", box, "position", attested.Position)
 		}
 	}
 }
 
 func (s *Service) realignFrom(ctx context.Context, box roster.Box, manifest tables.Hash) error {
-	ctx, stop := peer.WhileAlive(ctx, s.Net, box)
-	defer stop()
 	asking, cancel := context.WithTimeout(ctx, refetchTime)
 	defer cancel()
 	a, err := s.ask(asking, box, question{Manifest: manifest})
@@ -56,11 +52,23 @@ func (s *Service) realignFrom(ctx context.Context, box roster.Box, manifest tabl
 	if a.Offer.Manifest.Hash() != manifest {
 		return errNoSource
 	}
+	return s.takeInstead(ctx, box, a.Offer.Manifest)
+}
+
+// takeInstead gives up this box's catalogue for the one that follows from the voters' checkpoint, whose pages a box has.
+func (s *Service) takeInstead(ctx context.Context, box roster.Box, m tables.Manifest) error {
+	ctx, stop := peer.WhileAlive(ctx, s.Net, box)
+	defer stop()
 	s.preferred = s.pace.prefer
-	if err := s.gather(ctx, box, a.Offer); err != nil {
+	o := offer{Manifest: m}
+	if err := s.gather(ctx, box, o); err != nil {
 		return err
 	}
-	return s.Replica.Realign(a.Offer.Manifest)
+	if err := s.Replica.Realign(m); err != nil {
+		return err
+	}
+	s.Log.Info("took the voters' catalogue", "from", box, "position", o.position())
+	return nil
 }
 
 // giveManifest needs no seal, since the asker knows the hash.
@@ -89,4 +97,19 @@ func (s *Service) Survey(ctx context.Context, boxes []roster.Box, after object.V
 		}
 	}
 	return found
+}
+
+// Commonest gives the manifest that occurs most often, or the first of those that do.
+func Commonest(manifests []tables.Manifest) (chosen tables.Manifest, most int) {
+	counts := map[tables.Hash]int{}
+	for _, m := range manifests {
+		counts[m.Hash()]++
+	}
+	for _, m := range manifests {
+		if count := counts[m.Hash()]; count > most {
+			chosen = m
+			most = count
+		}
+	}
+	return chosen, most
 }

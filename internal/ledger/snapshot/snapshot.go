@@ -113,6 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 	var stuck object.Version
 	var tidy <-chan time.Time
 	takeBack := s.nextTakeBack()
+	comparison := time.After(firstComparisonAfter)
 	for {
 		compared := s.Replica.Compared.Next()
 		select {
@@ -123,6 +124,9 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		case <-s.nextRealignment():
 			s.realign(ctx)
+			continue
+		case <-comparison:
+			comparison = s.compareWithVoters(ctx)
 			continue
 		case <-takeBack:
 			s.takeBack(ctx)

@@ -115,7 +115,7 @@ func (s *Service) askForOffer(ctx context.Context, box roster.Box, after object.
 		return o, fmt.Errorf("the checkpoint at %d is not beyond %d", o.position(), after)
 	case !s.Replica.Signer.Verify(claimOf(o.Manifest), o.Seal):
 		return o, fmt.Errorf("no trusted box signed the checkpoint at %d", o.position())
-	case catalog.CheckpointOf(o.Manifest).Origin != origin && origin != 0:
+	case !catalog.CheckpointOf(o.Manifest).MayBeOf(origin):
 		return o, fmt.Errorf("the checkpoint at %d is of another ledger", o.position())
 	case catalog.CheckpointOf(o.Manifest).Origin == 0 && s.Replica.IsProvisional():
 		return o, fmt.Errorf("the checkpoint at %d is from before the network had three voters", o.position())

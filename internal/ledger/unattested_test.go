@@ -1,0 +1,95 @@
+package ledger_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
+)
+
+// stopWithAnOddQuota leaves every box stopped at one position, and only one without the quota of the bucket "clips".
+func (n *network) stopWithAnOddQuota(odd roster.Box) {
+	n.require(n.at(odd).Configure(n.Context(), "clips", object.BucketChange{QuotaBytes: new(int64(500))}))
+	time.Sleep(time.Second)
+	n.within(10*time.Second, "the boxes are level", func() bool {
+		return n.each(n.all, func(r *run) bool { return r.Position() == n.status().Position })
+	})
+	n.kill(n.all...)
+	n.leaveAsUpgraded(odd, func(e *tables.Edit) { e.Delete('k', "clips") })
+}
+
+func TestAnOddBoxTakesTheVotersCatalogueBeforeTheUpgradeIsOver(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		odd := n.all[0]
+		n.stopWithAnOddQuota(odd)
+		n.start(without(n.all, loneHolder)...)
+		n.settle(3)
+		if _, err := n.at(odd).publish("clips/new", object.Condition{}); reason(err) != object.NoRoom || n.at(odd).Format() != catalog.Format4 {
+			n.Errorf("in format %d, a publish past the quota got %v", n.at(odd).Format(), err)
+		}
+	})
+}
+
+// leaveUnattested makes a stopped box's catalogue one in which Format5 has just begun.
+func (n *network) leaveUnattested(box roster.Box, hasOrigin bool) {
+	r, err := replica.Open(n.config(box).Dir, replica.Progress{}, signer{}, slog.New(slog.DiscardHandler))
+	n.require(err)
+	summary := r.Catalog.Summary()
+	summary.Format = catalog.Format5
+	if !hasOrigin {
+		summary.Origin = 0
+	}
+	r.Catalog.Store().Update(func(e *tables.Edit) {
+		e.Put('h', "", wire.Encode(summary))
+		e.Cut(wire.Encode(catalog.Checkpoint{Mark: summary.Mark, Format: summary.Format, Origin: summary.Origin, BeforeOrigins: !hasOrigin}))
+	})
+	n.require(r.Catalog.Store().Flush())
+	n.require(r.Close())
+}
+
+func TestTheCatalogueOfMostVotersIsAttestedThoughOnlyTheOddOneHasAnOrigin(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1, remembers: true}, func(n *network) {
+		odd := n.all[0]
+		n.stopWithAnOddQuota(odd)
+		for _, box := range n.all {
+			n.leaveUnattested(box, box == odd)
+		}
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool { // so that the odd one leads
+			var sent raftpb.Message
+			return from == odd || m.Kind != peer.KindRaft || sent.Unmarshal(m.Body) != nil || sent.Type != raftpb.MsgPreVote
+		})
+		n.start(n.all...)
+		n.settle(3)
+		for _, box := range n.all {
+			if _, err := n.at(box).publish("clips/new", object.Condition{}); reason(err) != object.NoRoom {
+				n.Errorf("at %s, a publish past the quota got %v", box, err)
+			}
+		}
+	})
+}
+
+func TestAWriteThatIsCommittedBeforeTheFirstAttestationIsAnsweredByIt(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		odd := n.all[0]
+		n.stopWithAnOddQuota(odd)
+		for _, box := range n.all {
+			n.leaveUnattested(box, true)
+		}
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerSnapshot })
+		n.start(n.all...)
+		n.within(30*time.Second, "there is a leader", func() bool { return n.at(odd).Status().Fresh })
+		time.AfterFunc(500*time.Millisecond, func() { n.SetFilter(func(_, _ roster.Box, _ peer.Message) bool { return true }) })
+		if _, err := n.at(odd).publish("clips/new", object.Condition{}); reason(err) != object.NoRoom {
+			n.Errorf("a publish past the quota got %v", err)
+		}
+	})
+}
