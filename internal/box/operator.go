@@ -83,6 +83,7 @@ func (b *box) health() diagnosis.Health {
 		ClockAheadS:       int64(ledger.ClockError / time.Second),
 		ReleasesHeld:      b.ledger.ReleasesHeld(),
 		Rival:             ledger.Rival,
+		HaltedBy:          b.ledger.HaltedBy(),
 		DiskBytes:         disk.Limit,
 		BelievedBytes:     b.believedBytes(),
 		FloorBytes:        disk.Floor,

@@ -51,6 +51,8 @@ type Health struct {
 	ClockAheadS int64 `cbor:"30,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
 	// ReleasesHeld is whether its ledger has a recovery that has not been confirmed.
 	ReleasesHeld bool `cbor:"72,keyasint,omitempty" json:"releases_held,omitempty"`
+	// HaltedBy is the box whose forced recovery has halted it.
+	HaltedBy roster.Box `cbor:"39,keyasint,omitempty" json:"halted_by,omitempty"`
 	// Rival is a box that has lately shown it a different ledger.
 	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
 
