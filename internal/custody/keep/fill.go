@@ -154,6 +154,9 @@ func (k *Keeper) install(st *stage, rec object.Record) error {
 	if had == custody.Lacks && k.hasLeftTheCatalogue(rec) {
 		k.shelf.remove(rec.Upload) // which nothing has counted on yet
 	}
+	if err == nil && k.isLeaving() { // asked last, since a drain may have ended while the bytes came
+		return errNoRoom
+	}
 	return err
 }
 

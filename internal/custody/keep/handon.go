@@ -160,7 +160,7 @@ func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err
 	if err == nil {
 		err = k.shelf.disk.SyncDir(heldDir)
 	}
-	return err == nil && !k.membership().self.Draining, err
+	return err == nil && !k.isLeaving(), err
 }
 
 func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {

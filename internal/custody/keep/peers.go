@@ -102,10 +102,16 @@ func (k *Keeper) roomAt(box roster.Box) int64 {
 }
 
 func (k *Keeper) room() int64 {
-	if k.cfg.Floor.Stalled() || k.membership().self.Draining {
+	if k.cfg.Floor.Stalled() || k.isLeaving() {
 		return 0
 	}
 	return k.shelf.room()
+}
+
+// isLeaving reports whether this box is being drained, or has been.
+func (k *Keeper) isLeaving() bool {
+	self := k.membership().self
+	return self.Draining || self.Box == ""
 }
 
 // inReach lists the keepers that are not silent.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -235,6 +236,30 @@ func TestADrainDoesNotEndWhileItsBoxHasTheLastTrustedCopy(t *testing.T) {
 		err := drain(t, n, keepers[0])
 		if err != nil {
 			t.Errorf("though the version may go unkept: %v", err)
+		}
+	})
+}
+
+func TestAnUploadThatOutlastsItsBoxsDrainIsKeptByAnother(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		var uploads sync.WaitGroup
+		end, finish := io.Pipe()
+		for range 20 {
+			upload := n.Upload(2000)
+			upload.Body = io.MultiReader(upload.Body, end)
+			uploads.Go(func() {
+				rec, err := n.PublishKept(keepers[0], upload)
+				if err != nil || len(outOfReach(n, rec, keepers[0])) == 0 {
+					t.Errorf("version %d is on no trusted box that stays, and its publish ended with %v", rec.Version, err)
+				}
+			})
+		}
+		time.Sleep(soon)
+		err := drain(t, n, keepers[0])
+		finish.Close()
+		uploads.Wait()
+		if err != nil {
+			t.Error(err)
 		}
 	})
 }
