@@ -11,8 +11,9 @@ import (
 // catalogue keeps the upload's result for longer. An upload of which it knows nothing is adopted into object.LostFound.
 
 const (
-	// LongestTicketTicks is the life of the largest upload's ticket.
-	LongestTicketTicks = 17
+	// LongestTicketTicks is the life of the ticket of the largest upload, at the back of the longest line. Format4 allowed for no line.
+	LongestTicketTicks = 72
+	format4TicketTicks = 17
 	// maxVerdicts is about 6 MB. The oldest go first, which can only have a file adopted that might have been deleted.
 	maxVerdicts = 1 << 17
 )
@@ -59,9 +60,13 @@ func (s *step) keepVerdicts(expired []string) {
 	if s.Format < Format4 {
 		return
 	}
+	longest := uint64(LongestTicketTicks)
+	if s.Format < Format5 {
+		longest = format4TicketTicks
+	}
 	for _, key := range expired {
 		until := binary.BigEndian.Uint64([]byte(key))
-		if until <= s.TenureTick+LongestTicketTicks {
+		if until <= s.TenureTick+longest {
 			s.Put(verdicts, key, append([]byte(nil), s.Get(results, key)...))
 			s.Verdicts++
 		}

@@ -42,3 +42,19 @@ func TestOnlyAnswersNearAnElectionOutlastTheirTicketsAndTheOldestGoFirst(t *test
 		t.Errorf("remembered past the limit: the older %t, and the newer %t", before(), after())
 	}
 }
+
+func TestARefusalWithTheLongestTicketIsRememberedAcrossAnElection(t *testing.T) {
+	const ticks = 69 // of 256 MiB, behind 256 other writes
+	c := open(t)
+	c.do(BeginFormat(Format5, 0))
+	upload := object.UploadID{1}
+	until := c.Summary().Tick + ticks
+	c.do(Command{Op: OpPublish, Until: until, Record: object.Record{Name: "b/a", Upload: upload}, Condition: object.Never()})
+	c.do(Command{Op: OpLead})
+	for range ticks + 2 {
+		c.do(Command{Op: OpTick})
+	}
+	if _, isSettled := c.Settlement(upload, until); !isSettled {
+		t.Error("it is forgotten, so its bytes would be adopted")
+	}
+}
