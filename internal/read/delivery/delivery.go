@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/read/fetch"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/liveness"
@@ -54,6 +55,8 @@ type Config struct {
 
 // Delivery is one box's read path.
 type Delivery struct {
+	floor *store.Floor
+
 	Reader  *read.Reader
 	Fetcher *fetch.Fetcher
 	Locator *locate.Locator
@@ -72,7 +75,7 @@ func Open(cfg Config) *Delivery {
 	}
 	clock := &cfg.Liveness.Clock
 	gate := &admission.Gate{Clock: clock}
-	d := &Delivery{scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
+	d := &Delivery{floor: cfg.Floor, scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
 		Queued: func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
@@ -115,13 +118,26 @@ func (d *Delivery) Run(ctx context.Context) error {
 
 // Pull writes all of a version to w, from the nearest copies, for custody. It gives way to reads.
 func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
-	_, err := d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
+	_, err := d.Fetcher.Copy(ctx, rec, from, d.priorityOf(rec, hasDeadline), w)
 	return err
+}
+
+// priorityOf ranks a copy that has a deadline with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
+// One that replaces a corrupt floor copy goes before those, or it would share a thin link with all of a refill's.
+func (d *Delivery) priorityOf(rec object.Record, hasDeadline bool) machine.Priority {
+	_, isMending := d.floor.Label(rec.Upload)
+	switch {
+	case !hasDeadline:
+		return machine.Background
+	case isMending:
+		return machine.Rest
+	}
+	return machine.Deep
 }
 
 // PullToKeep is Pull for a keeper, and adds to KeptRemoteBytes.
 func (d *Delivery) PullToKeep(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
-	remoteBytes, err := d.Fetcher.Copy(ctx, rec, from, hasDeadline, w)
+	remoteBytes, err := d.Fetcher.Copy(ctx, rec, from, d.priorityOf(rec, hasDeadline), w)
 	d.KeptRemoteBytes.Add(uint64(remoteBytes))
 	return err
 }

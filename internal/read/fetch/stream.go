@@ -43,8 +43,8 @@ type stream struct {
 	span object.Span
 	// A client's read goes through its site's leads, and is demand.
 	client bool
-	// hasDeadline ranks a copy above prefetching.
-	hasDeadline bool
+	// copyPriority is that of every chunk, if there is no client.
+	copyPriority machine.Priority
 	// from are boxes that are said to have the bytes, besides those that every read knows of.
 	from []machine.Source
 	// late is set if the start must come from those, and not through a lead, which doesn't know that they have answered.
@@ -118,11 +118,10 @@ func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool)
 }
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
-// A copy with a deadline ranks with the far end of a long read: it gives way to short reads, and prefetching gives way to it.
 // It waits out a loss of every copy for as long as it has taken so far, which is what starting again would cost.
-func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) (remoteBytes int64, _ error) {
+func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box, priority machine.Priority, w io.Writer) (remoteBytes int64, _ error) {
 	s := f.newStream(ctx, rec, object.Span{Length: rec.Size}, false)
-	s.hasDeadline = hasDeadline
+	s.copyPriority = priority
 	s.from = f.describe(nil, from, machine.Holder)
 	defer s.Close()
 	for began := time.Now(); s.next < s.end; s.patience = min(time.Since(began), longestCopyPatience) {
@@ -140,7 +139,8 @@ func (f *Fetcher) Copy(ctx context.Context, rec object.Record, from []roster.Box
 
 func (f *Fetcher) newStream(ctx context.Context, rec object.Record, span object.Span, client bool) *stream {
 	first, end := span.Chunks()
-	return &stream{f: f, ctx: ctx, rec: rec, span: span, client: client, first: first, next: first, asked: first, end: end, ready: make(chan struct{}, 1)}
+	return &stream{f: f, ctx: ctx, rec: rec, span: span, client: client, copyPriority: machine.Background,
+		first: first, next: first, asked: first, end: end, ready: make(chan struct{}, 1)}
 }
 
 // Next implements api.Body.
@@ -329,15 +329,15 @@ func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Durat
 	s.slots[chunk-s.next] = slot{pending: true}
 	priority := s.priority(chunk)
 	direct := !s.client || s.late && priority == machine.Start
-	s.f.wantLocked(machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: priority, Direct: direct, From: s.from}, hashes, now)
+	want := machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: priority, Direct: direct, From: s.from}
+	want.Overtakes = !s.client && priority < machine.Deep // other copies may have asked for a minute of the link
+	s.f.wantLocked(want, hashes, now)
 }
 
 func (s *stream) priority(chunk int) machine.Priority {
 	switch _, startEnd := s.span.Start().Chunks(); {
-	case s.hasDeadline:
-		return machine.Deep
 	case !s.client:
-		return machine.Background
+		return s.copyPriority
 	case chunk < startEnd:
 		return machine.Start
 	case chunk < s.first+shallowChunks:

@@ -51,6 +51,19 @@ func (p Priority) patience() time.Duration {
 	return [...]time.Duration{0, 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
 
+// turnOf gives a job its place among those that wait for the uplink.
+func (m *Machine) turnOf(j *job, now time.Duration) time.Duration {
+	turn := now + j.priority.patience()
+	if !j.overtakes {
+		return turn
+	}
+	first := slices.IndexFunc(m.held, func(other *job) bool { return other.priority > j.priority })
+	if first < 0 {
+		return turn
+	}
+	return min(turn, m.held[first].turn-1)
+}
+
 var errBusy = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
 
 // ErrWithheld ends a wait for a chunk that boxes keep saying that they have, and don't send.
@@ -109,7 +122,7 @@ func (m *Machine) launch(now time.Duration) {
 		j := m.ready[0]
 		m.ready = m.ready[1:]
 		if from, ok := c.choose(j); ok && from.usesUplink() && j.priority != Start && len(j.waiters) > 0 {
-			j.turn = now + j.priority.patience()
+			j.turn = m.turnOf(j, now)
 			at, _ := slices.BinarySearchFunc(m.held, j.turn+1, func(other *job, turn time.Duration) int { return int(other.turn - turn) })
 			m.held = slices.Insert(m.held, at, j)
 		} else {

@@ -39,6 +39,8 @@ type Want struct {
 	Priority Priority
 	// Direct is set when this box must go outside the site itself, and not through a site-mate: it is the lead, or has a purpose of its own.
 	Direct bool
+	// Overtakes is set if it goes ahead of all that is less urgent, however long that has waited.
+	Overtakes bool
 	// Optional is set if it is not worth a search, as a prefetch is not.
 	Optional bool
 	// Near is, for ChunkHashes, a chunk whose sources have them.
@@ -203,6 +205,7 @@ type job struct {
 	*version
 	chunk, near int
 	priority    Priority
+	overtakes   bool
 	direct      bool
 	waiters     []waiter
 	attempts    []attempt
@@ -272,7 +275,7 @@ func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 	}
 	at, ok := v.find(w.Chunk)
 	if !ok {
-		j := &job{version: v, chunk: w.Chunk, near: max(w.Chunk, w.Near), priority: w.Priority, direct: w.Direct}
+		j := &job{version: v, chunk: w.Chunk, near: max(w.Chunk, w.Near), priority: w.Priority, overtakes: w.Overtakes, direct: w.Direct}
 		v.jobs = slices.Insert(v.jobs, at, j)
 	}
 	j := v.jobs[at]
