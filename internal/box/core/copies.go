@@ -113,7 +113,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
 		Log:         cfg.Log,
 	})
-	c.Publisher = c.Keeper.Publisher(publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders}))
+	c.Publisher = c.Keeper.Publisher(publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.Keeper.Distrusts}))
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
 		Net:    cfg.Net,

@@ -33,8 +33,8 @@ const (
 	// hashTime is how long a holder spends reading copies again for one question, oldest first. hashRoundTimeout leaves it time to finish the last.
 	hashTime         = 5 * time.Second
 	hashRoundTimeout = 12 * time.Second
-	// A thorough census has rounds until all is read. Each leaves time to finish the largest copy at about 4 MB/s, and all together to read terabytes.
-	thoroughRoundTimeout = hashTime + time.Minute
+	// A thorough census has rounds until all is read. Each leaves time to finish the largest copy at about 1 MB/s, and all together to read terabytes.
+	thoroughRoundTimeout = hashTime + 5*time.Minute
 	thoroughTimeout      = 12 * time.Hour
 	// Of the copies that it then has no time for, it vouches only for those that it hashed on receiving them, at most recentlyHashed ago.
 	// So a release of any size can be made, by uploading the rest.
@@ -71,7 +71,12 @@ func New(cfg Config) *Census {
 
 // BelowFloor returns those of the versions for which three boxes in two sites did not vouch, having read their copies again.
 func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout})
+	var largest int64
+	for _, v := range versions {
+		rec, _ := c.cfg.Ledger.Lookup(v)
+		largest = max(largest, rec.Size)
+	}
+	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout + custody.ReadTime(largest)})
 }
 
 // Unreachable returns those of the versions for which no box vouched. Holders only look at their files, since it is asked often.

@@ -134,7 +134,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	}
 	b.wireKeeper(&cfg, disk, budget)
 	b.Repairer = repair.New(cfg)
-	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view})
+	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view, Distrusts: b.Keeper.Distrusts})
 	publish.Receive(b.Net, b.Floor, b.view)
 	b.Net.Handle(peer.KindAskChunks, n.overUplink(m.Box, b.serve))
 	n.mu.Lock()

@@ -259,3 +259,19 @@ func TestAnOrdinaryBoxCanNeitherOrderNorSurveyKeptCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublisherGivesNoCopyToABoxThatWasCaught(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		thief := publishUntil(t, n, 0, 2000).Holders[0]
+		time.Sleep(soon)
+		steal(n, thief)
+		time.Sleep(later)
+		n.Wipe(thief) // so that it would take them
+		time.Sleep(soon)
+		for _, rec := range publishMany(t, n, 30, 2000) {
+			if slices.Contains(rec.Holders, thief) {
+				t.Fatalf("version %d is on %v", rec.Version, rec.Holders)
+			}
+		}
+	})
+}

@@ -108,16 +108,19 @@ func (l willingLedger) Commit(_ context.Context, draft object.Record, _ object.C
 
 // newBusyPublisher makes one with 4,000 boxes that would each take a copy.
 func newBusyPublisher(t *testing.T) (*publish.Publisher, *busyBox) {
-	const (
-		boxes   = 4000
-		perSite = 8
-	)
+	net, members := newWillingBoxes(t, 4000)
+	box := &busyBox{Network: net, pings: map[roster.Box]ping{}}
+	return publish.New(publish.Config{Net: box, Ledger: willingLedger{members: members}}), box
+}
+
+// newWillingBoxes makes boxes that would each take a copy, and gives the last one's network.
+func newWillingBoxes(t *testing.T, boxes int) (last peer.Network, _ *roster.Roster) {
+	const perSite = 8
 	world := peertest.New(1)
 	t.Cleanup(func() {
 		world.Close()
 		time.Sleep(time.Hour) // for messages still in flight
 	})
-	box := &busyBox{pings: map[roster.Box]ping{}}
 	for i := range boxes {
 		net := world.Add(roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: roster.Site(fmt.Sprint("s", i/perSite)), Trusted: true, DiskBytes: roomy})
 		floor, err := store.OpenFloor(storetest.New(roomy).Mount(), store.NewBudget(roomy))
@@ -125,9 +128,9 @@ func newBusyPublisher(t *testing.T) (*publish.Publisher, *busyBox) {
 			t.Fatal(err)
 		}
 		publish.Receive(net, floor, willingLedger{})
-		box.Network = net
+		last = net
 	}
-	return publish.New(publish.Config{Net: box, Ledger: willingLedger{members: world.Roster()}}), box
+	return last, world.Roster()
 }
 
 // While it is behind, every holder seems late. If looking for others costs more than it has to spare, it stays behind for ever.

@@ -72,14 +72,14 @@ func (d *disks) refresh(l Ledger) {
 // checkRoom refuses a version that would take the room which a repair may need.
 func (p *Publisher) checkRoom(bytes int64) error {
 	p.disks.refresh(p.cfg.Ledger)
-	room := p.families.of(p.cfg.Ledger.Roster()).RoomForPublishes()
+	room := p.cfg.Ledger.Roster().RoomForPublishes()
 	p.disks.mu.Lock()
 	defer p.disks.mu.Unlock()
 	if p.disks.total+custody.FloorBoxes*bytes <= room {
 		return nil
 	}
 	p.disks.isStale = true // releases have been counted in bytes, and free whole blocks
-	return object.Refuse(object.NoRoom, "the disks have no room for %d bytes, besides what it would take to replace a box: release old versions, or add disks", bytes)
+	return object.ErrRoomForRepair(bytes)
 }
 
 func (d *disks) correct(box roster.Box, r receipt) {

@@ -206,7 +206,7 @@ func (u *upload) failed(m roster.Member) bool {
 func (u *upload) candidate(m roster.Member) custody.Candidate {
 	link := u.cfg.Net.Link(m.Box)
 	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: link.Suspect, Slow: link.Slow}
-	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box)
+	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box) || u.cfg.Distrusts != nil && u.cfg.Distrusts(m.Box)
 	for asked, err := range u.outcomes {
 		if err == nil {
 			continue

@@ -37,6 +37,8 @@ type Config struct {
 	Ledger Ledger
 	// Orders may be nil.
 	Orders Orders
+	// Distrusts, if set, says which boxes have lately claimed a copy that they could not show. Those are asked last.
+	Distrusts func(roster.Box) bool
 }
 
 // A Publisher implements api.Publisher. Its own box needs no room.
@@ -45,6 +47,7 @@ type Publisher struct {
 	disks    disks
 	families families
 	retries  retryBudget
+	backlog  backlog
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving  sync.Map
 	uploads atomic.Int32 // how many those are
@@ -98,8 +101,7 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 		err = in.Permit()
 	}
 	if err != nil {
-		u.refuse(ctx, err)
-		return object.Record{}, err
+		return object.Record{}, u.refuse(ctx, err)
 	}
 	u.draft.Copyset = p.cfg.Ledger.CopysetOn(u.draft.Holders) // so that the entry need not name them
 	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until the ticket ends.
@@ -107,7 +109,7 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 	defer cancel()
 	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)
 	if err != nil && object.AsRefusal(err).Reason != object.NotNow {
-		u.refuse(ctx, err)
+		err = u.refuse(ctx, err)
 	} else if err != nil {
 		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 		err = &api.Unanswered{Err: err, Settle: u.settler()}

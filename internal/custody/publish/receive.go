@@ -138,7 +138,7 @@ func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byt
 		r.end(a, errWithdrawn)
 	}
 	if u.Never {
-		return nil, r.floor.Remove(u.Upload)
+		return nil, r.floor.RemoveForGood(u.Upload)
 	}
 	return nil, nil
 }

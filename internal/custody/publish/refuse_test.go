@@ -29,3 +29,26 @@ func TestARefusalIsPutToTheLedgerOnlyIfAHolderMissedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadGetsNo4xxWhileAHolderHasMissedItsRefusalAndTheLedgerHasNoEntry(t *testing.T) {
+	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		n.Log.Refuse(func() (bool, error) { return false, object.Refuse(object.NotNow, "there is no leader") })
+		n.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != "s1-0" || m.Kind != peer.KindUnstage })
+		upload := n.Upload(1000)
+		upload.Permit = func() error { return object.Refuse(object.Forbidden, "the token was revoked") }
+		expectRefusal(t, n, upload, object.NotNow)
+		time.Sleep(2 * time.Minute) // for the box to give up
+	})
+}
+
+func TestALossOfPowerDoesNotBringBackARefusedUpload(t *testing.T) {
+	scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		upload := n.Upload(1000)
+		upload.Permit = func() error { return object.Refuse(object.Forbidden, "the token was revoked") }
+		expectRefusal(t, n, upload, object.Forbidden)
+		n.Crash("s1-0")
+		if files := n.Box("s1-0").Disk.Files("floor/"); len(files) > 0 {
+			t.Error("its file is back, and no entry says that it may go")
+		}
+	})
+}

@@ -58,6 +58,8 @@ func (u *upload) roomNeeded() int64 {
 // fanOut gets each chunk to every holder that lacks it and is still standing. Only an error from the body is returned.
 func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *opening) error {
 	head := opening.head
+	load := &streamLoad{backlog: &u.backlog, weight: u.weight, counted: u.weight}
+	defer load.end()
 	window := u.newWindow(new(errgroup.Group))
 	defer window.Wait()
 	chain := u.newChain(holders)
@@ -78,7 +80,9 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *o
 			return err
 		}
 		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset), had: opening.holdersOf(offset)}
+		load.add(1)
 		window.start(func() error {
+			defer load.add(-1)
 			chain.carry(ctx, p)
 			return nil
 		})

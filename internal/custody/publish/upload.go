@@ -45,6 +45,8 @@ type upload struct {
 	intent []byte // signed
 	// patience is as in api.Upload.
 	patience time.Duration
+	// weight is what it counts for in the backlog.
+	weight int64
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
 	// chunksHeld is how much of the body is read before any is sent.
@@ -95,6 +97,15 @@ func (u *upload) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	u.weight = weightOf(u.body.declared)
+	if u.body.ended {
+		u.weight = weightOf(u.body.read)
+	}
+	err = u.backlog.enter(ctx, u.weight)
+	if err != nil {
+		return err
+	}
+	defer u.backlog.leave(u.weight)
 	var holders []roster.Member
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
@@ -185,12 +196,15 @@ func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byt
 	var reply peer.Reply
 	window := u.windowTo(to)
 	bytes := int64(max(len(m.Body), leastCallBytes))
+	began := time.Now()
 	err := window.Acquire(ctx, bytes)
 	if err == nil {
 		reply, err = u.cfg.Net.Call(ctx, to, m)
 		window.Release(bytes)
 	}
-	if err != nil && ctx.Err() != nil {
+	if err == nil {
+		u.backlog.noteCarried(len(m.Body), time.Since(began))
+	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return reply.Body, err

@@ -25,7 +25,7 @@ type parcel struct {
 }
 
 // askForBundle asks a box for as many of the first records as fit a bundle. Each of those has a parcel, which may be empty.
-func (rp *Repairer) askForBundle(ctx context.Context, from roster.Box, records []object.Record, t terms) map[object.Version]parcel {
+func (rp *Repairer) askForBundle(ctx context.Context, from roster.Box, records []wantedCopy, t terms) map[object.Version]parcel {
 	parcels := map[object.Version]parcel{}
 	var versions []object.Version
 	var bytes int64

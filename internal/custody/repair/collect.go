@@ -45,6 +45,9 @@ func (rp *Repairer) collectReleased(ctx context.Context) {
 func (rp *Repairer) resolveUnbound(ctx context.Context) {
 	for sleep.OrWake(ctx, collectInterval, rp.resolveWake) {
 		rp.resolve(rp.unboundFiles())
+		tenure := rp.cfg.Ledger.Here().Tenure
+		isOfThisTenure := func(label store.Label) bool { return label.Tenure == tenure }
+		rp.undecided.Store(uint32(len(slices.DeleteFunc(rp.unboundFiles(), isOfThisTenure))))
 		rp.cfg.Floor.Tidy()
 	}
 }

@@ -78,3 +78,24 @@ func TestAFileThatHasYetToBeAdoptedCountsAsALastCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestALostCompressedVariantIsNeitherALostVersionNorAwaitedByADrain(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		upload := n.Upload(2000)
+		upload.IsEncoded = true
+		rec, err := n.Box("s0-0").Publisher.Publish(t.Context(), upload)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, box := range rec.Holders {
+			n.Wipe(box)
+		}
+		expectDrained(t, n, rec.Holders[0], deadline)
+		time.Sleep(2 * deadline)
+		found, err := n.Box(rec.Holders[0]).Repairer.Check(t.Context())
+		lost := n.Box(rec.Holders[1]).Repairer.Status().Lost
+		if err != nil || len(found.BelowFloor)+found.Lost+lost > 0 {
+			t.Errorf("%d are shown as lost, and the drained box finds %+v, %v", lost, found, err)
+		}
+	})
+}

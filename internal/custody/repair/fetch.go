@@ -26,26 +26,67 @@ func (rp *Repairer) isOutOfReach(box roster.Box) bool {
 	return rp.isGone(box) || rp.cfg.Net.Link(box).Suspect
 }
 
-// fetchCopyset fetches every version of a copyset that the floor lacks, the smallest first.
+// A wantedCopy is a version that the floor lacks, and who has it.
+type wantedCopy struct {
+	object.Record
+	whereabouts
+}
+
+// A fetching is the conditions on which some copies are fetched. Only those that are paced need a holding, and a time until which they may begin.
+type fetching struct {
+	termsOf    termsFunc
+	holding    *holding
+	pacedUntil time.Time
+}
+
+// fetchCopyset fetches the versions of a copyset that the floor lacks: all that are urgent, and then some that are paced. The smallest go first.
 func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Copyset, termsOf termsFunc) (failure error) {
 	isHere := func(f object.FloorFile) bool { return rp.cfg.Floor.Has(brief(f)) }
 	lacking := slices.DeleteFunc(rp.contents(set.ID), isHere)
 	slices.SortStableFunc(lacking, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
 	defer func() { rp.noteLacking(h, len(slices.DeleteFunc(rp.contents(set.ID), isHere))) }()
+	var paced []wantedCopy
 	for batch := range slices.Chunk(lacking, batchVersions) {
 		err := rp.checkUnchanged(ctx, set)
 		if err != nil {
 			return err
 		}
-		err = rp.fetchBatch(ctx, rp.recordsOf(batch), termsOf)
-		if errors.Is(err, errUnwanted) {
-			return err
+		var urgent []wantedCopy
+		for _, c := range rp.locate(ctx, rp.recordsOf(batch)) {
+			t, _ := termsOf(c.have)
+			if t.isUrgent() || len(c.have) == 0 {
+				urgent = append(urgent, c)
+			} else {
+				paced = append(paced, c)
+			}
 		}
-		if failure == nil || errors.Is(err, errNotStored) {
-			failure = err
+		failure = worse(failure, rp.fetchEach(ctx, urgent, fetching{termsOf: termsOf}))
+		if errors.Is(failure, errUnwanted) {
+			return failure
 		}
 	}
-	return failure
+	return worse(failure, rp.fetchEach(ctx, paced, fetching{termsOf: termsOf, holding: h, pacedUntil: time.Now().Add(pacedTime)}))
+}
+
+// worse picks, of two errors of a pass, the one that has more say in what comes next.
+func worse(a, b error) error {
+	for _, kind := range []error{errUnwanted, errNotStored, errPaced} {
+		if errors.Is(a, kind) {
+			return a
+		}
+		if errors.Is(b, kind) {
+			return b
+		}
+	}
+	return cmp.Or(a, b)
+}
+
+func (rp *Repairer) locate(ctx context.Context, records []object.Record) (copies []wantedCopy) {
+	sources := rp.findSources(ctx, records)
+	for _, rec := range records {
+		copies = append(copies, wantedCopy{Record: rec, whereabouts: sources[rec.Version]})
+	}
+	return copies
 }
 
 // noteLacking also tells the co-holders at once when a holder has caught up.
@@ -61,39 +102,38 @@ func (rp *Repairer) noteLacking(h *holding, lacks int) {
 	h.lacks = lacks
 }
 
-// fetchBatch asks who has some versions, takes the small ones in bundles, and pulls the rest.
-func (rp *Repairer) fetchBatch(ctx context.Context, records []object.Record, termsOf termsFunc) error {
-	sources := rp.findSources(ctx, records)
-	errs := make([]error, len(records))
+// fetchEach takes small versions in bundles, and pulls the rest.
+func (rp *Repairer) fetchEach(ctx context.Context, wanted []wantedCopy, f fetching) (failure error) {
+	errs := make([]error, len(wanted))
 	var copies errgroup.Group
 	copies.SetLimit(sharedSlots)
 	var parcels map[object.Version]parcel
-	for i, rec := range records {
-		from := sources[rec.Version].have
-		t, isWanted := rp.awaitTerms(ctx, rec.Size, from, termsOf)
-		if !isWanted {
-			_ = copies.Wait() // none fails
-			return errUnwanted
+	for i, c := range wanted {
+		var t terms
+		t, failure = rp.awaitTerms(ctx, f, c)
+		if failure != nil {
+			break
 		}
-		_, isCovered := parcels[rec.Version]
-		if !isCovered && len(from) > 0 {
-			parcels = rp.askForBundle(ctx, peer.SlowLast(rp.cfg.Net, from)[0], records[i:], t)
+		_, isCovered := parcels[c.Version]
+		if !isCovered && len(c.have) > 0 {
+			parcels = rp.askForBundle(ctx, peer.SlowLast(rp.cfg.Net, c.have)[0], wanted[i:min(len(wanted), i+batchVersions)], t)
 		}
-		p := parcels[rec.Version]
-		if len(from) > 0 {
-			rp.doubt(rec, slices.Concat(from, sources[rec.Version].silent))
+		p := parcels[c.Version]
+		if len(c.have) > 0 {
+			rp.doubt(c.Record, slices.Concat(c.have, c.silent))
 		}
 		copies.Go(func() error {
-			errs[i] = rp.fetchCopy(ctx, rec, source{from: from, pull: rp.unpack(rec, p), intent: p.Intent}, t)
+			errs[i] = rp.fetchCopy(ctx, c.Record, source{from: c.have, pull: rp.unpack(c.Record, p), intent: p.Intent}, t)
 			return nil
 		})
 	}
 	_ = copies.Wait() // none fails
-	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil || errors.Is(err, errReleased) })
-	if len(errs) == 0 {
-		return nil
+	for _, err := range errs {
+		if !errors.Is(err, errReleased) {
+			failure = worse(failure, err)
+		}
 	}
-	return errs[max(0, slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, errNotStored) }))]
+	return failure
 }
 
 var (
@@ -138,7 +178,9 @@ func (rp *Repairer) mendRot(ctx context.Context) {
 	for {
 		select {
 		case rec := <-rp.rotten:
-			mending.Go(func() error { return rp.fetchBatch(ctx, []object.Record{rec}, alwaysAtOnce) })
+			mending.Go(func() error {
+				return rp.fetchEach(ctx, rp.locate(ctx, []object.Record{rec}), fetching{termsOf: alwaysAtOnce})
+			})
 		case <-ctx.Done():
 			_ = mending.Wait() // what failed is left to a pass
 			return

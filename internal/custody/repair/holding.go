@@ -33,6 +33,8 @@ type holding struct {
 	// due is when the next pass should begin, or zero if the holding is at rest.
 	due    time.Time
 	isBusy bool
+	// wasPaced says that the last pass left only copies that must wait their turn.
+	wasPaced bool
 	// failures counts the passes in a row that left something undone, and diskFailures those in which that was this box's disk's fault.
 	failures, diskFailures int
 }
@@ -110,6 +112,7 @@ func (rp *Repairer) holdLocked(set object.Copyset) *holding {
 		h.changed = time.Now()
 		h.hasGivenUp = false
 		h.hasVacated = false
+		h.wasPaced = false
 		h.failures = 0
 		h.diskFailures = 0
 		if len(set.Former) > 0 {

@@ -105,8 +105,7 @@ func (rp *Repairer) letGo(ctx context.Context, set object.Copyset, records []obj
 		defer stepForward() // by then the copy is gone, or the answers are
 		steppedBack = append(steppedBack, rec)
 	}
-	began := time.Now()
-	answers := rp.count(ctx, set, steppedBack)
+	answers, began := rp.countAfresh(ctx, set, steppedBack)
 	for _, rec := range steppedBack {
 		counted := func() bool { return custody.MayLetGo(rp.self.Box, answers[rec.Version], time.Since(began)) }
 		if counted() && rp.cfg.Demote != nil && rp.cfg.Floor.Has(rec) {
@@ -161,6 +160,31 @@ type vouchRequest struct {
 	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
 }
 
+// countAfresh is count, and says when its answers date from. If the reading has taken much of their lifetime, it asks the witnesses
+// whether they still have their copies, which takes no reading, and drops those that don't.
+func (rp *Repairer) countAfresh(ctx context.Context, set object.Copyset, records []object.Record) (_ map[object.Version][]custody.Report, began time.Time) {
+	began = time.Now()
+	answers := rp.count(ctx, set, records)
+	took := time.Since(began)
+	if took < custody.AnswerLifetime/2 || took > countTime(records) {
+		return answers, began
+	}
+	began = time.Now()
+	found := rp.survey(ctx, records, func(rec object.Record) []roster.Box { return witnessesOf(answers[rec.Version]) }, askTimeout)
+	for v := range answers {
+		answers[v] = slices.DeleteFunc(answers[v], func(r custody.Report) bool { return !slices.Contains(found[v].have, r.Box) })
+	}
+	return answers, began
+}
+
+func countTime(records []object.Record) time.Duration {
+	var largest int64
+	for _, rec := range records {
+		largest = max(largest, rec.Size)
+	}
+	return askTimeout + custody.ReadTime(largest)
+}
+
 // count asks a copyset's holders, and no other box, to vouch for some versions.
 func (rp *Repairer) count(ctx context.Context, set object.Copyset, records []object.Record) map[object.Version][]custody.Report {
 	if len(records) == 0 {
@@ -175,7 +199,7 @@ func (rp *Repairer) count(ctx context.Context, set object.Copyset, records []obj
 	var asks sync.WaitGroup
 	for i, m := range witnesses {
 		asks.Go(func() {
-			reply, err := call[[]object.Version](ctx, rp, m.Box, peer.KindVouch, request, askTimeout)
+			reply, err := call[[]object.Version](ctx, rp, m.Box, peer.KindVouch, request, countTime(records))
 			if err == nil && len(reply) <= len(records) {
 				vouched[i] = reply
 			}

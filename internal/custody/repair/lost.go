@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -268,11 +269,20 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 		maps.Copy(in.readBy, rp.cfg.Census.ReadElsewhere(ctx, box, in.unread))
 		lost, err := rp.takeStockOf(ctx, &in)
 		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
-			said, _ := rp.askHealth(ctx, box) // nothing shows what a silent box has besides its versions
-			return lost + len(in.unread) + int(said.Orphans), err
+			orphans, unsure := rp.orphansOf(ctx, box)
+			return lost + len(in.unread) + orphans, cmp.Or(err, unsure)
 		}
 		before = len(in.unread)
 	}
+}
+
+// orphansOf asks a box how many of its files have yet to be adopted. Nothing shows that of a silent box, which is taken to have none.
+func (rp *Repairer) orphansOf(ctx context.Context, box roster.Box) (int, error) {
+	said, err := rp.askHealth(ctx, box)
+	if refused(err) {
+		return 0, object.Refuse(object.NotNow, "%s can't yet say which last copies it has (%v); try again, or give them up with --force", box, err)
+	}
+	return int(said.Orphans), nil
 }
 
 // An inquiry is what LastCopies has found so far.
@@ -364,4 +374,10 @@ func (l *losses) isLost(v object.Version) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.missing[v].plight == plightLost
+}
+
+func (l *losses) isVariant(v object.Version) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.missing[v].upload.IsEncoded()
 }

@@ -36,22 +36,47 @@ func TestFormerCoHoldersDoNotHideACutFromItsSmallSide(t *testing.T) {
 	})
 }
 
+// cutOffTwoHolders publishes versions with two holders in s0 and s1, and leaves those sites on the small side of a cut. It returns their boxes.
+func cutOffTwoHolders(t *testing.T, n *custodytest.Network, versions, bytes int) []roster.Box {
+	for _, third := range []roster.Box{"s2-0", "s3-0", "s4-0"} { // several, so that most of the co-holders fall silent
+		publishOn(t, n, versions/3, bytes, "s0-0", "s1-0", third)
+	}
+	n.Log.SetLeader(false)
+	n.IsolateSites("s0", "s1")
+	return slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
+}
+
+func TestALastCopyWaitsForNoPacingThoughMostSitesAreSilent(t *testing.T) {
+	scenario(t, 10, 1, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 40, 500_000, "s0-0", "s3-0", "s4-0")
+		dead := n.Names()[3:]
+		n.Log.SetLeader(false)
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		time.Sleep(2 * deadline)
+		for _, rec := range records {
+			if holders := without(n.Holding(rec), dead...); len(holders) == 1 {
+				t.Fatalf("version %d is only on %v", rec.Version, holders)
+			}
+		}
+	})
+}
+
 // Every copy that the small side makes is surplus at the heal, and is announced to the whole network until it has gone.
-func TestTheSmallSideOfACutReplacesEvenLastCopiesSlowly(t *testing.T) {
+func TestTheSmallSideOfACutMakesThirdCopiesSlowly(t *testing.T) {
 	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
 		const bytes = 1_000_000
-		n.Publish(120, bytes)
-		small := slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
-		n.Log.SetLeader(false)
-		n.IsolateSites("s0", "s1")
-		const seconds = 15
-		time.Sleep(custody.Grace(1, 0, true) + seconds*time.Second)
+		small := cutOffTwoHolders(t, n, 30, bytes)
+		const seconds = 30
+		awaitFirstCopy(t, n, small)
+		time.Sleep(seconds * time.Second)
 
 		// A box fetches 50 KB a second, and pays for its last copy afterwards.
 		share := ((seconds+1)*50_000/bytes + 1) * len(small)
 		made := int(adopted(n, small...))
 		if made == 0 || made > share {
-			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)
+			t.Errorf("it made %d copies in the %d s after its first, and its share is %d", made, seconds, share)
 		}
 		t.Logf("it made %d copies, of %d allowed", made, share)
 	})
@@ -83,12 +108,9 @@ func TestLastCopiesDoNotStaySingleForGoodOnDisksThatAreHalfFull(t *testing.T) {
 	})
 }
 
-func TestTheSmallSideOfACutReplacesEvenLastCopiesAtItsShareOfTheNetworksRate(t *testing.T) {
+func TestTheSmallSideOfACutMakesThirdCopiesAtItsShareOfTheNetworksRate(t *testing.T) {
 	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
-		n.Publish(400, 100)
-		small := slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
-		n.Log.SetLeader(false)
-		n.IsolateSites("s0", "s1")
+		small := cutOffTwoHolders(t, n, 400, 100)
 		const boxes = 1000
 		n.Log.Edit(func(members []roster.Member) []roster.Member { // the rest of a large network, all beyond the cut
 			for i := len(members); i < boxes; i++ {
@@ -97,14 +119,15 @@ func TestTheSmallSideOfACutReplacesEvenLastCopiesAtItsShareOfTheNetworksRate(t *
 			return members
 		})
 		const seconds = 120
-		time.Sleep(custody.Grace(1, 0, true) + seconds*time.Second)
+		awaitFirstCopy(t, n, small)
+		time.Sleep(seconds * time.Second)
 
 		// A box may have saved up five seconds, and pays for its last copy afterwards.
 		const networkCopiesPerS = 50
 		share := (seconds+5)*networkCopiesPerS*len(small)/boxes + len(small)
 		made := int(adopted(n, small...))
 		if made == 0 || made > share {
-			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)
+			t.Errorf("it made %d copies in the %d s after its first, and its share is %d", made, seconds, share)
 		}
 		t.Logf("it made %d copies, of %d allowed", made, share)
 	})
@@ -128,4 +151,13 @@ func TestAStandInLetsGoSoonAfterAHealThoughItWasFetchingSlowly(t *testing.T) {
 		time.Sleep(deadline / 2)
 		n.ExpectSettled()
 	})
+}
+
+func awaitFirstCopy(t *testing.T, n *custodytest.Network, boxes []roster.Box) {
+	t.Helper()
+	began := time.Now()
+	for adopted(n, boxes...) == 0 && time.Since(began) < 5*deadline {
+		time.Sleep(time.Second)
+	}
+	t.Logf("the first copy was made after %v", time.Since(began))
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,15 +119,25 @@ func (rp *Repairer) allowRequest(box roster.Box) bool {
 	return true
 }
 
-// CheckDrain refuses if the other disks could not take all of this box's copies.
+// CheckDrain refuses if the other boxes that are running could not take all of this box's copies.
 func (rp *Repairer) CheckDrain() error {
 	if !rp.hasCopysets() {
 		return object.Refuse(object.ConditionFailed, "no box can be drained until the upgrade has finished; see: tidewater upgrade --help")
 	}
-	stranded := custody.Stranded(rp.cfg.Ledger.Copysets(), rp.cfg.Ledger.Roster(), rp.self.Box)
+	silent := map[roster.Box]bool{}
+	recorded := rp.cfg.Ledger.SilentBoxes()
+	for _, m := range rp.cfg.Ledger.Roster().Members() {
+		link := rp.cfg.Net.Link(m.Box)
+		isDown := link.Suspect && time.Since(link.Heard) >= reportAfter // for longer than a restart
+		silent[m.Box] = m.Box != rp.self.Box && (isDown || slices.Contains(recorded, m.Box))
+	}
+	stranded, leavesAFloor := custody.Stranded(rp.cfg.Ledger.Copysets(), rp.cfg.Ledger.Roster(), rp.self.Box, silent)
+	const advice = "first start any box that is down, join another, or release old versions"
 	if stranded > 0 {
-		const advice = "first join another box, or release old versions"
 		return object.Refuse(object.NoRoom, "%s can't be drained: for %d bytes of its copies, no other box has room and would keep them in two sites; %s", rp.self.Box, stranded, advice)
+	}
+	if !leavesAFloor {
+		return object.Refuse(object.NoRoom, "%s can't be drained: three other boxes in two sites must be running; %s", rp.self.Box, advice)
 	}
 	return nil
 }

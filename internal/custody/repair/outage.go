@@ -10,32 +10,47 @@ import (
 )
 
 // When many boxes fall silent together it is nearly always a cut or a power failure, which soon ends. To copy all that they
-// hold would fill every uplink, and then be undone. So copysets that are still in two sites wait a little longer.
+// hold would fill every uplink, and then be undone. So copysets that are still in two sites are repaired at one rate for the whole network.
 const (
 	outageBoxes = 16
-	outageGrace = 3 * time.Minute
+	// outageTime is how long a box's silence counts toward one.
+	outageTime = 3 * time.Minute
+	// That rate is outageBytesPerS, at which a copyset counts as leastOutageBytes or more, for its connections.
+	outageBytesPerS  = 50_000_000
+	leastOutageBytes = 2_000_000
 )
 
-// pressing leaves out the copysets that can wait for an outage to end.
-func (p *planner) pressing(sets []object.Copyset, layout custody.Layout) []object.Copyset {
-	if p.countQuiet() <= outageBoxes {
-		p.outageBegan = time.Time{}
-		return sets
+func (p *planner) isOutage() bool { return p.countQuiet() > outageBoxes }
+
+// paceOutage leaves to a later pass the assignments that would exceed that rate.
+func (p *planner) paceOutage(plan []object.Assignment, layout custody.Layout) (paced []object.Assignment) {
+	if !p.isOutage() {
+		return plan
 	}
-	if p.outageBegan.IsZero() {
-		p.outageBegan = time.Now()
-	}
-	if time.Since(p.outageBegan) >= outageGrace {
-		return sets
-	}
-	return slices.DeleteFunc(slices.Clone(sets), func(set object.Copyset) bool {
-		holders := custody.Members(set.Holders, layout.Roster)
-		if len(holders) < custody.FloorBoxes || slices.ContainsFunc(holders, func(m roster.Member) bool { return m.Draining }) {
-			return false
+	owed := max(time.Until(p.outagePaidAt), -planInterval)
+	for _, a := range plan {
+		set := p.copyset(a.Copyset)
+		switch {
+		case len(paced) == maxChanges:
+		case !canWait(set, layout):
+			paced = append(paced, a)
+		case owed < 0:
+			paced = append(paced, a)
+			owed += time.Duration(max(set.Bytes, leastOutageBytes)) * (time.Second / outageBytesPerS)
 		}
-		left := slices.DeleteFunc(holders, func(m roster.Member) bool { return layout.Silent[m.Box] })
-		return len(left) == 2 && left[0].Site != left[1].Site
-	})
+	}
+	p.outagePaidAt = time.Now().Add(owed)
+	return paced
+}
+
+// canWait reports whether a copyset lacks only one silent holder, and is still in two sites.
+func canWait(set object.Copyset, layout custody.Layout) bool {
+	holders := custody.Members(set.Holders, layout.Roster)
+	if len(holders) < custody.FloorBoxes || slices.ContainsFunc(holders, func(m roster.Member) bool { return m.Draining }) {
+		return false
+	}
+	left := slices.DeleteFunc(holders, func(m roster.Member) bool { return layout.Silent[m.Box] })
+	return len(left) == 2 && left[0].Site != left[1].Site
 }
 
 // countQuiet counts the boxes that have lately begun to fail this one's probes. Those that have long been gone are no outage.
@@ -43,7 +58,7 @@ func (rp *Repairer) countQuiet() (count int) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	for _, co := range rp.coHolders {
-		if co.silent() && co.silence < outageGrace {
+		if co.silent() && co.silence < outageTime {
 			count++
 		}
 	}

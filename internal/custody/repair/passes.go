@@ -68,7 +68,7 @@ func (rp *Repairer) makePasses(ctx context.Context) {
 	}
 }
 
-// beginPasses takes the holdings that are due, those with the fewest copies in reach first, and then the small.
+// beginPasses takes the holdings that are due, those with the fewest copies in reach first, and then the small. Those that are paced come last, in turn.
 func (rp *Repairer) beginPasses() (begun map[object.CopysetID]*holding, isIdle bool) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
@@ -78,10 +78,12 @@ func (rp *Repairer) beginPasses() (begun map[object.CopysetID]*holding, isIdle b
 			copies[h] = len(rp.answeringLocked(h.set.Names())) - 1
 		}
 	}
-	byRisk := func(a, b *holding) int { return cmp.Or(copies[a]-copies[b], cmp.Compare(a.set.Bytes, b.set.Bytes)) }
+	byRisk := func(a, b *holding) int {
+		return cmp.Or(a.pacedSince().Compare(b.pacedSince()), copies[a]-copies[b], cmp.Compare(a.set.Bytes, b.set.Bytes))
+	}
 	begun = map[object.CopysetID]*holding{}
 	for _, h := range slices.SortedFunc(maps.Keys(copies), byRisk) {
-		isPressing := copies[h] <= 1 || !rp.isHolderOf(h.set)
+		isPressing := copies[h] <= 1 || !rp.isHolderOf(h.set) && !h.wasPaced
 		if rp.passes < maxPasses || isPressing && rp.passes < 2*maxPasses {
 			rp.passes++
 			h.isBusy = true
@@ -90,6 +92,14 @@ func (rp *Repairer) beginPasses() (begun map[object.CopysetID]*holding, isIdle b
 		}
 	}
 	return begun, len(rp.unsettled) == 0
+}
+
+// pacedSince is zero unless the holding's last pass was paced.
+func (h *holding) pacedSince() time.Time {
+	if !h.wasPaced {
+		return time.Time{}
+	}
+	return h.due
 }
 
 // errTooSoon ends a pass that must wait for the new holders to become known.
@@ -103,7 +113,13 @@ func (rp *Repairer) pass(ctx context.Context, h *holding, set object.Copyset) er
 	if rp.isHolderOf(set) {
 		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.holdersTerms(set)), rp.spotCheck(ctx, set))
 	}
-	termsOf := func([]roster.Box) (terms, bool) { return rp.standInTerms(h) }
+	termsOf := func(have []roster.Box) (terms, bool) {
+		t, isNeeded := rp.standInTerms(h)
+		if len(have) == 1 { // a last copy waits for no pacing, since nothing tells a cut from a loss
+			t.bytesPerS = 0
+		}
+		return t, isNeeded
+	}
 	_, isNeeded := termsOf(nil)
 	if isNeeded && !rp.isChosen(h, set) {
 		return errStandingIn
@@ -125,8 +141,11 @@ func (rp *Repairer) endPass(h *holding, err error) {
 		h.diskFailures = 0
 	}
 	h.hasGivenUp = h.diskFailures >= maxDiskFailures
+	h.wasPaced = errors.Is(err, errPaced)
 	switch {
 	case rp.holdings[h.set.ID] != h:
+	case h.wasPaced:
+		rp.enqueueLocked(h, 0)
 	case errors.Is(err, errTooSoon):
 		rp.enqueueLocked(h, max(passTick, custody.SpreadTime-time.Since(h.changed)))
 	case err != nil:

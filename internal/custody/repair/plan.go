@@ -21,8 +21,8 @@ const (
 	planRestPerCopyset = 50 * time.Microsecond
 	// maxChanges bounds each list in one entry.
 	maxChanges = 256
-	// unwillingFor is how long a box that has given a copyset up is given no other.
-	unwillingFor = 10 * time.Minute
+	// reluctantFor is how long a box that has given a copyset up is given only those that no other can take.
+	reluctantFor = 10 * time.Minute
 	// dropAfter is how long a copyset must have been empty to be dropped. A publisher may be about to name one that has only just emptied.
 	dropAfter = 10 * time.Minute
 	// After disks come or go, they are evened out every balanceInterval, for as long as that moves anything. The wait leaves an
@@ -43,8 +43,8 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
-	// outageBegan is zero unless many boxes have lately fallen silent.
-	outageBegan time.Time
+	// outagePaidAt is when the repairs that have been begun in an outage will have had their time.
+	outagePaidAt time.Time
 	// diskBytes adds up the disks that take copies. grewAt is the position after that last rose, until they are even again.
 	diskBytes int64
 	grewAt    object.Version
@@ -89,19 +89,20 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 		p.rollCalled = time.Now()
 		p.callRoll(sets, silent)
 	}
-	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling}
+	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling, Reluctant: p.isReluctant}
 	vacated, givenUp := p.acceptResignations(sets)
-	moves := layout.Plan(p.pressing(sets, layout))
+	moves := p.paceOutage(layout.Plan(sets), layout)
+	layout = layout.WithoutReluctant()
 	for _, r := range givenUp {
 		a, isChange := layout.Assign(p.copyset(r.copyset), r.box)
 		if isChange {
 			moves = append(moves, a)
 		}
 	}
-	if len(moves) == 0 {
+	if len(moves) == 0 && !p.isOutage() {
 		moves = layout.Shed(sets)
 	}
-	if len(moves) == 0 {
+	if len(moves) == 0 && !p.isOutage() {
 		moves = p.balance(layout, sets)
 	}
 	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
@@ -113,8 +114,10 @@ func (p *planner) isUnwilling(box roster.Box) bool {
 	p.mu.Lock()
 	isSilent := p.coHolders[box].silent()
 	p.mu.Unlock()
-	return isSilent || time.Since(p.gaveUp[box]) < unwillingFor || p.cfg.Keepers.Distrusts(box)
+	return isSilent || p.cfg.Keepers.Distrusts(box)
 }
+
+func (p *planner) isReluctant(box roster.Box) bool { return time.Since(p.gaveUp[box]) < reluctantFor }
 
 // acceptResignations gives the assignments that take former holders off, and lists the holders that have given up.
 // A box that has left the roster need not ask.

@@ -91,6 +91,8 @@ type Repairer struct {
 	rotFound               atomic.Bool // rot was found, and it seldom comes alone
 	counts                 struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 	losses                 *losses
+	// undecided counts the files from other tenures of whose fate the ledger can say nothing yet. They may prove to be orphans.
+	undecided atomic.Uint32
 	// arrived is when any transfer last brought bytes.
 	arrived arrival
 
@@ -103,8 +105,8 @@ type Repairer struct {
 	passes    int // under way
 	// wasInMinority is when the box last seemed to be on the small side of a cut.
 	wasInMinority time.Time
-	// pacedUntil is when the copies that have begun at each rate will have been paid for.
-	pacedUntil  map[int64]time.Time
+	// paidAt is when the copies that have begun at each pace will have been paid for.
+	paidAt      map[pace]time.Time
 	claims      map[object.Version]chan struct{}
 	steppedBack map[object.Version]bool
 	// unbound are the files that are not known to have a record, and orphans those that are known to have none.
@@ -147,7 +149,7 @@ func New(cfg Config) *Repairer {
 		unsettled:      map[object.CopysetID]*holding{},
 		toReview:       map[object.CopysetID]bool{},
 		coHolders:      map[roster.Box]*coHolder{},
-		pacedUntil:     map[int64]time.Time{},
+		paidAt:         map[pace]time.Time{},
 		claims:         map[object.Version]chan struct{}{},
 		steppedBack:    map[object.Version]bool{},
 		unbound:        map[object.UploadID]int64{},

@@ -28,7 +28,7 @@ const (
 	// turnLength is how long each choice leaves a copyset to the one before.
 	turnLength = 10 * time.Second
 	// The small side of a cut is probably not needed, and its demand copies are all that it has of most versions.
-	// So it copies slowly, and until longCut only to half full. By then the other sites may be gone for good.
+	// So it makes third copies slowly, and any until longCut only to half full. By then the other sites may be gone for good.
 	cutBytesPerS   = 50_000
 	cutFillPercent = 50
 	longCut        = 3 * time.Hour
@@ -45,17 +45,16 @@ type standInRequest struct {
 	InMinority bool               `cbor:"3,keyasint,omitempty"`
 }
 
-// A standIn is when a box was first and last asked, and whether by the small side of a cut.
+// A standIn is when a box was first and last asked, and when last by a box that took itself for the small side of a cut. Not all there do.
 type standIn struct {
-	first, last time.Time
-	inMinority  bool
+	first, last, lastInMinority time.Time
 }
 
 func (s *standIn) isAsked() bool { return s != nil && time.Since(s.last) < askedFor }
 
 // terms are for a network of so many boxes.
 func (s *standIn) terms(boxes int) terms {
-	if !s.inMinority {
+	if time.Since(s.lastInMinority) >= askedFor {
 		return onSpareTime
 	}
 	t := terms{bytesPerS: cutBytesPerS, leastBytes: cutBytesPerS * int64(boxes) / cutCopiesPerS, fillPercent: wholeDiskPercent}
@@ -161,7 +160,9 @@ func (rp *Repairer) noteAsked(set object.Copyset, inMinority bool) bool {
 		h.standingIn = &standIn{first: time.Now()}
 	}
 	h.standingIn.last = time.Now()
-	h.standingIn.inMinority = inMinority
+	if inMinority {
+		h.standingIn.lastInMinority = h.standingIn.last
+	}
 	if rp.unsettled[set.ID] == nil || h.strayedSince.IsZero() {
 		rp.enqueueLocked(h, 0)
 	}
@@ -212,5 +213,9 @@ func (rp *Repairer) isChosen(h *holding, set object.Copyset) bool {
 	for range min(1+turns, maxRecruitRounds) {
 		earlier = append(earlier, layout.StandIns(set)...)
 	}
-	return slices.Contains(earlier, rp.self.Box)
+	if slices.Contains(earlier, rp.self.Box) {
+		return true
+	}
+	rp.probe(custody.Members(earlier, layout.Roster)) // or it would wait for ever behind dead boxes that it has never tried
+	return false
 }

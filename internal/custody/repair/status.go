@@ -25,7 +25,7 @@ type Status struct {
 	// to lack companions that it can hear from, and Rotten how many it knows to be corrupt.
 	Copies, BelowFloor, Rotten int
 	// Of the versions that it answers for, and lacks, Lost have no copy anywhere, and Unreachable none on the boxes that answer.
-	// Missing are the others that it doesn't know to be whole without it.
+	// A compressed variant is no loss. Missing are the others that it doesn't know to be whole without it.
 	Lost, Unreachable, Missing int
 	// Orphans is how many files of unknown fate it keeps that have yet to be adopted into lost+found.
 	Orphans int
@@ -45,7 +45,7 @@ func (rp *Repairer) Rotted() int64 { return rp.counts.rotted.Load() }
 // Status sends nothing.
 func (rp *Repairer) Status() Status {
 	s := Status{
-		Lost:        len(rp.missingIn(plightLost)),
+		Lost:        len(slices.DeleteFunc(rp.missingIn(plightLost), rp.losses.isVariant)),
 		Unreachable: len(rp.missingIn(plightUnreachable)),
 		Missing:     len(rp.missingIn(plightShort)),
 		Rotten:      rp.countRotten(),
@@ -208,6 +208,9 @@ func (rp *Repairer) countCopyset(ctx context.Context, id object.CopysetID, found
 		for _, rec := range records {
 			all := custody.Members(where[rec.Version].have, rp.cfg.Ledger.Roster())
 			named := slices.DeleteFunc(slices.Clone(all), func(m roster.Member) bool { return !slices.Contains(rec.Holders, m.Box) })
+			if len(all) == 0 && rec.Upload.IsEncoded() {
+				continue // no repair will bring it back, and the plain version is served in its place
+			}
 			if !custody.Whole(all) {
 				found.BelowFloor = append(found.BelowFloor, rec.Version)
 			} else if !custody.Whole(named) {

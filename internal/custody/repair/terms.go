@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,8 +16,11 @@ const (
 	// A copy that may prove needless is fetched at spareBytesPerS at most. Each counts as at least leastPacedBytes, for its syncs.
 	spareBytesPerS  = 1_500_000
 	leastPacedBytes = 500
-	// reconsiderEvery is how often a copy that waits its turn asks whether its terms have changed.
+	// A copy that waits its turn asks again after shortestWait to reconsiderEvery, and also whether its terms have changed.
+	shortestWait    = 20 * time.Millisecond
 	reconsiderEvery = time.Second
+	// pacedTime is how long one pass goes on beginning such copies. It then makes way for other passes, and finds out afresh which are urgent.
+	pacedTime = 10 * time.Second
 )
 
 // terms say how pressing a copy is.
@@ -46,9 +50,10 @@ func (rp *Repairer) holdersTerms(set object.Copyset) termsFunc {
 		if rp.copyset(set.ID).ChangedAt != set.ChangedAt {
 			return terms{}, false
 		}
+		have = slices.DeleteFunc(slices.Clone(have), rp.isOutOfReach)
 		place := slices.Index(set.Holders, rp.self.Box)
 		if place < len(set.Home) && set.Home[place] != rp.self.Box && !slices.Contains(have, set.Home[place]) {
-			have = append(slices.Clip(have), set.Home[place])
+			have = append(have, set.Home[place])
 		}
 		staying := slices.DeleteFunc(custody.Members(have, rp.cfg.Ledger.Roster()), func(m roster.Member) bool { return m.Draining })
 		if len(staying) >= custody.FloorBoxes {
@@ -58,30 +63,46 @@ func (rp *Repairer) holdersTerms(set object.Copyset) termsFunc {
 	}
 }
 
-// awaitTerms returns when a copy may begin, or is no longer wanted. A large one goes at once, and is paid for afterwards.
-func (rp *Repairer) awaitTerms(ctx context.Context, bytes int64, have []roster.Box, termsOf termsFunc) (_ terms, isWanted bool) {
-	t, isWanted := termsOf(have)
-	if !isWanted || t.isUrgent() || len(have) == 0 {
-		return t, isWanted
-	}
-	cost := time.Duration(max(bytes, t.leastBytes)) * (time.Second / time.Duration(t.bytesPerS))
-	turn := rp.spendPace(t, cost)
-	for time.Now().Before(turn) {
-		isAlive := sleep.For(ctx, min(reconsiderEvery, time.Until(turn)))
-		now, isWanted := termsOf(have)
-		if !isAlive || !isWanted || now.isUrgent() {
-			rp.spendPace(t, -cost)
-			return now, isAlive && isWanted
+// errPaced ends a pass that has only copies left which must wait their turn.
+var errPaced = errors.New("the rest of the copies are paced")
+
+// awaitTerms returns when a copy may begin. It fails if that is no longer wanted, or is still paced at a deadline.
+func (rp *Repairer) awaitTerms(ctx context.Context, f fetching, c wantedCopy) (terms, error) {
+	for {
+		t, isWanted := f.termsOf(c.have)
+		switch {
+		case !isWanted || ctx.Err() != nil:
+			return t, errUnwanted
+		case t.isUrgent() || len(c.have) == 0:
+			return t, nil
+		case time.Now().After(f.pacedUntil):
+			return t, errPaced
 		}
+		wait := rp.takeTurn(f.holding, t, c.Size)
+		if wait <= 0 {
+			return t, nil
+		}
+		sleep.For(ctx, min(max(shortestWait, wait), reconsiderEvery))
 	}
-	return t, true
 }
 
-// spendPace books link time at some terms' rate, and says when it begins. Up to a second can be saved up.
-func (rp *Repairer) spendPace(t terms, cost time.Duration) time.Time {
+// A pace is shared by the copies of one rate and class of size, so that small ones never wait for a large one to be paid for.
+type pace struct {
+	bytesPerS int64
+	sizeClass int
+}
+
+// takeTurn says how long a copy must still wait. If not at all, it goes at once, and is paid for afterwards. Up to a second can be saved up.
+func (rp *Repairer) takeTurn(h *holding, t terms, bytes int64) (wait time.Duration) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	turn := time.Now().Add(max(time.Until(rp.pacedUntil[t.bytesPerS]), -time.Second))
-	rp.pacedUntil[t.bytesPerS] = turn.Add(cost)
-	return turn
+	p := pace{bytesPerS: t.bytesPerS, sizeClass: sizeClass(bytes)}
+	wait = max(time.Until(rp.paidAt[p]), -time.Second)
+	if wait > 0 {
+		h.progress = progress{} // to wait by choice is no stall
+		return wait
+	}
+	cost := time.Duration(max(bytes, t.leastBytes)) * (time.Second / time.Duration(t.bytesPerS))
+	rp.paidAt[p] = time.Now().Add(wait + cost)
+	return 0
 }

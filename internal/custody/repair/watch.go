@@ -238,7 +238,7 @@ func (rp *Repairer) health() health {
 			own.Lacks[id] = h.lacks
 		}
 	}
-	own.Orphans = uint32(len(rp.orphans))
+	own.Orphans = uint32(len(rp.orphans)) + rp.undecided.Load()
 	own.MayLackMore = len(own.Lacks) == maxCopysetsListed || len(rp.toReview) > 0 || rp.isReviewing.Load() || !rp.HasTakenStock()
 	return own
 }

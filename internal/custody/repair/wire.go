@@ -36,11 +36,9 @@ type copyReport struct {
 	Subject subject `cbor:"20,keyasint,omitzero"`
 }
 
-// An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced.
+// An adoption is a KindAdopt request: make a floor copy. The reply is empty, and comes once it is synced. Fields 2 and 3 are retired.
 type adoption struct {
-	Version     object.Version `cbor:"1,keyasint"`
-	From        []roster.Box   `cbor:"2,keyasint"`
-	FillPercent int            `cbor:"3,keyasint"`
+	Version object.Version `cbor:"1,keyasint"`
 	// Intent is the signed one of the asker's copy, if it has one.
 	Intent []byte `cbor:"76,keyasint,omitempty"`
 	// Subject is filled in as it is sent.

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"harborline.example/tidewater/internal/object"
@@ -24,15 +23,15 @@ const (
 	lastCopiesShare = 10
 )
 
-// A Layout is what holders are chosen by. All of it but Unwilling comes from the catalogue, so no ordinary box has a say.
+// A Layout is what holders are chosen by. All of it but Unwilling and Reluctant comes from the catalogue, so no ordinary box has a say.
 type Layout struct {
 	Roster *roster.Roster
 	// Fill is the room that each box's copysets take. Assign and Balance keep it up to date.
 	Fill map[roster.Box]int64
 	// Silent boxes are stood in for until they return.
 	Silent map[roster.Box]bool
-	// Unwilling, if set, says which boxes are to be given nothing more.
-	Unwilling func(roster.Box) bool
+	// Unwilling, if set, says which boxes are to be given nothing more, and Reluctant which are to stand in only if no other can.
+	Unwilling, Reluctant func(roster.Box) bool
 }
 
 // FillOf adds up, for each box, the room that the copysets take of which it is a holder.
@@ -191,8 +190,22 @@ func (l Layout) candidates(set object.Copyset, staying []roster.Member) []roster
 	return among(l.Roster.Members())
 }
 
+// WithoutReluctant is the layout in which those boxes are unwilling. The two share their Fill.
+func (l Layout) WithoutReluctant() Layout {
+	strict := l
+	strict.Reluctant = nil
+	strict.Unwilling = func(box roster.Box) bool { return l.Reluctant(box) || l.Unwilling != nil && l.Unwilling(box) }
+	return strict
+}
+
 // standIn prefers a former holder, which may still have the copies, and then the emptiest disk.
 func (l Layout) standIn(set object.Copyset, staying []roster.Member) (roster.Member, bool) {
+	if l.Reluctant != nil {
+		m, found := l.WithoutReluctant().standIn(set, staying)
+		if found {
+			return m, true
+		}
+	}
 	options := l.candidates(set, staying)
 	if len(options) == 0 {
 		return roster.Member{}, false
@@ -220,28 +233,15 @@ func (l Layout) standIn(set object.Copyset, staying []roster.Member) (roster.Mem
 	}), true
 }
 
-// Stranded plans the drain of a box, and gives the bytes of its copysets for which no other box has room.
-func Stranded(sets []object.Copyset, r *roster.Roster, box roster.Box) (bytes int64) {
+// Stranded plans the drain of a box, and gives the bytes of its copysets for which no other box has room. Silent boxes have none.
+// It also says whether the rest would still make a floor.
+func Stranded(sets []object.Copyset, r *roster.Roster, box roster.Box, silent map[roster.Box]bool) (bytes int64, leavesAFloor bool) {
 	leaving, _ := r.Lookup(box)
 	leaving.Box = box
 	leaving.Draining = true
-	l := Layout{Roster: r.Replace([]roster.Box{box}, []roster.Member{leaving}), Fill: FillOf(sets)}
+	l := Layout{Roster: r.Replace([]roster.Box{box}, []roster.Member{leaving}), Fill: FillOf(sets), Silent: silent}
 	l.Plan(sets)
-	return l.Fill[box]
-}
-
-// RoomForPublishes is how many bytes of floor copies a network may take, and still have room to replace its largest box.
-// Where every box holds everything, or a disk's size is unknown, nothing is set aside.
-func (f *Family) RoomForPublishes() int64 { return f.roomForPublishes }
-
-func roomForPublishes(largestFirst []roster.Member) (bytes int64) {
-	if len(largestFirst) <= FloorBoxes || largestFirst[0].DiskBytes == 0 {
-		return math.MaxInt64
-	}
-	for _, m := range largestFirst[1:] {
-		bytes += m.DiskBytes
-	}
-	return bytes
+	return l.Fill[box], Whole(l.staying(Boxes(r.Members())))
 }
 
 // Move gives the assignment by which one holder hands its copy of a version to another box.

@@ -18,8 +18,7 @@ type Family struct {
 	members, reserves []roster.Member
 	copysets          []Copyset
 	// largestFirst has the members by their capacity.
-	largestFirst     []roster.Member
-	roomForPublishes int64
+	largestFirst []roster.Member
 	division
 }
 
@@ -28,12 +27,10 @@ type Family struct {
 // More would give Choose more choice, and give boxes that fail together more chances to hold all of something.
 func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
-	f.roomForPublishes = math.MaxInt64
 	if !Whole(f.members) {
 		return f
 	}
 	f.largestFirst = slices.SortedFunc(slices.Values(f.members), func(a, b roster.Member) int { return cmp.Compare(capacity(b), capacity(a)) })
-	f.roomForPublishes = roomForPublishes(f.largestFirst)
 	f.setMeteredAside()
 	f.division = divide(f.members)
 	if slices.ContainsFunc(f.members, func(m roster.Member) bool { return m.Metered != f.members[0].Metered }) {

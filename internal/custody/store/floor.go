@@ -168,6 +168,15 @@ func (f *Floor) Remove(upload object.UploadID) error {
 	return err
 }
 
+// RemoveForGood is Remove for a file that no loss of power may bring back, since nothing might then show that it may go.
+func (f *Floor) RemoveForGood(upload object.UploadID) error {
+	err := f.Remove(upload)
+	if err != nil {
+		return err
+	}
+	return f.disk.SyncDir(file{upload: upload}.dir())
+}
+
 // giveUp takes an upload out of the floor, if dispose can do away with its file.
 func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()

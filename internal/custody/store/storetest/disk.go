@@ -10,13 +10,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
 )
 
 // A Disk is the medium. A process reaches it through a Mount.
 type Disk struct {
+	readTime atomic.Int64
+
 	mu       sync.Mutex
 	files    map[string]*inode // as a running system sees them
 	synced   map[string]*inode // as they would be found after a loss of power
@@ -165,6 +169,9 @@ func (d *Disk) Spoil(prefix string, err error) {
 	}
 }
 
+// SlowReads has each read take so long.
+func (d *Disk) SlowReads(each time.Duration) { d.readTime.Store(int64(each)) }
+
 // BreakSector has one offset of each file with the prefix fail its reads.
 func (d *Disk) BreakSector(prefix string, offset int) {
 	d.mu.Lock()
@@ -303,6 +310,7 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
+	time.Sleep(time.Duration(f.mount.readTime.Load()))
 	err = f.mount.do("", f.path, func() error {
 		if slices.ContainsFunc(f.inode.badSectors, within(offset, p)) {
 			return syscall.EIO

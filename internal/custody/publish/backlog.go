@@ -1,0 +1,179 @@
+package publish
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// backlogTime is how much work a publisher has under way, going by what its link has lately carried. A call that takes longer shows that it is behind.
+	backlogTime = 5 * time.Second
+	// Unless it has been behind within behindFor, it may have burstBytes in any case, since an idle link has shown nothing.
+	behindFor  = 30 * time.Second
+	burstBytes = 2 * mostWeight
+	// An upload waits for queueTime at most to begin.
+	queueTime = 20 * time.Second
+	// An upload's weight is the bytes that it may have on their way at once. Each holder gets sealBytes besides the body.
+	sealBytes  = 1 << 10
+	mostWeight = windowChunks * object.ChunkBytes
+	// Weights are in classes by their power of two, and the last class has only streams.
+	weightClasses = 25
+)
+
+var errBehind = object.Refuse(object.NotNow, "this box is sent publishes faster than it can copy them to others, so nothing was published: try again, or try another box")
+
+// A backlog lets only so many uploads share a publisher's link that each ends in time. Otherwise, once they came faster than it
+// carried them, each would end after its calls or its ticket had run out, and a full link would save nothing. The zero value is empty.
+type backlog struct {
+	mu      sync.Mutex
+	classes [weightClasses]weightClass
+	// carriedBytes is about what the link carried in the backlogTime before carriedAt.
+	carriedBytes        float64
+	carriedAt, behindAt time.Time
+}
+
+// A weightClass has the uploads of like weight: those that are sending, and those that wait to, oldest first.
+type weightClass struct {
+	sending, sendingBytes int64
+	waiting               []*waiter
+}
+
+type waiter struct {
+	weight   int64
+	admitted chan struct{}
+}
+
+// weightOf takes a negative size for one that is not known.
+func weightOf(size int64) int64 {
+	if size < 0 {
+		return mostWeight
+	}
+	return min(custody.FloorBoxes*(size+sealBytes), mostWeight)
+}
+
+func (b *backlog) classOf(weight int64) *weightClass { return &b.classes[bits.Len64(uint64(weight))] }
+
+// enter returns nil when an upload may begin to send. It refuses at once if that would clearly be too long.
+func (b *backlog) enter(ctx context.Context, weight int64) error {
+	w := &waiter{weight: weight, admitted: make(chan struct{})}
+	class := b.classOf(weight)
+	b.mu.Lock()
+	queuedBytes := int64(len(class.waiting)) * weight
+	isHopeless := b.isBehindLocked() && queuedBytes > b.allowanceLocked()*int64(queueTime/backlogTime)
+	if !isHopeless {
+		class.waiting = append(class.waiting, w)
+		b.admitLocked()
+	}
+	b.mu.Unlock()
+	if isHopeless {
+		return errBehind
+	}
+	select {
+	case <-w.admitted:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(queueTime):
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	place := slices.Index(class.waiting, w)
+	if place < 0 {
+		return nil
+	}
+	class.waiting = slices.Delete(class.waiting, place, place+1)
+	return errBehind
+}
+
+// leave undoes enter.
+func (b *backlog) leave(weight int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.classOf(weight).add(-1, weight)
+	b.admitLocked()
+}
+
+// A streamLoad has a stream count only for the chunks that it has on their way, so that a slow client holds nobody up. backlog.mu guards it.
+type streamLoad struct {
+	*backlog
+	weight, counted, chunks int64
+}
+
+// add takes one for a chunk that sets out, and minus one for one that has arrived.
+func (l *streamLoad) add(chunks int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chunks += chunks
+	l.countLocked(min(l.weight, custody.FloorBoxes*l.chunks*object.ChunkBytes))
+	if chunks < 0 {
+		l.admitLocked()
+	}
+}
+
+// end gives the stream its whole weight again.
+func (l *streamLoad) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.countLocked(l.weight)
+}
+
+func (l *streamLoad) countLocked(bytes int64) {
+	l.classOf(l.weight).sendingBytes += bytes - l.counted
+	l.counted = bytes
+}
+
+func (c *weightClass) add(uploads, weight int64) {
+	c.sending += uploads
+	c.sendingBytes += uploads * weight
+}
+
+// noteCarried hears of each call that has reached its holder.
+func (b *backlog) noteCarried(bytes int, took time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.carriedBytes = b.latelyCarriedLocked() + float64(bytes+sealBytes)
+	b.carriedAt = time.Now()
+	if took > backlogTime {
+		b.behindAt = b.carriedAt
+	}
+	b.admitLocked()
+}
+
+func (b *backlog) admitLocked() {
+	for i := range b.classes {
+		class := &b.classes[i]
+		for len(class.waiting) > 0 && (class.sending == 0 || b.fitsLocked(class.waiting[0].weight)) {
+			class.add(1, class.waiting[0].weight)
+			close(class.waiting[0].admitted)
+			class.waiting = class.waiting[1:]
+		}
+	}
+}
+
+// fitsLocked reports whether one more upload would end in time. They share the link, so none delays it by more than its own weight.
+func (b *backlog) fitsLocked(weight int64) bool {
+	bytes := weight
+	for i := range b.classes {
+		bytes += min(b.classes[i].sendingBytes, b.classes[i].sending*weight)
+	}
+	return bytes <= b.allowanceLocked()
+}
+
+func (b *backlog) allowanceLocked() int64 {
+	if b.isBehindLocked() {
+		return int64(b.latelyCarriedLocked())
+	}
+	return max(burstBytes, int64(b.latelyCarriedLocked()))
+}
+
+func (b *backlog) isBehindLocked() bool { return time.Since(b.behindAt) < behindFor }
+
+func (b *backlog) latelyCarriedLocked() float64 {
+	return b.carriedBytes * math.Exp(-time.Since(b.carriedAt).Seconds()/backlogTime.Seconds())
+}

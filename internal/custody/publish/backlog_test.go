@@ -1,0 +1,141 @@
+package publish_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/publish"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+const (
+	// thinBytesPerS carries three copies of about 15 pages a second.
+	thinBytesPerS = 500_000
+	pageBytes     = 10_000
+	// clientPatience is when a publish's client stops waiting. The box doesn't learn of that.
+	clientPatience = 40 * time.Second
+)
+
+// A thinLink is a publisher's network, whose calls leave one after another.
+type thinLink struct {
+	peer.Network
+	turn chan struct{}
+}
+
+func (l thinLink) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	select {
+	case l.turn <- struct{}{}:
+	case <-ctx.Done():
+		return peer.Reply{}, ctx.Err()
+	}
+	time.Sleep(time.Duration(len(m.Body)) * time.Second / thinBytesPerS)
+	<-l.turn
+	return l.Network.Call(ctx, to, m)
+}
+
+// A thinPublisher is a Publisher behind a thinLink, with its clients.
+type thinPublisher struct {
+	*publish.Publisher
+	clients sync.WaitGroup
+}
+
+func behindThinLink(t *testing.T, test func(*testing.T, *thinPublisher)) {
+	synctest.Test(t, func(t *testing.T) {
+		net, members := newWillingBoxes(t, 33)
+		link := thinLink{Network: net, turn: make(chan struct{}, 1)}
+		test(t, &thinPublisher{Publisher: publish.New(publish.Config{Net: link, Ledger: willingLedger{members: members}})})
+	})
+}
+
+// fates counts publishes. One that is neither saved in time, nor refused before it has used the link, is wasted.
+type fates struct{ saved, refused, wasted atomic.Int64 }
+
+func (f *fates) String() string {
+	return fmt.Sprintf("%d saved, %d refused and %d wasted", f.saved.Load(), f.refused.Load(), f.wasted.Load())
+}
+
+func (p *thinPublisher) put(size int, f *fates) {
+	began := time.Now()
+	_, err := p.Publish(context.Background(), api.Upload{Name: "venue/menu", Size: int64(size), Body: bytes.NewReader(make([]byte, size))})
+	switch took := time.Since(began); {
+	case err == nil && took < clientPatience:
+		f.saved.Add(1)
+	case err != nil && took < clientPatience && strings.Contains(err.Error(), "faster than it can copy"):
+		f.refused.Add(1)
+	default:
+		f.wasted.Add(1)
+	}
+}
+
+// offer publishes at a steady rate, whatever becomes of the earlier ones.
+func (p *thinPublisher) offer(size, perSecond, seconds int) *fates {
+	f := new(fates)
+	for range perSecond * seconds {
+		p.clients.Go(func() { p.put(size, f) })
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	return f
+}
+
+func TestAPublisherThatIsSentMoreThanItsLinkCarriesSavesWhatItCanAndRefusesTheRest(t *testing.T) {
+	for _, perSecond := range []int{60} {
+		behindThinLink(t, func(t *testing.T, p *thinPublisher) {
+			p.offer(pageBytes, perSecond, 60)
+			lasting := p.offer(pageBytes, perSecond, 60)
+			p.offer(pageBytes, 5, 30)
+			after := p.offer(pageBytes, 5, 10)
+			p.clients.Wait()
+			t.Logf("at %d a second, the second minute had %v", perSecond, lasting)
+			if lasting.saved.Load() < 12*60 || lasting.wasted.Load() > 0 {
+				t.Error("the link could have saved 900")
+			}
+			if after.saved.Load() != 50 {
+				t.Errorf("after the overload there were %v", after)
+			}
+		})
+	}
+}
+
+func TestAnOverloadedPublisherRefusesLargeUploadsBeforeSmallOnes(t *testing.T) {
+	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
+		var large *fates
+		p.clients.Go(func() { large = p.offer(6*pageBytes, 5, 90) })
+		small := p.offer(pageBytes/5, 20, 90)
+		p.clients.Wait()
+		if small.saved.Load() != 20*90 || large.saved.Load() < 90 || large.wasted.Load() > 0 {
+			t.Errorf("the small had %v, and the large %v", small, large)
+		}
+	})
+}
+
+func TestAThinLinkRefusesNeitherABurstNorClientsThatWaitForTheirAnswers(t *testing.T) {
+	for _, load := range []struct{ clients, each, size int }{
+		{clients: 250, each: 1, size: pageBytes},
+		{clients: 64, each: 4, size: 4 * pageBytes},
+		{clients: 256, each: 20, size: 100},
+	} {
+		behindThinLink(t, func(t *testing.T, p *thinPublisher) {
+			f := new(fates)
+			for range load.clients {
+				p.clients.Go(func() {
+					for range load.each {
+						p.put(load.size, f)
+					}
+				})
+			}
+			p.clients.Wait()
+			if f.saved.Load() != int64(load.clients*load.each) {
+				t.Errorf("%+v had %v", load, f)
+			}
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package repair_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+)
+
+func TestABoxThatGaveACopysetUpStandsInWhenNoOtherCan(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 2000, "s0-0", "s1-0", "s2-0")[0]
+		n.Wipe("s2-0")
+		n.Box("s2-0").Disk.RefuseChanges(syscall.EROFS)
+		time.Sleep(deadline)
+		n.ExpectFloor(rec, "s2-0")
+		n.Box("s2-0").Disk.RefuseChanges(nil)
+		n.Crash("s1-0")
+		time.Sleep(2 * deadline)
+		n.ExpectFloor(rec, "s1-0")
+	})
+}
+
+func TestAnEmptyDiskFetchesTheVersionsThatAreShortBeforeThoseThatAreNot(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		const copied = 20 // which take 13 s at the easy pace
+		records := publishOn(t, n, copied+20, 1_000_000, "s0-0", "s1-0", "s2-0")
+		n.Crash("s2-0")
+		for adopted(n, "s3-0") < copied {
+			time.Sleep(time.Second)
+		}
+		n.Wipe("s2-0")
+		for adopted(n, "s2-0") == 0 {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(8 * time.Second)
+		n.ExpectFloor(records[len(records)-1])
+	})
+}
+
+func TestAHolderThatReadsSlowlyStallsNoDrain(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 10_000_000, "s0-0", "s1-0", "s2-0")[0]
+		n.Box("s1-0").Disk.SlowReads(22 * time.Second / time.Duration(rec.Chunks()))
+		expectDrained(t, n, "s2-0", 3*deadline)
+		n.ExpectFloor(rec)
+	})
+}
+
+func TestADrainIsRefusedIfOnlyASilentBoxCouldTakeItsCopies(t *testing.T) {
+	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(10, 2000)
+		n.Crash("s3-0")
+		time.Sleep(deadline)
+		if n.Box("s1-0").Repairer.CheckDrain() == nil {
+			t.Error("it may begin")
+		}
+		n.Restart("s3-0")
+		time.Sleep(deadline)
+		err := n.Box("s1-0").Repairer.CheckDrain()
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package roster
+
+import "math"
+
+const (
+	// floorBoxes is how many copies each version has.
+	floorBoxes = 3
+	// One part in leftOverShare of each disk is taken to be too scattered for a repair to use, since copies move in whole copysets.
+	leftOverShare = 32
+)
+
+// RoomForPublishes is how many bytes of floor copies the boxes may take, and still have room to replace the largest.
+// Where every box holds everything, or a disk's size is unknown, nothing is set aside.
+//
+// The ledger's entries go by this, so it can change only with their format.
+func (r *Roster) RoomForPublishes() (bytes int64) {
+	const mostBytes = 1 << 48 // so that no sum overflows
+	var largest int64
+	boxes := 0
+	for i := range r.members {
+		m := &r.members[i]
+		if m.Draining {
+			continue
+		}
+		if m.DiskBytes <= 0 || m.DiskBytes > mostBytes {
+			return math.MaxInt64
+		}
+		boxes++
+		bytes += m.DiskBytes
+		largest = max(largest, m.DiskBytes)
+	}
+	if boxes <= floorBoxes {
+		return math.MaxInt64
+	}
+	bytes -= largest
+	if boxes == floorBoxes+1 { // each of the rest would hold everything
+		return bytes
+	}
+	return bytes - bytes/leftOverShare
+}
