@@ -9,7 +9,8 @@ chose the same thief again. That one never caught it: its second challenge came 
 
 **Fix.** The keepers have one list, which they pass on as they check each other (`internal/custody/keep/distrust.go`). So a keeper that restarts
 gets it back, and every keeper looks into the thief's other versions. Random waits would only have made the loop shorter.
-What is left: ordinary holders don't have the list, so one that repairs a floor may still choose a box that has been caught.
+Publishers ask such a box last (`TestAPublisherGivesNoCopyToABoxThatWasCaught`).
+What is left: ordinary holders don't have the list, so with no leader they may still ask a box that has been caught to stand in.
 
 **Test.** The same test, unchanged, passed 393 runs of 393. `TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilTheHourIsUp` fails every time without the fix.
 

@@ -28,3 +28,19 @@ func TestTrustedBoxesAloneSayWhatIsUnkeptAndWhoLies(t *testing.T) {
 		t.Errorf("of the unkept: %+v", found[1])
 	}
 }
+
+func TestTrustedBoxesThatAreNearlyFullAreAWarningOnlyBesideOrdinaryOnes(t *testing.T) {
+	for _, c := range []struct {
+		room                 int64
+		areAllTrusted, warns bool
+	}{{room: 500}, {room: 200, warns: true}, {room: 200, areAllTrusted: true}} {
+		boxes := []Box{
+			{Name: "a", Site: "a", Trusted: true, Health: &Health{KeptRoomBytes: c.room, KeptCapacityBytes: 1000}},
+			{Name: "b", Site: "b", Trusted: c.areAllTrusted, Health: &Health{}},
+		}
+		findings := Diagnose(View{Fresh: true, Boxes: boxes}).Findings
+		if c.warns != slices.ContainsFunc(findings, func(f Finding) bool { return f.Kind == "keepers-full" && f.Severity == Warning }) {
+			t.Errorf("%+v gave %+v", c, findings)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+# Every deletion, and what it rests on
+
+Each place where the product removes, overwrites or sets aside a file. Paths are under `internal/`. To find them again, search for `Remove`, `Rename`, `Truncate`,
+`WriteFile`, `SetAside`, `Create` and `Edit`. Rows that rest on less than proof are listed again [at the end](#what-rests-on-less-than-proof).
+
+## Floor copies (`custody`)
+
+| where | what goes | what it rests on |
+| --- | --- | --- |
+| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, unless it has a verified one, two other trusted sites were among the witnesses, or the version needs no keeper. |
+| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it. If a rule did, two trusted boxes hold the file. |
+| `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
+| `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
+| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It has just failed its hashing, and another holder has just passed. |
+| `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. | The new file has been hashed against the record. |
+| `store.Patch` | Chunks of a damaged copy. | Each fails its hash, and the new bytes pass it. |
+| `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is going by a row above. |
+| `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
+| `store.unstage`, `clearStaging` | Staged bytes. | They were never sealed, so nothing counted on them. |
+| `store.evacuate` | A segment of the sidecar log. | Its live sidecars were appended to the log first. |
+| `store.MakeDir`, `replaceFolder` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later. |
+
+## Kept and held copies (`custody/keep`)
+
+| where | what goes | what it rests on |
+| --- | --- | --- |
+| `letGo` | A surplus kept copy. | It has stepped back, and keepers in two sites have since read theirs (`kept.pml`). |
+| `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
+| `collect` | A released version's copy. | The entry that released it. If a rule did, it is held. |
+| `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never` or `Orphaned`. |
+| `Keeper.install` | A copy that has just arrived. | The ledger has passed its version and lacks it. The box had no copy before. |
+| `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one was hashed, or is a floor copy that replaces one which failed. |
+| `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
+| `tidy` | A held file. | 30 days of the ledger's time have passed. |
+| `dropHeld` | The oldest held files. | Their room is needed, or they have half of what is spare. No file's size is only presumed. |
+| `holdFloorCopy` | A released floor file that was to be held. | It is empty, missing or rotten, or is held already. |
+| `OpenShelf`, `loadHeld`, `stage.discard` | Incoming files, and notes with no file. | Nothing counted on them. |
+
+## The ledger (`ledger`)
+
+Records leave the catalogue only by entries, which every box applies alike: a release, a rule, an expiry, or a quota's eviction of what an origin can give again.
+
+| where | what goes | what it rests on |
+| --- | --- | --- |
+| `tables.commit`, `packs.Commit` | The catalogue's root, and packs that no root names. | The new root's pages are synced, and it is replaced atomically. An empty store removes no stray pack. |
+| `packs.dropLocked` | A pack. | Neither the saved index nor any page in use is in it. |
+| `replica`, on a snapshot | The catalogue and its log. | A checkpoint that a trusted box signed. If the two disagree, uploads that only the old one had are noted first (`disputed.add`). |
+| `chain.Log.drop`, in trimming | The oldest segments. | The saved catalogue has all of them. |
+| `chain.OpenLog` | Segments on one side of a gap, a damaged one, or a log that doesn't join the catalogue. | The catalogue has them, or they can't be applied to it. |
+| `chain.Log.Append` | A run whose sync failed. | It was never reported as saved. |
+| `frames.scan` | A file's end, from its first bad frame. | A checksum. A seat is first tested for rot, and its disk then counts as old. |
+| `voting.seatDisk.rewrite` | The seat's file. | A synced file with the same state and entries takes its place atomically. |
+| `voting.seatDisk.remove`, `forgetNote` | A seat and its note. | The box has given that seat up. |
+| `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. |
+| `replica.removeIfOvertaken` | A history that was set aside. | A leader has confirmed one in the same epoch that reaches as far. |
+| `recovery.replaceLedger` | The catalogue and its log. | The operator's recovery or restore. A history that this gives up is set aside first. |
+| `voting.forgetOldDisk`, `witness.forgetSpentHalt`, `tables.check` | Marks of an old disk, a halt and a suspect store. | The seat has caught up, the halt has ended, or every page has been read. |
+| `snapshot.seals` | A seal, and an earlier build's copy of a snapshot. | Both can be had again. |
+| `Export`, `Replay`, `clearScratch`, `box.tryRecovery` | Scratch copies. | The originals stay. |
+
+## Backups (`custody/backup`)
+
+No command removes a snapshot or a version's bytes from a store.
+
+| where | what goes | what it rests on |
+| --- | --- | --- |
+| `Store.Put` | A blob, by writing it again. | It is named by its hash, and the new bytes are checked against that. A snapshot's name has its position, date and checksum. |
+| `folder.tidy`, `spool`, `Take`, `Check` | Partial and scratch files. | No snapshot names them. A partial one must be old. |
+
+## What can be had again
+
+| where | what goes |
+| --- | --- |
+| `read/cache` | Demand copies, at any time. |
+| `frontend/s3/parts` | Parts of an upload that has ended, and all parts at a start. |
+| `service`, its `sandbox` and `engine` | Machine code, and cached modules. |
+| `placement/engine.save`, `observe/usage` | Saved demand, and the hours of usage farthest from now. |
+| `auth/certificate` | The box's copy of the riders' certificate, when the network's changes or goes. |
+| `transport/identity`, `box` | Credentials, the data directory's label and notes of addresses, each replaced atomically. The mark of unused credentials goes at their first use. |
+| `sys/volatile`, `sys/durable` | Notes in memory that nobody has written for long, and temporary files. |
+| `cli`, and the Go client | A spooled input. A download replaces the file that the user named, once it is whole. |
+| `devnet` | `cluster.json`, and claims on ports. |
+
+## What rests on less than proof
+
+- Held files go for room, also when another program fills the file system for a moment, or `--disk-mb` is lowered by mistake.
+- A kept copy that has yet to be named by its history (one from before format 5) is held, and not adopted, if a recovery gives its version up.
+- An ordinary holder's vouch is its word. That is why a trusted copy stays.
+- A log is cut at its first bad frame, though later ones may be sound. Those entries must come from other boxes.
+- The parts of an unfinished multipart upload don't outlast a restart.
