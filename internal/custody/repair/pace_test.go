@@ -24,8 +24,8 @@ func TestABoxThatGaveACopysetUpStandsInWhenNoOtherCan(t *testing.T) {
 
 func TestAnEmptyDiskFetchesTheVersionsThatAreShortBeforeThoseThatAreNot(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
-		const copied = 20 // which take 13 s at the easy pace
-		records := publishOn(t, n, copied+20, 1_000_000, "s0-0", "s1-0", "s2-0")
+		const copied = 15 // which take 10 s at the easy pace
+		records := publishOn(t, n, 2*copied, 1_000_000, "s0-0", "s1-0", "s2-0")
 		n.Crash("s2-0")
 		for adopted(n, "s3-0") < copied {
 			time.Sleep(time.Second)
@@ -34,7 +34,7 @@ func TestAnEmptyDiskFetchesTheVersionsThatAreShortBeforeThoseThatAreNot(t *testi
 		for adopted(n, "s2-0") == 0 {
 			time.Sleep(time.Second)
 		}
-		time.Sleep(8 * time.Second)
+		time.Sleep(6 * time.Second)
 		n.ExpectFloor(records[len(records)-1])
 	})
 }
@@ -50,7 +50,7 @@ func TestAHolderThatReadsSlowlyStallsNoDrain(t *testing.T) {
 
 func TestADrainIsRefusedIfOnlyASilentBoxCouldTakeItsCopies(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
-		n.Publish(10, 2000)
+		publishOn(t, n, 10, 2000, "s0-0", "s1-0", "s2-0")
 		n.Crash("s3-0")
 		time.Sleep(deadline)
 		if n.Box("s1-0").Repairer.CheckDrain() == nil {
