@@ -91,6 +91,10 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		if a.err == nil || !t.IsRetry() {
 			return a, nil
 		}
+		if f.hasSent {
+			a.err = errRanBesideRetry
+			return a, nil
+		}
 	}
 }
 

@@ -17,6 +17,10 @@ const (
 	replayHeader = "Idempotent-Replayed: true\r\n"
 )
 
+// errRanBesideRetry takes the place of a replay, which would say that the call was not run.
+var errRanBesideRetry = object.Refuse(object.NotNow,
+	"another call with this Idempotency-Key took effect while this one ran, and both may have sent their requests; try again for its answer")
+
 // idempotencyKey is nil if the request has none. Its link is left out, since a retry may need a new one.
 func (c *call) idempotencyKey() *transact.Key {
 	key := c.variable(keyVariable)
