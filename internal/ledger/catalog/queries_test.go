@@ -53,6 +53,7 @@ func TestAListingLeavesOutTheAnswersToQueries(t *testing.T) {
 
 func TestTheAnswersToQueriesOutlastTheirOriginUntilTheirRoomIsNeeded(t *testing.T) {
 	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
 	s.pull("a", leastPulledBytes)
 	s.pull(queryOf("a", 1), leastPulledBytes)
 	s.configure(object.BucketChange{Origin: new("")})
@@ -62,5 +63,15 @@ func TestTheAnswersToQueriesOutlastTheirOriginUntilTheirRoomIsNeeded(t *testing.
 	s.answers(s.put("rest", megabyte-leastPulledBytes), 0)
 	if got := s.Usage("app"); got.Bytes != megabyte || got.Queries.Records != 0 {
 		t.Errorf("once it is full, the bucket counts %+v", got)
+	}
+}
+
+func TestInFormat4TheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format4})
+	s.pull(queryOf("a", 1), leastPulledBytes)
+	s.configure(object.BucketChange{Origin: new("")})
+	if got := s.Usage("app").Bytes; got != 0 {
+		t.Errorf("the bucket counts %d bytes", got)
 	}
 }
