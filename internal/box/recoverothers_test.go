@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
@@ -41,6 +42,9 @@ func TestTheVotersThatARecoveryReachesAcknowledgeNothingUntilItsBoxHasStarted(t 
 		}
 	}
 	expectRefusal()
+	n.eventually("status names the halt", func() bool {
+		return slices.ContainsFunc(n.status("quay-1").Findings, func(f diagnosis.Finding) bool { return strings.Contains(f.Title, "recovery on depot-1") })
+	})
 	others := []string{"quay-1", "mall-1", "pier-1"}
 	n.stopEach(others...)
 	for _, box := range others {
