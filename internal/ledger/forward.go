@@ -89,6 +89,9 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 	if err := l.checkAlarm(); err != nil && result.Refused == object.NotNow {
 		return result, err
 	}
+	if result.Refused == object.NoRoom && l.catalog.Summary().TakesRoomForRepair(c.Record, l.Roster()) {
+		return result, object.ErrRoomForRepair(c.Record.Size)
+	}
 	return result, explain(c, result.Refused)
 }
 
