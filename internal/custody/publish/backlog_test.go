@@ -87,6 +87,7 @@ func (p *thinPublisher) offer(size, perSecond, seconds int) *fates {
 }
 
 func TestAPublisherThatIsSentMoreThanItsLinkCarriesSavesWhatItCanAndRefusesTheRest(t *testing.T) {
+	t.Parallel()
 	for _, perSecond := range []int{60} {
 		behindThinLink(t, func(t *testing.T, p *thinPublisher) {
 			p.offer(pageBytes, perSecond, 60)
@@ -106,6 +107,7 @@ func TestAPublisherThatIsSentMoreThanItsLinkCarriesSavesWhatItCanAndRefusesTheRe
 }
 
 func TestAnOverloadedPublisherRefusesLargeUploadsBeforeSmallOnes(t *testing.T) {
+	t.Parallel()
 	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
 		var large *fates
 		p.clients.Go(func() { large = p.offer(6*pageBytes, 5, 90) })
@@ -118,6 +120,7 @@ func TestAnOverloadedPublisherRefusesLargeUploadsBeforeSmallOnes(t *testing.T) {
 }
 
 func TestAThinLinkRefusesNeitherABurstNorClientsThatWaitForTheirAnswers(t *testing.T) {
+	t.Parallel()
 	for _, load := range []struct{ clients, each, size int }{
 		{clients: 250, each: 1, size: pageBytes},
 		{clients: 64, each: 4, size: 4 * pageBytes},

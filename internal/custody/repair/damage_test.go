@@ -99,3 +99,16 @@ func TestALostCompressedVariantIsNeitherALostVersionNorAwaitedByADrain(t *testin
 		}
 	})
 }
+
+func TestTheLastCopiesOfABoxThatFollowsAnotherLedgerAreNotTakenToBeNone(t *testing.T) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		fork := n.Fork()
+		n.Publish(1, 2000)
+		n.Follow(fork, "s0-0")
+		time.Sleep(deadline)
+		last, err := n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
+		if err == nil {
+			t.Errorf("it is said to have %d", last)
+		}
+	})
+}
