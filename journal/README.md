@@ -147,6 +147,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
+- [cost-of-format-5](cost-of-format-5.md): what its fixes cost together
+- [large-files](large-files.md): work that was set aside, and why
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
 - [the-target-again](the-target-again.md): two runs of 400 boxes, and the collapse of 4,000
 - [the-stall-in-a-site](the-stall-in-a-site.md): why slow reads never left their site
