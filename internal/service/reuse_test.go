@@ -73,5 +73,10 @@ func TestAPublicAnswerIsReusedAsASharedCacheWould(t *testing.T) {
 		a := n.get("north-0", call(public, "env,TIDEWATER_SITE"))
 		return a.status == http.StatusOK && a.header.Get("Tidewater-Stale") == ""
 	})
-	n.expect(n.get("kiosk-0", call(public, "env,TIDEWATER_SITE")), http.StatusOK, "kiosk")
+	var atKiosk answer
+	n.eventually("the kiosk has compiled any copy of its own", func() bool {
+		atKiosk = n.get("kiosk-0", call(public, "env,TIDEWATER_SITE"))
+		return !strings.Contains(atKiosk.body, "still being compiled")
+	})
+	n.expect(atKiosk, http.StatusOK, "kiosk")
 }
