@@ -33,6 +33,9 @@ func tryPort(addr string) (*net.TCPAddr, error) {
 	case *syscall.SockaddrInet6:
 		at.Port = bound.Port
 	}
+	if at.IP == nil {
+		at.IP = net.IPv6unspecified // as a listener would say
+	}
 	return at, err
 }
 

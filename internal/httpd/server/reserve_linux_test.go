@@ -45,3 +45,13 @@ func TestAPortThatIsOnlyPreparedAcceptsNobody(t *testing.T) {
 		t.Error("a client was accepted, to be reset")
 	}
 }
+
+func TestAPortThatIsPreparedWithNoHostHasTheUnspecifiedAddress(t *testing.T) {
+	s, err := Prepare(":0", connlimit.Limits{}, nil, slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if at := s.Addr().(*net.TCPAddr); !at.IP.IsUnspecified() || at.Port == 0 {
+		t.Errorf("it has %v", at)
+	}
+}
