@@ -26,7 +26,7 @@ func seenAcrossARecovery(newer int) (v Versions) {
 
 func TestAfterARecoveryFiftyFiveNewerNamesDoNotHoldBackTheOlderOnes(t *testing.T) {
 	seen := seenAcrossARecovery(55)
-	text := Network{IsUpgraded: func() bool { return true }}.textOf(&seen, maxBytes)
+	text := Network{IsUpgraded: func() bool { return true }}.textOf(new(seenAcrossARecovery(55)), maxBytes) // which may fold what it is given
 	got := Parse(text)
 	for i := range 255 {
 		was := seen.Position(storyNumbered(i))
