@@ -63,6 +63,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Keeping what was published
 
+- [deletions](deletions.md): every place that deletes a file or a ledger, and its proof
 - [copysets](copysets.md): a repair is one entry for each set
 - [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
 - [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box

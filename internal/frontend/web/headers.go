@@ -68,8 +68,22 @@ func (a *ask) headersBy(from *rules.Rules, isPrivate bool) []rules.Header {
 	default:
 		headers = from.HeadersAt(host, "/"+path)
 	}
+	if a.sendsErrorPage || a.target.Kind == site.Fallback {
+		headers = withGuardsOf(from.HeadersAt(host, "/"+path), headers)
+	}
 	if isPrivate {
 		return without(headers, private.SpeaksToCaches)
+	}
+	return headers
+}
+
+// withGuardsOf gives a stand-in those of its path's headers that its own rules take off. The path is a page in its own right.
+func withGuardsOf(ofPath, headers []rules.Header) []rules.Header {
+	headers = slices.Clone(headers)
+	for _, guard := range without(ofPath, describesBytes) {
+		if i := slices.Index(headers, rules.Header{Name: guard.Name}); i >= 0 {
+			headers[i] = guard
+		}
 	}
 	return headers
 }
@@ -106,6 +120,7 @@ func fallbackHeaders(a *ask, standIn *object.Record) []rules.Header {
 	all := slices.Clip(a.headers)
 	if a.site.Rules() != nil {
 		all = append(all, a.site.Rules().HeadersAt(a.site.Host, "/"+standIn.Name.Key())...)
+		all = append(all, a.site.Rules().HeadersAt(a.site.Host, "/"+a.path)...)
 	}
 	for _, h := range all {
 		if private.SpeaksToCaches(h.Name) {

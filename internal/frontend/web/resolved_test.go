@@ -122,3 +122,14 @@ func TestAFileHasItsOwnHeadersByEveryPath(t *testing.T) {
 		}
 	}
 }
+
+func TestAFallbackKeepsItsRoutesGuards(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/index.html", "shell")
+	r.box.SetRules("app", object.SiteRules{RuleFiles: object.RuleFiles{
+		Headers:   "/*\n  X-Frame-Options: DENY\n  Cache-Control: private, no-store\n/index.html\n  ! X-Frame-Options\n  ! Cache-Control\n  Cache-Control: max-age=60",
+		Redirects: "/account/* /index.html 200",
+	}})
+	r.get("/account/pay", atSite).want(200, "X-Frame-Options: DENY", "Cache-Control: private, no-store")
+	r.get("/", atSite).want(200, "X-Frame-Options: ", "Cache-Control: max-age=60")
+}
