@@ -71,14 +71,21 @@ func (j *Jar) mostCookies() int {
 
 // mayHaveDropped takes no proof from a very full jar, since browsers don't go only by age, and curl leaves out the newest.
 func (j *Jar) mayHaveDropped() bool {
+	isRoomy := j.cookies >= fullCookies-groupNotes && hasRoomyJar(j.network.userAgent)
+	// Most seals stand for notes that went one group after another, and never filled the jar together. A drop is hidden only by
+	// ending cookies that were set twice, which are few. These margins are from the random histories, and are no proof.
+	hidden := groupNotes - 1
+	if isRoomy {
+		hidden = maxGroups * groupNotes
+	}
 	most := j.cookies
 	if j.writtenAt != 0 { // an earlier build's whole has no witness
-		most = j.mostCookies()
+		most = min(j.mostCookies(), j.cookies+hidden)
 	}
 	switch {
 	case most < fullCookies:
 		return false
-	case hasRoomyJar(j.network.userAgent):
+	case isRoomy:
 		return j.cookies >= fullRoomyCookies || most >= fullRoomyCookies && !j.isIntact()
 	}
 	return j.cookies >= fullIntactCookies || !j.isIntact()

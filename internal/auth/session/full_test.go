@@ -129,3 +129,17 @@ func TestABurstDoesNotPushOutTheCookieOfWhatWasLost(t *testing.T) {
 		t.Errorf("it is held to version %d of what was lost, and to %d of what was kept", lost, kept)
 	}
 }
+
+func TestLateAnswersDoNotMakeAJarWithRoomLookFull(t *testing.T) {
+	for name, room := range map[string]int{"no limit": 37, "Chromium": 100} {
+		for seed := range uint64(6) {
+			k := kinds()[name]
+			k.tamper = func(_ *client, j *Jar) {
+				if j.cookies <= room && j.IsFull() {
+					t.Fatalf("%s, with seed %d, is full at %d cookies", name, seed, j.cookies)
+				}
+			}
+			newTrial(k, seed).load(room/3, 600)
+		}
+	}
+}
