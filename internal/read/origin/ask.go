@@ -62,7 +62,7 @@ func (r *Reader) askPullers(ctx context.Context, request pullRequest) (verdict, 
 			return verdict{}, err
 		}
 		if reply.Reason != 0 {
-			return verdict{}, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
+			return reply.Verdict, &object.Refusal{Reason: reply.Reason, Detail: reply.Detail}
 		}
 		return reply.Verdict, nil
 	}

@@ -95,10 +95,11 @@ func (d directives) maxAge() (time.Duration, bool) {
 // staleFor is how long past its lifetime an answer may be served, if the origin is out of reach (4.2.4, and RFC 5861).
 func (d directives) staleFor() time.Duration {
 	ifError, hasIfError := d.get("stale-if-error")
-	meanwhile, _ := d.get("stale-while-revalidate")
+	meanwhile, hasMeanwhile := d.get("stale-while-revalidate")
 	switch {
 	case d.has("must-revalidate") || d.has("proxy-revalidate") || ifError == "0":
 		return 0
+	case ifError == "" && (hasIfError || hasMeanwhile && meanwhile == ""): // it is allowed, and no time is given
 	case hasIfError || d.has("no-cache") || d.has("s-maxage"):
 		return max(seconds(ifError), seconds(meanwhile))
 	}

@@ -49,7 +49,7 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 		return nil, err
 	case absent.isFailure():
 		return nil, failure(fmt.Sprintf("answered %d", absent.StatusCode), nil)
-	case hasObject(absent.StatusCode):
+	case hasObject(absent.StatusCode) && (isMissing(answer.StatusCode) || index.looksLike(absent)):
 		return answer, nil
 	}
 	return index, nil
@@ -62,6 +62,11 @@ func decodesTo(escapedPath, want string) bool {
 
 func (r *response) redirectsTo(key string) bool {
 	return r.redirect != nil && r.redirect.InBucket && decodesTo(r.redirect.Location, key)
+}
+
+func (r *response) looksLike(other *response) bool {
+	isSameLength := r.StatusCode == http.StatusNotModified || r.ContentLength == other.ContentLength
+	return isSameLength && r.Header.Get("Etag") == other.Header.Get("Etag")
 }
 
 func (r *response) isXML() bool {

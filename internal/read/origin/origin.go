@@ -121,6 +121,9 @@ type verdict struct {
 	// Server and QueriesSince stand for the settings that the puller went by.
 	Server       uint64         `cbor:"93,keyasint,omitempty"`
 	QueriesSince object.Version `cbor:"94,keyasint,omitempty"`
+	// Lapsed goes with a failure. It is how long ago the origin's last word for the version Confirmed ran out.
+	Confirmed object.Version `cbor:"95,keyasint,omitempty"`
+	Lapsed    time.Duration  `cbor:"96,keyasint,omitempty"`
 }
 
 // refusal is what readers get in place of the ledger's 404, if the origin has answered with neither an object nor 404.

@@ -55,6 +55,10 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, request pullReq
 	if err != nil {
 		refusal := object.AsRefusal(err)
 		reply = pullReply{Reason: refusal.Reason, Detail: strings.ToValidUTF8(refusal.Detail, "?")}
+		newest, _ := r.cfg.Ledger.Newest(q.name)
+		if until := r.pulled.confirmedUntil(q, newest.Version); !until.IsZero() {
+			reply.Verdict = verdict{Confirmed: newest.Version, Lapsed: time.Since(until)}
+		}
 	}
 	if settings := r.cfg.Ledger.Bucket(bucket); settings.HasPrivate() {
 		reply.AsOf = r.cfg.Ledger.Position()

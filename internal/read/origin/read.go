@@ -269,6 +269,9 @@ func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v ve
 	if now.Version > rec.Version {
 		return verdict{}, false, nil // it has come some other way
 	}
+	if hasCopy && !forWrite && r.mayServeStale(&rec, q, read) { // the failure may have told of a later confirmation
+		return verdict{}, true, nil
+	}
 	return verdict{}, false, err
 }
 

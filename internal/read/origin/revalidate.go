@@ -115,6 +115,8 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		in.err = err
 		if err == nil {
 			in.confirmed = confirmation{version: v.Version, until: in.until}
+		} else if v.Confirmed != 0 {
+			in.confirmed = confirmation{version: v.Confirmed, until: time.Now().Add(-v.Lapsed)}
 		} else if asked {
 			in.confirmed = last.confirmed
 		}

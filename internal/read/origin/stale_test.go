@@ -76,3 +76,29 @@ func TestAnotherTrustedBoxPullsWhileABucketsFirstAreAllDown(t *testing.T) {
 		t.Errorf("%s is asked, which is down", first.Box)
 	}
 }
+
+func TestLeaveToServeStaleWithNoTimeHasNoEnd(t *testing.T) {
+	if got := directives("s-maxage=1, stale-while-revalidate").staleFor(); got < time.Hour {
+		t.Errorf("it lasts %v", got)
+	}
+}
+
+func TestAFailureBringsThePullersLastConfirmation(t *testing.T) {
+	asked := newInquiries()
+	q := question{name: menu}
+	_, err := asked.about(q, 7, func(context.Context, question) (verdict, error) { return verdict{Confirmed: 7}, errNoPuller }).await(t.Context())
+	asked.mu.Lock() // which is held until the failure is remembered
+	defer asked.mu.Unlock()
+	if err == nil || asked.confirmedUntil(q, 7).IsZero() {
+		t.Errorf("after %v, no confirmation is known", err)
+	}
+}
+
+func TestAFoldersMarkerYieldsToARealIndexThoughEveryNameHasAPage(t *testing.T) {
+	pages := map[string]string{"/docs/index.html": "the real page", "/docs/" + absentPage: "shell"}
+	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, pages[r.URL.Path]) })
+	answer, err := r.request(t.Context(), attempt{question: question{name: "old/docs/index.html", target: "docs/"}, bucket: box.Bucket("old")})
+	if err != nil || answer.ContentLength != int64(len("the real page")) {
+		t.Errorf("got %+v (%v)", answer, err)
+	}
+}
