@@ -102,3 +102,26 @@ func TestAGivenUpVersionThatOnlyAKeeperHasIsAdoptedIntoLostAndFound(t *testing.T
 		}
 	})
 }
+
+func TestAFloorFileThatCannotBeReadAsARuleReleasesItIsHeld(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 2, 2000)
+		time.Sleep(soon)
+		for _, box := range rec.Holders {
+			n.Box(box).Disk.Spoil("floor/", syscall.EACCES)
+			if n.Box(box).Floor.Verify(rec) == nil {
+				t.Fatalf("%s can read its file", box)
+			}
+		}
+		time.Sleep(soon)
+		n.Log.Release(rec, true)
+		time.Sleep(soon)
+		for _, box := range keepers {
+			n.Box(box).Disk.Spoil("", nil)
+		}
+		time.Sleep(later)
+		if count := len(held(n)[rec.Name]); count != 2 {
+			t.Errorf("%d boxes hold it", count)
+		}
+	})
+}

@@ -38,12 +38,13 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 	rec := c.Record
 	isHeld := c.ByRule && k.isWorthHolding(rec)
 	_, isKeptHere := k.shelf.look(rec.Upload)
+	_, isOnFloor := k.cfg.Floor.Label(rec.Upload) // even if it can't be read just now
 	k.releases.mu.Lock()
 	defer k.releases.mu.Unlock()
 	if isKeptHere {
 		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
 	}
-	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && k.cfg.Floor.Has(rec) && !k.isThirdHolder(rec) {
+	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && isOnFloor && !k.isThirdHolder(rec) {
 		k.releases.onFloor[rec.Upload] = rec
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// backlogTime is how much work a publisher has under way, going by what its link has lately carried. A call that takes longer shows that it is behind.
 	backlogTime = 5 * time.Second
+	// promptTime is a long round trip and a sync.
+	promptTime = time.Second
 	// Unless it has been behind within behindFor, it may have burstBytes in any case, since an idle link has shown nothing.
 	behindFor  = 30 * time.Second
 	burstBytes = 2 * mostWeight
@@ -43,6 +45,8 @@ type backlog struct {
 type weightClass struct {
 	sending, sendingBytes int64
 	waiting               []*waiter
+	// promptAt is when a call of this size to another site last ended promptly.
+	promptAt time.Time
 }
 
 type waiter struct {
@@ -134,12 +138,18 @@ func (c *weightClass) add(uploads, weight int64) {
 }
 
 // noteCarried hears of each call that has reached its holder.
-func (b *backlog) noteCarried(bytes int, took time.Duration) {
+// A full link delays every call that leaves the site. So if a like one was prompt meanwhile, a slow call is its holder's fault.
+func (b *backlog) noteCarried(bytes int, began time.Time, leftSite bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.carriedBytes = b.latelyCarriedLocked() + float64(bytes+sealBytes)
 	b.carriedAt = time.Now()
-	if took > backlogTime {
+	took := b.carriedAt.Sub(began)
+	like := b.classOf(min(int64(bytes), mostWeight))
+	if leftSite && took < promptTime {
+		like.promptAt = b.carriedAt
+	}
+	if took > backlogTime && like.promptAt.Before(began.Add(-promptTime)) {
 		b.behindAt = b.carriedAt
 	}
 	b.admitLocked()

@@ -142,3 +142,35 @@ func TestAThinLinkRefusesNeitherABurstNorClientsThatWaitForTheirAnswers(t *testi
 		})
 	}
 }
+
+// A slowSync is a publisher's network, in which one holder takes long over one call.
+type slowSync struct {
+	peer.Network
+	isOver *atomic.Bool
+}
+
+func (s slowSync) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	time.Sleep(10 * time.Millisecond)
+	if to != s.Self().Box && !s.isOver.Swap(true) {
+		defer time.Sleep(6 * time.Second)
+	}
+	return s.Network.Call(ctx, to, m)
+}
+
+func TestOneHoldersSlowSyncIsNotTakenForAFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, members := newWillingBoxes(t, 33)
+		link := slowSync{Network: net, isOver: new(atomic.Bool)}
+		p := &thinPublisher{Publisher: publish.New(publish.Config{Net: link, Ledger: willingLedger{members: members}})}
+		f := new(fates)
+		p.put(4, f)
+		time.Sleep(10 * time.Second)
+		for range 16 {
+			p.clients.Go(func() { p.put(pageBytes, f) })
+		}
+		p.clients.Wait()
+		if f.saved.Load() != 17 {
+			t.Errorf("there were %v", f)
+		}
+	})
+}

@@ -203,7 +203,8 @@ func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byt
 		window.Release(bytes)
 	}
 	if err == nil {
-		u.backlog.noteCarried(len(m.Body), time.Since(began))
+		holder, _ := u.cfg.Ledger.Roster().Lookup(to)
+		u.backlog.noteCarried(len(m.Body), began, holder.Site != u.cfg.Net.Self().Site)
 	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

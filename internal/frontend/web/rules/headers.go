@@ -42,17 +42,21 @@ func (r *Rules) HeadersAt(host, path string) (headers []Header) {
 // HeadersVia are those of a file that is reached by another path than its own. It keeps all of its own, since
 // that must be no way round its policy, except for any that a rule gives to the other path in particular.
 func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string) bool) []Header {
-	headers := slices.Clone(r.HeadersAt(host, own))
-	for _, h := range r.HeadersAt(host, path) {
-		hasName := func(other Header) bool { return other.Name == h.Name }
-		for matched := range r.headers.matching(host, path) {
-			isParticular := matched.action.hasPlaceholders || !matched.path.matchPath(own, nil)
-			if isParticular && !isFilesAlone(h.Name) && slices.ContainsFunc(matched.action.lines, hasName) {
-				headers = append(slices.DeleteFunc(headers, hasName), h)
-			}
+	var shared, particular []Header
+	for matched := range r.headers.matching(host, path) {
+		if matched.action.hasPlaceholders || !matched.path.matchPath(own, nil) {
+			particular = append(particular, fillIn(matched.action.lines, matched.path.valuesIn(host, path))...)
+		} else {
+			shared = append(shared, matched.action.lines...)
 		}
 	}
-	return headers
+	particular = slices.DeleteFunc(particular, func(h Header) bool { return isFilesAlone(h.Name) })
+	// A line adds to a header that the path has anyway, and replaces one that only the file has.
+	headers := slices.DeleteFunc(slices.Clone(r.HeadersAt(host, own)), func(h Header) bool {
+		hasName := func(other Header) bool { return other.Name == h.Name }
+		return slices.ContainsFunc(particular, hasName) && !slices.ContainsFunc(shared, hasName)
+	})
+	return merge(headers, particular...)
 }
 
 // fillIn escapes what it takes from the path, since the reader chooses that.

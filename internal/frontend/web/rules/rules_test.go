@@ -242,3 +242,11 @@ func TestAWrappedValueIsNotTakenForAPath(t *testing.T) {
 		}
 	}
 }
+
+func TestACleanURLsOwnRuleBringsBackNothingThatItsFileTookOff(t *testing.T) {
+	r := parse(t, object.RuleFiles{Headers: "/*\n  Cache-Control: immutable\n/*.html\n  ! Cache-Control\n  Cache-Control: no-store\n/account\n  Cache-Control: no-transform"})
+	got := fmt.Sprint(r.HeadersVia("app.example", "/account", "/account.html", func(string) bool { return false }))
+	if got != "[{Cache-Control no-store, no-transform}]" {
+		t.Error(got)
+	}
+}
