@@ -125,3 +125,24 @@ func TestAFloorFileThatCannotBeReadAsARuleReleasesItIsHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent(t *testing.T) {
+	for _, survivor := range keepers {
+		t.Run(string(survivor), func(t *testing.T) {
+			scenarioOf(t, members(roomy, roomy, roomy)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+				n.Log.BeginKeeping()
+				time.Sleep(soon)
+				rec := publish(t, n, 2000)
+				for _, box := range n.Names(survivor) {
+					n.Crash(box)
+				}
+				time.Sleep(soon)
+				n.Log.Release(rec, true)
+				time.Sleep(soon)
+				if len(held(n)[rec.Name]) == 0 {
+					t.Error("it deleted the last copy")
+				}
+			})
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -53,7 +54,8 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 func (k *Keeper) isThirdHolder(rec object.Record) bool {
 	counted := custody.Boxes(custody.Counted(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())))
 	isAtRest := len(rec.Holders) == custody.FloorBoxes && slices.Contains(rec.Holders, k.self.Box)
-	return isAtRest && len(counted) == custody.KeptSites && !slices.Contains(counted, k.self.Box)
+	mayNotHold := func(box roster.Box) bool { return box == k.self.Box || k.cfg.Net.Link(box).Suspect }
+	return isAtRest && len(counted) == custody.KeptSites && !slices.ContainsFunc(counted, mayNotHold)
 }
 
 // isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
