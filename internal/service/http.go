@@ -92,6 +92,9 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
+	if err := s.awaitBeforeBody(w, r, c.query(&jar)); err != nil {
+		return cmp.Or(admit(), err)
+	}
 	c.Stdin, err = readBody(w, r)
 	if err != nil {
 		return err
@@ -152,6 +155,23 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	return s.answer(w, r.Method, &c, &jar, pathInfo, result, source)
+}
+
+// awaitBeforeBody has a call that asks for a version beyond this box's position wait for that with its body unread.
+// The version need not exist, and taking in megabytes for such calls would leave no time for others. A retry may be answered without it.
+func (s *Services) awaitBeforeBody(w http.ResponseWriter, r *http.Request, q api.Query) error {
+	position := s.Catalog.Position()
+	if r.ContentLength == 0 || q.MinVersion <= position || r.Header.Get("Idempotency-Key") != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(api.ClientOf(r.Context()).Kept(), callTimeout)
+	defer cancel()
+	reply.Speculative(w, &q, position)
+	_, err := s.newest(ctx, q)
+	if err != nil && object.AsRefusal(err).Reason == object.NotNow {
+		return err
+	}
+	return nil
 }
 
 // dispatchFor dispatches a call, and meanwhile answers for its client.
