@@ -7,13 +7,13 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 
 | where | what goes | what it rests on |
 | --- | --- | --- |
-| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, unless it has a verified one, two other trusted sites were among the witnesses, or the version needs no keeper. |
-| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it. If a rule did, two trusted boxes hold the file. |
+| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, unless it is rotten or unreadable, the box has a verified one, two other trusted sites were among the witnesses, or the version needs no keeper. |
+| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it is rotten, the box has a kept copy, or the record names trusted holders in two other sites that count first and are not suspect (`isThirdHolder`). |
 | `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
 | `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It has just failed its hashing, and another holder has just passed. |
-| `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. | The new file has been hashed against the record. |
-| `store.Patch` | Chunks of a damaged copy. | Each fails its hash, and the new bytes pass it. |
+| `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. A condemned one that blocks the rename is removed first, with its contents if it is a folder. | The new file has been hashed against the record. |
+| `store.Patch` | Chunks of a damaged copy. | Each fails its hash or can't be read, and the new bytes pass it. |
 | `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is going by a row above. |
 | `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
 | `store.unstage`, `clearStaging` | Staged bytes. | They were never sealed, so nothing counted on them. |
@@ -26,7 +26,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | --- | --- | --- |
 | `letGo` | A surplus kept copy. | It has stepped back, and keepers in two sites have since read theirs (`kept.pml`). |
 | `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
-| `collect` | A released version's copy. | The entry that released it. If a rule did, it is held. |
+| `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
 | `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never` or `Orphaned`. |
 | `Keeper.install` | A copy that has just arrived. | The ledger has passed its version and lacks it. The box had no copy before. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one was hashed, or is a floor copy that replaces one which failed. |
@@ -48,15 +48,19 @@ Records leave the catalogue only by entries, which every box applies alike: a re
 | `chain.Log.drop`, in trimming | The oldest segments. | The saved catalogue has all of them. |
 | `chain.OpenLog` | Segments on one side of a gap, a damaged one, or a log that doesn't join the catalogue. | The catalogue has them, or they can't be applied to it. |
 | `chain.Log.Append` | A run whose sync failed. | It was never reported as saved. |
-| `frames.scan` | A file's end, from its first bad frame. | A checksum. A seat is first tested for rot, and its disk then counts as old. |
+| `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. A seat is first tested for rot, and its disk then counts as old. |
 | `voting.seatDisk.rewrite` | The seat's file. | A synced file with the same state and entries takes its place atomically. |
-| `voting.seatDisk.remove`, `forgetNote` | A seat and its note. | The box has given that seat up. |
+| `voting.seatDisk.remove`, `forgetNote` | A seat, its spare file and its note. | The box has given that seat up. |
 | `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. |
-| `replica.removeIfOvertaken` | A history that was set aside. | A leader has confirmed one in the same epoch that reaches as far. |
+| `replica.removeIfOvertaken` | A history that was set aside. | A leader has confirmed one in the same epoch that reaches the position in the folder's name. The two are not compared. |
 | `recovery.replaceLedger` | The catalogue and its log. | The operator's recovery or restore. A history that this gives up is set aside first. |
 | `voting.forgetOldDisk`, `witness.forgetSpentHalt`, `tables.check` | Marks of an old disk, a halt and a suspect store. | The seat has caught up, the halt has ended, or every page has been read. |
 | `snapshot.seals` | A seal, and an earlier build's copy of a snapshot. | Both can be had again. |
 | `Export`, `Replay`, `clearScratch`, `box.tryRecovery` | Scratch copies. | The originals stay. |
+| `borrowed.Store.dropUpTo` | The records of a name that were borrowed ahead of the ledger. | The box's own ledger has reached the position at which they were lent. |
+| `borrowed`, at a start | A file of loans that is damaged or misnamed. | A damaged one is first noted as lost (`NoteLoan`). |
+| `frames.Unreserve` | Room that was set aside past a file's end. | No frame is in it. |
+| `replica.disputed`, `witness`, `voting.noteOldDisk` | The list of disputed uploads, a halt and the mark of an old disk. | Each is replaced atomically. |
 
 ## Backups (`custody/backup`)
 
@@ -76,7 +80,7 @@ No command removes a snapshot or a version's bytes from a store.
 | `service`, its `sandbox` and `engine` | Machine code, and cached modules. |
 | `placement/engine.save`, `observe/usage` | Saved demand, and the hours of usage farthest from now. |
 | `auth/certificate` | The box's copy of the riders' certificate, when the network's changes or goes. |
-| `transport/identity`, `box` | Credentials, the data directory's label and notes of addresses, each replaced atomically. The mark of unused credentials goes at their first use. |
+| `transport/identity`, `box` | Credentials, the data directory's label and notes of addresses and of the proxy, each replaced atomically. A folder in the label's place is set aside. The mark of unused credentials goes at their first use. |
 | `sys/volatile`, `sys/durable` | Notes in memory that nobody has written for long, and temporary files. |
 | `cli`, and the Go client | A spooled input. A download replaces the file that the user named, once it is whole. |
 | `devnet` | `cluster.json`, and claims on ports. |
@@ -88,3 +92,9 @@ No command removes a snapshot or a version's bytes from a store.
 - An ordinary holder's vouch is its word. That is why a trusted copy stays.
 - A log is cut at its first bad frame, though later ones may be sound. Those entries must come from other boxes.
 - The parts of an unfinished multipart upload don't outlast a restart.
+- A trusted holder deletes what a rule released if two others, which it doesn't suspect, are named to hold it. They are not asked.
+- A floor file that is only unreadable when it moves is deleted, and not kept.
+- A history that was set aside goes by its position alone. If the record of progress was lost too, any confirmed history of the first epoch removes it.
+- A damaged copy on a full disk goes on one holder's word, and that may be an ordinary box.
+
+An independent check matched this list against the code. It did not read the proofs for packs, `evacuate`, `takeIn`, `publish.unstage`, `Keeper.install`, snapshots, the seat's rewrite or backups.
