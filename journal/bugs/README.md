@@ -7,20 +7,267 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 [The known issues](../../docs/known-issues.md) has these by symptom. A test that is named here is expected to fail.
 
-| bug | what went wrong | mended | test |
-| --- | --- | --- | --- |
-| [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | no | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | no | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
-| [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | no | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | in part | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | no | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
-| [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | no | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s | no | `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`, `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` |
-| [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history | no | `TestKnownIssueAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed` |
-| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | in part | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
-| [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | in part | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
-| [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 35 s to get over a flood | in part | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently | in part | `TestAResumeKeepsItsTagAtABoxThatKnowsMoreOfThePathsPast` |
+| bug | what went wrong | test |
+| --- | --- | --- |
+| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
+| [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
+| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
+| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box is believed when it says that it has synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
+| [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |
+| [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
+| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
+| [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
+| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s | `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`, `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` |
+| [lost-and-found-puts-a-names-versions-out-of-order](lost-and-found-puts-a-names-versions-out-of-order.md) | a name's later version can come before its earlier one in `lost+found` | `TestAnUploadThatBeginsAfterAnothersAcknowledgementComesAfterItInLostAndFound` |
+| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
+| [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
+| [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
+| [power-cut-takes-back-a-served-version](power-cut-takes-back-a-served-version.md) | a box went back to an older version | `TestADemandCopyOutlastsAPowerCutAsSoonAsItIsServed` |
+| [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` |
+| [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload | `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` |
+| [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
+| [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
+| [origin-304s-cdn-must-revalidate-is-forgotten](origin-304s-cdn-must-revalidate-is-forgotten.md) | a `must-revalidate` for CDNs that first comes in a 304 is not kept | none yet |
+| [syncs-count-against-a-publishers-link](syncs-count-against-a-publishers-link.md) | slow disks make a burst of large uploads wait | none yet |
+
+## Ended with format 5
+
+| bug | what went wrong |
+| --- | --- |
+| [abandoned-drain-undoes-its-cancel](abandoned-drain-undoes-its-cancel.md) | a drain began after its cancellation |
+| [abandoned-purge-lifts-a-later-takedown](abandoned-purge-lifts-a-later-takedown.md) | an abandoned purge ended a later takedown |
+| [abandoned-put-brings-back-an-expired-name](abandoned-put-brings-back-an-expired-name.md) | an abandoned put brought a forgotten name back |
+| [abandoned-service-call-undoes-a-later-one](abandoned-service-call-undoes-a-later-one.md) | a call that was given up undid a confirmed write |
+| [abandoned-write-undoes-a-later-deploy](abandoned-write-undoes-a-later-deploy.md) | an abandoned write changed a later release's file |
+| [backup-copies-a-new-private-bucket-to-a-public-store](backup-copies-a-new-private-bucket-to-a-public-store.md) | a bucket that became private during a backup went to a public store |
+| [backup-of-a-busy-network-ends-partial](backup-of-a-busy-network-ends-partial.md) | a backup of a busy, healthy network ended partial |
+| [backup-puts-lost-and-found-in-a-public-bucket](backup-puts-lost-and-found-in-a-public-bucket.md) | a backup copied `lost+found` to a public store |
+| [backup-takes-an-s3-error-for-private](backup-takes-an-s3-error-for-private.md) | a backup took an error from S3 for proof that the bucket was private |
+| [backup-to-s3-dies-in-a-blip](backup-to-s3-dies-in-a-blip.md) | half a second of 503s ended a backup to S3 |
+| [bad-sector-in-a-spent-log-discards-the-ledger](bad-sector-in-a-spent-log-discards-the-ledger.md) | a bad sector in an unneeded file made a voter a lost disk |
+| [bad-sector-in-the-floors-folder-stops-every-start](bad-sector-in-the-floors-folder-stops-every-start.md) | a folder that could not be listed was fatal |
+| [bad-sector-on-a-full-disk-is-never-mended](bad-sector-on-a-full-disk-is-never-mended.md) | an unreadable copy never made way |
+| [bad-sectors-in-different-places-lose-a-version](bad-sectors-in-different-places-lose-a-version.md) | only rotten copies were joined |
+| [bare-stale-while-revalidate-gets-no-stale-copy](bare-stale-while-revalidate-gets-no-stale-copy.md) | a directive with no time allowed nothing |
+| [brief-full-disk-stops-writes-for-good](brief-full-disk-stops-writes-for-good.md) | a voter never voted again after a full disk |
+| [broken-connection-skips-the-trusted-copy](broken-connection-skips-the-trusted-copy.md) | a failed call was taken for a full keeper |
+| [certificate-silently-drops-its-intermediate](certificate-silently-drops-its-intermediate.md) | a chain lost its intermediate, and the command succeeded |
+| [certificate-takes-a-key-that-no-handshake-can-use](certificate-takes-a-key-that-no-handshake-can-use.md) | a certificate was taken that no rider could use |
+| [clean-urls-own-rule-brings-back-the-year](clean-urls-own-rule-brings-back-the-year.md) | a rule for a clean URL undid its file's `no-store` |
+| [clients-are-locked-out-when-a-service-takes-a-files-path](clients-are-locked-out-when-a-service-takes-a-files-path.md) | a file's readers could not read the service that took its path |
+| [clients-go-back-from-an-origins-takedown](clients-go-back-from-an-origins-takedown.md) | the clients returned a file after its takedown |
+| [cookies-lock-a-browser-out-with-502-behind-nginx](cookies-lock-a-browser-out-with-502-behind-nginx.md) | an answer's cookies and a site's headers were too long for the proxy |
+| [cut-off-box-calls-a-new-token-foreign](cut-off-box-calls-a-new-token-foreign.md) | a cut-off box called a good token foreign |
+| [cut-off-keepers-delete-what-a-rule-released](cut-off-keepers-delete-what-a-rule-released.md) | a keeper that caught up by snapshot held nothing |
+| [dead-box-keeps-a-venues-old-address](dead-box-keeps-a-venues-old-address.md) | a dead box kept its venue's old public address |
+| [deep-order-mends-late](deep-order-mends-late.md) | a box deep in a tree of orders waited over 10 s for a silent parent |
+| [deploy-joins-two-builds-that-have-one-date](deploy-joins-two-builds-that-have-one-date.md) | a release had files of two builds |
+| [deploy-keeps-a-services-files-from-expiring](deploy-keeps-a-services-files-from-expiring.md) | a deploy put off the expiry of a service's files |
+| [deploy-publishes-a-denied-folder](deploy-publishes-a-denied-folder.md) | `deploy` published a folder that `.htaccess` denied |
+| [deploy-publishes-a-page-that-a-rule-hides](deploy-publishes-a-page-that-a-rule-hides.md) | a page that a rule seemed to hide was public |
+| [deploy-publishes-surges-passwords-and-vercels-guarded-pages](deploy-publishes-surges-passwords-and-vercels-guarded-pages.md) | `deploy` missed four more guards |
+| [deploy-refuses-an-iis-error-page](deploy-refuses-an-iis-error-page.md) | `deploy` refused a harmless `web.config` |
+| [download-opens-a-file-with-an-acl-to-its-group](download-opens-a-file-with-an-acl-to-its-group.md) | `get` opened a file to its whole group |
+| [drain-counts-on-a-dead-box-and-stops-publishing](drain-counts-on-a-dead-box-and-stops-publishing.md) | dead boxes counted as room |
+| [drain-drops-what-a-rule-released](drain-drops-what-a-rule-released.md) | a drain left `released/` behind |
+| [drain-leaves-its-kept-copies-behind](drain-leaves-its-kept-copies-behind.md) | a drain beside a silent keeper handed on nothing |
+| [drain-returns-before-its-kept-copies-are-handed-on](drain-returns-before-its-kept-copies-are-handed-on.md) | a drain gave up after 20 s, and reported success |
+| [drain-skips-a-publishs-trusted-copy](drain-skips-a-publishs-trusted-copy.md) | a name was taken for a copy |
+| [drained-box-counts-itself-as-the-trusted-copy](drained-box-counts-itself-as-the-trusted-copy.md) | an upload outlasted its box's drain |
+| [dropped-name-is-deleted-though-it-is-writable](dropped-name-is-deleted-though-it-is-writable.md) | a service's state was deleted a day after a deploy |
+| [error-page-loses-its-own-headers](error-page-loses-its-own-headers.md) | an error page came without its headers |
+| [error-page-takes-the-downloads-encoding](error-page-takes-the-downloads-encoding.md) | a plain error page is labelled by a rule for `/*` |
+| [expiry-deletes-the-last-copy-for-dead-holders](expiry-deletes-the-last-copy-for-dead-holders.md) | a holder left it to dead boxes to hold what had expired |
+| [expiry-deletes-unreadable-files-unheld](expiry-deletes-unreadable-files-unheld.md) | a rule deleted files that were only unreadable |
+| [expiry-stops-a-pipelined-stream](expiry-stops-a-pipelined-stream.md) | a stream's new segments were refused once its first had expired |
+| [failed-stat-at-start-discards-the-floor](failed-stat-at-start-discards-the-floor.md) | one EIO set the floor aside |
+| [failed-sync-at-start-deletes-the-ledger](failed-sync-at-start-deletes-the-ledger.md) | two starts with a failing fsync deleted an intact ledger |
+| [fallback-strips-its-routes-no-store-and-frame-guard](fallback-strips-its-routes-no-store-and-frame-guard.md) | a route lost its guards to its fallback |
+| [firefox-gets-part-of-a-compressed-object](firefox-gets-part-of-a-compressed-object.md) | the JavaScript client handed over a part |
+| [first-box-goes-back-to-its-dead-address](first-box-goes-back-to-its-dead-address.md) | after a restart, the first box went back to the address that `init` was given |
+| [forced-rewrite-denies-a-file-just-published](forced-rewrite-denies-a-file-just-published.md) | a `200!` rule denied an acknowledged file |
+| [forced-rewrite-hides-a-deletion-from-the-clients](forced-rewrite-hides-a-deletion-from-the-clients.md) | the clients never got the 404 of a `200!` rule |
+| [forced-rewrite-takes-a-reader-back-to-404](forced-rewrite-takes-a-reader-back-to-404.md) | a `200!` rule took a client back to 404 |
+| [full-box-never-hears-of-releases](full-box-never-hears-of-releases.md) | a full box kept released files for ever |
+| [full-keeper-hides-unkept-versions](full-keeper-hides-unkept-versions.md) | a keeper that heard nothing stayed in charge |
+| [full-voters-cannot-release](full-voters-cannot-release.md) | full voters could not free their own disks |
+| [get-and-rm-stay-at-a-cut-off-box](get-and-rm-stay-at-a-cut-off-box.md) | commands stayed at a box that was out of touch |
+| [given-up-deploy-is-not-in-lost-and-found](given-up-deploy-is-not-in-lost-and-found.md) | files of a release that a restore gave up were not in `lost+found` |
+| [given-up-kept-copies-miss-lost-and-found](given-up-kept-copies-miss-lost-and-found.md) | a kept copy had no history |
+| [go-client-joins-two-answers-of-a-service](go-client-joins-two-answers-of-a-service.md) | `get` joined halves of two answers |
+| [goaway-is-lost-behind-another-send](goaway-is-lost-behind-another-send.md) | a connection ended without saying why |
+| [going-back-from-an-upgrade-loses-versions](going-back-from-an-upgrade-loses-versions.md) | calling an upgrade off lost versions |
+| [gzipped-playlist-is-not-held](gzipped-playlist-is-not-held.md) | a playlist that came gzipped held no read |
+| [hidden-key-breaks-the-go-clients-list-and-get](hidden-key-breaks-the-go-clients-list-and-get.md) | a folder's marker broke `List` or `Get` at a host name |
+| [hinted-part-is-404-at-a-host-name](hinted-part-is-404-at-a-host-name.md) | a hinted part was not held at a host name |
+| [home-lists-its-own-address-as-a-venues](home-lists-its-own-address-as-a-venues.md) | a stolen home could have its own address listed as a venue's |
+| [http2-upload-burst-breaks-off-riders](http2-upload-burst-breaks-off-riders.md) | a burst of HTTP/2 uploads evicted riders |
+| [hung-catalogue-read-hangs-all-riders](hung-catalogue-read-hangs-all-riders.md) | a hung read of the catalogue hung every rider |
+| [hung-disk-hangs-a-publish](hung-disk-hangs-a-publish.md) | the kept copy was written inside the read of the body |
+| [java-client-is-locked-out-by-its-cookies](java-client-is-locked-out-by-its-cookies.md) | Java's stock jar got 431 for good after 574 names |
+| [java-client-with-cookies-goes-backwards](java-client-with-cookies-goes-backwards.md) | a box could not read the cookies of Java's stock jar |
+| [java-player-is-refused-a-signed-playlists-segments](java-player-is-refused-a-signed-playlists-segments.md) | Java's stock jar got 403 with a good link |
+| [k01-last-copies-wait-when-most-sites-are-gone](k01-last-copies-wait-when-most-sites-are-gone.md) | last copies were paced like a cut's third ones |
+| [k02-publish-is-confirmed-with-no-trusted-copy](k02-publish-is-confirmed-with-no-trusted-copy.md) | full keepers acknowledged anyway |
+| [k03-recovery-drops-what-the-old-leader-confirms](k03-recovery-drops-what-the-old-leader-confirms.md) | what the old leader acknowledged between a recovery and its box's start was lost |
+| [k04-two-voters-confirm-writes](k04-two-voters-confirm-writes.md) | two voters went on acknowledging publishes |
+| [k05-lone-voter-loses-writes-with-its-disk](k05-lone-voter-loses-writes-with-its-disk.md) | the only voter that 0.1.0 had left lost acknowledged writes with its disk |
+| [k07-no-repair-during-an-upgrade](k07-no-repair-during-an-upgrade.md) | nobody stood in for a dead holder |
+| [k08-many-dead-boxes-delay-repair](k08-many-dead-boxes-delay-repair.md) | a large outage waited three minutes |
+| [k09-rival-publishers-use-up-the-room-for-repair](k09-rival-publishers-use-up-the-room-for-repair.md) | only publishers tested the reserve |
+| [k11-refill-delays-the-mending-of-a-corrupt-copy](k11-refill-delays-the-mending-of-a-corrupt-copy.md) | a mending shared the link with a refill |
+| [k12-box-far-behind-denies-a-site](k12-box-far-behind-denies-a-site.md) | a box that was far behind gave 404 in place of a fallback |
+| [k14-s3-download-joins-two-versions](k14-s3-download-joins-two-versions.md) | `aws s3 cp` saved a file that was never published |
+| [k15-clock-a-second-off-shortens-the-s3-guard](k15-clock-a-second-off-shortens-the-s3-guard.md) | a fast clock ended the guard on ranges early |
+| [k16-power-cut-and-old-disk-forget-a-deletion](k16-power-cut-and-old-disk-forget-a-deletion.md) | a box served what it had called deleted |
+| [k18-abandoned-put-undoes-a-later-one](k18-abandoned-put-undoes-a-later-one.md) | a cut hid a client's leaving, and its put undid a later one |
+| [k19-small-cookie-jar-goes-backwards](k19-small-cookie-jar-goes-backwards.md) | a jar of 50 cookies went backwards after a burst |
+| [k21-browser-goes-backwards-after-a-recovery](k21-browser-goes-backwards-after-a-recovery.md) | a full jar went backwards on given-up versions |
+| [k23-stale-if-error-has-no-end](k23-stale-if-error-has-no-end.md) | `stale-if-error=2` lasted for ever |
+| [k24-origin-deletes-after-it-was-taken-away](k24-origin-deletes-after-it-was-taken-away.md) | a former origin's 404 deleted names |
+| [k25-recovery-brings-back-a-released-version](k25-recovery-brings-back-a-released-version.md) | a version whose release a recovery had given up was served as current |
+| [k26-refused-upload-turns-up-in-lost-and-found](k26-refused-upload-turns-up-in-lost-and-found.md) | a 4xx came before its entry |
+| [k27-status-calls-a-released-version-lost](k27-status-calls-a-released-version-lost.md) | what was released or out of reach was called lost |
+| [k31-origin-session-page-is-shared](k31-origin-session-page-is-shared.md) | one session's page went to every reader |
+| [k32-revoked-token-vouches](k32-revoked-token-vouches.md) | a revoked admin token could vouch for a disk |
+| [k85-origin-statuses-and-headers](k85-origin-statuses-and-headers.md) | ordinary answers of an origin became 502 |
+| [keepers-copies-with-different-bad-bytes-are-not-joined](keepers-copies-with-different-bad-bytes-are-not-joined.md) | kept copies were not salvaged |
+| [large-files-stop-repair-for-ten-minutes](large-files-stop-repair-for-ten-minutes.md) | pacing was taken for a stall |
+| [late-answer-hides-a-dropped-cookie](late-answer-hides-a-dropped-cookie.md) | a jar that had dropped a note could look as if it had room |
+| [leader-attests-its-own-catalogue-against-four-voters](leader-attests-its-own-catalogue-against-four-voters.md) | four voters took the odd leader's catalogue |
+| [link-climbs-out-of-its-prefix-at-a-windows-origin](link-climbs-out-of-its-prefix-at-a-windows-origin.md) | a link read another folder |
+| [link-gets-404-for-a-wasm-with-a-query](link-gets-404-for-a-wasm-with-a-query.md) | a good link got 404 |
+| [long-ticket-outlasts-its-refusal](long-ticket-outlasts-its-refusal.md) | a refusal was forgotten before its ticket could be judged |
+| [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history |
+| [lost-variant-fails-every-later-backup](lost-variant-fails-every-later-backup.md) | one lost compressed variant failed every later backup and restore |
+| [lost-variants-stop-every-drain](lost-variants-stop-every-drain.md) | a lost variant counted as a lost version |
+| [mended-disk-refuses-all-reads-in-a-cut](mended-disk-refuses-all-reads-in-a-cut.md) | a box refused reads though its disk had recovered |
+| [metered-site-carries-other-venues-reads](metered-site-carries-other-venues-reads.md) | a metered site with a trusted box carried other venues' reads |
+| [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters |
+| [moved-site-mates-lose-each-other-in-a-cut](moved-site-mates-lose-each-other-in-a-cut.md) | two boxes that moved in a cut-off site never found each other |
+| [nat-forgets-idle-lanes-and-reads-get-old-versions](nat-forgets-idle-lanes-and-reads-get-old-versions.md) | behind a NAT that forgets idle connections, reads were held and got old versions |
+| [new-disk-refills-spare-copies-first](new-disk-refills-spare-copies-first.md) | urgent copies queued behind paced ones |
+| [new-module-refuses-a-call-that-must-run-again](new-module-refuses-a-call-that-must-run-again.md) | a new version gave a running call 503 |
+| [new-origin-gets-the-old-ones-404](new-origin-gets-the-old-ones-404.md) | a corrected origin was not asked |
+| [newly-private-name-takes-a-services-client-back](newly-private-name-takes-a-services-client-back.md) | a cut-off box ignored the note for private names |
+| [ninth-public-address-is-not-followed](ninth-public-address-is-not-followed.md) | a venue's ninth change of public address was not followed |
+| [one-slow-sync-makes-an-idle-publisher-refuse](one-slow-sync-makes-an-idle-publisher-refuse.md) | one slow sync had an idle box refuse publishes |
+| [origin-304-turns-seconds-into-an-hour](origin-304-turns-seconds-into-an-hour.md) | a 304 made 2 s an hour |
+| [origin-app-shell-replaces-a-real-answer](origin-app-shell-replaces-a-real-answer.md) | an app's shell replaced a feed and a 404 |
+| [origin-is-unread-while-three-boxes-are-down](origin-is-unread-while-three-boxes-are-down.md) | some buckets fetched nothing |
+| [origin-key-with-brackets-breaks-the-go-client](origin-key-with-brackets-breaks-the-go-client.md) | the clients' spelling had versions of its own |
+| [origin-redirect-above-its-url-leads-into-another-bucket](origin-redirect-above-its-url-leads-into-another-bucket.md) | a redirect led into another bucket |
+| [origin-redirect-leads-to-another-file](origin-redirect-leads-to-another-file.md) | a redirect lost its `version` |
+| [origin-redirect-with-a-latin1-byte-is-503](origin-redirect-with-a-latin1-byte-is-503.md) | a Latin-1 `Location` gave 503 |
+| [origin-removal-refuses-revalidating-readers](origin-removal-refuses-revalidating-readers.md) | readers with a tag got 503 for good |
+| [origin-removal-takes-readers-back-to-old-bytes](origin-removal-takes-readers-back-to-old-bytes.md) | ending queries took readers back |
+| [origins-folder-marker-replaces-its-page](origins-folder-marker-replaces-its-page.md) | a folder's empty marker hid its index |
+| [origins-upload-runs-with-the-buckets-secrets](origins-upload-runs-with-the-buckets-secrets.md) | a visitor's upload ran as a service |
+| [overlapping-try-passes-for-a-replay](overlapping-try-passes-for-a-replay.md) | a try that had charged was said not to have run |
+| [parallel-reader-is-locked-out-of-a-cut-off-box](parallel-reader-is-locked-out-of-a-cut-off-box.md) | a jar with room was taken for full |
+| [passing-read-error-deletes-the-ledger](passing-read-error-deletes-the-ledger.md) | one failed read cost each box its ledger |
+| [pipelined-write-is-taken-for-abandoned](pipelined-write-is-taken-for-abandoned.md) | a client that pipelined and waited got 503 |
+| [playlist-overtakes-its-segment](playlist-overtakes-its-segment.md) | a playlist was published before its segment |
+| [port-forward-sends-riders-to-a-dead-address](port-forward-sends-riders-to-a-dead-address.md) | a port forward sent riders to the router |
+| [post-is-led-by-the-previous-releases-rule](post-is-led-by-the-previous-releases-rule.md) | a POST ran the previous release's service |
+| [power-cut-empties-what-a-rule-released](power-cut-empties-what-a-rule-released.md) | held files were not synced |
+| [proxys-404-locks-the-go-client-out](proxys-404-locks-the-go-client-out.md) | a proxy's own 404 was taken for the network's |
+| [purge-brings-back-a-takedowns-query-answer](purge-brings-back-a-takedowns-query-answer.md) | a purge brought back a removed file |
+| [purge-takes-a-querys-404-below-its-min-version](purge-takes-a-querys-404-below-its-min-version.md) | a query's 404 was older than the deletion |
+| [purge-with-a-star-purges-nothing](purge-with-a-star-purges-nothing.md) | a purge of a pattern succeeded and did nothing |
+| [put-refuses-a-file-that-is-replaced-by-rename](put-refuses-a-file-that-is-replaced-by-rename.md) | `put` refused whole, unchanged bytes |
+| [querys-reader-goes-back-to-the-plain-key-in-a-cut](querys-reader-goes-back-to-the-plain-key-in-a-cut.md) | a query's reader got the plain key's old bytes |
+| [read-meets-two-lost-homes](read-meets-two-lost-homes.md) | a read that met two lost homes in turn got an older version than one in reach |
+| [recovery-shrinks-the-cookie](recovery-shrinks-the-cookie.md) | in a cut after a forced recovery, clients with cookies were refused old versions |
+| [redirect-takes-a-writable-prefixs-link-to-another-host](redirect-takes-a-writable-prefixs-link-to-another-host.md) | a redirect passed a link on |
+| [refused-backup-leaks-private-catalogue](refused-backup-leaks-private-catalogue.md) | a backup that refused a public store had already put the catalogue there |
+| [refused-service-call-eats-the-quota](refused-service-call-eats-the-quota.md) | a refused call kept its room for a day |
+| [releasing-a-version-prolongs-the-one-before](releasing-a-version-prolongs-the-one-before.md) | a version outlived its rule |
+| [repair-deletes-the-keepers-last-copies](repair-deletes-the-keepers-last-copies.md) | keepers evicted last copies like a cache |
+| [repeated-rollback-hides-what-it-left-out](repeated-rollback-hides-what-it-left-out.md) | a repeated rollback named no removed files |
+| [restore-calls-lost-versions-whole](restore-calls-lost-versions-whole.md) | a restore called versions whole that were on no disk |
+| [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent |
+| [restore-of-a-backup-from-mid-upgrade-never-ends](restore-of-a-backup-from-mid-upgrade-never-ends.md) | a backup in format 3 could not be restored onto new machines |
+| [restore-strands-boxes-behind-nat](restore-strands-boxes-behind-nat.md) | boxes behind NAT never found a network that was restored at new addresses |
+| [restore-takes-a-rehearsals-snapshot](restore-takes-a-rehearsals-snapshot.md) | after one rehearsal, a real restore went back to the day of the rehearsal |
+| [retry-of-a-saved-call-is-told-nothing-was-written](retry-of-a-saved-call-is-told-nothing-was-written.md) | a saved call's retry got 409 |
+| [retry-runs-again-once-nothing-is-writable](retry-runs-again-once-nothing-is-writable.md) | a retry charged again |
+| [reused-answer-hides-a-clients-first-file-in-a-folder](reused-answer-hides-a-clients-first-file-in-a-folder.md) | a kept answer hid a client's own write |
+| [revoke-takes-the-last-copies-of-orphans](revoke-takes-the-last-copies-of-orphans.md) | a revocation did not look at orphans |
+| [revoke-takes-the-last-kept-copies](revoke-takes-the-last-kept-copies.md) | a revocation did not look at kept copies |
+| [revoked-token-releases-versions-at-a-heal](revoked-token-releases-versions-at-a-heal.md) | a revoked token destroyed versions |
+| [revoking-a-given-up-box-leaves-its-join-token](revoking-a-given-up-box-leaves-its-join-token.md) | revoking a box whose join was given up left its join token good |
+| [revoking-a-mistyped-join-token-succeeds](revoking-a-mistyped-join-token-succeeds.md) | the revocation of a mistyped join token succeeded, and ended nothing |
+| [rm-cannot-take-down-a-query-while-the-origin-is-down](rm-cannot-take-down-a-query-while-the-origin-is-down.md) | `rm` needed the origin |
+| [rm-denies-a-name-just-published](rm-denies-a-name-just-published.md) | `rm` said that a live name did not exist |
+| [rm-of-a-mistyped-private-name-succeeds](rm-of-a-mistyped-private-name-succeeds.md) | `rm` reported the deletion of a name that never existed |
+| [rm-with-a-padded-number-releases-another-version](rm-with-a-padded-number-releases-another-version.md) | `rm --version 000063` released version 51 |
+| [rollback-brings-back-a-file-removed-meanwhile](rollback-brings-back-a-file-removed-meanwhile.md) | a rollback undid a takedown that came while it ran |
+| [rollback-revives-a-file-replaced-before-its-removal](rollback-revives-a-file-replaced-before-its-removal.md) | a rollback served a file that had been overwritten and removed |
+| [rollback-undoes-a-takedown-that-has-a-notice](rollback-undoes-a-takedown-that-has-a-notice.md) | a rollback replaced a notice with the file that was taken down |
+| [rolling-restarts-stop-the-ledgers-time](rolling-restarts-stop-the-ledgers-time.md) | restarts made expiry late |
+| [rot-on-full-disks-is-never-joined](rot-on-full-disks-is-never-joined.md) | a salvage needed room for a second file |
+| [rotten-catalogue-panics](rotten-catalogue-panics.md) | a box whose catalogue rotted stopped by a panic |
+| [rotten-log-keeps-a-site-mate-from-catching-up](rotten-log-keeps-a-site-mate-from-catching-up.md) | one bad byte in a log kept another box behind |
+| [s3-aborted-upload-is-published-afterwards](s3-aborted-upload-is-published-afterwards.md) | an upload was published after its abort had succeeded |
+| [s3-bulk-delete-ignores-an-empty-condition](s3-bulk-delete-ignores-an-empty-condition.md) | an empty ETag deleted the live object |
+| [s3-copy-is-backdated-so-a-poller-misses-it](s3-copy-is-backdated-so-a-poller-misses-it.md) | a poller never saw a file that was copied into place |
+| [s3-deletes-a-bucket-that-has-an-object](s3-deletes-a-bucket-that-has-an-object.md) | a put and the deletion of its bucket both succeeded |
+| [s3-lists-another-bucket-at-a-sites-host](s3-lists-another-bucket-at-a-sites-host.md) | a site's host name gave another bucket's listing |
+| [s3-one-token-stops-all-multipart-uploads](s3-one-token-stops-all-multipart-uploads.md) | one token took all of a box's uploads in parts |
+| [s3-range-joins-versions-across-an-expiry](s3-range-joins-versions-across-an-expiry.md) | a download joined a version to one that had expired |
+| [s3-refuses-debians-chunked-uploads-over-tls](s3-refuses-debians-chunked-uploads-over-tls.md) | a right signature got 403 |
+| [s3-refuses-the-go-sdks-default-download](s3-refuses-the-go-sdks-default-download.md) | the Go SDK's transfer manager could download nothing |
+| [s3-self-copy-drops-tags-set-meanwhile](s3-self-copy-drops-tags-set-meanwhile.md) | a copy onto itself undid a tagging |
+| [s3-versions-listing-has-no-latest](s3-versions-listing-has-no-latest.md) | a live key was listed with no latest version |
+| [second-fetch-is-sent-on-an-untested-read](second-fetch-is-sent-on-an-untested-read.md) | a charge was sent for a sold seat |
+| [second-watch-misses-a-version](second-watch-misses-a-version.md) | a watch passed over a version that stood for seconds |
+| [service-call-gets-403-after-it-has-written](service-call-gets-403-after-it-has-written.md) | a saved call was refused |
+| [service-call-locks-its-client-out-of-a-cut-off-box](service-call-locks-its-client-out-of-a-cut-off-box.md) | another bucket's publish locked a caller out |
+| [service-cannot-remove-a-folder](service-cannot-remove-a-folder.md) | a removed folder stayed |
+| [service-client-goes-back-from-a-queued-write](service-client-goes-back-from-a-queued-write.md) | a client went back from a queued write |
+| [service-cookies-tell-which-private-names-exist](service-cookies-tell-which-private-names-exist.md) | the box's cookies told who has an account |
+| [service-fetch-sends-a-cut-body](service-fetch-sends-a-cut-body.md) | a request lost its last byte |
+| [service-finds-nothing-from-an-open-folder](service-finds-nothing-from-an-open-folder.md) | `openat` found nothing |
+| [service-is-refused-for-good-after-4096-removals](service-is-refused-for-good-after-4096-removals.md) | a folder with many removals refused every write |
+| [service-rename-strips-a-files-headers](service-rename-strips-a-files-headers.md) | a rename lost a file's headers |
+| [service-rewrite-keeps-the-old-files-gzip-header](service-rewrite-keeps-the-old-files-gzip-header.md) | plain bytes were served as gzip |
+| [service-rule-takes-a-reader-back-from-a-file](service-rule-takes-a-reader-back-from-a-file.md) | a service answered for a path that had a file |
+| [service-sees-a-new-file-dated-1970](service-sees-a-new-file-dated-1970.md) | rivals saw a new file as dated 1970, with inode 0 |
+| [service-te-header-breaks-its-http2-answer](service-te-header-breaks-its-http2-answer.md) | a `TE` header broke an HTTP/2 answer |
+| [service-that-only-reads-strips-a-files-headers](service-that-only-reads-strips-a-files-headers.md) | opening a file published it again |
+| [services-own-etag-locks-the-clients-out](services-own-etag-locks-the-clients-out.md) | a service's `ETag` was taken for a position |
+| [short-pause-lets-an-abandoned-put-through](short-pause-lets-an-abandoned-put-through.md) | a put behind a proxy that stayed undid a deletion |
+| [sigterm-breaks-off-forwarded-calls](sigterm-breaks-off-forwarded-calls.md) | a clean stop killed forwarded calls |
+| [sigterm-cuts-an-http2-download-behind-a-tcp-proxy](sigterm-cuts-an-http2-download-behind-a-tcp-proxy.md) | a stop cut a download that a proxy was holding |
+| [site-home-page-loses-its-no-cache](site-home-page-loses-its-no-cache.md) | the home page was cached for a year |
+| [site-wrapped-policy-drops-the-headers-below](site-wrapped-policy-drops-the-headers-below.md) | a wrapped line took the headers below it |
+| [sites-cookie-is-taken-for-a-note](sites-cookie-is-taken-for-a-note.md) | a service never saw a cookie named like `tw2025_session` |
+| [slow-disk-stops-a-drain](slow-disk-stops-a-drain.md) | a vouch had 15 s, whatever its size |
+| [slow-sync-refuses-unchanged-names](slow-sync-refuses-unchanged-names.md) | a slow sync had every read refused |
+| [snapshot-meets-old-rot-and-loses-the-ledger](snapshot-meets-old-rot-and-loses-the-ledger.md) | rot in different pages at each box lost the ledger |
+| [stale-if-error-counts-from-the-first-fetch](stale-if-error-counts-from-the-first-fetch.md) | an unchanged file lost its fallback |
+| [starting-box-resets-a-client](starting-box-resets-a-client.md) | a starting box reset a connection |
+| [status-hides-short-versions-during-an-upgrade](status-hides-short-versions-during-an-upgrade.md) | status said that nothing was wrong |
+| [stuck-http2-publisher-blocks-a-names-writes](stuck-http2-publisher-blocks-a-names-writes.md) | one stuck publisher stopped a name's writes |
+| [thin-publisher-acknowledges-nothing](thin-publisher-acknowledges-nothing.md) | all uploads shared the link until none ended in time |
+| [thin-site-becomes-a-home-and-holds-publishes](thin-site-becomes-a-home-and-holds-publishes.md) | publishers waited for a thin line that was a home |
+| [unfinished-upgrade-still-drops-a-disputed-publish](unfinished-upgrade-still-drops-a-disputed-publish.md) | boxes disagreed until the upgrade was over |
+| [upgrade-ends-though-a-box-has-gone-back](upgrade-ends-though-a-box-has-gone-back.md) | an upgrade ended while a box ran the old build |
+| [upgrade-stops-publishes-where-keepers-are-full](upgrade-stops-publishes-where-keepers-are-full.md) | the 507 came before its way out |
+| [upgraded-boxes-disagree-on-a-quota-and-lose-a-publish](upgraded-boxes-disagree-on-a-quota-and-lose-a-publish.md) | boxes applied one entry differently |
+| [upgraded-boxes-expire-a-site-at-different-times](upgraded-boxes-expire-a-site-at-different-times.md) | boxes expired a site at different entries |
+| [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently |
+| [variants-take-the-room-of-their-own-version](variants-take-the-room-of-their-own-version.md) | a file that fitted got 507 |
+| [verify-skips-files-that-only-the-backup-has](verify-skips-files-that-only-the-backup-has.md) | `--verify` and `--check` passed a backup whose only copies of released versions had rotted |
+| [voter-killed-while-starting-stops-writes](voter-killed-while-starting-stops-writes.md) | a kill was taken for a reboot |
+| [waiting-calls-bodies-starve-riders](waiting-calls-bodies-starve-riders.md) | strangers' calls for a version that never comes took a small box's time |
+| [watch-hides-the-old-version-in-a-cut](watch-hides-the-old-version-in-a-cut.md) | a JavaScript watch gave nothing in a cut |
+| [writable-prefix-leaks-by-a-doubled-slash](writable-prefix-leaks-by-a-doubled-slash.md) | another spelling got round a prefix's privacy |
+| [wrong-permission-deletes-what-keepers-hold](wrong-permission-deletes-what-keepers-hold.md) | presumed sizes pushed out held files |
 
 ## Ended with the new door, copysets and catalogue
 
@@ -66,7 +313,6 @@ These went with the mechanisms that caused them, or are left as a limit that no 
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some |
 | [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry |
-| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get |
 | [copied-log-elects-by-old-seats](copied-log-elects-by-old-seats.md) | voters that had copied a log elected a second leader, by seats that were gone |
 | [keepers-hand-a-copy-back-to-a-thief](keepers-hand-a-copy-back-to-a-thief.md) | one keeper took a liar off a floor, and another put it back, for good |
 | [paused-keeper-rests-too-long](paused-keeper-rests-too-long.md) | a keeper that was paused in a sweep left a lost kept copy unreplaced for ten times as long |
@@ -147,7 +393,6 @@ The cases on real boxes were last run at `a96c166e`, where 90 of 93 passed, and 
 | [h2-unread-small-answers](h2-unread-small-answers.md) | HTTP/2 answers that nobody read were on nobody's account, some for ever | passes |
 | [half-joined-box-stops-the-founder](half-joined-box-stops-the-founder.md) | a second trusted box that died while joining stopped the first at its next restart | passes |
 | [handler-slots-stop-publishing](handler-slots-stop-publishing.md) | a stolen box took every handler's place by connecting again | passes |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | passes |
 | [held-by-a-claim](held-by-a-claim.md) | a box that claimed a copy and sent nothing held a read, and cost it the older version | passes |
 | [hung-disk](hung-disk.md) | a box whose disk hung was never replaced, and its readers hung too | passes |
 | [idempotency-key-poison](idempotency-key-poison.md) | one header made every voter panic, at every start | passes |
