@@ -268,6 +268,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [watch-hides-the-old-version-in-a-cut](watch-hides-the-old-version-in-a-cut.md) | a JavaScript watch gave nothing in a cut |
 | [writable-prefix-leaks-by-a-doubled-slash](writable-prefix-leaks-by-a-doubled-slash.md) | another spelling got round a prefix's privacy |
 | [wrong-permission-deletes-what-keepers-hold](wrong-permission-deletes-what-keepers-hold.md) | presumed sizes pushed out held files |
+| [expiry-stops-a-restarted-pipelined-stream](expiry-stops-a-restarted-pipelined-stream.md) | a restarted encoder's segments were refused once their names had expired |
+| [s3-copy-in-parts-is-still-backdated](s3-copy-in-parts-is-still-backdated.md) | a copy in parts kept its source's date |
+| [second-recovery-is-undone-when-the-first-box-returns](second-recovery-is-undone-when-the-first-box-returns.md) | a first recovery's box undid a second, and 20 acknowledged names got 404 |
+| [refused-recovery-leaves-the-network-halted](refused-recovery-leaves-the-network-halted.md) | a recovery that was refused left the boxes halted |
+| [revocation-takes-the-last-kept-copy](revocation-takes-the-last-kept-copy.md) | an unforced revocation took a version's last kept copy |
+| [slow-disk-makes-an-idle-publisher-refuse](slow-disk-makes-an-idle-publisher-refuse.md) | one holder's slow disk had an idle box refuse publishes |
+| [cut-lets-a-large-abandoned-put-through](cut-lets-a-large-abandoned-put-through.md) | a large put that was abandoned in a cut undid a later one |
 
 ## Ended with the new door, copysets and catalogue
 
