@@ -64,8 +64,12 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		f := blank()
 		f.transaction = t
 		t.BeginRun()
+		refusal := t.CheckKey(ctx)
 		if t.IsRetry() {
 			return attempt{files: f}, new(s.replay(ctx, c))
+		}
+		if refusal != nil {
+			return attempt{files: f, err: refusal}, nil
 		}
 		arbiter, isReady := s.readyArbiter(h)
 		t.MayHandOver = isReady && !c.IsHandedOver
@@ -87,7 +91,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 				continue
 			}
 		}
-		a.err = confirmUnwritten(ctx, t, c, a.err)
+		a.err = confirmUnwritten(ctx, t, c, t.Conclude(ctx, a.err))
 		if a.err == nil || !t.IsRetry() {
 			return a, nil
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** A call that found a receipt after a conflict was always replayed.
 
-**Fix.** One that has sent a request gets a 503 that says so. Both still send: to prevent that, the key would have to be claimed in the ledger first.
+**Fix.** One that has sent a request gets a 503 that says so. [Only one now sends](tries-with-one-key-race.md).
 
 **Test.** `TestCallsCommitOnlyForTheirCallers` in `lab/e2e/services`.
 

@@ -129,7 +129,7 @@ func (g group) contents() (t object.Transaction, files []*file) {
 	}
 	for _, m := range g.members {
 		if m.leavesReceipt() {
-			t.Receipts = append(t.Receipts, m.key.ID)
+			t.Receipts = append(t.Receipts, m.key.ID, m.key.stepID(m.key.step))
 		}
 	}
 	return t, files

@@ -46,6 +46,7 @@ func sizeOf(m *member) (s size) {
 	}
 	if m.leavesReceipt() {
 		s.addFile(m.answer)
+		s.entryBytes += itemBytes // its step
 	}
 	return s
 }

@@ -193,7 +193,7 @@ func (b *bucket) test(reads map[object.Subject]reading, key *Key, isTorn bool, b
 			return &Conflict{Subject: subject}
 		}
 	}
-	if isTorn || b.hasReceipt(key) {
+	if isTorn || b.isSuperseded(key) {
 		return &Conflict{}
 	}
 	return verdict

@@ -18,6 +18,8 @@ type Key struct {
 	ID object.ReceiptID
 	// Request is a hash of what was asked, and by whom, so that the key is of no use for anything else.
 	Request object.Hash
+	// step is the one that this try needs.
+	step int
 }
 
 // ReceiptOf is the ID of an Idempotency-Key at a service.
@@ -48,7 +50,7 @@ func (m *Manager) claim(ctx context.Context, key *Key) error {
 		select {
 		case <-rival:
 		case <-ctx.Done():
-			return object.Refuse(object.NotNow, "another call with this Idempotency-Key is still running; try again")
+			return errStillRunning
 		}
 	}
 	return nil
@@ -62,14 +64,6 @@ func (m *Manager) unclaim(key *Key) {
 	defer m.mu.Unlock()
 	close(m.keys[key.ID])
 	delete(m.keys, key.ID)
-}
-
-func (m *Manager) hasReceipt(key *Key) bool {
-	if key == nil {
-		return false
-	}
-	_, found := m.Ledger.Receipt(key.ID)
-	return found
 }
 
 // answersOf gives the one file of a group's answers, or none if no call in it has a key.
@@ -90,7 +84,7 @@ func (b *bucket) answersOf(g group) ([]*file, error) {
 func (b *bucket) answersPurpose() string { return "answers " + b.name }
 
 // IsRetry reports whether a call with this one's key has taken effect.
-func (c *Call) IsRetry() bool { return c.bucket.hasReceipt(c.key) }
+func (c *Call) IsRetry() bool { return c.key != nil && c.bucket.has(c.key.ID) }
 
 // Replay gives what the call that took effect under a key was answered, and the version that it wrote.
 func (m *Manager) Replay(ctx context.Context, bucket string, key *Key) (answer []byte, written object.Version, err error) {

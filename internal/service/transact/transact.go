@@ -146,7 +146,7 @@ type Call struct {
 	// isTorn is set if this run has found one subject in two states.
 	isTorn                   bool
 	hasAskedForTurn, hasTurn bool
-	isLastRun                bool
+	isLastRun, hasLease      bool
 	// committedOnly are the subjects for which a run waits until their queued writes have been committed.
 	committedOnly map[object.Subject]bool
 	// waited is how long this run has waited for commits.
@@ -157,6 +157,9 @@ type Call struct {
 func (m *Manager) Begin(ctx context.Context, bucket string, key *Key, by Caller, expectsToWrite bool) (*Call, error) {
 	if err := m.claim(ctx, key); err != nil {
 		return nil, err
+	}
+	if key != nil {
+		key = &Key{ID: key.ID, Request: key.Request, step: m.nextStep(key)}
 	}
 	return &Call{bucket: m.bucket(bucket), key: key, caller: by, expectsToWrite: expectsToWrite, committedOnly: map[object.Subject]bool{}}, nil
 }
@@ -205,7 +208,10 @@ func (c *Call) PrepareToSend(ctx context.Context) error {
 	c.isLastRun = true
 	c.confirmed = false
 	c.beganConfirmed = false
-	return c.verify(ctx, func() {})
+	if err := c.verify(ctx, func() {}); err != nil {
+		return err
+	}
+	return c.leaseKey(ctx)
 }
 
 // verify calls beforeWait once nothing that a rival does here can be put before this run.
@@ -243,5 +249,5 @@ func (c *Call) isSnapshot() bool {
 			return false
 		}
 	}
-	return c.beganConfirmed && !c.isTorn && !c.bucket.hasReceipt(c.key)
+	return c.beganConfirmed && !c.isTorn && !c.bucket.isSuperseded(c.key)
 }

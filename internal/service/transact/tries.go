@@ -1,0 +1,119 @@
+package transact
+
+import (
+	"context"
+	"fmt"
+	"sort"
+	"time"
+
+	"harborline.example/tidewater/internal/api/caller"
+	"harborline.example/tidewater/internal/object"
+)
+
+// Tries with one Idempotency-Key may run at several boxes at once, so the ledger orders them. A key has numbered steps, each a receipt
+// that only one entry can leave. A try takes the next step in order to write, to send its first request, or to be answered 409.
+// That ends every other try that is under way, since each needs that same step.
+
+const (
+	// A try that takes a step in order to send also leaves a receipt for that period of the ledger's date.
+	// No other try begins until it takes another step, or leasePeriods more have passed, which outlast a call and its commit.
+	leasePeriod  = 5 * time.Second
+	leasePeriods = 4
+)
+
+var (
+	errStillRunning = object.Refuse(object.NotNow, "another call with this Idempotency-Key is still running; try again")
+	errSuperseded   = object.Refuse(object.NotNow, "another call with this Idempotency-Key has overtaken this one; try again")
+)
+
+func (k *Key) stepID(step int) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d", k.ID, step))
+}
+
+func (k *Key) leaseID(step int, period int64) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d period %d", k.ID, step, period))
+}
+
+func (m *Manager) has(id object.ReceiptID) bool {
+	_, found := m.Ledger.Receipt(id)
+	return found
+}
+
+func (m *Manager) period() int64 { return m.Ledger.Now().UnixNano() / int64(leasePeriod) }
+
+// nextStep is one that no try has taken, as far as this box knows.
+func (m *Manager) nextStep(key *Key) int {
+	free := 0
+	for m.has(key.stepID(free)) {
+		free = 2*free + 1
+	}
+	return sort.Search(free, func(step int) bool { return !m.has(key.stepID(step)) })
+}
+
+// isSuperseded reports whether a try can no longer have an effect.
+func (m *Manager) isSuperseded(key *Key) bool {
+	return key != nil && (m.has(key.ID) || m.has(key.stepID(key.step)))
+}
+
+// CheckKey refuses a run for the sake of another try with its key.
+func (c *Call) CheckKey(ctx context.Context) error {
+	if c.bucket.isSuperseded(c.key) {
+		return errSuperseded
+	}
+	if c.key == nil || c.key.step == 0 {
+		return nil
+	}
+	now := c.bucket.period()
+	for period := now - leasePeriods; period <= now+1; period++ { // the other box's date may be a little ahead
+		if c.bucket.has(c.key.leaseID(c.key.step-1, period)) {
+			return errStillRunning
+		}
+	}
+	// A try may have lain at a paused box since before the last step, and its client have gone.
+	last, _ := c.bucket.Ledger.Receipt(c.key.stepID(c.key.step - 1))
+	client := c.caller.Client
+	if client != nil && client.Fence < last.Position && c.caller.Look(ctx, *client, last.Position).Fence < last.Position {
+		return errSuperseded
+	}
+	return nil
+}
+
+// leaseKey makes this the only try that may send requests.
+func (c *Call) leaseKey(ctx context.Context) error {
+	if c.key == nil || c.hasLease {
+		return nil
+	}
+	err := c.takeStep(ctx, c.key.leaseID(c.key.step, c.bucket.period()))
+	c.hasLease = err == nil
+	return err
+}
+
+func (c *Call) takeStep(ctx context.Context, also ...object.ReceiptID) error {
+	step := object.Transaction{Receipts: append(also, c.key.stepID(c.key.step))}
+	_, err := c.bucket.Ledger.Transact(caller.Itself(ctx), c.bucket.name, step)
+	switch {
+	case err == nil:
+		next := *c.key // a queue may still refer to the old one
+		next.step++
+		c.key = &next
+		return nil
+	case object.AsRefusal(err).Reason == object.Conflict:
+		return errSuperseded
+	}
+	return object.Refuse(object.NotNow, "this box can't tell what has become of other calls with this Idempotency-Key; try again")
+}
+
+// Conclude follows a call's last run, and gives its outcome. A conflict stands only once no earlier try can take effect.
+func (c *Call) Conclude(ctx context.Context, outcome error) error {
+	switch {
+	case c.key == nil || c.IsRetry():
+	case outcome != nil && object.AsRefusal(outcome).Reason == object.Conflict:
+		err := c.takeStep(ctx)
+		if err != nil {
+			return err
+		}
+	case c.hasLease:
+		_ = c.takeStep(ctx) // failing that, the lease lapses
+	}
+	return outcome
+}
