@@ -81,6 +81,24 @@ func (r *root) Mkdir(name string, mode fs.FileMode) wasi.Errno {
 	return wasi.EROFS
 }
 
+func (r *root) Unlink(name string) wasi.Errno { return changeInObjects(name, r.drafts.Unlink) }
+
+func (r *root) Rmdir(name string) wasi.Errno { return changeInObjects(name, r.drafts.Rmdir) }
+
+func (r *root) Rename(from, to string) wasi.Errno {
+	return changeInObjects(from, func(from string) wasi.Errno {
+		return changeInObjects(to, func(to string) wasi.Errno { return r.drafts.Rename(from, to) })
+	})
+}
+
+func changeInObjects(name string, change func(key string) wasi.Errno) wasi.Errno {
+	key, ok := inObjects(name)
+	if !ok {
+		return wasi.EROFS
+	}
+	return change(key)
+}
+
 // A fetchFile is /fetch. The first read after a write sends what was written, and the reads then give the answer.
 type fetchFile struct {
 	wasi.UnimplementedFile

@@ -96,7 +96,7 @@ func TestCallsCommitOnlyForTheirCallers(t *testing.T) {
 		{"rivals see a new file's real version and date", rivalsSeeRealVersions},
 		{"no kept answer takes a client back from a call", keptAnswersFollowCalls},
 		{"a retry at a box that is cut off is not told that it failed", cutOffRetriesAreInDoubt},
-		{"a try that has charged does not pass for a replay", chargesAreNoReplays},
+		{"tries that overlap charge once", overlappingTriesChargeOnce},
 		{"files and folders behave as on a disk", filesBehave},
 		{"a box that stops finishes the calls that it was given", stoppingFinishesCalls},
 		{"a call whose right has ended is told the truth", endedRightsWriteNothing},
@@ -174,29 +174,29 @@ func cutOffRetriesAreInDoubt(n town, _ *counter) {
 	harness.Must(n.t, post(n.Box("s2-0"), call, "Idempotency-Key", "saved").Refuses(http.StatusServiceUnavailable))
 }
 
-func chargesAreNoReplays(n town, c *counter) {
-	hosts := []*harness.Box{n.Box("s1-0"), n.Box("s2-0")}
+func overlappingTriesChargeOnce(n town, c *counter) {
 	body := make([]byte, 3_000_000) // too long to be forwarded, so each box runs its own try
 	before := c.charges.Load()
-	var replays atomic.Int64
+	var served atomic.Int64
 	var tries sync.WaitGroup
-	for _, b := range hosts {
+	for _, b := range []*harness.Box{n.Box("s1-0"), n.Box("s2-0")} {
 		tries.Go(func() {
 			a := harness.Do(http.MethodPost, b.URL+"/-/run/"+script+c.post("/charge")+";sleep,1000;append,s/charges,1", body, "Idempotency-Key", "twice")
-			if a.Header.Get("Idempotent-Replayed") != "" {
-				replays.Add(1)
+			if a.Has(http.StatusOK) == nil {
+				served.Add(1)
 			}
 		})
 	}
 	tries.Wait()
-	if charges := c.charges.Load() - before; int(charges+replays.Load()) > len(hosts) {
-		n.t.Errorf("two tries made %d charges, and %d were said not to have run", charges, replays.Load())
+	if charges := c.charges.Load() - before; charges != 1 || served.Load() == 0 {
+		n.t.Errorf("two tries made %d charges, and %d were served", charges, served.Load())
 	}
 }
 
 func filesBehave(n town, _ *counter) {
 	n.expect(n.insist(0, script+"put,s/r/ann/a/x,1;put,s/r/bob/y,2", "make"), "ok", "ok")
 	n.expect(n.insist(0, script+"within,/objects,s/r/bob/y;within,/,objects/s/r/bob/y", ""), "2", "2")
+	n.expect(n.insist(0, script+"put,s/r/eve/z,3;clear,/,objects/s/r/eve/z;ls,s/r/eve", "clear"), "ok", "ok", "-")
 	n.expect(n.insist(0, script+"rmall,s/r/ann;ls,s/r/ann;ls,s/r", "remove"), "ok", "-", "[bob]")
 	n.expect(n.insist(0, script+"put,s/r/bob,3;ls,s/r;rm,s/r/bob;ls,s/r/bob", "hide"), "ok", "[bob]", "ok", "[y]")
 

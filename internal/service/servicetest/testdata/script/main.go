@@ -57,6 +57,13 @@ func do(verb, key, value string) (string, error) {
 		}
 		text, err := folder.ReadFile(value)
 		return string(text), err
+	case "clear": // from an open folder: moves a file, removes it, and then its folder
+		folder, err := os.OpenRoot(path)
+		if err != nil {
+			return "", err
+		}
+		above := value[:strings.LastIndex(value, "/")]
+		return "ok", errors.Join(folder.Mkdir(above+"/d", 0o700), folder.Rename(value, value+"~"), folder.Remove(value+"~"), folder.Remove(above+"/d"))
 	case "hold": // a file, unless it was written within the hour
 		about, err := os.Stat(path)
 		if err == nil && time.Since(about.ModTime()) < time.Hour {
