@@ -4,10 +4,10 @@
 
 **Showed.** A stale copy was served in an outage after three such 304s.
 
-**Cause.** `changesHeaders` doesn't compare the directives for CDNs.
+**Cause.** `changesHeaders` did not compare the directives for CDNs.
 
-**Open.** No fix has been tried.
+**Fix.** It does, so such a 304 leads to a new version, like any other change of headers.
 
-**Test.** None yet.
+**Test.** `TestWhatCDNsAreFirstToldInA304IsKept` in `internal/read/origin`.
 
-**Cost.** None.
+**Cost.** One more fetch for each such change.

@@ -103,7 +103,8 @@ func (p attempt) changesHeaders(answer *response, now time.Time) bool {
 			return true
 		}
 	}
-	return false
+	isKept := p.format >= catalog.Format5
+	return isKept && directivesToCDNs(answer.Header) != "" && unsentDirectives(answer.Header) != p.old.Origin.ToCDNs
 }
 
 // untouched lets whatever is written to the name meanwhile, by a publisher or another puller, stand.

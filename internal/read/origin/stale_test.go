@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -100,5 +101,23 @@ func TestAFoldersMarkerYieldsToARealIndexThoughEveryNameHasAPage(t *testing.T) {
 	answer, err := r.request(t.Context(), attempt{question: question{name: "old/docs/index.html", target: "docs/"}, bucket: box.Bucket("old")})
 	if err != nil || answer.ContentLength != int64(len("the real page")) {
 		t.Errorf("got %+v (%v)", answer, err)
+	}
+}
+
+func TestWhatCDNsAreFirstToldInA304IsKept(t *testing.T) {
+	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("CDN-Cache-Control", "must-revalidate")
+		if r.Header.Get("If-None-Match") != "" {
+			w.WriteHeader(http.StatusNotModified)
+		}
+		fmt.Fprint(w, "soup")
+	})
+	for toCDNs, wantsNew := range map[string]bool{"": true, "must-revalidate": false} {
+		old := fetchedAgo(700, 0)
+		old.Origin = &object.Origin{ETag: `"1"`, Server: object.OriginServer(box.Bucket("old").Origin), IsShareable: true, ToCDNs: toCDNs}
+		v, err := r.pull(t.Context(), question{name: menu, format: catalog.Format5}, old)
+		if err != nil || (v.Version != old.Version) != wantsNew {
+			t.Errorf("after %q, it got %+v (%v)", toCDNs, v, err)
+		}
 	}
 }
