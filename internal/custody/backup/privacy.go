@@ -43,9 +43,10 @@ func privateBucketOf(c *catalog.Catalog, r object.Record) string {
 	return r.Name.Bucket()
 }
 
+// bucketSetPrivate also counts a bucket whose services have secrets, or URLs to fetch from, which may have a key in their paths.
 func bucketSetPrivate(c *catalog.Catalog) string {
 	for name, settings := range c.Buckets() {
-		if settings.HasPrivate() {
+		if settings.HasPrivate() || settings.Powers != nil {
 			return name
 		}
 	}

@@ -55,6 +55,10 @@ func TestNoPrivateNameOrByteReachesAPublicStore(t *testing.T) {
 				n.setPrivate("staff", false)
 			})
 		},
+		"in a URL to fetch from": func(n *network) {
+			urls := []string{"https://example.com/hooks/" + secret}
+			n.do(catalog.Command{Op: catalog.OpConfigure, Key: "app", Bucket: object.BucketChange{AllowFetch: &urls}}, nil)
+		},
 		"in lost+found": func(n *network) {
 			n.do(catalog.Command{Op: catalog.OpAdopt, Record: recordOf(object.LostFound+"/"+secret, []byte(secret))}, []byte(secret))
 		},
