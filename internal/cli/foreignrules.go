@@ -21,6 +21,10 @@ const keepPrivate = "Take it out, and deploy what is not for everyone to a bucke
 var (
 	// hostSettings matches the files in which other hosts keep a site's rules and its secrets. They are no pages.
 	hostSettings = regexp.MustCompile(`(?i)^(netlify\.toml|(staticwebapp\.config|vercel|firebase)\.json|wrangler\.(toml|jsonc?)|(.*/)?(\.htaccess|web\.config))$`)
+	// serverSettings matches those of a server that the folder is the root of. They may as well be files for download.
+	serverSettings = regexp.MustCompile(`(?i)^((nginx|httpd|lighttpd)\.conf|Caddyfile|app\.ya?ml|static\.json)$`)
+	// passwords matches the files in which Surge and Cloud Foundry keep a site's.
+	passwords = regexp.MustCompile(`^(AUTH|Staticfile\.auth)$`)
 	// ignoreList matches the files that tell other hosts what not to publish.
 	ignoreList = regexp.MustCompile(`^\.(assets|vercel|surge)ignore$`)
 	// strayRules matches our own two files, even if they are misnamed or misplaced.
@@ -34,6 +38,8 @@ var (
 		`"(route|src|source)"\s*:\s*"\^?/\w[^{}]*"status(code)?"\s*:\s*4|"status(code)?"\s*:\s*4[^{}]*"(route|src|source)"\s*:\s*"\^?/\w`,
 		// IIS
 		`<(\w+:)?(deny\w*|authorization|authentication|ipSecurity|hiddenSegments)\b|\ballowed\s*=\s*["']false|\bAbortRequest\b|\bCustomResponse\b|\bHttp(Forbidden|NotFound)Handler\b`,
+		// nginx, Caddy, lighttpd, App Engine and Heroku
+		`\b(auth_basic_user_file|auth_request|basic_?auth|forward_auth|auth\.require|url\.access-deny)\b|\bdeny\s+\S+;|\binternal;|\breturn\s+40[13]\b|\blogin:\s*(required|admin)\b`,
 		// Apache
 		`^[ \t]*(Require|Deny|Allow|Order|Satisfy|Auth\w+|SSLRequire|SSLVerifyClient)[ \t]+[^=:\s].*`,
 		`^[ \t]*Redirect(Match)?[ \t]+(gone|4[0-9]{2})\b`,
@@ -44,19 +50,21 @@ var (
 	letsAllIn = regexp.MustCompile(`(?i)^\s*(Require\s+all\s+granted|Allow\s+from\s+all|Order\s+deny,\s*allow|Satisfy\s+any)\s*$`)
 	// allowsAllFirst is how an older Apache lets everyone in. That Order alone would keep everyone out.
 	allowsAllFirst = regexp.MustCompile(`(?i)Order[ \t]+allow,[ \t]*deny(\s+Allow[ \t]+from[ \t]+all)`)
-	// errorPage matches the start of IIS's element that only names the page for a status.
-	errorPage = regexp.MustCompile(`(?i)<(error|remove)[ \t][^>\n]*`)
+	// harmless matches the start of IIS's elements that only name the page for a status, or ask for no password.
+	harmless = regexp.MustCompile(`(?i)<(error|remove)[ \t][^>\n]*|<authentication\s+mode="None"\s*/>`)
 	// comment has the start of a line, up to a # that begins a word outside quotes.
 	comment = regexp.MustCompile(`(?m)^((?:[^"'#\n]|"[^"\n]*"|'[^'\n]*')*[ \t])?#.*`)
 	// serverCode matches the code that Cloudflare Pages or Netlify runs, and never serves.
 	serverCode = regexp.MustCompile(`^(_worker\.js(/.*)?|netlify/(edge-)?functions/.*|functions/(.*/)?_middleware\.[jt]s)$`)
 	// mayBeServerCode matches scripts in the folders where Cloudflare, Netlify, Firebase and Vercel look for a handler. A page's own may lie there too.
-	mayBeServerCode = regexp.MustCompile(`^((functions|api)/.*|middleware)\.[cm]?[jt]sx?$`)
+	mayBeServerCode = regexp.MustCompile(`^((functions|api)/.*|middleware)\.([cm]?[jt]sx?|py|go|rb)$`)
 	// handler matches the export by which those hosts call a script.
-	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|middleware|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+(handler|middleware)\b`)
-	// mayBePHP matches the files that Apache would run, and phpTag what it would run in them.
-	mayBePHP = regexp.MustCompile(`(?i)\.(php[0-9]?|phtml)$`)
-	phpTag   = regexp.MustCompile(`(?i)<\?(php|=|\s)`)
+	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|middleware|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+(handler|middleware)\b|` +
+		`\b(module\.exports\s*=|export\s+default)\s*(async\s*)?(function\s*\w*\s*)?\(\s*_?(req|request)\b|` +
+		`\bclass\s+handler\(|(?m:^)(app|Handler)\s*=\s*[A-Z]\w+[.(]|\bhttp\.ResponseWriter\b`)
+	// mayBeServerPage matches the files that Apache, IIS or Tomcat would run, and codeTag what it would run in them.
+	mayBeServerPage = regexp.MustCompile(`(?i)\.(php[0-9]?|phtml|aspx?|jsp)$`)
+	codeTag         = regexp.MustCompile(`(?i)<\?(php|=|\s)|^\x{feff}?\s*<%`)
 )
 
 func isForeignSettings(key string) bool {
@@ -74,10 +82,10 @@ func checkForeignRules(folder *os.Root, listed listing) error {
 		if isCode {
 			return fmt.Errorf("%s is a server's code, which may guard the site: a box would not run it, and anyone could read it. %s", key, keepPrivate)
 		}
-		if key == "AUTH" {
-			return fmt.Errorf("AUTH is where Surge keeps a site's passwords: a box asks for none, and anyone could read them. %s", keepPrivate)
+		if passwords.MatchString(key) {
+			return fmt.Errorf("%s is where another host keeps a site's passwords: a box asks for none, so the pages would be public. %s", key, keepPrivate)
 		}
-		if !isForeignSettings(key) {
+		if !isForeignSettings(key) && !serverSettings.MatchString(key) {
 			continue
 		}
 		text, err := readSettings(folder, key, e.path)
@@ -110,7 +118,7 @@ func readSettings(folder *os.Root, key, path string) (string, error) {
 }
 
 func checkAccessRules(key, text string) error {
-	text = errorPage.ReplaceAllString(allowsAllFirst.ReplaceAllString(text, "$1"), "")
+	text = harmless.ReplaceAllString(allowsAllFirst.ReplaceAllString(text, "$1"), "")
 	for _, found := range accessRule.FindAllStringIndex(text, -1) {
 		if !letsAllIn.MatchString(text[found[0]:found[1]]) {
 			line := 1 + strings.Count(text[:found[0]], "\n")
@@ -180,8 +188,8 @@ func isServerCode(folder *os.Root, key, path string) (bool, error) {
 	switch {
 	case serverCode.MatchString(key):
 		return true, nil
-	case mayBePHP.MatchString(key):
-		mark = phpTag
+	case mayBeServerPage.MatchString(key):
+		mark = codeTag
 	case !mayBeServerCode.MatchString(key):
 		return false, nil
 	}
