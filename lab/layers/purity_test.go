@@ -18,11 +18,12 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "observe/diagnosis", "frontend/web/site", "object", "roster"}
 	allowed := map[string][]string{
 		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
-		"math": nil, "math/bits": nil, "net/netip": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
-		"golang.org/x/mod/semver": nil,
-		"lukechampine.com/blake3": nil,
-		"fmt":                     {"Errorf", "Sprint", "Sprintf"},
-		"net/url":                 {"PathEscape", "PathUnescape"},
+		"math": nil, "math/bits": nil, "net/netip": nil, "regexp": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
+		"golang.org/x/mod/semver":        nil,
+		"golang.org/x/text/unicode/norm": nil,
+		"lukechampine.com/blake3":        nil,
+		"fmt":                            {"Errorf", "Sprint", "Sprintf"},
+		"net/url":                        {"PathEscape", "PathUnescape"},
 		"harborline.example/tidewater/internal/frontend/web/rules": nil,
 		"math/rand/v2": {"New", "NewPCG", "Rand"},
 		"time":         {"Time", "Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
