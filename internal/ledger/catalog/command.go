@@ -197,6 +197,8 @@ type Change struct {
 	Released bool
 	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
 	ByRule bool
+	// IsCauseUnknown is set with ByRule for a release that is told of ahead of its entry, and may have been a publisher's.
+	IsCauseUnknown bool
 	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of some copysets. Nothing else is set with either.
 	Renamed    object.Record
 	Reassigned []object.CopysetID

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,7 +56,7 @@ type storedRun struct {
 }
 
 // OpenLog opens the log in dir for a catalogue that has got as far as from, and shows replay
-// what lies beyond. Whatever does not join up with that history is thrown away.
+// what lies beyond. Whatever does not join up with that history is set aside in the same folder.
 func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -74,9 +75,9 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	saved := from.Position
 	for i, after := range starts {
 		if len(l.segments) > 0 && after != l.end {
-			// A power cut left a gap. Only one side of it can be kept.
+			// A power cut left a gap. Only one side of it can be used.
 			if after > from.Position {
-				err = os.Remove(l.path(after))
+				err = os.Rename(l.path(after), fmt.Sprintf("%s.cut-%08x", l.path(after), rand.Uint32()))
 				if err == nil {
 					continue
 				}
@@ -110,7 +111,7 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, error) {
 	s := &segment{after: after}
 	l.end = after
-	file, err := frames.Open(l.path(after), func(place frames.Place, data []byte) bool {
+	file, err := frames.OpenKeepingRest(l.path(after), func(place frames.Place, data []byte) bool {
 		run, err := wire.DecodeOwn[Run](data)
 		contradictsCatalogue := run.Head.Position == from.Position && run.Head != from
 		if err != nil || contradictsCatalogue {

@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 	"syscall"
+
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // A frame's header is the payload's length, and then a checksum.
@@ -36,12 +38,34 @@ type File struct {
 // Open opens or creates a file and shows visit each frame in turn. The file is cut
 // short at the first frame that is damaged, or for which visit returns false.
 func Open(path string, visit func(Place, []byte) bool) (*File, error) {
+	return openAndCut(path, visit, func(*File) error { return nil })
+}
+
+// OpenKeepingRest is Open, but first saves what it cuts off in a file beside this one, unless that is a torn end.
+func OpenKeepingRest(path string, visit func(Place, []byte) bool) (*File, error) {
+	return openAndCut(path, visit, (*File).keepRest)
+}
+
+func (f *File) keepRest() error {
+	all, err := os.ReadFile(f.file.Name())
+	if err != nil {
+		return err
+	}
+	rest := all[min(f.size, int64(len(all))):]
+	frame := firstFrame(rest)
+	if !isRot(rest) && (frame == nil || !intact(frame)) {
+		return nil
+	}
+	return durable.WriteFile(fmt.Sprintf("%s.cut-%08x", f.file.Name(), crc32.ChecksumIEEE(rest)), rest)
+}
+
+func openAndCut(path string, visit func(Place, []byte) bool, beforeCut func(*File) error) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{file: file}
-	if err := f.scan(visit); err != nil {
+	if err := f.scan(visit, beforeCut); err != nil {
 		return nil, errors.Join(fmt.Errorf("reading %s: %w", path, err), file.Close())
 	}
 	return f, nil
@@ -70,7 +94,7 @@ func (f *File) CheckAt(path string) error {
 	return nil
 }
 
-func (f *File) scan(visit func(Place, []byte) bool) error {
+func (f *File) scan(visit func(Place, []byte) bool, beforeCut func(*File) error) error {
 	info, err := f.file.Stat()
 	if err != nil {
 		return err
@@ -96,6 +120,9 @@ func (f *File) scan(visit func(Place, []byte) bool) error {
 	}
 	if f.size == info.Size() {
 		return nil
+	}
+	if err := beforeCut(f); err != nil {
+		return err
 	}
 	return f.file.Truncate(f.size)
 }

@@ -20,11 +20,16 @@ func HasRotted(path string) (bool, error) {
 	for frame := firstFrame(rest); frame != nil && intact(frame); frame = firstFrame(rest) {
 		rest = rest[len(frame):]
 	}
+	return isRot(rest), nil
+}
+
+// isRot is HasRotted for what follows a file's last good frame.
+func isRot(rest []byte) bool {
 	if len(rest) < headerBytes {
-		return false, nil
+		return false
 	}
 	isWhole := firstFrame(rest) != nil && !bytes.HasSuffix(rest, make([]byte, unwrittenBytes))
-	return isWhole || endsInAFrame(rest) || isFrameButForLength(rest), nil
+	return isWhole || endsInAFrame(rest) || isFrameButForLength(rest)
 }
 
 // firstFrame is as much of data as its first header claims, or nil if there is less.

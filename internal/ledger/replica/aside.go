@@ -18,6 +18,7 @@ import (
 )
 
 // A history that can't be used may still be the only one. So it is moved, whole, into a folder of its own, where a recovery can find it.
+// Only an operator removes it, since a damaged history can't be shown to be part of another.
 
 const (
 	// asideName has how far the box had got, and a random number.
@@ -61,7 +62,7 @@ func checkUnmoved(dir string) error {
 
 // startOver sets a damaged history aside, and keeps its sound pages within reach of the empty one that follows.
 func startOver(dir string, p Progress) error {
-	progress, _ := openProgress(p, 0) // with no record, any history of the first epoch counts as later
+	progress, _ := openProgress(p, 0) // with no record, the folder is named for position zero
 	defer progress.close()
 	aside, err := moveAside(dir, progress.read().Written)
 	if err != nil {
@@ -125,13 +126,4 @@ func (r *Replica) Replay(a Aside) error {
 		return err
 	}
 	return errors.Join(refused, log.Close())
-}
-
-// removeIfOvertaken deletes a history that was set aside, once a leader has confirmed one that has all of it.
-// A forced recovery may have given some of it up, so it is kept for good after one.
-func (r *Replica) removeIfOvertaken(aside string) (removed bool) {
-	reached, _ := reachedBy(aside)
-	position := r.Position()
-	isOvertaken := position >= reached && object.Epoch(position) == object.Epoch(reached) && !r.IsProvisional()
-	return isOvertaken && r.Lease.Within(LeaseTime) && os.RemoveAll(aside) == nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -45,7 +46,7 @@ func flipLastBit(t *testing.T, path string) {
 	must(t, os.WriteFile(path, content, 0o600))
 }
 
-func TestADamagedHistoryIsKeptWholeUntilALeaderHasConfirmedOneAsLong(t *testing.T) {
+func TestADamagedHistoryIsKeptWholeThoughALeaderHasConfirmedOneAsLong(t *testing.T) {
 	dir := t.TempDir()
 	progress := Progress{Path: filepath.Join(t.TempDir(), "progress"), Boot: "one"}
 	r := openIn(t, dir, progress)
@@ -73,14 +74,11 @@ func TestADamagedHistoryIsKeptWholeUntilALeaderHasConfirmedOneAsLong(t *testing.
 	}
 	must(t, kept.Close())
 
-	commitUpTo(t, r, 4)
-	r.Lease.Confirm(time.Now(), time.Now())
-	if r.removeIfOvertaken(aside) {
-		t.Fatal("it was removed while it had more than the replica")
-	}
 	commitUpTo(t, r, 5)
 	r.Lease.Confirm(time.Now(), time.Now())
-	if !r.removeIfOvertaken(aside) {
-		t.Error("it stays though the replica has caught up")
-	}
+	ctx, cancel := context.WithTimeout(t.Context(), tendEvery*3/2)
+	defer cancel()
+	r.Run(ctx)
+	_, err := os.Stat(filepath.Join(aside, CatalogFile))
+	must(t, err)
 }

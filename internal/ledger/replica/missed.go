@@ -122,6 +122,6 @@ func (r *Replica) AnnounceRelease(v object.Version) bool {
 	if !isKept || !r.IsAgreed() {
 		return false
 	}
-	r.announce(catalog.Change{Record: rec, Released: true, ByRule: true})
+	r.announce(catalog.Change{Record: rec, Released: true, ByRule: true, IsCauseUnknown: true})
 	return true
 }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -325,9 +324,7 @@ func (r *Replica) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { r.Lease.watch(ctx) })
 	wg.Go(func() {
-		aside, _ := SetAside(r.dir) // what is not listed stays
 		for sleep.Tick(ctx, tendEvery) {
-			aside = slices.DeleteFunc(aside, r.removeIfOvertaken)
 			r.retryMissed()
 		}
 	})
