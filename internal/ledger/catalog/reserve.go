@@ -10,3 +10,13 @@ import (
 func (s Summary) TakesRoomForRepair(r object.Record, members *roster.Roster) bool {
 	return s.Format >= Format5 && r.Size > 0 && floorBoxes*(s.Bytes+r.Size) > members.RoomForPublishes()
 }
+
+// evictsAsMuch reports whether a bucket's quota would release as many bytes as a command's record has.
+func (s *step) evictsAsMuch(c Command) bool {
+	bucket := c.Record.Name.Bucket()
+	var bytes int64
+	for _, r := range s.victims(bucket, s.quotaOf(bucket, c)-cost(c.Record)) {
+		bytes += r.Size
+	}
+	return bytes >= c.Record.Size
+}
