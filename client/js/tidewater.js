@@ -382,6 +382,9 @@ async function fetchWhole(url, request, patienceMs, signal) {
     silence = setTimeout(abort, patienceMs);
   };
   signal?.addEventListener("abort", abort);
+  const timings = [];
+  const observer = globalThis.location && new PerformanceObserver((seen) => timings.push(...seen.getEntriesByName(String(url))));
+  observer?.observe({ type: "resource" });
   try {
     alive();
     const response = await fetch(url, { ...request, credentials: "omit", signal: attempt.signal });
@@ -398,12 +401,22 @@ async function fetchWhole(url, request, patienceMs, signal) {
       chunks.push(value);
     }
     const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    // Some browsers let a body end short without an error. An encoded one has been unpacked by now.
-    const length = response.headers.get(response.headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
-    if (length !== null && bytes.length !== Number(length)) throw new Error("the transfer was broken off");
+    timings.push(...(observer?.takeRecords() ?? []).filter((timing) => timing.name === String(url)));
+    if (endsShort(response.headers, bytes.length, timings)) throw new Error("the transfer was broken off");
     return { response, bytes, sentTag };
   } finally {
     clearTimeout(silence);
+    observer?.disconnect();
     signal?.removeEventListener("abort", abort);
   }
+}
+
+/** Some browsers let a body end short without an error. An encoded one has been unpacked, so only its timing tells how much came. */
+function endsShort(headers, gotBytes, timings) {
+  const wholeBytes = headers.get(headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
+  if (wholeBytes !== null) return gotBytes !== Number(wholeBytes);
+  const sentBytes = Number(headers.get("Content-Length"));
+  const longestEncodingOfNothing = 1024;
+  if (gotBytes === 0) return sentBytes > longestEncodingOfNothing; // a timing's zero may only mean that it is hidden
+  return timings.some((timing) => timing.decodedBodySize === gotBytes && timing.encodedBodySize > 0 && timing.encodedBodySize < sentBytes);
 }
