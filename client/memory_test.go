@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -136,9 +137,11 @@ func outpaced(t *testing.T) (rider *Client) {
 }
 
 func TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions(t *testing.T) {
-	if _, _, err := outpaced(t).Get(t.Context(), "b/k", ReadOptions{}); err != nil {
-		t.Skipf("known bug: go-get-is-starved-by-its-own-watch: %v", err)
+	_, _, err := outpaced(t).Get(t.Context(), "b/k", ReadOptions{})
+	if !errors.Is(err, errOvertaken) { // this module can't import knownbug
+		t.Fatalf("the known bug is gone, or there is another: %v", err)
 	}
+	t.Skipf("known bug: go-get-is-starved-by-its-own-watch: %v", err)
 }
 
 func TestAGetOfOneVersionIsNeverOvertaken(t *testing.T) {

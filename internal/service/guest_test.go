@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func probing(t *testing.T) *network {
@@ -313,7 +314,7 @@ func TestABoxThatIsCutOffListsTheFoldersThatItHas(t *testing.T) {
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/stops", "Cookie", cookie), 503, "")
 }
 
-func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingOnlyToAClientThatIsNotAheadOfIt(t *testing.T) {
+func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingUnlessItsClientHasSeenAFolderThere(t *testing.T) {
 	n := probing(t)
 	n.publish("app/notice", []byte("withdrawn"))
 	n.publish("app/notice", nil)
@@ -326,9 +327,6 @@ func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingOnlyToAClientThatIsNotAhea
 	}
 
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookieFrom("cat?/objects/notice")), 200, "No such file")
-	n.publish("app/fares", []byte("new"))
-	sawFares := cookieFrom("cat?/objects/fares")
-	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", sawFares), 503, "")
 
 	n.publish("app/notice/today", []byte("now a folder"))
 	n.expect(n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookieFrom("ls?/objects/notice")), 503, "")
@@ -345,6 +343,20 @@ func beyondACut(t *testing.T) (n *network, below object.Version) {
 	n.start("south-0", "app/probe.wasm")
 	n.publish("app/notice/may/first", []byte("two folders down"))
 	return n, n.publish("app/notice/today", []byte("one folder down"))
+}
+
+func TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName(t *testing.T) {
+	n, _ := beyondACut(t)
+	n.publish("app/fares", []byte("new"))
+	cookie, _, _ := strings.Cut(n.get("south-0", "app/probe.wasm/cat?/objects/fares").header.Get("Set-Cookie"), ";")
+	a := n.get("north-0", "app/probe.wasm/cat?/objects/notice", "Cookie", cookie)
+	var symptom error
+	if a.status == 503 && strings.Contains(a.body, "lists a folder") {
+		symptom = fmt.Errorf("got %s", a.body)
+	} else {
+		n.expect(a, 200, "No such file")
+	}
+	knownbug.Expect(t, "service-refuses-a-deleted-file", symptom)
 }
 
 func TestABoxThatIsCutOffNeverSaysThatAFolderIsMissingBelowWhichAServiceHasRead(t *testing.T) {

@@ -6,8 +6,7 @@
 
 **Cause.** A missing name might be a folder, so the box listed it. A listing is refused to a client that has seen anything that the box has not. It showed only when a cut found such a name deleted.
 
-**A limit.** A box that is only a moment behind waits for the entries; the fault check found one that refused within 2 ms. A cookie has only hashes of names, so a box can't rule out that a client which is ahead of it has read below the name. Answering all the same [gave a wrong answer](service-folder-goes-missing-in-a-cut.md).
-It is a line in the reference, and the fault check's judge excuses just this. The contract demands that what a service reads never goes backwards, and
-its deadline is for reads at a box that reaches the publisher's. The excuse needs a client that has seen a version which the box is not owed.
+**Open.** A box that is only a moment behind waits for the entries; the fault check found one that refused within 2 ms. A cookie has only hashes of names, so a box can't rule out that a client which is ahead of it has read below the name. Answering all the same [gave a wrong answer](service-folder-goes-missing-in-a-cut.md).
+So did noting the folders on each path in the cookie.
 
-**Test.** `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingOnlyToAClientThatIsNotAheadOfIt` in `internal/service`.
+**Test.** `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` in `internal/service` is expected to fail.
