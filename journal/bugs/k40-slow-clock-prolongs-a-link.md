@@ -1,0 +1,15 @@
+# k40-slow-clock-prolongs-a-link: a box that boots in a cut with a slow clock honours expired links
+
+**Found by** an independent reading of the limits.
+
+**Showed.** By reading. It lasts until the box reaches any trusted one.
+
+**Cause.** After a reboot, only the box's own clock says how long it was off.
+
+**Open. No fix keeps both promises.** Take a box that was off for a minute with a right clock, and one that was off for an hour with a clock that lost 59 minutes. In a cut their disks, clocks and messages are the same.
+The first must honour a link with half an hour left, and the second must refuse it. A clock that is behind the box's last date is known to be wrong, and gets 503. [Other sources of the date](../date-through-a-restart.md) were weighed.
+A certificate that was revoked meanwhile is the same: nothing that reaches the box shows it.
+
+**Test.** `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` in `internal/ledger` is expected to fail.
+
+**Cost.** None.
