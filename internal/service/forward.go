@@ -71,6 +71,13 @@ type call struct {
 	// Client and Right are tested before the call has an effect.
 	Client *transact.Client `cbor:"165,keyasint,omitempty"`
 	Right  private.Right    `cbor:"166,keyasint,omitzero"`
+	// Release is set if one of its rules has led to the call.
+	Release object.Version `cbor:"180,keyasint,omitempty"`
+}
+
+// isOutdatedBy reports whether a module is of a later release than the rule that led to the call.
+func (c *call) isOutdatedBy(module *object.Record) bool {
+	return c.Release != 0 && module.Stored != 0 && module.Version > c.Release
 }
 
 // query asks for the service's module, within the client's bounds.
@@ -103,6 +110,8 @@ type result struct {
 	// Basis is set if others may be given the answer. Age is set if it was made for another.
 	Basis *basis        `cbor:"162,keyasint,omitempty"`
 	Age   time.Duration `cbor:"163,keyasint,omitempty"`
+	// LaterRelease goes with the refusal of a call that an earlier one's rule has led to.
+	LaterRelease object.Version `cbor:"180,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {
@@ -125,6 +134,7 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 	defer func() { // A host knows only that its own try wrote nothing.
 		if mayHaveWritten && last.Reason != 0 && last.Reason != object.KeyReused {
 			last = last.refused(errMayHaveWritten)
+			last.LaterRelease = 0
 		}
 	}()
 	self := s.Net.Self()
@@ -155,7 +165,7 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 		if r.HasPowers && !c.KnowsPowers && s.Catalog.Await(ctx, r.AsOf) == nil {
 			continue
 		}
-		mayRetry := r.Reason == object.NotNow && (c.isRepeatable(powers) || !mayHaveRun)
+		mayRetry := r.Reason == object.NotNow && r.LaterRelease == 0 && (c.isRepeatable(powers) || !mayHaveRun)
 		if !mayRetry {
 			if host.Site == self.Site {
 				return r, api.FromSite

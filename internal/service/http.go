@@ -87,7 +87,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		}
 		jar.Confirmed(position)
 	}
-	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name)}
+	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name), Release: api.RoutingOf(r.Context()).Release}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err
@@ -126,6 +126,9 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		s.setCookies(w, name, &jar, nil)
 		return err
 	}
+	if c.isOutdatedBy(&newest.Record) {
+		return s.handBack(ctx, r, c.Stdin, newest.Record.Version)
+	}
 	if !newest.Stale {
 		c.Newest = newest.Record.Version
 	}
@@ -142,6 +145,9 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	})
 	result.Stale = result.Stale || isReused && newest.Stale
 	s.calls.free(name.Bucket())
+	if result.LaterRelease != 0 {
+		return s.handBack(ctx, r, c.Stdin, result.LaterRelease)
+	}
 	// Another box may have read what is newer than all that this one knows. The client's
 	// right is judged last, and by a catalogue that is at least as new as the answer.
 	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {
@@ -155,6 +161,16 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		return err
 	}
 	return s.answer(w, r.Method, &c, &jar, pathInfo, result, source)
+}
+
+// handBack leaves a call unanswered, to be led by a later release's rules.
+func (s *Services) handBack(ctx context.Context, r *http.Request, body []byte, release object.Version) error {
+	if s.Catalog.Await(ctx, release) != nil {
+		return errBehindHost
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	api.RoutingOf(r.Context()).IsOutdated = true
+	return nil
 }
 
 // awaitBeforeBody has a call that asks for a version beyond this box's position wait for that with its body unread.

@@ -107,6 +107,8 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	switch {
 	case s.isRetry(&c):
 		return s.replay(ctx, &c)
+	case v != nil && c.isOutdatedBy(&v.record):
+		return result{LaterRelease: v.record.Version}.refused(errBehindHost)
 	case powers.IsWritable(c.Name.Key()):
 		return r.refused(errWritable)
 	case powers != nil && !s.Net.Self().Trusted:

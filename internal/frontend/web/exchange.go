@@ -42,7 +42,7 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exch
 }
 
 // serveRead is ServeRead for net/http.
-func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) error {
+func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a *ask) error {
 	a.host = r.Host
 	a.rawPath = cmp.Or(r.URL.RawPath, r.URL.EscapedPath())
 	a.head = r.Method == http.MethodHead
@@ -58,5 +58,5 @@ func (fe *Frontend) serveRead(w http.ResponseWriter, r *http.Request, a ask) err
 		}
 		values = append(values, value)
 		h[name] = values[len(values)-1 : len(values) : len(values)]
-	}, &a, headers(r.Header))
+	}, a, headers(r.Header))
 }

@@ -43,7 +43,7 @@ func (fe *Frontend) serveSigned(w http.ResponseWriter, r *http.Request, path str
 		return nil
 	}
 	query, name, _ := strings.Cut(strings.TrimPrefix(path, signedPrefix), "/")
-	return fe.serveRead(w, r, ask{path: name, rawQuery: query + "&" + r.URL.RawQuery, namesBucket: true})
+	return fe.serveRead(w, r, &ask{path: name, rawQuery: query + "&" + r.URL.RawQuery, namesBucket: true})
 }
 
 // passLinkOn has a player show its playlist's signature for the segments too, and a browser that of a site's page for its assets.

@@ -75,6 +75,9 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 	if err == errIsCall && !a.passesCallsOn {
 		fe.beginCall(add, a, &l)
 	}
+	if a.isWrite && a.site.Bucket != "" && isNotFound(err) {
+		fe.showRoute(add, a, &l)
+	}
 	if err == errIsCall || a.isWrite {
 		return err
 	}

@@ -158,6 +158,8 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	reply.Speculative(w, &l.query, position)
 	switch {
 	case err != nil:
+	case a.target.Kind == site.Own && len(a.target.Passed) > 0: // a dropped index, which yields to any of those
+		l.answer, err = fe.cfg.Reader.Open(ctx, inPlace(l.query, a.target.Name, a, l))
 	case a.target.Kind == site.Own:
 		l.answer, err = fe.cfg.Reader.Open(ctx, l.query)
 	case a.target.Kind == site.Call:

@@ -51,6 +51,7 @@ func TestNoKindOfAnswerTakesAClientBackAtABoxThatIsBehind(t *testing.T) {
 		"a service takes a file's path":   {rule: toService, method: "GET", path: "/news/old", change: remove},
 		"a read has another service":      {rule: toService, method: "GET", path: "/news/x", change: reroute},
 		"a POST has another service":      {rule: toService, method: "POST", path: "/news/x", change: reroute},
+		"a POST has lost its service":     {rule: toService, method: "POST", path: "/news/x", change: func(r rig) { r.rewrite(forced) }},
 		"a POST has its first service":    {rule: forced, method: "POST", path: "/news/x", change: reroute},
 	} {
 		r := newSite(t)
@@ -132,4 +133,77 @@ func TestAFallbackKeepsItsRoutesGuards(t *testing.T) {
 	}})
 	r.get("/account/pay", atSite).want(200, "X-Frame-Options: DENY", "Cache-Control: private, no-store")
 	r.get("/", atSite).want(200, "X-Frame-Options: ", "Cache-Control: max-age=60")
+}
+
+func TestACallThatIsHandedBackIsLedByTheLaterReleasesRule(t *testing.T) {
+	for _, method := range []string{"GET", "POST"} {
+		r := newSite(t)
+		r.rewrite("/news/* /pages.wasm/:splat 200")
+		services := func(w http.ResponseWriter, call *http.Request) {
+			if strings.Contains(call.URL.Path, "pages.wasm") {
+				r.rewrite("/news/* /next.wasm/:splat 200")
+				api.RoutingOf(call.Context()).IsOutdated = true
+				return
+			}
+			_, _ = io.WriteString(w, call.URL.Path)
+		}
+		got := httptest.NewRecorder()
+		frontend := frontendOf(r.box, func(cfg *web.Config) { cfg.Services = http.HandlerFunc(services) })
+		frontend.ServeHTTP(got, httptest.NewRequest(method, "http://app.example/news/x", nil))
+		if got.Body.String() != "/-/run/app/next.wasm/x" {
+			t.Errorf("%s got %d %q", method, got.Code, got.Body)
+		}
+	}
+}
+
+// A formerMirror is a catalogue whose buckets all lost an origin at one position.
+type formerMirror struct {
+	*apitest.Box
+	since object.Version
+}
+
+func (m formerMirror) Bucket(name string) object.Bucket {
+	settings := m.Box.Bucket(name)
+	settings.QueriesSince = m.since
+	return settings
+}
+
+func TestAClientWhoseQueryWasAnsweredByItsKeyIsRefusedByABoxThatStillKeepsQueriesApart(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/fares", "for every stop")
+	behind := r.box.CutOff()
+	r.publish("/other/name", "stands for the change of settings")
+	ahead := formerMirror{Box: r.box, since: r.box.Position()}
+	for path, want := range map[string]int{"/fares?stop=1": 503, "/fares": 200} {
+		seen := callAt(r.box, ahead, "GET", path, "")
+		again := callAt(r.box, ahead, "GET", path, cookiesOf(seen))
+		back := callAt(behind, behind, "GET", path, cookiesOf(seen))
+		if seen.Code != 200 || again.Code != 200 || back.Code != want {
+			t.Errorf("at %s the client got %d, then %d, and then %d at the box that is behind", path, seen.Code, again.Code, back.Code)
+		}
+	}
+}
+
+// A droppedIndex is a catalogue in which an earlier release had news/index.html.
+type droppedIndex struct{ *apitest.Box }
+
+func (d droppedIndex) Newest(name object.Name) (object.Record, bool) {
+	rec, known := d.Box.Newest(name)
+	if name == "app/news/index.html" {
+		rec.Stored = rec.Version
+	}
+	return rec, known
+}
+
+func TestADroppedIndexIsNotServedToAClientThatHasSeenItYield(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/news/index.html", "dropped")
+	r.rewrite("/old /new")
+	behind := r.box.CutOff()
+	r.publish("/app/news.html", "published")
+	seen := callAt(r.box, droppedIndex{r.box}, "GET", "/news/", "")
+	back := callAt(behind, droppedIndex{behind}, "GET", "/news/", cookiesOf(seen))
+	if seen.Code != 301 || back.Code != 503 {
+		t.Errorf("the client got %d, and then %d %s at the box that is behind", seen.Code, back.Code, back.Body)
+	}
 }

@@ -127,6 +127,7 @@ func (l *lookup) noteTarget(a *ask) {
 	if t.Route.Force {
 		hostSince = t.Since // it hides a file
 	}
+	l.jar.Shown.Note(l.query.Name, a.site.queriesSince)
 	a.site.noteHost(l.jar, hostSince)
 	if t.Since > hostSince && t.Since > l.jar.Shown.Position(object.Name(a.site.Name(""))) {
 		l.jar.Shown.Note(object.Name(a.site.Name(siteKey)), t.Since)

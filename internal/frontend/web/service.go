@@ -41,12 +41,17 @@ func (fe *Frontend) confirmCall(ctx context.Context, a *ask, l *lookup) (err err
 	return nil
 }
 
-// beginCall gives a service's answer the headers that say how its path led there.
-func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
+// showRoute has a client remember that its path leads to a service, or that it leads to none.
+func (fe *Frontend) showRoute(add adder, a *ask, l *lookup) {
 	l.settings = fe.cfg.Catalog.Bucket(a.site.Bucket)
 	l.query.Name = a.site.Document(a.path)
 	l.noteTarget(a)
 	l.setCookies(add)
+}
+
+// beginCall gives a service's answer the headers that say how its path led there.
+func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
+	fe.showRoute(add, a, l)
 	// The service's own version may be below that of a file that the path used to have.
 	add(reply.HeaderRerouted, reply.Decimal(max(a.target.Since, a.target.Absence)))
 	if l.answer.Stale {
@@ -54,18 +59,48 @@ func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
 	}
 }
 
-// callByRule has a service answer a request, if the site's _redirects lead its path to one.
-// Any method but a read's has yet to be resolved, so that it is led by no older rules than its client has seen.
-func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request) (isAnswered bool) {
-	if !isGetOrHead(r.Method) && r.Method != http.MethodOptions { // a preflight has no cookies
-		err := fe.serveRead(w, r, ask{path: strings.TrimPrefix(r.URL.Path, "/"), rawQuery: r.URL.RawQuery, isWrite: true})
-		if err != errIsCall && object.AsRefusal(err).Reason == object.NotNow { // any other refusal is the method's own to give
-			reply.Problem(w, err)
-			reply.Linger(w, r, err)
-			return true
+// callByRule has a service answer a request that is no read, if the site's _redirects lead its path to one.
+func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request, path string) (isAnswered bool) {
+	if r.Method == http.MethodOptions { // a preflight has no cookies, and no effect
+		at := fe.siteAt(r.Host)
+		return fe.call(w, r, &at, new(api.Routing))
+	}
+	err := fe.readOrCall(w, r, path)
+	if err == nil {
+		return true
+	}
+	if err == errIsCall || object.AsRefusal(err).Reason != object.NotNow { // any other refusal is the method's own to give
+		return false
+	}
+	reply.Problem(w, err)
+	reply.Linger(w, r, err)
+	return true
+}
+
+// readOrCall resolves a path, and answers with what that leads to. It begins again if a service turns out to be of a later release than its rule.
+func (fe *Frontend) readOrCall(w http.ResponseWriter, r *http.Request, path string) error {
+	for range maxResolutions {
+		a := ask{path: path, rawQuery: r.URL.RawQuery, isWrite: !isGetOrHead(r.Method)}
+		err := fe.serveRead(w, r, &a)
+		if err != errIsCall {
+			return err
+		}
+		routing := &api.Routing{Release: a.site.Release.Number}
+		if !fe.call(w, r, &a.site, routing) {
+			return err
+		}
+		if !routing.IsOutdated {
+			return nil
+		}
+		for _, name := range [...]string{"Set-Cookie", reply.HeaderRerouted, reply.HeaderStale} {
+			w.Header().Del(name)
 		}
 	}
-	at := fe.siteAt(r.Host)
+	return errUnsettled
+}
+
+// call hands a request to the service that a site's rules lead it to, and reports whether there is one.
+func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *hosted, routing *api.Routing) bool {
 	if at.Rules() == nil || fe.cfg.Services == nil {
 		return false
 	}
@@ -77,14 +112,15 @@ func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request) (isAnswer
 	target := &url.URL{RawPath: "/-/run/" + called}
 	target.Path, _ = url.PathUnescape(target.RawPath) // the rules have escaped it
 	target.RawQuery = strings.Trim(strings.TrimPrefix(route.Query, "?")+"&"+r.URL.RawQuery, "&")
-	call := *r
+	call := r.WithContext(api.WithRouting(r.Context(), routing))
 	call.URL = target
 	least, _ := reply.MinVersion(first(r.Header, reply.HeaderMinVersion))
 	if least != 0 && least <= (&ask{network: fe.cfg.Network}).highest(first(r.Header, reply.HeaderSeen)) {
 		call.Header = r.Header.Clone()
 		call.Header.Del(reply.HeaderMinVersion) // it is a file's, and the box has reached it
 	}
-	fe.cfg.Services.ServeHTTP(w, &call)
+	fe.cfg.Services.ServeHTTP(w, call)
+	r.Body = call.Body
 	return true
 }
 

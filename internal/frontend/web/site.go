@@ -19,6 +19,8 @@ type hosted struct {
 	site.Site
 	// hostSince is the position since which the host name has stood for this bucket, or for none. settingsSince is Since without the rules.
 	hostSince, settingsSince object.Version
+	// queriesSince is where the record that answers the read's URL may last have changed. It counts in Since.
+	queriesSince object.Version
 	// headersMark stands for the text of _headers, and is empty if there is none.
 	headersMark string
 	// setsEncoding is set if that may give some path a Content-Encoding.
@@ -52,11 +54,21 @@ func (fe *Frontend) siteAt(header string) (s hosted) {
 }
 
 // siteOf is the site at which a read's path is to be understood.
-func (fe *Frontend) siteOf(a *ask) hosted {
-	if a.namesBucket {
-		return hosted{}
+func (fe *Frontend) siteOf(a *ask) (s hosted) {
+	if !a.namesBucket {
+		s = fe.siteAt(a.host)
 	}
-	return fe.siteAt(a.host)
+	if a.mayBeKeptApart(s.Index) {
+		s.queriesSince = fe.cfg.Catalog.Bucket(s.bucketOf(a.path)).QueriesSince
+		s.Since = max(s.Since, s.queriesSince)
+	}
+	return s
+}
+
+// mayBeKeptApart reports whether an origin's answer to a URL may have another record than its key's.
+func (a *ask) mayBeKeptApart(index string) bool {
+	namesIndex := index != "" && strings.HasSuffix(a.path, index)
+	return a.rawQuery != "" || namesIndex || strings.ContainsAny(a.rawPath, "%+;")
 }
 
 // bucketOf is the bucket that a path at the site names.

@@ -86,7 +86,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fe.cfg.Services.ServeHTTP(w, r)
 		return
 	}
-	if mayBeCall(r, path) && fe.callByRule(w, r) {
+	if mayBeCall(r, path) && fe.callByRule(w, r, path) {
 		return
 	}
 	if r.Method != http.MethodOptions && !isRead(r.Method, path) { // those see to it themselves
@@ -113,10 +113,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fe.tellSite(w, r)
 		err = fe.serveListing(w, r, path)
 	case isGetOrHead(r.Method):
-		err = fe.serveRead(w, r, ask{path: path, rawQuery: r.URL.RawQuery})
-		if err == errIsCall && fe.callByRule(w, r) {
-			return
-		}
+		err = fe.readOrCall(w, r, path)
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
 		err = fe.write(w, r, path, false)
 	default:

@@ -59,25 +59,37 @@ func (r *Reader) openInOrder(ctx context.Context, q api.Query, asked question) (
 
 // openUnbacked reads without asking an origin. If the bucket once had one, a reader who may have had its answer to this query keeps that, until the key has a later.
 func (r *Reader) openUnbacked(ctx context.Context, q api.Query) (api.Answer, error) {
-	name := r.nameLastSeen(&q)
-	answer, err := r.openAs(ctx, q, name)
-	if now := r.nameLastSeen(&q); now != name { // a box that was behind catches up only as it reads
+	asked := r.unbackedQuestion(&q)
+	answer, err := r.openWithoutOrigin(ctx, q, asked)
+	if now := r.unbackedQuestion(&q); now != asked { // a box that was behind catches up only as it reads
 		discard(&answer)
-		return r.openAs(ctx, q, now)
+		return r.openWithoutOrigin(ctx, q, now)
 	}
 	return answer, err
 }
 
-func (r *Reader) nameLastSeen(q *api.Query) object.Name {
-	seen := max(q.MinVersion, q.MinPosition)
-	if seen == 0 || q.Version != 0 || q.Asked.Name != q.Name {
-		return q.Name
+// openWithoutOrigin keeps a 404 as new as any that was given while the bucket had an origin.
+func (r *Reader) openWithoutOrigin(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
+	if asked.queriesSince == 0 {
+		return r.cfg.Next.Open(ctx, q)
+	}
+	return r.openInOrder(ctx, q, asked)
+}
+
+func (r *Reader) unbackedQuestion(q *api.Query) question {
+	if q.Version != 0 || q.OnlySettings {
+		return question{name: q.Name}
 	}
 	bucket := r.cfg.Ledger.Bucket(q.Name.Bucket())
-	if bucket.QueriesSince == 0 {
+	return question{name: r.nameLastSeen(q, &bucket), queriesSince: bucket.QueriesSince}
+}
+
+func (r *Reader) nameLastSeen(q *api.Query, bucket *object.Bucket) object.Name {
+	seen := max(q.MinVersion, q.MinPosition)
+	if seen == 0 || q.Asked.Name != q.Name || bucket.QueriesSince == 0 {
 		return q.Name
 	}
-	name := q.Name.WithQuery(targetOf(&bucket, q.Name.Key(), q.Asked.Path, q.Asked.Query))
+	name := q.Name.WithQuery(targetOf(bucket, q.Name.Key(), q.Asked.Path, q.Asked.Query))
 	own, _ := r.cfg.Ledger.Newest(name)
 	plain, _ := r.cfg.Ledger.Newest(q.Name)
 	if own.Version > seen || own.Version <= plain.Version {

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A Routing goes with a call to which a site's rule has led, so that one release's rule runs no later release's module.
+type Routing struct {
+	Release object.Version
+	// IsOutdated is set, in place of an answer, once this box has such a later release. Nothing has run, and the request has its whole body.
+	IsOutdated bool
+}
+
+type routingKey struct{}
+
+// WithRouting attaches a Routing to a call's context.
+func WithRouting(ctx context.Context, r *Routing) context.Context {
+	return context.WithValue(ctx, routingKey{}, r)
+}
+
+// RoutingOf finds a call's Routing. One that no rule has led to has no release.
+func RoutingOf(ctx context.Context) *Routing {
+	if r, ok := ctx.Value(routingKey{}).(*Routing); ok {
+		return r
+	}
+	return new(Routing)
+}
