@@ -16,6 +16,12 @@ import (
 // keptFor is how long a file stays that nobody has written. Without a limit, boxes that are gone would leave theirs until the next reboot.
 const keptFor = 24 * time.Hour
 
+// A machine that runs many short-lived boxes has tens of thousands of files. So one start in each sweepGap looks at them, and dates sweptFile.
+const (
+	sweepGap  = time.Hour
+	sweptFile = "swept"
+)
+
 // Dir returns this user's folder, which it makes if need be.
 func Dir() (string, error) { return dirIn("/dev/shm") }
 
@@ -48,6 +54,12 @@ func removeUnwritten(dir string) {
 	if err != nil {
 		return
 	}
+	marker := filepath.Join(dir, sweptFile)
+	swept, err := os.Stat(marker)
+	if err == nil && folder.ModTime().Sub(swept.ModTime()).Abs() < sweepGap {
+		return
+	}
+	_ = os.WriteFile(marker, nil, 0o600)
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && folder.ModTime().Sub(info.ModTime()) > keptFor {

@@ -1,6 +1,7 @@
 package volatile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -55,13 +56,31 @@ func TestOnlyFilesThatNobodyWritesAreRemoved(t *testing.T) {
 		os.WriteFile(filepath.Join(dir, "fresh"), nil, 0o600),
 		os.WriteFile(filepath.Join(dir, "stale"), nil, 0o600),
 		os.Chtimes(filepath.Join(dir, "stale"), longAgo, longAgo),
+		os.Chtimes(filepath.Join(dir, sweptFile), longAgo, longAgo),
 	} {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	_, err = dirIn(parent)
-	if left, _ := os.ReadDir(dir); err != nil || len(left) != 1 || left[0].Name() != "fresh" {
+	if left, _ := os.ReadDir(dir); err != nil || len(left) != 2 || left[0].Name() != "fresh" || left[1].Name() != sweptFile {
 		t.Errorf("%v is left: %v", left, err)
+	}
+}
+
+func TestAStartThatFollowsAnotherLooksAtNoOtherBoxsFiles(t *testing.T) {
+	parent := inMemory(t)
+	dir, err := dirIn(parent)
+	stale := filepath.Join(dir, "stale")
+	longAgo := time.Now().Add(-2 * keptFor)
+	err = errors.Join(err, os.WriteFile(stale, nil, 0o600), os.Chtimes(stale, longAgo, longAgo))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := dirIn(parent); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(stale); err != nil {
+		t.Errorf("the folder was swept again: %v", err)
 	}
 }
