@@ -85,7 +85,7 @@ var (
 	offerNames   = series(shopBucket+"/offer/%d", 4)
 	copiedNames  = series(copiedBucket+"/source/%d", 3)
 	appNames     = []string{appIndex, "app/main.js", "app/style.css", "app/mid/logo"}
-	allNames     = slices.Concat(hotNames, slowNames, coldNames, deletedNames, racedNames, offerNames, copiedNames, []string{shopIndex}, stoodNames, pinnedNames, appNames)
+	allNames     = slices.Concat(hotNames, slowNames, coldNames, deletedNames, racedNames, offerNames, copiedNames, []string{shopIndex}, stoodNames, unpinnedNames, appNames)
 )
 
 // sizes gives the least and greatest size of a name's contents.
@@ -497,6 +497,9 @@ func (t *trial) nextApp(last map[string]int, d dice) map[string]int {
 func (t *trial) deployer() func(dice) {
 	files := maps.Clone(t.firstApp)
 	return func(d dice) {
+		if d.chance(0.2) {
+			t.abandonRollback(d)
+		}
 		if d.chance(0.05) {
 			t.rollBackOddly(t.writerBox(d))
 		} else if d.chance(0.3) {

@@ -24,6 +24,9 @@ const (
 // movedFolder has names that the origin redirects or hasn't got, until a publisher writes them.
 const movedFolder = mirrorBucket + "/moved/"
 
+// originsCookie is what the origin sets with some answers. No reader may get it.
+const originsCookie = "origins-session"
+
 // An origin is the server behind mirrorBucket. It speaks HTTP by hand, so that it can die in mid-answer.
 type origin struct {
 	url   string
@@ -35,7 +38,7 @@ type origin struct {
 type originFile struct {
 	data     []byte
 	framing  string
-	private  bool
+	headers  string
 	moved    bool
 	diesAt   int // the bytes after which its first answer is cut short, or 0
 	answered bool
@@ -80,9 +83,7 @@ func (o *origin) answer(conn net.Conn) {
 		return
 	}
 	head := "HTTP/1.1 200 OK\r\nConnection: close\r\n"
-	if file.private {
-		head += "Cache-Control: private\r\n"
-	}
+	head += file.headers
 	var before, after string
 	switch file.framing {
 	case byLength:
@@ -119,13 +120,17 @@ func (o *origin) take(name, method string) (originFile, bool) {
 func (t *trial) stockOrigin(d dice) {
 	name := fmt.Sprint(mirrorBucket, pick(d, []string{"/", "/mid/"}), t.serial.Add(1))
 	whole := t.library.make(name, sizeOf(name, d))
-	file := &originFile{data: whole.data, framing: pick(d, []string{byLength, byChunks, byClose}), private: d.chance(0.1)}
+	file := &originFile{data: whole.data, framing: pick(d, []string{byLength, byChunks, byClose})}
 	if d.chance(0.4) {
 		file.diesAt = len(whole.data) / 3
 		t.library.makePart(whole, file.diesAt)
 	}
 	read := Op{Kind: "pull", Name: name, Framing: file.framing}
-	if !file.private {
+	const setCookie = "Set-Cookie: " + originsCookie + "=1\r\n"
+	if d.chance(0.2) {
+		file.headers = pick(d, []string{"Cache-Control: private\r\n", setCookie})
+	} else {
+		file.headers = pick(d, []string{"", "", setCookie + "Cache-Control: public\r\n", setCookie + "Cache-Control: s-maxage=600\r\n"})
 		read.Want = whole.id
 	}
 	t.origin.mu.Lock()

@@ -16,7 +16,7 @@ type token struct {
 	ID    string `json:"access_key"`
 }
 
-// An impostor publishes with a token that may not: an observer's, a signer's, another bucket's, or one revoked 10 s before.
+// An impostor publishes with a token that may not: an observer's, a signer's, another bucket's, or one that has just been revoked.
 func (t *trial) impostor(d dice) {
 	asked := pick(d, []map[string]any{
 		{"role": "observer"},
@@ -32,7 +32,6 @@ func (t *trial) impostor(d dice) {
 		if t.net.ask(t.writerBox(d), "DELETE", "/v1/tokens/"+made.ID, nil, nil)/100 != 2 {
 			return
 		}
-		time.Sleep(visibleIn * time.Second)
 	}
 	op := t.put(fmt.Sprint(plainBucket, "/misused/", t.serial.Add(1)), d)
 	op.Kind = "misuse"
@@ -40,7 +39,7 @@ func (t *trial) impostor(d dice) {
 	t.do(op, t.publisherBox(d), extras{token: made.Token})
 }
 
-// A straggler sends all but the last byte of a put, has the same box revoke its token, and then sends that byte.
+// A straggler sends all but the last byte of a put, has any box revoke its token, and then sends that byte.
 func (t *trial) straggler(d dice) {
 	b := t.publisherBox(d)
 	var made token
@@ -61,7 +60,7 @@ func (t *trial) straggler(d dice) {
 	t.begin(op, b)
 	fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", op.Name, made.Token, len(data), data[:last])
 	sleep(d, 0.1, 1)
-	if t.net.ask(b, "DELETE", "/v1/tokens/"+made.ID, nil, nil)/100 != 2 {
+	if t.net.ask(t.writerBox(d), "DELETE", "/v1/tokens/"+made.ID, nil, nil)/100 != 2 {
 		return
 	}
 	conn.Write(data[last:])

@@ -13,14 +13,14 @@ const (
 	byReadersKey    = "reader" // an observer's, which may not publish
 )
 
-// pinnedBucket has --pinned-ranges.
-const pinnedBucket = "pinned"
+// unpinnedBucket has --pinned-ranges=false.
+const unpinnedBucket = "unpinned"
 
 var (
 	// stoodNames are replaced in turn, each after more than a minute.
 	stoodNames = series(plainBucket+"/stood/%d", 8)
-	// Only the first of pinnedNames is ever replaced.
-	pinnedNames = series(pinnedBucket+"/%d", 2)
+	// Only the first of unpinnedNames is ever replaced.
+	unpinnedNames = series(unpinnedBucket+"/%d", 2)
 )
 
 // An s3Key signs requests.
@@ -45,7 +45,7 @@ func signedRange(name string, d dice) *Op {
 	return op
 }
 
-// A replacer overwrites a version that has stood for a minute, and asks for signed ranges of it until well after they are due again.
+// A replacer overwrites a version that has stood for a minute, and asks for signed ranges of it while the news spreads.
 func (t *trial) replacer() func(dice) {
 	const askedFor = 10 * time.Second
 	turn := 0
@@ -61,9 +61,9 @@ func (t *trial) replacer() func(dice) {
 	}
 }
 
-// A ranger asks for signed ranges in the bucket that pins them, and of names that change too often to have stood for a minute.
+// A ranger asks for signed ranges in the bucket that doesn't pin them, and of names that change often or never.
 func (t *trial) ranger(d dice) {
-	op := signedRange(pick(d, slices.Concat(pinnedNames, hotNames[:2])), d)
+	op := signedRange(pick(d, slices.Concat(unpinnedNames, hotNames[:2], coldNames[:2])), d)
 	if d.chance(0.2) {
 		saved := t.anySaved(d)
 		if isPaid(saved.Name) {
@@ -78,7 +78,7 @@ func (t *trial) ranger(d dice) {
 
 // A mover publishes, and at once reads the name with its own key at another box, as a tool does before it deletes a source.
 func (t *trial) mover(d dice) {
-	put := t.put(pick(d, slices.Concat(slowNames[:4], deletedNames[:2], pinnedNames[:1])), d)
+	put := t.put(pick(d, slices.Concat(slowNames[:4], deletedNames[:2], unpinnedNames[:1])), d)
 	read := &Op{Kind: pick(d, []string{"get", "head"}), Name: put.Name, S3: true, Signer: byPublishersKey}
 	b := t.writerBox(d)
 	other := t.readerBox(d)

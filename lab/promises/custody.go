@@ -77,6 +77,44 @@ func (t *trial) keptCopies() map[int][]*box {
 	return keepers
 }
 
+// isOnTrustedBox looks for a content in floor/, in kept/, and in floor/ again, since a file may be renamed between them.
+func (t *trial) isOnTrustedBox(id int) bool {
+	inFloor, uploads := t.disks.isInTrustedFloor(id)
+	if inFloor {
+		return true
+	}
+	for _, b := range t.trustedBoxes {
+		for upload := range uploads {
+			paths, _ := filepath.Glob(filepath.Join(b.DataDir, "kept", upload+"*"))
+			for _, path := range paths {
+				if data, _ := os.ReadFile(path); t.library.ofDigest(sha256.Sum256(data)) == id {
+					return true
+				}
+			}
+		}
+	}
+	inFloor, _ = t.disks.isInTrustedFloor(id)
+	return inFloor
+}
+
+// isInTrustedFloor also gives the ids of the content's uploads, on any box.
+func (d *disks) isInTrustedFloor(id int) (found bool, uploads map[string]bool) {
+	d.mark(0)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	uploads = map[string]bool{}
+	for b, files := range d.files {
+		for path, content := range files {
+			if content == id {
+				upload, _, _ := strings.Cut(filepath.Base(path), ".")
+				uploads[upload] = true
+				found = found || !b.Ordinary
+			}
+		}
+	}
+	return found, uploads
+}
+
 func (t *trial) recordKeptCopies() {
 	for id, keepers := range t.keptCopies() {
 		for _, b := range keepers {

@@ -69,7 +69,7 @@ var rules = []rule{
 	{name: "listed", promises: "P38 P50", says: "a listing that succeeds lacks nothing that is 10 s old"},
 	{name: "command", promises: "P47 P50", says: "get and watch hand over whole versions, and never go backwards"},
 	{name: "quota", promises: "P42", says: "a bucket stays within its quota, and a box within its disk"},
-	{name: "room", promises: "P54", says: "507 only if the quota is used, or no three boxes have room"},
+	{name: "room", promises: "P54", says: "507 only if the quota is used, or no floor or no trusted box has room"},
 	{name: "service", promises: "P43", says: "the module named runs, and reads exact bytes, marked if old"},
 	{name: "forward-service", promises: "P43", says: "never backwards, in a service or in what it reads"},
 	{name: "confined", promises: "P43", says: "a service sees only its bucket"},
@@ -90,13 +90,13 @@ var rules = []rule{
 	{name: "unfooled", promises: "P51", says: "a thief makes no other box seem fresh, or deny a name"},
 	{name: "held", promises: "P58", says: "a read that prefers to wait is not refused sooner"},
 	{name: "position", promises: "P63", says: "a listing has every version up to its position"},
-	{name: "fenced", promises: "P67", says: "an abandoned put replaces nothing that was committed after its client left"},
+	{name: "fenced", promises: "P67", says: "an abandoned put or release replaces nothing that was committed after its client left"},
 	{name: "confirmed", promises: "P69", says: "a publisher's signed read is current, or refused"},
-	{name: "unspliced", promises: "P70", says: "a bare signed range gets 412 after an overwrite, or if pinned, and only then"},
+	{name: "unspliced", promises: "P70", says: "a bare signed range gets 412 if the name has had another version, and only then"},
 	{name: "dated", promises: "P71", says: "each version has one S3 date, later than the one before"},
 	{name: "jar", promises: "P73", says: "a client's cookies fit in 8 KB"},
 	{name: "seats", promises: "P74", says: "a network that takes writes has three to five voters"},
-	{name: "keepers", promises: "P75", says: "in the end trusted boxes in two sites have each version"},
+	{name: "keepers", promises: "P75", says: "a trusted box has each acknowledged put, and in the end two sites do"},
 	{name: "adopted", promises: "P65", says: "lost+found is private, and has only uploads of unknown fate, once each"},
 	{name: "queried", promises: "P76", says: "each query gets the origin's answer to it, until a purge or a write covers all"},
 	{name: "metered", promises: "P88", says: "a metered site gets no new version's floor copy while others have room"},
@@ -119,14 +119,13 @@ const (
 	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
 	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
 	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
-	limitTwoVoters  = "GUARANTEES, assumptions: revocations can leave two voters"
 	limitSample     = "design/custody: in a large network, 507 goes by a sample"
 
 	// No system could avoid these, so they alone don't change the exit status.
 	cantKnowOf404  = "GUARANTEES 3, and unavoidable: the client threw away the ETag of a 404"
 	cantKnowClient = "GUARANTEES 3, and unavoidable: the client sent nothing to go by"
 	cantFinish     = "GUARANTEES 2, and unavoidable: the copies went out of reach, or were released, during the transfer"
-	cantJoin       = "reference/s3, and unavoidable: a download sent no If-Match, and each range was rightly answered"
+	cantJoin       = "reference/s3, and unavoidable: an unsigned download sent no If-Match, and each range was rightly answered"
 )
 
 func unavoidable(under string) bool {

@@ -41,6 +41,29 @@ func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
 	}
 }
 
+// judgeAbandonedReleases relies on the load: one client makes the releases, in turn. So one that nobody was told of needs an
+// unanswered order of its own, which was left after the acknowledged release before it had begun.
+func (j *judge) judgeAbandonedReleases(releases []*version) {
+	orders := j.ordersInDoubt()
+	since := 0.0
+	for i, v := range releases {
+		if v.writer != nil {
+			since = v.began()
+			continue
+		}
+		by := never
+		for _, later := range releases[i:] {
+			by = min(by, later.acked)
+		}
+		k := slices.IndexFunc(orders, func(op *Op) bool { return op.T1 > since && op.T0 < by })
+		if !j.holds("fenced", k >= 0) {
+			j.failAt("fenced", broken, since, "release %d replaced one that began after its client had left", v.number)
+			continue
+		}
+		orders = slices.Delete(orders, k, k+1)
+	}
+}
+
 // begunAfter finds a write that began after that time, and yet comes before a version in the ledger. So the version was committed later still.
 func begunAfter(at float64, v *version, numbered []*Op) *Op {
 	if v.acked <= at {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 )
@@ -13,11 +12,10 @@ import (
 func (j *judge) judgeCustody() {
 	for _, op := range j.Ops {
 		if op.Kind == "voters" && op.acked() && !j.holds("seats", len(op.Boxes) >= 3 && len(op.Boxes) <= 5) {
-			under := broken
-			if len(op.Boxes) == 2 && j.wasTrustedBoxRevoked(op.T0) {
-				under = limitTwoVoters
-			}
-			j.fail("seats", under, op, "it had just taken a publish, and the voters are %v", op.Boxes)
+			j.fail("seats", broken, op, "it had just taken a publish, and the voters are %v", op.Boxes)
+		}
+		if op.UnkeptAt != 0 {
+			j.judgeUnkept(op)
 		}
 	}
 	for i, op := range j.adoptions {
@@ -26,19 +24,15 @@ func (j *judge) judgeCustody() {
 	j.judgeKeepers()
 }
 
-func (j *judge) wasTrustedBoxRevoked(by float64) bool {
-	return slices.ContainsFunc(j.Faults, func(f *Fault) bool {
-		return f.Kind == "retired" && f.Note == revokedNote && f.T0 < by && slices.Contains(j.Setup.Trusted, f.Box)
+// judgeUnkept forgives only what was released, or may have been destroyed by the check, before it was looked for.
+func (j *judge) judgeUnkept(put *Op) {
+	const destroyedIn = 1 // second
+	destroyed := slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+		return slices.Contains([]string{"wipe", "old", "rot"}, f.Kind) && f.T0 <= put.UnkeptAt && put.T0 <= f.T1+destroyedIn
 	})
-}
-
-// mayBeOfUnknownFate is whether a holder may be left with a whole upload, and no word of what became of it.
-// After a 4xx nothing may be published, even in lost+found. A 507 may be, but only if a fault kept the refusal from a holder.
-func (j *judge) mayBeOfUnknownFate(put *Op) bool {
-	if put.Status == http.StatusInsufficientStorage {
-		return !j.calm(span{put.T0, put.T1 + visibleIn})
+	if v := j.versionOf(put); v != nil && v.doomed > put.UnkeptAt && !destroyed {
+		j.fail("keepers", broken, put, "no trusted box had its bytes")
 	}
-	return !put.refused()
 }
 
 // judgeAdopted allows an upload of unknown fate that no version is left without. Like a version, it must end on three boxes.
@@ -52,7 +46,7 @@ func (j *judge) judgeAdopted(op *Op, earlier []*Op) {
 		j.fail("adopted", broken, op, "it can't be read, or has no upload of that name. %s", op.Flaw)
 	case slices.ContainsFunc(earlier, func(o *Op) bool { return o.Got == op.Got && o.Upload == op.Upload }):
 		j.fail("adopted", broken, op, "it is there twice")
-	case put != nil && (put.Torn || put.Garbled != "" || !j.mayBeOfUnknownFate(put)):
+	case put != nil && (put.Torn || put.Garbled != "" || put.refused()):
 		j.fail("adopted", broken, op, "op %d was torn, garbled or refused, with %d", put.ID, put.Status)
 	case !hasJudgedFloor(op.Name):
 	case put != nil && j.versionOf(put) != nil && len(j.copies[op.Got]) == 0:

@@ -74,6 +74,8 @@ func ruleOfPull(op *Op, withNoQuery string) string {
 
 func (j *judge) judgePull(op *Op) {
 	switch rule := ruleOfPull(op, "origin"); {
+	case op.Session:
+		j.fail(rule, broken, op, "it has the origin's cookie")
 	case j.holds(rule, op.Status != 404 && (!op.hasBytes() || op.Got == op.Want)):
 	case op.Status == 404:
 		j.fail(rule, broken, op, "the origin has it")

@@ -77,7 +77,8 @@ func (j *judge) judgeNoRoom(op *Op) {
 			roomy = append(roomy, box)
 		}
 	}
-	if j.holds("room", !j.isFloor(roomy)) {
+	hasKeeper := len(j.Setup.Trusted) == 0 || slices.ContainsFunc(roomy, func(box string) bool { return slices.Contains(j.Setup.Trusted, box) })
+	if j.holds("room", !j.isFloor(roomy) || !hasKeeper) {
 		return
 	}
 	under := j.late(during)

@@ -8,12 +8,6 @@ import (
 	"strings"
 )
 
-// The contract's times for ranges, in seconds.
-const (
-	rangesRefusedFor = 8
-	stoodFor         = 60
-)
-
 // judgeConfirmed holds a publisher's signed read to every write that was acknowledged before it began. No fault excuses it.
 func (j *judge) judgeConfirmed(op *Op) {
 	number, ok := shows(op)
@@ -47,24 +41,13 @@ func (j *judge) judgeRange(op *Op) {
 	if !isBareRange(op) || op.Status != 412 && !op.hasBytes() {
 		return
 	}
-	isPinned := strings.HasPrefix(op.Name, pinnedBucket+"/")
 	versions := j.versions[op.Name]
-	isDue := false
-	mayBeDue := false
-	for i := 1; i < len(versions); i++ {
-		old := versions[i-1]
-		v := versions[i]
-		if v.began() > op.T1 {
-			continue
-		}
-		isJustAfter := v.began()-old.acked > stoodFor && op.T1 < v.began()+rangesRefusedFor
-		isDue = isDue || v.number == op.Version && (isPinned || isJustAfter && !old.deleted)
-		mayBeDue = mayBeDue || isPinned || v.acked-old.began() >= stoodFor && op.T0 <= v.acked+rangesRefusedFor
-	}
+	mayBeDue := !strings.HasPrefix(op.Name, unpinnedBucket+"/") && len(versions) > 1 && versions[1].began() <= op.T1
+	isDue := mayBeDue && (op.Version > versions[0].number || versions[1].acked < op.T0 && !op.Stale)
 	if op.hasBytes() && !j.holds("unspliced", !isDue) {
-		j.fail("unspliced", broken, op, "the range may have been meant for the version before; the box's clock is off by %d s", j.skew(op.Box, op.T0))
+		j.fail("unspliced", broken, op, "the range may have been meant for another version")
 	} else if op.Status == 412 && !j.holds("unspliced", mayBeDue) {
-		j.fail("unspliced", broken, op, "no version that had stood for a minute was replaced in the last 8 s; the box's clock is off by %d s", j.skew(op.Box, op.T0))
+		j.fail("unspliced", broken, op, "the name has had no other version, or its bucket doesn't pin ranges")
 	}
 }
 

@@ -84,7 +84,7 @@ func (j *judge) judgeListing(op *Op) {
 	}
 }
 
-// judgeJoin requires a download that ended well to be all of the version of its HEAD. With no If-Match that is the client's own work.
+// judgeJoin requires a download that ended well to be all of the version of its HEAD. With no If-Match and no signature that is the client's own work.
 func (j *judge) judgeJoin(op *Op) {
 	if !op.Whole {
 		return
@@ -92,7 +92,7 @@ func (j *judge) judgeJoin(op *Op) {
 	isOfOne := slices.Min(op.Parts) == slices.Max(op.Parts)
 	if v := j.version(op.Name, op.Parts[0]); !j.holds("joined", op.Got > 0 && isOfOne && (v == nil || v.content == op.Got)) {
 		under := broken
-		if op.Bare && !isOfOne {
+		if op.Bare && op.Signer == "" && !isOfOne {
 			under = cantJoin
 		}
 		j.fail("joined", under, op, "the HEAD and the ranges were of versions %v, and the file is content %d (-1 was never published)", op.Parts, op.Got)

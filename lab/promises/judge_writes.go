@@ -181,9 +181,10 @@ func (j *judge) judgeReleases() {
 			j.fail("release", broken, op, "that release is missing, or its index is not content %d", want)
 		}
 	}
-	if !j.holds("release", unexplained(releases) <= j.ordersInDoubt()) {
-		j.failAt("release", broken, j.end.T1, "%d releases were acknowledged to nobody, and only %d orders were in doubt", unexplained(releases), j.ordersInDoubt())
+	if !j.holds("release", unexplained(releases) <= len(j.ordersInDoubt())) {
+		j.failAt("release", broken, j.end.T1, "%d releases were acknowledged to nobody, and only %d orders were in doubt", unexplained(releases), len(j.ordersInDoubt()))
 	}
+	j.judgeAbandonedReleases(releases)
 	for _, release := range releases {
 		files := cmp.Or(deployOf[release.content], &Op{}).Files
 		for _, name := range slices.Sorted(maps.Keys(files)) {
@@ -215,13 +216,13 @@ func unexplained(releases []*version) (count int) {
 	return count
 }
 
-func (j *judge) ordersInDoubt() (count int) {
+func (j *judge) ordersInDoubt() (orders []*Op) {
 	for _, op := range j.Ops {
 		if (op.Kind == "deploy" || op.Kind == "rollback") && !op.acked() && !op.refused() {
-			count++
+			orders = append(orders, op)
 		}
 	}
-	return count
+	return orders
 }
 
 // filesOf gives the contents that an acknowledged deploy or rollback made a release of.

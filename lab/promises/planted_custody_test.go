@@ -64,7 +64,7 @@ var custodyPlants = []plant{
 	planted("adopted", broken, "it is there twice", adopts(503, usual, orphan, orphan)),
 	planted("adopted", broken, "it was refused", adopts(412, usual, orphan)),
 	planted("adopted", broken, "or found no room, with no fault", adoptsFrom(250, 507, usual, orphan)),
-	planted("adopted", broken, "it found no room in a cut, and is on two boxes", adopts(507, usual[:2], orphan)),
+	planted("adopted", broken, "or in a cut", adopts(507, usual, orphan)),
 	planted("adopted", broken, "it is a version", adopts(201, usual, orphan)),
 	planted("adopted", broken, "anybody can read it", adopts(503, usual, Op{Status: 200, Got: 30, Upload: "30", Shared: true})),
 	planted("adopted", broken, "it has nobody's bytes", adopts(503, nil, Op{Status: 200, Got: wrongBytes})),
@@ -72,9 +72,12 @@ var custodyPlants = []plant{
 	planted("keepers", broken, "one trusted box has a version", keeps()),
 	planted("keepers", broken, "or has it twice", keeps("a0")),
 	planted("keepers", broken, "or an ordinary box keeps the second", keeps("b1")),
+	planted("keepers", broken, "none has it at the acknowledgement", func(p *planter) {
+		p.write(300, Op{Kind: "put", Name: "main/y", Version: 30, Sent: 30, UnkeptAt: 300.2}, usual...)
+	}),
 	planted("seats", broken, "two voters", seats("a0", "b0")),
 	planted("seats", broken, "or two after a drain", seatsAfter("", "a0", "b0")),
-	planted("seats", limitTwoVoters, "two after a revocation", seatsAfter(revokedNote, "a0", "b0")),
+	planted("seats", broken, "two after a revocation", seatsAfter(revokedNote, "a0", "b0")),
 	planted("seats", broken, "or one", seatsAfter(revokedNote, "a0")),
 	planted("seats", broken, "six", seats("a0", "a1", "b0", "b1", "c0", "c1")),
 	planted("synced", broken, "an order is acknowledged from two disks", asks("order-syncs", "traced", Op{Logged: usual[:2]})),
@@ -82,11 +85,10 @@ var custodyPlants = []plant{
 
 func TestRightCustodyIsNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
-		"an unanswered upload is adopted":    adopts(503, usual, orphan),
-		"or one that found no room in a cut": adopts(507, usual, orphan),
-		"a floor copy and a kept one":        keeps("b0"),
-		"a box is lent one record":           showsAndForgets(201, served(20).stale()),
-		"three voters":                       seats(usual...),
-		"an order is on three disks":         asks("order-syncs", "traced", Op{Logged: usual}),
+		"an unanswered upload is adopted": adopts(503, usual, orphan),
+		"a floor copy and a kept one":     keeps("b0"),
+		"a box is lent one record":        showsAndForgets(201, served(20).stale()),
+		"three voters":                    seats(usual...),
+		"an order is on three disks":      asks("order-syncs", "traced", Op{Logged: usual}),
 	})
 }

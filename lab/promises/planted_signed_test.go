@@ -35,6 +35,18 @@ func abandons(sent Op, laterAt float64, listing map[uint64]int) func(*planter) {
 	}
 }
 
+// leavesRollback has a client hang up on a rollback, which becomes release 30. The deploy before that release begins at 7 s.
+func leavesRollback(at float64) func(*planter) {
+	return func(p *planter) {
+		p.ask(at, "b0", "rollback", appBucket, Op{Hurried: true})
+		for _, op := range p.Ops {
+			if op.Kind == "versions" && isApp(op.Name) {
+				op.Listing[30] = op.Listing[10]
+			}
+		}
+	}
+}
+
 func dated(first, second int64) Op {
 	return Op{Status: 200, S3: true, Listing: map[uint64]int{1: 1, 2: 2}, Dates: map[uint64]int64{1: first, 2: second}}
 }
@@ -55,14 +67,10 @@ var signedPlants = []plant{
 	}),
 	planted("old-served", broken, "a publisher gets 500 in a cut", answers(150, "main/x", Op{Status: 500}.signed(byPublishersKey, ""))),
 	planted("old-served", broken, "a read-only key is refused in a cut", answers(150, "main/x", unavailable.signed(byReadersKey, ""))),
-	planted("unspliced", broken, "a range is served 7 s after an overwrite", overwrites("main/y", 230, 7, servedRange)),
-	planted("unspliced", broken, "or is refused after 9 s", overwrites("main/y", 230, 9, refusedRange)),
-	planted("unspliced", broken, "or though the version had stood for 50 s", overwrites("main/y", 250, 1, refusedRange)),
-	planted("unspliced", broken, "a bucket that pins ranges serves one", overwrites(pinnedNames[0], 299, 100, servedRange)),
-	planted("unspliced", broken, "or refuses one of a name's only version", func(p *planter) {
-		p.put(300, pinnedNames[0], 30, usual...)
-		p.get(320, "c1", pinnedNames[0], refusedRange)
-	}),
+	planted("unspliced", broken, "a range is served long after an overwrite", overwrites("main/y", 299, 100, servedRange)),
+	planted("unspliced", broken, "or just after, of the old version and unmarked", overwrites("main/y", 230, 1, served(30).signed(byReadersKey, laterPart))),
+	planted("unspliced", broken, "or is refused of a name's only version", overwrites("main/y", 230, -5, refusedRange)),
+	planted("unspliced", broken, "or by a bucket that doesn't pin ranges", overwrites(unpinnedNames[0], 230, 1, refusedRange)),
 	planted("visible", broken, "a first part is refused", overwrites("main/y", 230, 1, Op{Status: 412}.signed(byReadersKey, "bytes=0-99"))),
 	planted("visible", broken, "or an unsigned range", overwrites("main/y", 230, 1, Op{Status: 412}.signed("", laterPart))),
 	planted("dated", broken, "two versions share a date", asksAt(50, "list", "main/x", dated(5, 5))),
@@ -70,6 +78,8 @@ var signedPlants = []plant{
 
 	planted("fenced", broken, "an abandoned put undoes a later one", abandons(Op{Hurried: true}, 300.2, map[uint64]int{40: 31, 41: 30})),
 	planted("fenced", broken, "or one that timed out does", abandons(Op{Err: "timeout"}, 302, map[uint64]int{40: 31, 41: 30})),
+	planted("fenced", broken, "an abandoned rollback undoes a later deploy", leavesRollback(6.5)),
+	planted("origin", broken, "an origin's cookie is passed on", asks("pull", "mirror/1", Op{Status: 200, Got: 40, Want: 40, Session: true})),
 	planted("jar", broken, "cookies outgrow a proxy's header", answers(50, "main/x", Op{Status: 200, Version: 2, Got: 2, Cookies: 100, JarBytes: jarBytes + 1})),
 	planted("old-served", broken, "139 cookies are refused in a cut", answers(150, "main/x", Op{Status: 503, Cookies: fullJar - 1}.by("cookie"))),
 	planted("old-served", limitCookie, "or 140", answers(150, "main/x", Op{Status: 503, Cookies: fullJar}.by("cookie"))),
@@ -81,10 +91,9 @@ func TestRightAnswersToSignedReadsAndAbandonedWritesAreNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
 		"a publisher is refused in a cut":                answers(150, "main/x", unavailable.signed(byPublishersKey, "")),
 		"a read-only key gets the old version there":     answers(150, "main/x", served(2).stale().signed(byReadersKey, "")),
-		"a range is refused 7 s after an overwrite":      overwrites("main/y", 230, 7, refusedRange),
-		"and served after 9 s":                           overwrites("main/y", 230, 9, servedRange),
-		"or at once, if the version had stood for 50 s":  overwrites("main/y", 250, 1, servedRange),
-		"a bucket that pins ranges refuses one":          overwrites(pinnedNames[0], 299, 100, refusedRange),
+		"a range is refused after an overwrite":          overwrites("main/y", 299, 100, refusedRange),
+		"but not by a bucket that doesn't pin ranges":    overwrites(unpinnedNames[0], 230, 1, servedRange),
+		"an abandoned rollback is the last release":      leavesRollback(8),
 		"dates rise, and stay":                           asksAt(50, "list", "main/x", dated(5, 6), dated(5, 6)),
 		"an abandoned put comes first":                   abandons(Op{Hurried: true}, 300.2, map[uint64]int{39: 30, 40: 31}),
 		"or last, if the other began before it was left": abandons(Op{Err: "timeout", T1: 305}, 302, map[uint64]int{40: 31, 41: 30}),

@@ -132,6 +132,7 @@ var toolPlants = []plant{
 		p.ask(400, "c1", "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{20, 30, 30}, Got: 30})
 	}),
 	planted("joined", broken, "or its HEAD's bytes under a later number", asksAt(199, "join", "main/x", Op{Status: 200, S3: true, Parts: []uint64{2, 20, 20}, Got: 2, T1: 203})),
+	planted("joined", broken, "a signed one is spliced", asks("join", "main/x", Op{Status: 200, Bare: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes}.signed(byReadersKey, ""))),
 	planted("joined", cantJoin, "one with no If-Match is spliced", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes})),
 	planted("joined", broken, "or is wrong, though all of one version", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{2, 2, 2}, Got: wrongBytes})),
 	planted("position", broken, "a stale listing lacks what its position covers", asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1}})),

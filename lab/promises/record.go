@@ -112,6 +112,8 @@ type Op struct {
 	Boxes    []string         `json:",omitempty"` // that were named as ready, or had synced a put's bytes
 	Logged   []string         `json:",omitempty"` // and those that had then synced their ledgers
 	Counted  int              `json:",omitempty"` // how many more reads top gave the second time
+	UnkeptAt float64          `json:",omitempty"` // when no trusted box was found to have an acknowledged put
+	Session  bool             `json:",omitempty"` // it had the origin's cookie
 	etag     string
 	date     string
 	cookies  []*http.Cookie

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -154,6 +155,7 @@ func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 	caching := header.Get("Cache-Control")
 	op.Shared = op.Link != "" && !strings.Contains(caching, "private") && !strings.Contains(caching, "no-store")
 	op.cookies = response.Cookies()
+	op.Session = slices.ContainsFunc(op.cookies, func(c *http.Cookie) bool { return c.Name == originsCookie })
 	switch {
 	case op.Status >= 400:
 		examineRefusal(op, header, body)
@@ -255,6 +257,9 @@ func (t *trial) do(op *Op, b *box, x extras) *Op {
 func (t *trial) keep(op *Op) *Op {
 	if op.Kind == "put" && op.acked() {
 		t.disks.mark(op.ID)
+		if hasJudgedFloor(op.Name) && !isLive(op.Name) && !t.isOnTrustedBox(op.Sent) {
+			op.UnkeptAt = t.rec.now()
+		}
 		t.library.get(op.Sent).kept.Store(true)
 		if !isLive(op.Name) && op.Name != countedName {
 			t.mu.Lock()
@@ -339,6 +344,22 @@ func (t *trial) rollBackOddly(b *box) {
 		response.Body.Close()
 	}
 	t.keepRelease(op, out)
+}
+
+// abandonRollback asks a box that may be paused for a rollback, and hangs up.
+func (t *trial) abandonRollback(d dice) {
+	b := pick(d, t.trustedBoxes)
+	conn, err := b.dial()
+	if err != nil {
+		return
+	}
+	op := &Op{Kind: "rollback", Name: appBucket, Hurried: true}
+	t.begin(op, b)
+	conn.SetDeadline(time.Now().Add(3 * time.Second))
+	fmt.Fprintf(conn, "POST /-/rollback/%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", appBucket, t.net.Token)
+	sleep(d, 0, pick(d, []float64{0.01, 0.1, 1}))
+	conn.Close()
+	t.keepRelease(op, nil)
 }
 
 // keepRelease records an order, which was acknowledged if its answer names a release.

@@ -129,7 +129,7 @@ func (t *trial) stock() error {
 		t.net.ask(b, "PATCH", "/v1/buckets/"+shopBucket, map[string]any{"hosts": []string{shopHost}, "fallback": "index.html"}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+mirrorBucket, map[string]any{"origin": t.origin.url}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+ruledBucket, map[string]any{"hosts": []string{ruledHost}}, nil)/100 == 2 &&
-		t.net.ask(b, "PATCH", "/v1/buckets/"+pinnedBucket, map[string]any{"pinned_ranges": true}, nil)/100 == 2 &&
+		t.net.ask(b, "PATCH", "/v1/buckets/"+unpinnedBucket, map[string]any{"pinned_ranges": false}, nil)/100 == 2 &&
 		t.net.ask(b, "PATCH", "/v1/buckets/"+liveBucket, map[string]any{"expire_after_ms": liveLease * 1000}, nil)/100 == 2 &&
 		t.makeReadersKey(b) &&
 		t.giveRidersRanges(b) &&
