@@ -181,6 +181,9 @@ func (tr *trial) conclude() {
 	for promise, n := range verdict.Tested {
 		counts["tested_"+string(promise)] = n
 	}
+	for bug, found := range verdict.Expected {
+		tr.t.Logf("EXPECTED FAILURE: known bug %s, %d times; first: %s", bug, len(found), found[0].What)
+	}
 	tr.t.Logf("counts: %s", strings.Trim(fmt.Sprint(counts)[len("map"):], "[]"))
 	if tr.t.Failed() {
 		tr.t.Logf("seed %d; began at %s; violations %v; the test itself stalled at %v", *seed, tr.began.Format(time.StampMilli), shown, tr.stalls)

@@ -84,8 +84,10 @@ func (j *judge) buckets() {
 func (j *judge) owed(v *Visit) {
 	j.candid(&v.Read)
 	j.caughtUp(&v.Read)
-	// A compressed form has holders of its own, which the record lacks, and a fault may take those away in mid-answer.
-	if !v.Broken || v.Encoding == "" || j.calm(Span{v.From - VisibleIn, v.To}) {
+	// A compressed form has holders of its own, which the record lacks. A new fault may take those away in mid-answer.
+	during := Span{v.From - VisibleIn, v.To}
+	isNew := func(o Outage) bool { return during.has(o.From) }
+	if !v.Broken || v.Encoding == "" || !slices.ContainsFunc(j.Outages, isNew) {
 		j.visible(&v.Read)
 	}
 }

@@ -13,7 +13,7 @@ func (r *Read) toldAbsent() bool { return r.Method == Call && r.Status == http.S
 func (j *judge) lastDeletion(r *Read) (version uint64) {
 	for _, w := range j.writes[r.Name] {
 		switch {
-		case w.Kind == Put || w.Refused() || w.From > r.To:
+		case !j.mayDelete(w, 1) || w.From > r.To:
 		case w.Acknowledged():
 			version = max(version, w.Version)
 		default:

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -29,41 +28,40 @@ func (j *judge) findCookieReads() {
 	}
 }
 
-// cookieRulesOut reports whether what a client's cookie has seen may keep a box from giving it the version due.
+// cookieRulesOut reports whether a client has seen a later version of a name than the one due, or a later release.
 func (j *judge) cookieRulesOut(r *Read, due *Write) bool {
-	if r.Memory != Cookies {
-		return false
-	}
-	seen := j.seenBefore(r)
-	if seen[r.Name] > due.Version {
-		return true
-	}
-	good := j.position(r)
-	// A deleted file's name may have become a folder, so a service is told that it is missing only by a box that has all that its client has seen.
-	// Never going backwards demands that, and no deadline forbids it: good covers every version that this box is owed.
-	isAhead := slices.ContainsFunc(slices.Collect(maps.Values(seen)), func(version uint64) bool { return version > good })
-	mayBeDeleted := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
-		return w.Kind != Put && !w.Refused() && w.From <= r.To && (w.Version >= due.Version || !w.Acknowledged())
-	})
-	if r.Method == Call && mayBeDeleted && isAhead {
-		return true
-	}
-	// The box can vouch for the version due as far as it has heard, and only up to the name's next.
+	return j.seenBefore(r)[r.Name] > due.Version || isApp(r.Name) && j.releaseSeenBefore(r) > j.newestUntil(r, due)
+}
+
+// callIsAheadOfADeletion reports whether a service looked for a deleted file, for a client that has seen more than the box is owed.
+func (j *judge) callIsAheadOfADeletion(r *Read, due *Write) bool {
+	mayBeDeleted := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool { return w.From <= r.To && j.mayDelete(w, due.Version) })
+	return r.Method == Call && mayBeDeleted && j.namesSeenAbove(r, j.position(r)) > 0
+}
+
+// cookieIsFull reports whether a client has seen more newer names than its cookie can tell apart.
+func (j *judge) cookieIsFull(r *Read, due *Write) bool {
+	return j.namesSeenAbove(r, j.newestUntil(r, due)) > namesInACookie
+}
+
+// newestUntil is the position up to which a read's box knows the version due to be its name's newest.
+func (j *judge) newestUntil(r *Read, due *Write) uint64 {
+	position := j.position(r)
 	for _, w := range j.writes[r.Name] {
 		if w.Version > due.Version {
-			good = min(good, w.Version-1)
+			position = min(position, w.Version-1)
 		}
 	}
-	if isApp(r.Name) && j.releaseSeenBefore(r) > good {
-		return true
-	}
-	newer := 0
-	for _, version := range seen {
-		if version > good {
-			newer++
+	return position
+}
+
+func (j *judge) namesSeenAbove(r *Read, position uint64) (count int) {
+	for _, version := range j.seenBefore(r) {
+		if version > position {
+			count++
 		}
 	}
-	return newer > namesInACookie
+	return count
 }
 
 // seenBefore gives the highest version of each name that a read's client may have been shown.

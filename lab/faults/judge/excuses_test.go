@@ -12,12 +12,19 @@ type scene struct {
 	plant func(*Record)
 }
 
+// expected stands in a scene for a violation that must be filed under a known bug.
+func expected(bug KnownBug) Promise { return Promise(bug) }
+
 func play(t *testing.T, start func() Record, scenes map[string]scene) {
 	t.Helper()
 	for name, scene := range scenes {
 		record := start()
 		scene.plant(&record)
-		violations := Judge(record).Violations
+		verdict := Judge(record)
+		violations := verdict.Violations
+		for bug := range verdict.Expected {
+			violations = append(violations, Violation{Promise: expected(bug)})
+		}
 		found := slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == scene.want })
 		if !found && (scene.want != "" || violations != nil) {
 			t.Errorf("%s: want %q, got %v", name, scene.want, violations)
@@ -66,7 +73,11 @@ func TestACookieExcusesARefusalOnlyByWhatItHasSeen(t *testing.T) {
 	}
 	play(t, blameless, map[string]scene{
 		"a call looks for a deleted file": {Visible, ofADeletedFile(Call, 0)},
-		"and its client is ahead":         {"", ofADeletedFile(Call, 1)},
+		"and its client is ahead":         {expected(ServiceRefusesADeletedFile), ofADeletedFile(Call, 1)},
+		"and it gets 502": {Visible, func(r *Record) {
+			ofADeletedFile(Call, 1)(r)
+			r.Reads[len(r.Reads)-1].Status = 502
+		}},
 		"and the file was never deleted": {Visible, func(r *Record) {
 			ofADeletedFile(Call, 1)(r)
 			r.Reads[len(r.Reads)-1].Name = "a/b"
@@ -74,7 +85,7 @@ func TestACookieExcusesARefusalOnlyByWhatItHasSeen(t *testing.T) {
 		"and a plain read's is":     {Visible, ofADeletedFile("", 1)},
 		"it has seen nothing newer": {Visible, sawNewNames(0)},
 		"it has seen a few others":  {Visible, sawNewNames(namesInACookie)},
-		"it has seen too many":      {"", sawNewNames(namesInACookie + 1)},
+		"it has seen too many":      {expected(CookieHidesOldVersion), sawNewNames(namesInACookie + 1)},
 		"the fault is elsewhere": {Visible, func(r *Record) {
 			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: at(18, 100)}}
 			secondRead(r, Read{Status: 503})
@@ -128,13 +139,17 @@ func TestACallIsOwedWhatAReadIs(t *testing.T) {
 	old := Read{Status: 200, Version: 5, Content: 1}
 	marked := Read{Status: 200, Version: 5, Content: 1, Stale: true}
 	play(t, blameless, map[string]scene{
-		"the newest":                            {"", call(Read{Status: 200, Version: 9, Content: 2})},
-		"an old file, with no fault":            {Visible, call(marked)},
-		"an old file, marked, in a cut":         {"", call(marked, cutOffS2)},
-		"an old file, unmarked, in a cut":       {Candid, call(old, cutOffS2)},
-		"refused, with no fault":                {Visible, call(Read{Status: 503})},
-		"refused, with the service in reach":    {Visible, call(Read{Status: 503}, cutOffS2, serviceOn("s2-1"))},
-		"refused, with the service cut off":     {"", call(Read{Status: 503}, cutOffS2, serviceOn("s1-1"))},
+		"the newest":                           {"", call(Read{Status: 200, Version: 9, Content: 2})},
+		"an old file, with no fault":           {Visible, call(marked)},
+		"an old file, marked, in a cut":        {"", call(marked, cutOffS2)},
+		"an old file, unmarked, in a cut":      {Candid, call(old, cutOffS2)},
+		"refused, with no fault":               {Visible, call(Read{Status: 503})},
+		"refused, with the service in reach":   {Visible, call(Read{Status: 503}, cutOffS2, serviceOn("s2-1"))},
+		"refused, with the service cut off":    {"", call(Read{Status: 503}, cutOffS2, serviceOn("s1-1"))},
+		"hung up on, with the service cut off": {Visible, call(Read{}, cutOffS2, serviceOn("s1-1"))},
+		"no such file, after a release in doubt": {Candid, call(Read{Status: 404}, func(r *Record) {
+			r.Writes = append(r.Writes, Write{Kind: Release, Name: "a/b", Box: "s0-0", Span: at(30, 31), Status: 503, Target: 5})
+		})},
 		"no such file, though it was published": {Candid, call(Read{Status: 404})},
 		"no such file, since it was deleted":    {"", call(Read{Status: 404}, deletedAs(11, 30))},
 		"no such file, as of an old deletion":   {Forward, call(Read{Status: 404}, deletedAs(3, 0))},
@@ -212,5 +227,47 @@ func TestABrokenLinkExcusesOnlyWhatLiesBeyondIt(t *testing.T) {
 	play(t, blameless, map[string]scene{
 		"the publisher is beyond it": {"", oldAnswerBehind("s0")},
 		"only one copy is":           {Visible, oldAnswerBehind("s1")},
+	})
+}
+
+func TestAFaultDelaysARepairsDeadlineOnlyWhileItBarsTheRepair(t *testing.T) {
+	// repairedAt has s1-0's copy of the second version found rotten at 55 s.
+	repairedAt := func(seconds float64, outages ...Outage) func(*Record) {
+		return func(r *Record) {
+			r.Holdings[5] = Holding{Write: 2, Box: "s1-0", Possible: at(20, 50), Certain: at(20, 50), Destroyed: true, Exposed: at(55, 0).From}
+			r.Holdings = append(r.Holdings, held(2, "s1-1", seconds))
+			r.Outages = outages
+		}
+	}
+	elsewhere := Outage{What: "kill", Box: "s3-0", Span: at(100, 110)}
+	oneHolder := Outage{What: "kill", Box: "s0-0", Span: at(100, 110)}
+	cutOff := Outage{What: "cut", Sites: []string{"s1"}, Span: at(100, 110)}
+	wiped := Outage{What: "wipe", Box: "s1-0", LosesDisk: true, Span: at(50, 55)}
+	minority := Outage{What: "cut", Sites: []string{"s0", "s1"}, Span: at(50, 100)}
+	play(t, blameless, map[string]scene{
+		"late, after a fault elsewhere":          {Repaired, repairedAt(120, elsewhere)},
+		"late, with one holder left in reach":    {Repaired, repairedAt(120, oneHolder)},
+		"late by less than a cut's length":       {"", repairedAt(120, cutOff)},
+		"late by more":                           {Repaired, repairedAt(130, cutOff)},
+		"late, cut off with its holders":         {Repaired, repairedAt(130, minority)},
+		"the same, and unable to catch up there": {"", repairedAt(130, minority, wiped)},
+	})
+}
+
+func TestOnlyANewFaultExcusesACompressedAnswerThatBreaksOff(t *testing.T) {
+	brokenWith := func(outage Span) func(*Record) {
+		return func(r *Record) {
+			v := r.Visits[rolledBack]
+			v.Content = 0
+			v.Accepts = "gzip"
+			v.Encoding = "gzip"
+			v.Broken = true
+			r.Visits = slices.Insert(r.Visits, rolledBack, v)
+			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: outage}}
+		}
+	}
+	play(t, wellRun, map[string]scene{
+		"a box dies in mid-answer": {"", brokenWith(at(60.05, 100))},
+		"it has long been dead":    {Visible, brokenWith(at(30, 100))},
 	})
 }

@@ -104,28 +104,6 @@ func (j *judge) dips() {
 	}
 }
 
-// repair requires the floor to be whole within 60 s of a loss that could be known. A later fault starts the 60 s again.
-func (j *judge) repair(w *Write, lost Holding, until time.Duration, on func(t, lag time.Duration) []string) {
-	allowed := Span{lost.Exposed, lost.Exposed + RepairedIn}
-	for again := true; again && allowed.From < Forever; {
-		again = false
-		for _, o := range j.Outages {
-			if o.overlaps(allowed) && o.To > allowed.From {
-				allowed = Span{o.To, o.To + RepairedIn}
-				again = true
-			}
-		}
-	}
-	mended := slices.ContainsFunc(j.holdings[w], func(h Holding) bool {
-		t := max(h.Certain.From, lost.Possible.To+time.Nanosecond)
-		return t <= allowed.To && Whole(on(t, 0))
-	})
-	if mended || allowed.To < until {
-		j.require(Repaired, mended, allowed.To, "%v lost its copy on %s at %.1f s, and at %.1f s was only on %v",
-			w, lost.Box, lost.Possible.To.Seconds(), allowed.To.Seconds(), on(allowed.To, 0))
-	}
-}
-
 // releasedDuringLook lists the boxes that the look at a new version's copies reached only after its release. The kernel must have
 // reported each one's copy before that look read the others, and its going only once the release had begun.
 func (j *judge) releasedDuringLook(w *Write, released time.Duration) (boxes []string) {

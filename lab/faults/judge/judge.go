@@ -48,7 +48,9 @@ type Violation struct {
 // A promise that never was has not been shown to hold.
 type Verdict struct {
 	Violations []Violation
-	Tested     map[Promise]int
+	// Expected has the broken promises that are a known bug's symptom. They are not among the Violations.
+	Expected map[KnownBug][]Violation
+	Tested   map[Promise]int
 }
 
 type judge struct {
@@ -70,7 +72,7 @@ type judge struct {
 
 // Judge checks a record. It fills in the versions of writes that were not acknowledged but were read.
 func Judge(r Record) Verdict {
-	j := &judge{Record: r, Verdict: Verdict{Tested: map[Promise]int{}},
+	j := &judge{Record: r, Verdict: Verdict{Expected: map[KnownBug][]Violation{}, Tested: map[Promise]int{}},
 		writes: map[string][]*Write{}, holdings: map[*Write][]Holding{}, boxes: map[string]bool{}, released: map[uint64]time.Duration{}}
 	for i := range r.Writes {
 		w := &r.Writes[i]

@@ -34,20 +34,25 @@ func (j *judge) knew(box string, w *Write, by time.Duration) bool {
 	return w.To < by && (w.Box == box || j.heard(&Read{Box: box, Span: Span{by, by}}, w))
 }
 
-// catchingUp reports whether a read was refused, for that stated reason, by a box that has lost its disk and
-// has not since had 10 s in reach of each of a majority. What it once had may lie beyond a cut.
+// catchingUp reports whether a read was refused, for that stated reason, by a box that may have yet to catch up.
 func (j *judge) catchingUp(r *Read) bool {
 	stated := strings.Contains(r.Note, "old or empty disk")
 	if r.Status != http.StatusServiceUnavailable || !stated && (r.Method != http.MethodHead || j.hasServed(r)) {
 		return false
 	}
+	return j.mayBeCatchingUp(r.Box, r.From)
+}
+
+// mayBeCatchingUp reports whether a box has lost its disk, and has not since had 10 s in reach of each of a majority.
+// What it once had may lie beyond a cut.
+func (j *judge) mayBeCatchingUp(box string, at time.Duration) bool {
 	return slices.ContainsFunc(j.Outages, func(loss Outage) bool {
-		if loss.Box != r.Box || !loss.LosesDisk || loss.From > r.From {
+		if loss.Box != box || !loss.LosesDisk || loss.From > at {
 			return false
 		}
 		reached := 0
-		for box := range j.boxes {
-			if j.firstSpell(r.Box, box, loss.To) <= r.From-VisibleIn {
+		for other := range j.boxes {
+			if j.firstSpell(box, other, loss.To) <= at-VisibleIn {
 				reached++
 			}
 		}

@@ -100,7 +100,7 @@ func (j *judge) visible(r *Read) {
 	case r.served() && !r.Broken || r.Status == http.StatusNotFound:
 		j.require(Visible, r.Version >= due.Version, r.From, "%v lacks %v", r, due)
 	default:
-		j.require(Visible, j.mayFail(r, due, during) || j.catchingUp(r), r.From, "%v failed, and could have had %v", r, due)
+		j.refusal(r, due, during)
 	}
 }
 
@@ -116,14 +116,16 @@ func (j *judge) dueBelow(number uint64, r *Read, during Span) (due *Write) {
 }
 
 // mayFail reports whether a read may be refused or broken off, though the version due could be had.
-func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
+// rulesOut says whether the client's cookie keeps a version from it. Nothing excuses a running box that hangs up without a word.
+func (j *judge) mayFail(r *Read, due *Write, during Span, rulesOut func(*Read, *Write) bool) bool {
+	hungUp := r.Status == 0 && r.To-r.From < VisibleIn // no client gives up sooner
 	if r.Broken && j.releasedAt(r.Version) <= r.To {
 		return true
-	} else if j.calm(during) {
+	} else if j.calm(during) || hungUp {
 		return false
 	}
 	// The client may have seen something newer, which a fault hides; and so may it hide the rest of a newer version.
-	if r.Least > due.Version || r.Broken && r.Version > due.Version || j.cookieRulesOut(r, due) {
+	if r.Least > due.Version || r.Broken && r.Version > due.Version || r.Memory == Cookies && rulesOut(r, due) {
 		return true
 	}
 	if j.serviceOutOfReach(r, during) || r.Confirmed && r.Status == http.StatusServiceUnavailable {
@@ -143,7 +145,7 @@ func (j *judge) mayFail(r *Read, due *Write, during Span) bool {
 		return false
 	}
 	older := j.dueBelow(due.Version, r, during)
-	return older == nil || j.mayFail(r, older, during)
+	return older == nil || j.mayFail(r, older, during, rulesOut)
 }
 
 // mayDelete reports whether a write may have recorded a deletion at or above a version. A release does only if its target is the newest.
