@@ -240,6 +240,7 @@ func (t *trial) startClients() {
 	t.loop(2, t.stockOrigin)
 	t.loop(0.2, t.puller)
 	t.loop(2, t.purger)
+	t.loop(3, func(dice) { t.clients.Go(func() { t.censor(t.dice()) }) })
 	t.loop(3, t.impostor)
 	t.loop(1, t.prowler)
 	t.loop(4, t.hurry)
@@ -499,6 +500,9 @@ func (t *trial) deployer() func(dice) {
 	return func(d dice) {
 		if d.chance(0.2) {
 			t.abandonRollback(d)
+		} else if d.chance(0.25) {
+			files = t.nextApp(files, d)
+			t.abandonDeploy(files, d)
 		}
 		if d.chance(0.05) {
 			t.rollBackOddly(t.writerBox(d))

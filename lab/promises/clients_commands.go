@@ -107,9 +107,10 @@ func (t *trial) fetcher() func(dice) {
 			abort(err)
 		}
 		var said info
-		urls := []string{frayed, t.readerBox(d).URL}
-		for _, running := range sample(d, t.runningTrusted(), 1) {
-			urls = append(urls, running.URL)
+		urls := []string{frayed}
+		for _, other := range append([]*box{t.readerBox(d)}, sample(d, t.runningTrusted(), 1)...) {
+			urls = append(urls, other.URL)
+			op.Others = append(op.Others, other.Name)
 		}
 		t.runTool(op, b, urls, &said, "get", name, path, "--min-version", fmt.Sprint(op.Min))
 		op.Version = said.Version

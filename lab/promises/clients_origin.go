@@ -152,20 +152,44 @@ func (t *trial) puller(d dice) {
 	t.briefly(func() { t.do(&op, b, extras{}) })
 }
 
-// A purger has a file fetched, changes it at the origin, and purges it. From 10 s later it reads it at several boxes.
-func (t *trial) purger(d dice) {
-	name := fmt.Sprint(mirrorBucket, "/purged/", t.serial.Add(1), ".bin")
-	change := func() int {
-		c := t.library.make(name, sizeOf(name, d))
-		t.origin.mu.Lock()
-		defer t.origin.mu.Unlock()
-		t.origin.files[name] = &originFile{data: c.data, framing: byLength}
-		return c.id
-	}
-	if !t.do(&Op{Kind: "pull", Name: name, Want: change(), Framing: byLength}, t.readerBox(d), extras{}).hasBytes() {
+// changeAtOrigin gives a name a new content there.
+func (t *trial) changeAtOrigin(name string, d dice) int {
+	c := t.library.make(name, sizeOf(name, d))
+	t.origin.mu.Lock()
+	defer t.origin.mu.Unlock()
+	t.origin.files[name] = &originFile{data: c.data, framing: byLength}
+	return c.id
+}
+
+// pullNew has a new file of the origin's fetched.
+func (t *trial) pullNew(d dice) (name string, served bool) {
+	name = fmt.Sprint(mirrorBucket, "/purged/", t.serial.Add(1), ".bin")
+	return name, t.do(&Op{Kind: "pull", Name: name, Want: t.changeAtOrigin(name, d), Framing: byLength}, t.readerBox(d), extras{}).hasBytes()
+}
+
+// A censor gives up on a purge, and then takes the file down at another box. It reads it 10 s after the first box is back.
+func (t *trial) censor(d dice) {
+	name, served := t.pullNew(d)
+	left := t.ailingBox(d)
+	if !served || !t.postAndHangUp("/-/purge/"+name, left, d) {
 		return
 	}
-	changed := change()
+	takedown := t.do(&Op{Kind: "delete", Name: name}, t.writerBox(d), extras{})
+	if !takedown.acked() {
+		return
+	}
+	until(patience, func() bool { return left.up.Load() || t.over.Load() })
+	time.Sleep(visibleIn * time.Second)
+	each([]*box{left, t.readerBox(d)}, 2, func(b *box) { t.do(&Op{Kind: "purged", Name: name, Takedown: takedown.Version}, b, extras{}) })
+}
+
+// A purger has a file fetched, changes it at the origin, and purges it. From 10 s later it reads it at several boxes.
+func (t *trial) purger(d dice) {
+	name, served := t.pullNew(d)
+	if !served {
+		return
+	}
+	changed := t.changeAtOrigin(name, d)
 	if t.net.ask(t.writerBox(d), "POST", "/-/purge/"+name, nil, nil)/100 != 2 {
 		return
 	}

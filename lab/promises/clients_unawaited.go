@@ -18,14 +18,31 @@ func (t *trial) hurry(d dice) {
 	}
 }
 
-// A quitter gives up on a put, at once or in mid-commit, and writes the name again. It prefers a box that is down or cut off for the first.
+// ailingBox is a trusted one, and most often one that is down or cut off.
+func (t *trial) ailingBox(d dice) *box {
+	if down := slices.DeleteFunc(slices.Clone(t.trustedBoxes), func(b *box) bool { return b.up.Load() }); len(down) > 0 && d.chance(0.7) {
+		return pick(d, down)
+	}
+	return t.publisherBox(d)
+}
+
+// postAndHangUp reports whether it could connect.
+func (t *trial) postAndHangUp(path string, b *box, d dice) bool {
+	conn, err := b.dial()
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(3 * time.Second))
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", path, t.net.Token)
+	sleep(d, 0, pick(d, []float64{0.01, 0.1, 1}))
+	return true
+}
+
+// A quitter gives up on a put, at once or in mid-commit, and writes the name again.
 func (t *trial) quitter(d dice) {
 	name := fmt.Sprint(plainBucket, "/abandoned/", t.serial.Add(1))
-	b := t.publisherBox(d)
-	if down := slices.DeleteFunc(slices.Clone(t.trustedBoxes), func(b *box) bool { return b.up.Load() }); len(down) > 0 && d.chance(0.7) {
-		b = pick(d, down)
-	}
-	if !t.sendAndHangUp(name, 1, b, pick(d, []time.Duration{0, d.seconds(0, 0.4)}), d) {
+	if !t.sendAndHangUp(name, 1, t.ailingBox(d), pick(d, []time.Duration{0, d.seconds(0, 0.4)}), d) {
 		return
 	}
 	op := t.put(name, d)
@@ -66,15 +83,19 @@ func (t *trial) throng(d dice) {
 
 // sendAndHangUp reports whether it could connect. Each put ends when the connection has been closed.
 func (t *trial) sendAndHangUp(name string, puts int, b *box, stay time.Duration, d dice) bool {
+	dialled := t.rec.now()
 	conn, err := b.dial()
 	if err != nil {
 		return false
 	}
+	connected := t.rec.now()
 	conn.SetDeadline(time.Now().Add(3 * time.Second))
 	var ops []*Op
 	for range puts {
 		op := t.put(name, d)
 		op.Hurried = true
+		op.Dialled = dialled
+		op.Connected = connected
 		data := t.library.get(op.Sent).data
 		t.begin(op, b)
 		fmt.Fprintf(conn, "PUT /%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", name, t.net.Token, len(data), data)

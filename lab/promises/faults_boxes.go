@@ -65,11 +65,13 @@ func bytesUnder(b *box, folders ...string) (total int) {
 	return total
 }
 
-// fillDisks leaves each box a megabyte or two of room, or all but three, and publishes until well after that is gone.
+// fillDisks leaves each box a megabyte or two of room, or each trusted one, or all but three, and publishes until well after that is gone.
 func (t *trial) fillDisks(d dice) {
 	const megabyte = 1_000_000
 	tight := t.net.where(func(*box) bool { return true })
 	if d.chance(0.4) {
+		tight = t.net.where(func(b *box) bool { return !b.Ordinary })
+	} else if d.chance(0.4) {
 		tight = sample(d, tight, len(tight)-3)
 	}
 	began := t.rec.now()

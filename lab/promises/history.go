@@ -341,11 +341,6 @@ func (h *history) anyFull(during span) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(h.full)), func(box string) bool { return h.wasFull(box, during) })
 }
 
-// hasManySites is whether the network is of the size at which boxes no longer know all the others at first hand.
-func (h *history) hasManySites() bool {
-	return len(slices.Compact(slices.Sorted(maps.Values(h.Setup.Sites)))) > 45
-}
-
 func (h *history) downDuring(during span) (boxes []string) {
 	for box := range h.Setup.Sites {
 		if !h.running(box, during) && !h.hasLeft(box, during.from) {

@@ -90,7 +90,7 @@ var rules = []rule{
 	{name: "unfooled", promises: "P51", says: "a thief makes no other box seem fresh, or deny a name"},
 	{name: "held", promises: "P58", says: "a read that prefers to wait is not refused sooner"},
 	{name: "position", promises: "P63", says: "a listing has every version up to its position"},
-	{name: "fenced", promises: "P67", says: "an abandoned put or release replaces nothing that was committed after its client left"},
+	{name: "fenced", promises: "P67", says: "an abandoned put, release or purge undoes nothing that was committed after its client left"},
 	{name: "confirmed", promises: "P69", says: "a publisher's signed read is current, or refused"},
 	{name: "unspliced", promises: "P70", says: "a bare signed range gets 412 if the name has had another version, and only then"},
 	{name: "dated", promises: "P71", says: "each version has one S3 date, later than the one before"},
@@ -105,31 +105,24 @@ var rules = []rule{
 	{name: "opens", promises: "P92", says: "a box that starts opens its ports within 10 s"},
 }
 
-// What a violation may be filed under. It is counted all the same.
+// What a violation may be filed under.
 const (
-	broken  = ""
-	starved = "the machine was starved at the time"
-
-	limitVouched    = "GUARANTEES 5: a disk that is lost just after it vouched"
-	limitStopsShort = "GUARANTEES 2: a transfer may stop short; here the rest had been out of reach for 10 s when it began"
-	limitCookie     = "reference/never-backwards: a cookie that has seen about 60 names that are newer than the box, or 140 cookies"
-	limitPublisher  = "GUARANTEES 4: only a box that reaches the publisher's box is owed the version"
-	limitBehind     = "GUARANTEES 4, limits 1, 2 and 7: a box that is behind, and can't catch up"
-	limitBusy       = "GUARANTEES 4, limits 7 and 8: overload"
-	limitManySites  = "GUARANTEES 4, limit 10: news crosses a cut's side slowly among many sites"
-	limitRotStops   = "design/ledger: a box whose catalogue rots stops"
-	limitCompiling  = "guides/services: a call whose service is still compiling after 9 s gets 503"
-	limitSample     = "design/custody: in a large network, 507 goes by a sample"
+	// These only help to trace it. Each makes the exit status 1.
+	broken       = ""
+	starved      = "while the machine was starved"
+	knownCookie  = "by the known bug cookie-hides-old-version"
+	knownService = "by the known bug service-refuses-a-deleted-file"
 
 	// No system could avoid these, so they alone don't change the exit status.
 	cantKnowOf404  = "GUARANTEES 3, and unavoidable: the client threw away the ETag of a 404"
 	cantKnowClient = "GUARANTEES 3, and unavoidable: the client sent nothing to go by"
 	cantFinish     = "GUARANTEES 2, and unavoidable: the copies went out of reach, or were released, during the transfer"
+	cantForesee    = "GUARANTEES 5, and unavoidable: a disk was lost while its word was on the way"
 	cantJoin       = "reference/s3, and unavoidable: an unsigned download sent no If-Match, and each range was rightly answered"
 )
 
 func unavoidable(under string) bool {
-	return under == cantKnowOf404 || under == cantKnowClient || under == cantFinish || under == cantJoin
+	return under == cantKnowOf404 || under == cantKnowClient || under == cantFinish || under == cantForesee || under == cantJoin
 }
 
 type violation struct {
@@ -213,12 +206,9 @@ func (j *judge) report(path string) int {
 		}
 		verdict := "held"
 		switch {
-		case len(filed[broken]) > 0:
+		case slices.ContainsFunc(slices.Collect(maps.Keys(filed)), func(under string) bool { return !unavoidable(under) }):
 			verdict = "BROKEN"
 			status = exitBroken
-		case slices.ContainsFunc(slices.Collect(maps.Keys(filed)), func(under string) bool { return !unavoidable(under) }):
-			verdict = "LIMIT"
-			status = cmp.Or(status, exitQualified)
 		case len(filed) > 0:
 			verdict = "noted"
 		case j.checked[r.name] == 0:
@@ -227,7 +217,7 @@ func (j *judge) report(path string) int {
 		fmt.Printf("%-7s %-11s %-16s %8d checked   %s\n", verdict, r.promises, r.name, j.checked[r.name], r.says)
 		for _, under := range slices.Sorted(maps.Keys(filed)) {
 			first := filed[under][0]
-			fmt.Printf("        %d %s\n          first at %.1f s: %s\n", len(filed[under]), cmp.Or(under, "under no documented limit"), first.at, first.what)
+			fmt.Printf("        %d %s\n          first at %.1f s: %s\n", len(filed[under]), cmp.Or(under, "for no known reason"), first.at, first.what)
 		}
 	}
 	if err := os.WriteFile(path, j.timeline(), 0o644); err != nil {
@@ -237,8 +227,7 @@ func (j *judge) report(path string) int {
 		fmt.Println("no verdict:", vacuous)
 		return exitNoVerdict
 	}
-	fmt.Println(map[int]string{exitHeld: "every promise that was checked held", exitBroken: "PROMISES WERE BROKEN: see " + path,
-		exitQualified: "promises were broken, under documented limits or on a starved machine: see " + path}[status])
+	fmt.Println(map[int]string{exitHeld: "every promise that was checked held", exitBroken: "PROMISES WERE BROKEN: see " + path}[status])
 	return status
 }
 

@@ -3,21 +3,18 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
 
-// judgeAbandoned holds a put that got no answer against the version that it replaced. No fault excuses it.
+// judgeAbandoned holds a put that got no answer, or a 5xx, against the version that it replaced. No fault excuses it.
 // numbered has the acknowledged writes of every name, highest number first.
 func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
-	const closedIn = 1 // second, since a request that times out is closed in the background
-	if op.Status != 0 || op.Torn || op.InParts {
+	if op.acked() || op.refused() || op.Torn {
 		return
 	}
 	left := op.T1
-	if !op.Hurried {
-		left += closedIn
-	}
 	j.checked["fenced"]++
 	v := j.versionOf(op)
 	if v == nil {
@@ -25,7 +22,7 @@ func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
 	}
 	for _, undone := range j.versions[op.Name] {
 		rival := undone.writer
-		if undone.number >= v.number || rival == nil || rival.Status == 0 && rival.Box == op.Box {
+		if undone.number >= v.number || rival == nil || mayFollowUnawaited(op, rival) {
 			continue
 		}
 		witness := rival
@@ -38,6 +35,18 @@ func (j *judge) judgeAbandoned(op *Op, numbered []*Op) {
 		j.fail("fenced", broken, op, "it became v%d, over v%d from %s, though v%d was only sent %.3f s after its client left",
 			v.number, undone.number, rival.Box, min(witness.Version, undone.number), witness.T0-op.T1)
 		return
+	}
+}
+
+// mayFollowUnawaited is whether two writes went to one box, neither's client waited for the answer, and the put's connection may be the later.
+func mayFollowUnawaited(put, rival *Op) bool {
+	return put.Box == rival.Box && put.Status == 0 && rival.Status == 0 && cmp.Or(rival.Dialled, rival.T0) <= cmp.Or(put.Connected, put.T1)
+}
+
+// judgeTakedown holds a read 10 s after a deletion, which a purge that was abandoned before it must not have ended.
+func (j *judge) judgeTakedown(op *Op) {
+	if !j.holds("fenced", !op.hasBytes() || op.Version < op.Takedown && op.Stale) {
+		j.fail("fenced", broken, op, "it was taken down by v%d, after the purge's client had left", op.Takedown)
 	}
 }
 

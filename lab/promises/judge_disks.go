@@ -9,8 +9,8 @@ import (
 	"sync"
 )
 
-// countedWithin is how long a box may go by another's word that it has a copy, with some slack.
-const countedWithin = 25
+// countedWithin is how long a box may go by another's word that it has a copy, in seconds: a few round trips and a sync.
+const countedWithin = 2
 
 // A floor is the state of one upload's copies, as the changes on the disks are played back.
 type floor struct {
@@ -134,7 +134,7 @@ func (j *judge) judgeDisks() {
 			}
 			under := broken
 			if j.isFloor(f.with(c.T - countedWithin)) {
-				under = limitVouched
+				under = cantForesee
 			}
 			j.failAt("floor", under, c.T, "%s deleted %s, its copy of %s, which left it on %v", c.Box, c.File, label[c.Content], f.holders())
 		default: // lost or rotted

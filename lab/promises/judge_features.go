@@ -10,6 +10,7 @@ import (
 // judgeFeatures holds the requests that have rules of their own.
 func (j *judge) judgeFeatures() {
 	seen := map[[2]string]sighting{} // by shopper and name
+	shoppers := memories{}
 	for _, op := range j.Ops {
 		if op.wantsBytes() && !op.isRead() && op.Kind != "ride" { // which takes its time
 			j.judgeForm(op)
@@ -20,7 +21,9 @@ func (j *judge) judgeFeatures() {
 		case "pull":
 			j.judgePull(op)
 		case "purged":
-			if rule := ruleOfPull(op, "purged"); op.hasBytes() && !j.holds(rule, op.Got == op.Want || op.Got != wrongBytes && op.Stale) {
+			if op.Takedown != 0 {
+				j.judgeTakedown(op)
+			} else if rule := ruleOfPull(op, "purged"); op.hasBytes() && !j.holds(rule, op.Got == op.Want || op.Got != wrongBytes && op.Stale) {
 				j.fail(rule, broken, op, "it was purged or written 10 s before, and this is neither the new content nor marked stale")
 			}
 		case "misuse":
@@ -34,8 +37,9 @@ func (j *judge) judgeFeatures() {
 		case "leased":
 			j.judgeLease(op)
 		case "browse":
-			j.judgeBrowse(op)
+			j.judgeBrowse(op, shoppers.of(op.Client))
 			if op.Client != "" {
+				j.noteSighting(shoppers.of(op.Client), op, op.Fallback || op.Status == 304)
 				key := [2]string{op.Client, op.Name}
 				seen[key] = j.judgeSighting("forward-host", op, op.Fallback, seen[key])
 			}
@@ -126,9 +130,10 @@ func (j *judge) wasReplaced(name string, number uint64, by float64) bool {
 }
 
 // judgeBrowse takes the fallback for the box's word that the page isn't there, unless that is marked stale.
-func (j *judge) judgeBrowse(op *Op) {
-	if during := (span{op.T0 - visibleIn, op.T1}); j.calm(during) && j.running(op.Box, during) && !j.holds("visible", op.hasBytes() || op.Status == 304) {
-		j.fail("visible", j.late(during), op, "neither the page nor the fallback, with no fault for 10 s")
+func (j *judge) judgeBrowse(op *Op, m *memory) {
+	during := span{op.T0 - visibleIn, op.T1}
+	if j.isOwedAll(op, m, during, op.Name, shopIndex) && !j.holds("visible", op.hasBytes() || op.Status == 304) {
+		j.fail("visible", j.late(during), op, "neither the page nor the fallback, though both had been in reach for 10 s")
 	}
 	switch {
 	case !op.hasBytes():
@@ -152,6 +157,15 @@ func (j *judge) judgeBrowse(op *Op) {
 type sighting struct {
 	number uint64
 	gone   bool
+}
+
+// noteSighting remembers an answer's version. If it may stand for a deletion, which it gives no number, that may be the latest.
+func (j *judge) noteSighting(m *memory, op *Op, mayBeGone bool) {
+	for _, v := range j.versions[op.Name] {
+		if v.number == op.Version || mayBeGone && v.deleted && v.began() < op.T1 {
+			m.seen[op.Name] = max(m.seen[op.Name], v.number)
+		}
+	}
 }
 
 // judgeSighting is for answers that give a deletion no number: a fallback, or a service's missing file.

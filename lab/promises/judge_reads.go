@@ -24,6 +24,16 @@ type memory struct {
 	release, mayHaveSeen uint64
 }
 
+// memories has each client's.
+type memories map[string]*memory
+
+func (all memories) of(client string) *memory {
+	if all[client] == nil {
+		all[client] = &memory{seen: map[string]uint64{}}
+	}
+	return all[client]
+}
+
 // shows is the version that an answer stands for. ok is false for a refusal that says nothing of versions.
 // An origin's redirect stands in for a 404.
 func shows(op *Op) (number uint64, ok bool) {
@@ -34,7 +44,7 @@ func shows(op *Op) (number uint64, ok bool) {
 }
 
 func (j *judge) judgeReads() {
-	clients := map[string]*memory{}
+	clients := memories{}
 	digests := map[*version]string{}
 	for _, op := range j.Ops {
 		if !op.isRead() {
@@ -45,10 +55,7 @@ func (j *judge) judgeReads() {
 		if op.Link != "" && !j.judgeRights(op) {
 			continue
 		}
-		if clients[op.Client] == nil {
-			clients[op.Client] = &memory{seen: map[string]uint64{}}
-		}
-		m := clients[op.Client]
+		m := clients.of(op.Client)
 		if op.Exact == 0 {
 			j.judgeNewest(op)
 		}
@@ -300,6 +307,18 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 	return debt{}
 }
 
+// isOwedAll is whether a request that needs these names must be answered: there was no fault, or a read of each would be owed a version.
+func (j *judge) isOwedAll(op *Op, m *memory, during span, names ...string) bool {
+	mayBeRefused := func(name string) bool {
+		read := *op
+		read.Name = name
+		read.Min = m.seen[name]
+		d := j.owed(&read, m, during)
+		return d.version == nil || d.pastDeletion
+	}
+	return j.running(op.Box, during) && (j.calm(during) || !slices.ContainsFunc(names, mayBeRefused))
+}
+
 const (
 	byPublisher = "the publisher's box"
 	byItself    = "the box itself"
@@ -354,7 +373,7 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 		case d.version != nil && !d.pastDeletion && j.steady(all):
 			j.fail("whole", j.late(all), op, "it began a version that had been out of reach for 10 s, though v%d was whole on %v", d.number, d.holders)
 		case j.steady(all) && len(j.holdersInReach(op.Box, v.content, span{op.T0, op.T0})) == 0:
-			j.fail("whole", limitStopsShort, op, "it could have refused")
+			j.fail("whole", broken, op, "it could have refused")
 		default:
 			j.fail("whole", cantFinish, op, "no one copy was in reach throughout")
 		}
@@ -376,16 +395,7 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 	case op.Link == "good" && op.Status == 503 && strings.Contains(op.Detail, "date"):
 		rule = "link"
 	case op.keepsCookies() && op.Status == 503 && (newerNames >= 55 || op.Cookies >= fullJar):
-		under = limitCookie
-	case under == starved:
-	case d.news != byPublisher && d.news != byItself:
-		under = limitPublisher
-	case strings.Contains(op.Detail, "too far behind"):
-		under = limitBehind
-	case strings.Contains(op.Detail, "busy"), strings.Contains(op.Detail, "overloaded"):
-		under = limitBusy
-	case j.hasManySites() && j.anyCut(during) && d.news == byPublisher:
-		under = limitManySites
+		under = knownCookie
 	}
 	what := "it is a deletion"
 	if !d.deleted {

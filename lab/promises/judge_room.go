@@ -81,12 +81,8 @@ func (j *judge) judgeNoRoom(op *Op) {
 	if j.holds("room", !j.isFloor(roomy) || !hasKeeper) {
 		return
 	}
-	under := j.late(during)
-	if j.hasManySites() && j.anyFull(during) {
-		under = limitSample
-	}
 	slices.Sort(roomy)
-	j.fail("room", under, op, "%v were in reach, and had room", roomy)
+	j.fail("room", j.late(during), op, "%v were in reach, and had room", roomy)
 }
 
 // judgeTheft holds what was tried with a stolen box, and what that box served once it had been shut out.

@@ -25,7 +25,7 @@ func (j *judge) judgeSequel() {
 }
 
 func (j *judge) judgeReadsAcross(givenUp span) {
-	clients := map[string]*memory{}
+	clients := memories{}
 	for _, op := range j.Ops {
 		if !op.isRead() {
 			continue
@@ -42,10 +42,7 @@ func (j *judge) judgeReadsAcross(givenUp span) {
 			j.judgeEpoch(op, givenUp)
 			continue
 		}
-		if clients[op.Client] == nil {
-			clients[op.Client] = &memory{seen: map[string]uint64{}}
-		}
-		j.judgeForward(op, clients[op.Client])
+		j.judgeForward(op, clients.of(op.Client))
 	}
 }
 

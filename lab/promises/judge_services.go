@@ -7,15 +7,20 @@ import "strings"
 // runawayIn is how long a service that runs away may keep its caller waiting, in seconds.
 const runawayIn = 10
 
-// judgeServices holds calls to what holds wherever they ran. In a fault, a call may be refused.
+// judgeServices holds calls to what holds wherever they ran.
 func (j *judge) judgeServices() {
 	seen := map[[2]string]sighting{} // by caller and name
+	callers := memories{}
 	for _, op := range j.Ops {
 		switch op.Kind {
 		case "call":
 			j.judgeForm(op)
-			j.judgeCall(op)
+			m := callers.of(op.Client)
+			j.judgeCallRuns(op, m)
 			if op.Ran != 0 {
+				j.judgeCall(op)
+				j.noteSighting(m, op, op.Status == statusNoFile)
+				m.seen[serviceName] = max(m.seen[serviceName], op.Service)
 				module := [2]string{op.Client, serviceName}
 				file := [2]string{op.Client, op.Name}
 				if !j.holds("forward-service", op.Service >= seen[module].number) {
@@ -36,18 +41,20 @@ func (j *judge) judgeServices() {
 	}
 }
 
-func (j *judge) judgeCall(op *Op) {
+// judgeCallRuns owes a call its answer wherever reads would be owed both the service and its file.
+func (j *judge) judgeCallRuns(op *Op, m *memory) {
 	during := span{op.T0 - visibleIn, op.T1}
-	if j.calm(during) && j.running(op.Box, during) && !j.holds("service", op.Ran != 0) {
-		under := j.late(during)
-		if under != starved && strings.Contains(op.Detail, "compil") {
-			under = limitCompiling
-		}
-		j.fail("service", under, op, "it was not run, with no fault for 10 s")
-	}
-	if op.Ran == 0 {
+	if !j.isOwedAll(op, m, during, serviceName, op.Name) || j.holds("service", op.Ran != 0) {
 		return
 	}
+	under := j.late(during)
+	if op.Status == 503 && strings.Contains(op.Detail, "the service lists a folder") && !j.calm(during) && j.mayBeDeletedAfter(op, 0) {
+		under = knownService
+	}
+	j.fail("service", under, op, "it was not run, though the service and its file had been in reach for 10 s")
+}
+
+func (j *judge) judgeCall(op *Op) {
 	if v := j.version(serviceName, op.Service); !j.holds("service", v != nil && v.content == op.Ran) {
 		j.fail("service", broken, op, "it ran content %d, and called that v%d", op.Ran, op.Service)
 	}
@@ -60,7 +67,7 @@ func (j *judge) judgeCall(op *Op) {
 	// It found no file. That needs a deletion, and unless it is marked stale, one since each version that is 10 s old.
 	var owed uint64
 	for _, v := range j.versions[op.Name] {
-		if !v.deleted && !op.Stale && v.acked <= during.from {
+		if !v.deleted && !op.Stale && v.acked <= op.T0-visibleIn {
 			owed = v.number
 		}
 	}

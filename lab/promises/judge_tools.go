@@ -29,15 +29,29 @@ func (j *judge) judgeFetch(op *Op) {
 		if !j.holds("command", op.Got == 0) {
 			j.fail("command", broken, op, "it failed, and changed the file all the same")
 		}
-		if during := (span{op.T0 - visibleIn, op.T1}); j.calm(during) && !slices.Contains(deletedNames, op.Name) {
-			j.fail("command", j.late(during), op, "it did not carry on at another box, with no fault for 10 s")
-		}
+		j.judgeFailedFetch(op)
 		return
 	}
 	j.judgeHanded("command", op)
 	j.judgeCandour("command", op, op.Name, op.Version)
 	if !j.holds("command", op.Version >= op.Min) {
 		j.fail("command", broken, op, "it was asked for v%d or newer", op.Min)
+	}
+}
+
+// judgeFailedFetch lets get fail only if none of its other boxes owed it the bytes.
+func (j *judge) judgeFailedFetch(op *Op) {
+	if slices.Contains(deletedNames, op.Name) {
+		return // any one box's 404 ends it
+	}
+	during := span{op.T0 - visibleIn, op.T1}
+	owes := func(box string) bool {
+		read := *op
+		read.Box = box
+		return j.owed(&read, &memory{}, during).version != nil
+	}
+	if slices.ContainsFunc(op.Others, owes) || j.calm(during) {
+		j.fail("command", j.late(during), op, "it did not carry on at one of %v, which owed it a version", op.Others)
 	}
 }
 
@@ -55,6 +69,10 @@ func (j *judge) judgeWatch(op *Op, last uint64) {
 
 // judgeListing needs no excuses, since a box that is out of touch must refuse, or else say so and give its position.
 func (j *judge) judgeListing(op *Op) {
+	during := span{op.T0 - visibleIn, op.T1}
+	if j.calm(during) && j.running(op.Box, during) && !j.holds("listed", op.acked()) {
+		j.fail("listed", j.late(during), op, "it failed, with no fault for 10 s")
+	}
 	if !op.acked() {
 		return
 	}

@@ -240,7 +240,6 @@ func (j *judge) filesOf(op *Op) map[string]int {
 }
 
 func (j *judge) judgeBoxes() {
-	rotten := map[string]bool{}
 	for _, f := range j.Faults {
 		switch f.Kind {
 		case "up":
@@ -248,14 +247,8 @@ func (j *judge) judgeBoxes() {
 			if !j.holds("opens", f.T1-f.T0 <= visibleIn) {
 				j.failAt("opens", j.late(span{f.T0, f.T1}), f.T0, "%s ran for %.0f s before its ports answered", f.Box, f.T1-f.T0)
 			}
-		case "rot-ledger":
-			rotten[f.Box] = true
 		case "died":
-			under := broken
-			if rotten[f.Box] {
-				under = limitRotStops
-			}
-			j.failAt("alive", under, f.T1, "%s stopped by itself: %q", f.Box, f.Note)
+			j.failAt("alive", broken, f.T1, "%s stopped by itself: %q", f.Box, f.Note)
 		case "panic":
 			j.failAt("alive", broken, f.T1, "%s logged: %s", f.Box, f.Note)
 		case "restless":

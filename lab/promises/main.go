@@ -21,7 +21,6 @@ const (
 	exitHeld      = 0
 	exitBroken    = 1
 	exitNoVerdict = 2
-	exitQualified = 3 // promises were broken, but only under a documented limit or on a starved machine
 )
 
 type options struct {

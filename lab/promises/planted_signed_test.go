@@ -82,7 +82,7 @@ var signedPlants = []plant{
 	planted("origin", broken, "an origin's cookie is passed on", asks("pull", "mirror/1", Op{Status: 200, Got: 40, Want: 40, Session: true})),
 	planted("jar", broken, "cookies outgrow a proxy's header", answers(50, "main/x", Op{Status: 200, Version: 2, Got: 2, Cookies: 100, JarBytes: jarBytes + 1})),
 	planted("old-served", broken, "139 cookies are refused in a cut", answers(150, "main/x", Op{Status: 503, Cookies: fullJar - 1}.by("cookie"))),
-	planted("old-served", limitCookie, "or 140", answers(150, "main/x", Op{Status: 503, Cookies: fullJar}.by("cookie"))),
+	planted("old-served", knownCookie, "or 140", answers(150, "main/x", Op{Status: 503, Cookies: fullJar}.by("cookie"))),
 	planted("queried", broken, "another query's answer", asks("pull", "mirror/1", Op{Status: 200, Got: 41, Want: 40, Query: "stop=harbor"})),
 	planted("queried", broken, "a query gets round a purge", asks("purged", "mirror/1", Op{Status: 200, Got: 40, Want: 41, Query: "stop=harbor"})),
 }

@@ -157,10 +157,15 @@ var plants = []plant{
 		p.disk(301, "made", 2, "a1")
 		p.ask(500, "a0", "versions", "main/x", Op{Status: 200, Listing: map[uint64]int{1: 1, 2: 2, 20: 20}})
 	}),
-	planted("floor", limitVouched, "a voucher's disk is lost", func(p *planter) {
+	planted("floor", cantForesee, "a voucher's disk is lost a second before", func(p *planter) {
 		p.disk(300, "made", 2, "a1")
 		p.disk(310, "lost", 2, "b0")
 		p.disk(311, "deleted", 2, "a0")
+	}),
+	planted("floor", broken, "or ten seconds before", func(p *planter) {
+		p.disk(300, "made", 2, "a1")
+		p.disk(310, "lost", 2, "b0")
+		p.disk(320, "deleted", 2, "a0")
 	}),
 	planted("kept", broken, "an acknowledged version is not listed", func(p *planter) {
 		p.op(500, "a0", Op{Kind: "versions", Name: "main/x", Status: 200, Listing: map[uint64]int{1: 1, 20: 20}})
@@ -184,7 +189,7 @@ var plants = []plant{
 	planted("explicit", broken, "a read hangs", answers(50, "main/none", Op{Err: "timeout", T1: 80})),
 	planted("explicit", broken, "a running box hangs up", answers(50, "main/none", Op{Err: "EOF"})),
 	planted("whole", broken, "a transfer is broken off with a copy in reach", answers(50, "main/x", Op{Status: 200, Version: 2, Got: 2, Err: "EOF"})),
-	planted("whole", limitStopsShort, "or long after a cut began", answers(150, "main/x", Op{Status: 200, Version: 20, Got: 20, Min: 20, Exact: 20, Err: "EOF"})),
+	planted("whole", broken, "or long after a cut began", answers(150, "main/x", Op{Status: 200, Version: 20, Got: 20, Min: 20, Exact: 20, Err: "EOF"})),
 	planted("whole", cantFinish, "or by a cut", func(p *planter) {
 		p.cutOffC(300)
 		p.get(299.99, "c1", "main/x", Op{Status: 200, Version: 20, Got: 20, Err: "EOF"})
@@ -204,7 +209,7 @@ var plants = []plant{
 		p.Stalls = []*Stall{{Kind: "scheduler", T0: 45, T1: 48}}
 		p.get(50, "c1", "main/x", unavailable)
 	}),
-	planted("visible", limitPublisher, "old, with the publisher dead but others in reach", func(p *planter) {
+	planted("visible", broken, "old, with the publisher dead but others in reach", func(p *planter) {
 		p.fault(190, Fault{Kind: "kill", Box: "a0"})
 		p.get(220, "c1", "main/x", served(2).stale())
 	}),
@@ -312,7 +317,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants, venuePlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants, venuePlants, faultPlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations

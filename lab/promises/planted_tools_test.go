@@ -100,7 +100,7 @@ var toolPlants = []plant{
 	planted("service", broken, "an old module runs, unmarked", calls(320, "main/x", served(20).ranBy(40))),
 	planted("service", broken, "it finds no file for a name that was never deleted", calls(302, "main/x", noFile.stale().ranBy(41))),
 	planted("service", broken, "a refusal with no fault", calls(320, "main/x", unavailable)),
-	planted("service", limitCompiling, "or while it is compiled", calls(320, "main/x", Op{Status: 503, Detail: "still compiling"})),
+	planted("service", broken, "or while it is compiled", calls(320, "main/x", Op{Status: 503, Detail: "still compiling"})),
 	planted("forward-service", broken, "an older module", calls(302, "main/x", served(20).ranBy(41), served(20).ranBy(40))),
 	planted("forward-service", broken, "an older file", calls(302, "main/x", served(20).ranBy(41), served(2).stale().ranBy(41))),
 	planted("forward-service", broken, "a file again, after its deletion",

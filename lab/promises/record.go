@@ -50,6 +50,8 @@ type Op struct {
 	Final  bool    `json:",omitempty"` // part of the reading back at the end
 	T0, T1 float64 // just before the request, and just after the last of the answer
 	THead  float64 `json:",omitempty"` // when the headers came
+	// A put's connection was opened between these.
+	Dialled, Connected float64 `json:",omitempty"`
 
 	// What was sent.
 	Exact    uint64         `json:",omitempty"` // ?version=
@@ -84,6 +86,8 @@ type Op struct {
 	ReadyAt  float64        `json:",omitempty"` // when the box was asked whether it was ready, and said so
 	RiderOf  string         `json:",omitempty"` // the site whose --riders range the client was in
 	Reads    int            `json:",omitempty"` // that were served between two questions to top
+	Others   []string       `json:",omitempty"` // the boxes at which a command may carry on
+	Takedown uint64         `json:",omitempty"` // the deletion that came after an abandoned purge
 
 	// What came back.
 	Fallback bool             `json:",omitempty"` // the bytes are those of the site's fallback

@@ -12,7 +12,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"os/exec"
@@ -47,6 +49,13 @@ func (t *trial) begin(op *Op, b *box) {
 func (t *trial) send(op *Op, b *box, x extras) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
+	var own net.Conn
+	if op.Kind == "put" {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+			own = got.Conn
+			op.Connected = t.rec.now()
+		}})
+	}
 	request := t.request(ctx, op, b, x)
 	t.begin(op, b)
 	transport := writers
@@ -56,6 +65,7 @@ func (t *trial) send(op *Op, b *box, x extras) []byte {
 	defer func() { op.T1 = max(op.T1, op.T0) }()
 	response, err := transport.RoundTrip(request)
 	if err != nil {
+		hangUp(own)
 		op.Err = err.Error()
 		op.T1 = t.rec.now()
 		return nil
@@ -70,6 +80,16 @@ func (t *trial) send(op *Op, b *box, x extras) []byte {
 	}
 	t.examine(op, response, body.Bytes())
 	return body.Bytes()
+}
+
+// hangUp closes a socket now, which the transport would do in the background.
+func hangUp(conn net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	if conn != nil {
+		conn.Close()
+	}
 }
 
 func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Request {
@@ -314,7 +334,11 @@ func (t *trial) folderOf(bucket string, files map[string]int) string {
 
 // command runs and records one that makes a release.
 func (t *trial) command(op *Op, b *box, args ...string) *Op {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	return t.commandWithin(patience, op, b, args...)
+}
+
+func (t *trial) commandWithin(limit time.Duration, op *Op, b *box, args ...string) *Op {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, t.binary, append(args, "--json")...)
 	cmd.Env = append(os.Environ(), "TIDEWATER_URL="+b.URL, "TIDEWATER_ADMIN_URL="+b.AdminURL, "TIDEWATER_TOKEN="+t.net.Token)
@@ -348,18 +372,18 @@ func (t *trial) rollBackOddly(b *box) {
 
 // abandonRollback asks a box that may be paused for a rollback, and hangs up.
 func (t *trial) abandonRollback(d dice) {
-	b := pick(d, t.trustedBoxes)
-	conn, err := b.dial()
-	if err != nil {
-		return
-	}
+	b := t.ailingBox(d)
 	op := &Op{Kind: "rollback", Name: appBucket, Hurried: true}
 	t.begin(op, b)
-	conn.SetDeadline(time.Now().Add(3 * time.Second))
-	fmt.Fprintf(conn, "POST /-/rollback/%s HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", appBucket, t.net.Token)
-	sleep(d, 0, pick(d, []float64{0.01, 0.1, 1}))
-	conn.Close()
-	t.keepRelease(op, nil)
+	if t.postAndHangUp("/-/rollback/"+appBucket, b, d) {
+		t.keepRelease(op, nil)
+	}
+}
+
+// abandonDeploy kills the command at about the time of its commit, unless it has ended.
+func (t *trial) abandonDeploy(files map[string]int, d dice) {
+	op := &Op{Kind: "deploy", Name: appBucket, Files: files}
+	t.commandWithin(d.seconds(0.1, 1), op, t.publisherBox(d), "deploy", t.folderOf(appBucket, files), appBucket)
 }
 
 // keepRelease records an order, which was acknowledged if its answer names a release.
