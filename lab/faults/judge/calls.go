@@ -34,5 +34,19 @@ func (j *judge) serviceOutOfReach(r *Read, during Span) bool {
 			return !slices.ContainsFunc(writes, func(w *Write) bool { return w.Acknowledged() && j.heard(r, w) && j.copyWithin(r.Box, w, during) })
 		}
 	}
-	return true // the record doesn't say where its copies are
+	return j.mayHideAFloor(during) // the record doesn't say where its copies are
+}
+
+// mayHideAFloor reports whether there was a cut, or enough boxes to hold a whole floor were out, or had ever lost their disks.
+func (j *judge) mayHideAFloor(during Span) bool {
+	out := map[string]bool{}
+	for _, o := range j.Outages {
+		if o.Sites != nil && o.overlaps(during) {
+			return true
+		}
+		if o.Box != "" && (o.overlaps(during) || o.LosesDisk && o.From <= during.To) {
+			out[o.Box] = true
+		}
+	}
+	return len(out) >= FloorBoxes
 }

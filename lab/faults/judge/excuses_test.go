@@ -139,13 +139,17 @@ func TestACallIsOwedWhatAReadIs(t *testing.T) {
 	old := Read{Status: 200, Version: 5, Content: 1}
 	marked := Read{Status: 200, Version: 5, Content: 1, Stale: true}
 	play(t, blameless, map[string]scene{
-		"the newest":                           {"", call(Read{Status: 200, Version: 9, Content: 2})},
-		"an old file, with no fault":           {Visible, call(marked)},
-		"an old file, marked, in a cut":        {"", call(marked, cutOffS2)},
-		"an old file, unmarked, in a cut":      {Candid, call(old, cutOffS2)},
-		"refused, with no fault":               {Visible, call(Read{Status: 503})},
-		"refused, with the service in reach":   {Visible, call(Read{Status: 503}, cutOffS2, serviceOn("s2-1"))},
-		"refused, with the service cut off":    {"", call(Read{Status: 503}, cutOffS2, serviceOn("s1-1"))},
+		"the newest":                                    {"", call(Read{Status: 200, Version: 9, Content: 2})},
+		"an old file, with no fault":                    {Visible, call(marked)},
+		"an old file, marked, in a cut":                 {"", call(marked, cutOffS2)},
+		"an old file, unmarked, in a cut":               {Candid, call(old, cutOffS2)},
+		"refused, with no fault":                        {Visible, call(Read{Status: 503})},
+		"refused, with the service in reach":            {Visible, call(Read{Status: 503}, cutOffS2, serviceOn("s2-1"))},
+		"refused, with the service cut off":             {"", call(Read{Status: 503}, cutOffS2, serviceOn("s1-1"))},
+		"refused, with an unrecorded service and a cut": {"", call(Read{Status: 503}, cutOffS2)},
+		"the same, with only one box dead": {Visible, call(Read{Status: 503}, func(r *Record) {
+			r.Outages = []Outage{{What: "kill", Box: "s3-0", Span: at(18, 100)}}
+		})},
 		"hung up on, with the service cut off": {Visible, call(Read{}, cutOffS2, serviceOn("s1-1"))},
 		"no such file, after a release in doubt": {Candid, call(Read{Status: 404}, func(r *Record) {
 			r.Writes = append(r.Writes, Write{Kind: Release, Name: "a/b", Box: "s0-0", Span: at(30, 31), Status: 503, Target: 5})
