@@ -111,6 +111,7 @@ const (
 	broken       = ""
 	starved      = "while the machine was starved"
 	knownCookie  = "by the known bug cookie-hides-old-version"
+	knownRange   = "by the known bug s3-range-is-refused-once-another-name-expires"
 	knownService = "by the known bug service-refuses-a-deleted-file"
 
 	// No system could avoid these, so they alone don't change the exit status.

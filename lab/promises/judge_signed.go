@@ -47,7 +47,11 @@ func (j *judge) judgeRange(op *Op) {
 	if op.hasBytes() && !j.holds("unspliced", !isDue) {
 		j.fail("unspliced", broken, op, "the range may have been meant for another version")
 	} else if op.Status == 412 && !j.holds("unspliced", mayBeDue) {
-		j.fail("unspliced", broken, op, "the name has had no other version, or its bucket doesn't pin ranges")
+		under := broken
+		if isLive(op.Name) {
+			under = knownRange
+		}
+		j.fail("unspliced", under, op, "the name has had no other version, or its bucket doesn't pin ranges")
 	}
 }
 

@@ -71,6 +71,7 @@ var signedPlants = []plant{
 	planted("unspliced", broken, "or just after, of the old version and unmarked", overwrites("main/y", 230, 1, served(30).signed(byReadersKey, laterPart))),
 	planted("unspliced", broken, "or is refused of a name's only version", overwrites("main/y", 230, -5, refusedRange)),
 	planted("unspliced", broken, "or by a bucket that doesn't pin ranges", overwrites(unpinnedNames[0], 230, 1, refusedRange)),
+	planted("unspliced", knownRange, "or in a bucket where others expire", overwrites(liveBucket+"/y", 290, -5, refusedRange)),
 	planted("visible", broken, "a first part is refused", overwrites("main/y", 230, 1, Op{Status: 412}.signed(byReadersKey, "bytes=0-99"))),
 	planted("visible", broken, "or an unsigned range", overwrites("main/y", 230, 1, Op{Status: 412}.signed("", laterPart))),
 	planted("dated", broken, "two versions share a date", asksAt(50, "list", "main/x", dated(5, 5))),
