@@ -43,6 +43,9 @@ func (l *Ledger) Forgotten(name object.Name) object.Version {
 	return horizon
 }
 
+// ForgottenSize is the catalogue's.
+func (l *Ledger) ForgottenSize(name object.Name) int64 { return l.catalog.ForgottenSize(name) }
+
 // Before returns a name's newest unreleased record strictly below a version.
 func (l *Ledger) Before(name object.Name, v object.Version) (object.Record, bool) {
 	return l.catalog.Before(name, v)

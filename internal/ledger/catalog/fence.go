@@ -212,6 +212,7 @@ func (s *step) noteForgotten(r *object.Record) {
 	if s.Format < Format5 {
 		return
 	}
+	s.noteForgottenSize(r)
 	key := forgottenWriteKey(r.Name.Bucket())
 	written, _ := get[object.Version](&s.View, horizons, key)
 	if r.Version > written {
