@@ -244,11 +244,7 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	case !ok && !e.Confirmed:
 		return behind(position, "this box is out of touch, and can't tell whether %s exists", q.Name)
 	case !ok:
-		forgotten := c.Forgotten(q.Name)
-		if _, isPublished := c.Newest(q.Name); isPublished { // just now, and perhaps below that, which its client would then refuse for good
-			return choose(q, c, e)
-		}
-		return notFound("nothing is published as "+string(q.Name), forgotten)
+		return notFound("nothing is published as "+string(q.Name), c.Forgotten(q.Name))
 	case newest.Version < q.MinVersion:
 		return behind(position, "%s has no version as new as %d", q.Name, q.MinVersion)
 	case newest.Deleted:

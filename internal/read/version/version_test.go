@@ -312,18 +312,3 @@ func TestCandidatesStopAtWhatTheClientMayHaveSeen(t *testing.T) {
 		}
 	}
 }
-
-// A racedHistory has the name published, and then another forgotten, just as its horizon is asked for.
-type racedHistory struct{ history }
-
-func (h *racedHistory) Forgotten(object.Name) object.Version {
-	h.history = "xpx"
-	return h.Position()
-}
-
-func TestNo404IsNumberedAboveAVersionThatIsPublishedMeanwhile(t *testing.T) {
-	step := Decide(Query{Name: "b/map"}, &racedHistory{history: "x"}, Evidence{Fresh: true, Asked: true, Confirmed: true})
-	if step.Action == Refuse || step.Record.Version != 2 {
-		t.Errorf("got %s", describe(step))
-	}
-}
