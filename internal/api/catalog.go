@@ -22,6 +22,8 @@ type Catalog interface {
 	Date() (date time.Time, current bool)
 	// Forgotten is the version to give with a 404 for a name that has no record.
 	Forgotten(object.Name) object.Version
+	// ForgottenSize is at least that of any version that a name had before it was last forgotten.
+	ForgottenSize(object.Name) int64
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.

@@ -10,4 +10,4 @@
 
 **Test.** `TestABareLaterRangeIsRefusedIfItsNameMayHaveBeenForgotten` in `internal/frontend/s3`.
 
-**Cost.** A tool that sends no `If-Match` can download nothing in parts from such a bucket.
+**Cost.** A tool that sends no `If-Match` can download nothing in parts from such a bucket. [That was then mended](s3-range-is-refused-once-another-name-expires.md).

@@ -34,6 +34,8 @@ type Box struct {
 	Lag time.Duration
 	// Horizon is what Forgotten gives for every name.
 	Horizon object.Version
+	// ForgottenSizes are what ForgottenSize gives.
+	ForgottenSizes map[object.Name]int64
 
 	mu       sync.Mutex
 	position object.Version
@@ -188,6 +190,9 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 
 // Forgotten implements api.Catalog.
 func (b *Box) Forgotten(object.Name) object.Version { return b.Horizon }
+
+// ForgottenSize implements api.Catalog.
+func (b *Box) ForgottenSize(name object.Name) int64 { return b.ForgottenSizes[name] }
 
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }

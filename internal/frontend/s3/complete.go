@@ -218,7 +218,7 @@ func (c *call) refuseMiscut(chosen []parts.Part) error {
 func (c *call) mayHaveHadSize(name object.Name, version object.Version, size int64) bool {
 	for range maxVersionsSearched {
 		if version == 0 {
-			return c.Catalog.Forgotten(name) != 0 // a name that is forgotten, as when it makes way, begins again with no link to its past
+			return c.Catalog.ForgottenSize(name) >= size // a name that is forgotten, as when it makes way, begins again with no link to its past
 		}
 		rec, kept := c.Catalog.At(name, version)
 		if !kept || rec.Size == size {

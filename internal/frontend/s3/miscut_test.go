@@ -5,8 +5,7 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/object"
 )
 
 // The box is not asked for the size: the tool may have it from a listing, or from another box.
@@ -46,7 +45,8 @@ func TestACopyInPartsThatWasCutForAShorterVersionIsRefused(t *testing.T) {
 }
 
 func TestACopyInPartsOfTheStartOfASourceThatMayHaveBeenForgottenIsRefused(t *testing.T) {
-	r := newRig(t, func(cfg *s3.Config) { cfg.Catalog.(*apitest.Box).Horizon = 1 })
+	r := newRig(t)
+	r.box.ForgottenSizes = map[object.Name]int64{"clips/fares": 4, "clips/times": 4}
 	r.put("fares", "NNNNNN")
 	r.refused("PreconditionFailed")(r.copyInHalves("copy", "clips/fares", func(int) {}))
 	r.put("times", "NNNN")

@@ -42,8 +42,9 @@ func (c *call) namesVersion() bool {
 	return version != 0
 }
 
-// mayHaveHadOthers is true of every name in a bucket that has forgotten any, since one that comes back looks new.
+// mayHaveHadOthers counts a forgotten version only if the range could be of it.
 func (c *call) mayHaveHadOthers(served *object.Record) bool {
 	newest, _ := c.Catalog.Newest(c.name)
-	return served.Previous != 0 || newest.Version > served.Version || c.Catalog.Forgotten(c.name) != 0
+	_, span := c.decide("", served)
+	return served.Previous != 0 || newest.Version > served.Version || c.Catalog.ForgottenSize(c.name) > span.Offset
 }

@@ -102,7 +102,8 @@ func TestTheFirstPartOfAnObjectIsAllOfIt(t *testing.T) {
 
 func TestABareLaterRangeIsRefusedIfItsNameMayHaveBeenForgotten(t *testing.T) {
 	r := newRig(t)
-	r.box.Horizon = 1
+	r.box.ForgottenSizes = map[object.Name]int64{"clips/tiles": 3}
 	r.put("tiles", "bbbb")
+	r.reads(r.part("3-"), "b")
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
 }
