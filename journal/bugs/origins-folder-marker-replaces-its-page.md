@@ -6,8 +6,8 @@
 
 **Cause.** The fix for origin-app-shell-replaces-a-real-answer dropped the index whenever an absent name had a page.
 
-**Fix.** Unless the folder is 404, the index counts if its length or tag differs from that page's.
+**Fix.** A marker, which is known by its type, always yields to the index.
 
-**Test.** `TestAFoldersMarkerYieldsToARealIndexThoughEveryNameHasAPage` in `internal/read/origin`.
+**Test.** `TestAtAnOriginWithAPageForEveryNameOnlyAFoldersMarkerYieldsToItsIndex` in `internal/read/origin`.
 
 **Cost.** None.

@@ -49,7 +49,7 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 		return nil, err
 	case absent.isFailure():
 		return nil, failure(fmt.Sprintf("answered %d", absent.StatusCode), nil)
-	case hasObject(absent.StatusCode) && (isMissing(answer.StatusCode) || index.looksLike(absent)):
+	case hasObject(absent.StatusCode) && !answer.isMarker():
 		return answer, nil
 	}
 	return index, nil
@@ -64,9 +64,10 @@ func (r *response) redirectsTo(key string) bool {
 	return r.redirect != nil && r.redirect.InBucket && decodesTo(r.redirect.Location, key)
 }
 
-func (r *response) looksLike(other *response) bool {
-	isSameLength := r.StatusCode == http.StatusNotModified || r.ContentLength == other.ContentLength
-	return isSameLength && r.Header.Get("Etag") == other.Header.Get("Etag")
+// isMarker reports whether an empty answer is surely the object by which a store's tools make a folder.
+func (r *response) isMarker() bool {
+	kind := r.Header.Get("Content-Type")
+	return r.StatusCode == http.StatusOK && (strings.Contains(kind, "directory") || strings.Contains(kind, "octet-stream"))
 }
 
 func (r *response) isXML() bool {
@@ -75,8 +76,8 @@ func (r *response) isXML() bool {
 
 // isNoPage reports whether the answer for a folder may be an object store's: a refusal or an empty marker.
 func (r *response) isNoPage() bool {
-	isMarker := r.StatusCode == http.StatusOK && r.ContentLength == 0
-	return isMissing(r.StatusCode) || isDenied(r.StatusCode) || r.StatusCode == http.StatusBadRequest || isMarker
+	isEmpty := r.StatusCode == http.StatusOK && r.ContentLength == 0
+	return isMissing(r.StatusCode) || isDenied(r.StatusCode) || r.StatusCode == http.StatusBadRequest || isEmpty
 }
 
 // isFailure reports whether the answer says nothing of whether its name exists.

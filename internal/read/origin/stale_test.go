@@ -95,12 +95,33 @@ func TestAFailureBringsThePullersLastConfirmation(t *testing.T) {
 	}
 }
 
-func TestAFoldersMarkerYieldsToARealIndexThoughEveryNameHasAPage(t *testing.T) {
-	pages := map[string]string{"/docs/index.html": "the real page", "/docs/" + absentPage: "shell"}
-	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, pages[r.URL.Path]) })
-	answer, err := r.request(t.Context(), attempt{question: question{name: "old/docs/index.html", target: "docs/"}, bucket: box.Bucket("old")})
-	if err != nil || answer.ContentLength != int64(len("the real page")) {
-		t.Errorf("got %+v (%v)", answer, err)
+func TestAtAnOriginWithAPageForEveryNameOnlyAFoldersMarkerYieldsToItsIndex(t *testing.T) {
+	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/docs/":
+			w.Header().Set("Content-Type", "application/x-directory")
+		case r.URL.Path == "/staff/":
+			w.WriteHeader(http.StatusForbidden)
+		case r.Header.Get("If-Modified-Since") != "":
+			w.WriteHeader(http.StatusNotModified)
+		case r.URL.Path != "/ping/":
+			fmt.Fprint(w, r.URL.Path)
+		}
+	})
+	for _, c := range []struct {
+		folder, want string
+		conditions   http.Header
+	}{
+		{folder: "docs/", want: "200 16"},
+		{folder: "docs/", want: "304 0", conditions: http.Header{"If-Modified-Since": {"then"}}},
+		{folder: "staff/", want: "403 0"},
+		{folder: "ping/", want: "200 0"},
+	} {
+		q := question{name: object.Name("old/" + c.folder + "index.html"), target: c.folder}
+		answer, err := r.request(t.Context(), attempt{question: q, bucket: box.Bucket("old"), conditions: c.conditions})
+		if err != nil || fmt.Sprint(answer.StatusCode, answer.ContentLength) != c.want {
+			t.Errorf("%+v got %+v (%v)", c, answer, err)
+		}
 	}
 }
 
