@@ -42,21 +42,33 @@ func (r *Rules) HeadersAt(host, path string) (headers []Header) {
 // HeadersVia are those of a file that is reached by another path than its own. It keeps all of its own, since
 // that must be no way round its policy, except for any that a rule gives to the other path in particular.
 func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string) bool) []Header {
-	var shared, particular []Header
-	for matched := range r.headers.matching(host, path) {
-		if matched.action.hasPlaceholders || !matched.path.matchPath(own, nil) {
-			particular = append(particular, fillIn(matched.action.lines, matched.path.valuesIn(host, path))...)
-		} else {
-			shared = append(shared, matched.action.lines...)
+	var ofFile, ofPath []Header
+	takenOffAt := map[string]int{} // by the last line of the file's that does so
+	for matched := range r.headers.matching(host, own) {
+		asked := own
+		if matched.path.matchPath(path, nil) {
+			asked = path
+		}
+		ofFile = merge(ofFile, fillIn(matched.action.lines, matched.path.valuesIn(host, asked))...)
+		for _, h := range matched.action.lines {
+			if h.Value == "" {
+				takenOffAt[h.Name] = matched.line.number
+			}
 		}
 	}
-	particular = slices.DeleteFunc(particular, func(h Header) bool { return isFilesAlone(h.Name) })
-	// A line adds to a header that the path has anyway, and replaces one that only the file has.
-	headers := slices.DeleteFunc(slices.Clone(r.HeadersAt(host, own)), func(h Header) bool {
-		hasName := func(other Header) bool { return other.Name == h.Name }
-		return slices.ContainsFunc(particular, hasName) && !slices.ContainsFunc(shared, hasName)
-	})
-	return merge(headers, particular...)
+	isParticular := map[string]bool{}
+	for matched := range r.headers.matching(host, path) {
+		isShared := matched.path.matchPath(own, nil)
+		for _, h := range fillIn(matched.action.lines, matched.path.valuesIn(host, path)) {
+			if isFilesAlone(h.Name) || isShared && matched.line.number < takenOffAt[h.Name] {
+				continue
+			}
+			ofPath = merge(ofPath, h)
+			isParticular[h.Name] = isParticular[h.Name] || !isShared
+		}
+	}
+	ofFile = slices.DeleteFunc(ofFile, func(h Header) bool { return isParticular[h.Name] && !strings.Contains(h.Value, "no-store") })
+	return merge(ofFile, slices.DeleteFunc(ofPath, func(h Header) bool { return !isParticular[h.Name] })...)
 }
 
 // fillIn escapes what it takes from the path, since the reader chooses that.

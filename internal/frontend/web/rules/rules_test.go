@@ -250,3 +250,17 @@ func TestACleanURLsOwnRuleBringsBackNothingThatItsFileTookOff(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAFileThatIsReachedByAnotherPathGetsEachLineInItsPlace(t *testing.T) {
+	for text, want := range map[string]string{
+		"/*\n  A: public\n/a/file\n  A: year\n/a/path\n  A: now":        "[{A public, now}]",
+		"/*\n  A: public\n/a/file\n  ! A\n  A: year\n/a/path\n  A: now": "[{A now}]",
+		"/*\n  Link: </:splat>\n  A: day\n/a/*\n  ! A":                  "[{Link </a/path>} {A }]",
+		"/*\n  Link: </:splat>\n  A: day\n/a/file\n  ! A\n  A: never":   "[{Link </a/path>} {A never}]",
+	} {
+		r := parse(t, object.RuleFiles{Headers: text})
+		if got := fmt.Sprint(r.HeadersVia("app.example", "/a/path", "/a/file", func(string) bool { return false })); got != want {
+			t.Errorf("%q gives %s", text, got)
+		}
+	}
+}
