@@ -75,7 +75,7 @@ func (b *box) measureKeeper(p *metrics.Page) {
 	p.Gauge("kept_copies", "Copies that this trusted box keeps outside the floor.", float64(kept.Copies))
 	p.Gauge("kept_released", "Files under released/: what a rule released in the last 30 days.", float64(kept.Held))
 	p.Gauge("versions_unkept", "Versions in this trusted box's charge that lack copies on trusted boxes in two sites. Sum it over the boxes.", float64(kept.Unkept))
-	p.Gauge("holders_distrusted", "Boxes that have claimed a floor copy in the last hour, and could not show it to a keeper.", float64(len(kept.Distrusted)))
+	p.Gauge("holders_distrusted", "Boxes that have claimed a floor copy, and could not show it to a keeper.", float64(len(kept.Distrusted)))
 	p.Counter("kept_remote_bytes_total", "Bytes fetched from other sites to make kept copies.", b.delivery.KeptRemoteBytes.Load())
 	p.Counter("floor_rebuilt_total", "Floor copies made from a kept copy here, because the holders had none or lied.", uint64(kept.Rebuilt))
 }

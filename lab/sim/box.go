@@ -62,6 +62,8 @@ type box struct {
 	wellSince time.Time
 	// arrivals are the files that have come to its floor.
 	arrivals []arrival
+	// mayHaveEndedUnseen has the uploads that were in its floor at a start or a snapshot.
+	mayHaveEndedUnseen []object.UploadID
 	// counting has when it last began to count a version's witnesses.
 	counting map[object.Version]time.Time
 }
@@ -86,6 +88,7 @@ type run struct {
 	*box
 	net       *peertest.Box
 	budget    *store.Budget
+	floor     *store.Floor
 	ledger    *ledger.Ledger
 	delivery  *delivery.Delivery
 	repairer  *repair.Repairer
@@ -161,6 +164,7 @@ func (s *sim) wire(r *run, add core.AddPart) (err error) {
 	r.ledger.Watch(func(c ledger.Change) {
 		if c.Reset {
 			s.locked(func() { s.counts["catalogues replaced by a snapshot"]++ })
+			s.locked(r.noteNewCatalogue)
 		}
 		if c.Record.Version != 0 {
 			s.locked(func() { s.noteChange(r, c) })
@@ -173,6 +177,8 @@ func (s *sim) wire(r *run, add core.AddPart) (err error) {
 	if err != nil {
 		return err
 	}
+	r.floor = copies.Floor
+	s.locked(r.noteNewCatalogue)
 	r.delivery = copies.Delivery
 	r.keeper = copies.Keeper
 	r.publisher = copies.Publisher

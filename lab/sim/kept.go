@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -22,16 +23,28 @@ func (v *version) isKeptBy(b *box) bool {
 
 func (s *sim) hasOrdinaryBoxes() bool { return len(s.trusted()) < len(s.boxes) }
 
-// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version, or a held one of an upload
-// whose end it missed. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
+// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version, or a held one.
 func (s *sim) mayKeep(b *box, path string) bool {
 	isOfLive := slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, keptPath(v)) && v.isKeptBy(b) })
-	mustNotBeHeld := slices.ContainsFunc(s.history.order, func(v *version) bool {
-		wasMissed := v.released && !slices.Contains(b.run.sawReleased, v)
-		return !wasMissed && strings.Contains(path, fmt.Sprintf("%x", v.Upload))
-	})
-	isHeld := strings.HasPrefix(path, "released/") && !mustNotBeHeld
-	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || isHeld)
+	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || strings.HasPrefix(path, "released/") && s.mayHold(b, path))
+}
+
+// mayHold reports whether a box missed the end of a held file's upload. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
+func (s *sim) mayHold(b *box, path string) bool {
+	isOf := func(upload object.UploadID) bool { return strings.Contains(path, fmt.Sprintf("%x", upload)) }
+	for _, v := range s.history.order {
+		if isOf(v.Upload) {
+			return v.released && !slices.Contains(b.run.sawReleased, v)
+		}
+	}
+	return slices.ContainsFunc(b.mayHaveEndedUnseen, isOf) // it never committed, but the box can't tell it from a version that came and went
+}
+
+// noteNewCatalogue follows a start or a snapshot, either of which may hide the entry that ended a sealed upload.
+func (r *run) noteNewCatalogue() {
+	for label := range r.floor.All() {
+		r.mayHaveEndedUnseen = append(r.mayHaveEndedUnseen, label.Upload)
+	}
 }
 
 // keptComplaint looks for a version that roomy keepers have left with too few copies, or that has a kept copy too many.

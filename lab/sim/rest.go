@@ -114,6 +114,9 @@ func (s *sim) diskComplaint() string {
 		if segments := len(b.disk.Files(store.SidecarDir)); segments > 1 { // a run's sidecars are far short of one
 			return fmt.Sprintf("%s still has %d segments of sidecars", b.Box, segments)
 		}
+		if stray := b.run.floor.StraySidecarBytes(); stray != 0 {
+			return fmt.Sprintf("%s would keep %d bytes of sidecars that are of no file", b.Box, stray)
+		}
 		if usage := b.run.budget.Usage(); usage.Floor+usage.Kept != b.disk.Used()+notePadding(b) || usage.Demand != 0 {
 			return fmt.Sprintf("%s has %d bytes on its disk, and reserves %+v", b.Box, b.disk.Used(), usage)
 		}

@@ -76,3 +76,5 @@ func (v *view) Here() ledger.Place { return v.PlaceOf(v.Position()) }
 func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
 }
+
+func (v *view) MayHaveGivenUp(object.UploadID) bool { return v.log.forked != 0 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -126,4 +127,33 @@ func (n *Network) Keeping(rec object.Record) (boxes []roster.Box) {
 func (n *Network) PublishKept(through roster.Box, u api.Upload) (object.Record, error) {
 	b := n.Box(through)
 	return b.Keeper.Publisher(b.Publisher).Publish(b.Net.Context(), u)
+}
+
+// AnnounceRelease tells one box of a release ahead of its entry, as the leader does when that box's disk is full.
+func (n *Network) AnnounceRelease(name roster.Box, rec object.Record) {
+	for _, watch := range n.Box(name).view.watchers {
+		watch(ledger.Change{Record: rec, Released: true, ByRule: true, IsCauseUnknown: true})
+	}
+}
+
+func (v keepersView) Set(_ context.Context, key string, value []byte) error {
+	switch {
+	case !v.HasLeader():
+		return object.Refuse(object.NotNow, "there is no leader")
+	case value == nil:
+		v.log.settings.Delete(key)
+	default:
+		v.log.settings.Store(key, value)
+	}
+	return nil
+}
+
+func (v keepersView) Settings(prefix string) map[string][]byte {
+	found := map[string][]byte{}
+	for key, value := range v.log.settings.Range {
+		if strings.HasPrefix(key.(string), prefix) {
+			found[key.(string)] = value.([]byte)
+		}
+	}
+	return found
 }

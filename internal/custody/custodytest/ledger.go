@@ -28,6 +28,7 @@ type Log struct {
 	skipped                          atomic.Int64
 	members                          *roster.Roster
 	refuse                           func() (commit bool, err error)
+	settings                         sync.Map
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.CopysetID
@@ -190,6 +191,7 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 	case !c.Holds(object.Record{}):
 		return object.Record{}, cmp.Or(err, object.Refuse(object.ConditionFailed, "every name is new here"))
 	case commit:
+		draft.PublishedUnixMs = time.Now().UnixMilli()
 		draft.Version = object.Version(len(v.log.changes) + 1)
 		v.log.changes = append(v.log.changes, ledger.Change{Record: draft})
 		draft, _ = v.log.presentLocked(draft.Version)

@@ -49,6 +49,8 @@ func (v *view) Outcomes(uploads []ledger.Provenance) []ledger.Fate {
 			fates[i] = ledger.Fate{Outcome: ledger.Committed, Record: rec}
 		case wasCommitted:
 			fates[i].Outcome = ledger.Never
+		case v.position < p.Version && v.heardAt > 0 && v.log.forked != 0 && v.PlaceOf(v.position).Tenure != given.Tenure:
+			fates[i].Outcome = ledger.Orphaned
 		case v.position < p.Version || v.heardAt <= p.Ticket.Until:
 		case v.PlaceOf(given.Position) != given || v.PlaceOf(v.position).Tenure != given.Tenure:
 			fates[i].Outcome = ledger.Orphaned

@@ -200,8 +200,12 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 		return false
 	}
 	for _, box := range liars {
-		if k.distrust(box, time.Now()) {
-			k.cfg.Log.Error("a holder can't show its floor copy, and may have been stolen", "holder", box, "name", rec.Name, "version", v)
+		if k.Shuns(box) {
+			continue
+		}
+		k.cfg.Log.Error("a holder can't show its floor copy, and may have been stolen", "holder", box, "name", rec.Name, "version", v)
+		if k.distrust(ctx, box) != nil {
+			return false
 		}
 	}
 	off := liars

@@ -62,11 +62,7 @@ func TestNothingIsDeletedForTheRoomOfFloorFilesWhoseSizesCannotBeRead(t *testing
 			n.LoseLedger(box) // so that no record gives the sizes for some seconds
 		}
 		time.Sleep(soon)
-		for _, rec := range records {
-			if count := len(held(n)[rec.Name]); count != 2 {
-				t.Fatalf("%d boxes hold version %d", count, rec.Version)
-			}
-		}
+		expectHeld(t, n, records)
 	})
 }
 

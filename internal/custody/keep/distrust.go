@@ -1,73 +1,87 @@
 package keep
 
 import (
+	"context"
 	"maps"
-	"slices"
+	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// The keepers have one list of the boxes that have been caught, and pass it on as they check each other. The keeper that takes a liar's
-// name off is often not the one that repairs the floor, and that one would otherwise give the copy straight back.
+// A box that has been caught is recorded in a setting of the ledger, until it leaves the network. So every box knows of it, also with no leader.
 
-// distrustFor is how long a box that was caught is shown to the operator, and given no copy by any keeper.
-const distrustFor = time.Hour
+const (
+	// caughtPrefix and a box's name are that setting. Its value is the ledger's time at the catch, in milliseconds.
+	caughtPrefix = "caught/"
+	// shunFor is how long no repair gives such a box a copy. After that one does if no other box can take it.
+	shunFor = time.Hour
+	// readCatchesEvery is how often a box reads those settings.
+	readCatchesEvery = 3 * time.Second
+)
 
-// catches has when each box was last caught, by this box's clock.
+// catches has the time of each box's latest catch, as last read.
 type catches struct {
-	mu sync.Mutex
-	at map[roster.Box]time.Time
+	reading sync.Mutex
+	atMs    atomic.Pointer[map[roster.Box]int64]
 }
 
-// A catch is one entry, as keepers send it. It has an age and no date, since their clocks may differ.
-type catch struct {
-	Box roster.Box    `cbor:"1,keyasint"`
-	Age time.Duration `cbor:"2,keyasint,omitempty"`
+func (c *catches) all() map[roster.Box]int64 {
+	if known := c.atMs.Load(); known != nil {
+		return *known
+	}
+	return nil
 }
 
-// distrust notes that some keeper caught a box at some time, and reports whether that is news.
-func (k *Keeper) distrust(box roster.Box, at time.Time) (isNews bool) {
-	k.catches.mu.Lock()
-	defer k.catches.mu.Unlock()
-	last := k.catches.at[box]
-	if at.After(last) {
-		k.catches.at[box] = at
+// distrust records that this keeper has caught a box.
+func (k *Keeper) distrust(ctx context.Context, box roster.Box) error {
+	defer k.readCatches()
+	return k.cfg.Ledger.Set(ctx, caughtPrefix+string(box), strconv.AppendInt(nil, k.ledgerMs(), 10))
+}
+
+func (k *Keeper) followCatches(ctx context.Context) {
+	for isAlive := true; isAlive; isAlive = sleep.Tick(ctx, readCatchesEvery) {
+		for _, box := range k.readCatches() {
+			if k.shelf != nil && k.cfg.Ledger.HasLeader() {
+				_ = k.cfg.Ledger.Set(ctx, caughtPrefix+string(box), nil) // the next reading tries again
+			}
+		}
 	}
-	isNews = time.Since(last) >= distrustFor && time.Since(at) < distrustFor
-	if isNews {
-		k.needsSweep.Store(true) // for its other versions
+}
+
+// readCatches lists the recorded boxes that have left.
+func (k *Keeper) readCatches() (gone []roster.Box) {
+	k.catches.reading.Lock()
+	defer k.catches.reading.Unlock()
+	found := map[roster.Box]int64{}
+	for key, value := range k.cfg.Ledger.Settings(caughtPrefix) {
+		box := roster.Box(strings.TrimPrefix(key, caughtPrefix))
+		if _, isEnrolled := k.cfg.Ledger.Roster().Lookup(box); isEnrolled {
+			found[box], _ = strconv.ParseInt(string(value), 10, 64)
+		} else {
+			gone = append(gone, box)
+		}
 	}
-	return isNews
+	if !maps.Equal(found, k.catches.all()) {
+		k.catches.atMs.Store(&found)
+		k.needsSweep.Store(true) // for their other versions
+	}
+	return gone
 }
 
 // Distrusts implements repair.Keepers.
 func (k *Keeper) Distrusts(box roster.Box) bool {
-	k.catches.mu.Lock()
-	defer k.catches.mu.Unlock()
-	return time.Since(k.catches.at[box]) < distrustFor
+	_, isCaught := k.catches.all()[box]
+	return isCaught
 }
 
-// caught lists the catches that still count, by box, and forgets the rest.
-func (k *Keeper) caught() (list []catch) {
-	members := k.cfg.Ledger.Roster()
-	k.catches.mu.Lock()
-	defer k.catches.mu.Unlock()
-	for _, box := range slices.Sorted(maps.Keys(k.catches.at)) {
-		age := time.Since(k.catches.at[box])
-		if _, enrolled := members.Lookup(box); enrolled && age < distrustFor {
-			list = append(list, catch{Box: box, Age: age})
-		} else {
-			delete(k.catches.at, box)
-		}
-	}
-	return list
-}
-
-// hearOfCatches takes in another keeper's list. Ages count back from when it was asked for, so that passing one to and fro never renews it.
-func (k *Keeper) hearOfCatches(list []catch, asked time.Time) {
-	for _, c := range list {
-		k.distrust(c.Box, asked.Add(-max(0, c.Age)))
-	}
+// Shuns implements repair.Keepers.
+func (k *Keeper) Shuns(box roster.Box) bool {
+	atMs, isCaught := k.catches.all()[box]
+	return isCaught && k.cfg.Ledger.Age(object.Record{ElapsedMs: atMs}) < shunFor
 }

@@ -2,6 +2,7 @@ package keep
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -73,16 +74,29 @@ func (k *Keeper) Retire(rec object.Record) error {
 	if k.cfg.Floor.Stalled() {
 		return store.ErrStalled
 	}
-	if !k.cfg.Floor.Has(rec) {
+	k.shelf.renew(rec.Upload)
+	isKeptHere := k.KeptState(rec) != custody.Lacks
+	moveOut := func(to string) error { return k.cfg.Floor.MoveOut(rec.Upload, to) }
+	switch {
+	case isKeptHere && k.shelf.verify(rec) == nil && k.shelf.Has(rec):
+		return k.cfg.Floor.Remove(rec.Upload)
+	case k.cfg.Floor.Corrupt(rec) || isMissing(k.cfg.Floor, rec.Upload):
 		k.shelf.losses.add(rec.Version)
 		return k.cfg.Floor.Remove(rec.Upload)
+	case isKeptHere && k.cfg.Floor.Verify(rec) != nil: // either file may prove to be the good one
+		return object.Refuse(object.NotNow, "neither of this box's copies of version %d can be read", rec.Version)
+	case !k.cfg.Floor.Has(rec): // it counts once it has hashed right
+		k.shelf.losses.add(rec.Version)
+		_, err := k.shelf.moveIn(rec, k.placeOf(rec), 0, moveOut)
+		return err
 	}
-	k.shelf.renew(rec.Upload)
-	if k.shelf.Has(rec) && k.shelf.verify(rec) == nil {
-		return k.cfg.Floor.Remove(rec.Upload)
-	}
-	_, err := k.shelf.enter(rec, k.placeOf(rec), 0, func(to string) error { return k.cfg.Floor.MoveOut(rec.Upload, to) })
+	_, err := k.shelf.enter(rec, k.placeOf(rec), 0, moveOut)
 	return err
+}
+
+func isMissing(floor *store.Floor, upload object.UploadID) bool {
+	_, err := floor.Size(upload)
+	return errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
 }
 
 // Discard implements repair.Keepers. A trusted box holds the file, unless it saw that no rule released it.

@@ -83,6 +83,8 @@ type heldPart struct {
 	SinceMs int64           `cbor:"4,keyasint,omitempty"`
 	Note    []byte          `cbor:"5,keyasint,omitempty"`
 	Offset  int64           `cbor:"6,keyasint,omitempty"`
+	// IsSpare says that the sender is staying, so that the file is not worth another's room.
+	IsSpare bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (p heldPart) file() heldFile {
@@ -91,15 +93,12 @@ func (p heldPart) file() heldFile {
 
 // handOnHeld deletes nothing, so a drain that is called off has cost only room.
 func (k *Keeper) handOnHeld(ctx context.Context) error {
-	k.shelf.mu.Lock()
-	held := slices.Clone(k.shelf.held)
-	k.shelf.mu.Unlock()
 	var left atomic.Int64
 	var offers errgroup.Group
 	offers.SetLimit(maxFetching)
-	for _, h := range held {
+	for _, h := range k.shelf.listHeld() {
 		offers.Go(func() error {
-			if ctx.Err() != nil || !k.offerHeld(ctx, h) && k.shelf.holds(h.upload) {
+			if ctx.Err() != nil || !k.offerHeld(ctx, h, nil) && k.shelf.holds(h.upload) {
 				left.Add(1)
 			}
 			return nil
@@ -114,13 +113,13 @@ func (k *Keeper) handOnHeld(ctx context.Context) error {
 }
 
 // offerHeld reports whether keepers in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
-func (k *Keeper) offerHeld(ctx context.Context, h heldFile) bool {
+// counted are known to hold it already.
+func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted []roster.Member) bool {
 	_, err := k.shelf.disk.Stat(h.path())
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	offer := heldPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h)}
-	var counted []roster.Member
+	offer := heldPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h), IsSpare: !k.isLeaving()}
 	isUnsure := false
 	key := object.Version(binary.BigEndian.Uint64(h.upload[len(h.upload)-8:]))
 	for _, m := range custody.RankKeepers(k.membership().keepers, key) {
@@ -164,6 +163,9 @@ func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err
 }
 
 func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
+	if offer.IsSpare && k.shelf.heldSize()+k.shelf.chargeOf(offer.file())+noteBytes > k.room()/2 {
+		return errNoRoom
+	}
 	st := k.stage(offer.Size + noteBytes)
 	defer st.discard()
 	for st.err == nil && st.size < offer.Size {

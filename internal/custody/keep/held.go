@@ -1,6 +1,7 @@
 package keep
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	noteBytes = store.BlockBytes
 	// HoldFor is how long they are held, by the ledger's time, if nothing needs their room.
 	HoldFor = 30 * 24 * time.Hour
+	// ShortageGrace is how long they may have more than their share. It is time to empty a file system, or to correct a mistyped limit.
+	ShortageGrace = time.Hour
 )
 
 type heldFile struct {
@@ -49,7 +52,7 @@ func (s *Shelf) chargeOf(h heldFile) int64 {
 }
 
 func (s *Shelf) loadHeld() {
-	names, _ := s.disk.List(heldDir)
+	names, _ := store.ListAtStart(s.disk, heldDir)
 	slices.Sort(names)
 	has := func(name string) bool {
 		_, isListed := slices.BinarySearch(names, name)
@@ -80,14 +83,14 @@ func (s *Shelf) addHeld(h heldFile) {
 	defer s.mu.Unlock()
 	place := sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs > h.sinceMs })
 	s.held = slices.Insert(s.held, place, h)
-	s.isHeld[h.upload] = true
+	s.heldCounts[h.upload]++
 	s.heldBytes += s.chargeOf(h)
 }
 
 func (s *Shelf) holds(upload object.UploadID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.isHeld[upload]
+	return s.heldCounts[upload] > 0
 }
 
 // hold moves a kept copy under released/, if there is one. was has only its Upload, if the record is not known.
@@ -109,12 +112,14 @@ func (s *Shelf) hold(was object.Record, nowMs int64) {
 // holdFloorCopy is hold for a version of which the box has a floor copy. One with no bytes to be had is removed.
 func (s *Shelf) holdFloorCopy(floor *store.Floor, was object.Record, nowMs int64) error {
 	size, err := floor.Size(was.Upload)
-	isMissing := errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
-	if isMissing || floor.Corrupt(was) || err == nil && size == 0 || s.holds(was.Upload) {
+	if floor.Corrupt(was) || err == nil && size == 0 || err != nil && isMissing(floor, was.Upload) {
 		return floor.Remove(was.Upload)
 	}
-	if err != nil {
+	if err != nil && was.Size == 0 {
 		return err
+	}
+	if err != nil {
+		size = was.Size
 	}
 	defer s.lockFiles()()
 	h := heldFile{upload: was.Upload, size: size, sinceMs: nowMs}
@@ -123,6 +128,9 @@ func (s *Shelf) holdFloorCopy(floor *store.Floor, was object.Record, nowMs int64
 
 // moveToHeld needs the files locked. It charges for the file, and syncs nothing, since a rule may release a thousand versions a second.
 func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
+	for s.hasHeldName(h) { // a box may have had both a floor copy and a kept one, and either may be the good one
+		h.sinceMs++
+	}
 	err := s.moveTo(h.path(), rename)
 	if err != nil {
 		return err
@@ -134,8 +142,23 @@ func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
 		_ = s.writeNote(h, note) // the bytes are worth holding without it
 	}
 	s.addHeld(h)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.newlyHeld) < maxSoon {
+		s.newlyHeld = append(s.newlyHeld, h)
+	}
 	return nil
 }
+
+func (s *Shelf) hasHeldName(h heldFile) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isNamedAlike := func(other heldFile) bool { return other.upload == h.upload && other.sinceMs == h.sinceMs }
+	return s.heldCounts[h.upload] > 0 && slices.ContainsFunc(s.held, isNamedAlike)
+}
+
+// isByRule reports whether a note is of a version that a rule is known to have released. Only those have a date.
+func isByRule(note []byte) bool { return bytes.Contains(note, []byte("\npublished: ")) }
 
 // noteOf has whatever is known of a version, and is empty if its name is not.
 func noteOf(was object.Record) []byte {
@@ -184,11 +207,31 @@ func (s *Shelf) syncNotes() {
 	_ = syncs.Wait() // the bytes are worth holding without them
 }
 
+// A heldShare is what shareWithDemand remembers: when held files were last within their share, and the bytes that it last left them.
+type heldShare struct {
+	at    time.Time
+	bytes int64
+}
+
 // shareWithDemand holds them to half of the room that is to spare. A live stream would otherwise take it all from demand copies.
-func (s *Shelf) shareWithDemand() {
-	spare := s.room()
-	held := spare - s.budget.KeptRoom()
-	s.dropHeld(held - spare/2)
+// When that room shrinks they stop growing at once, but give way only once the shortage has lasted.
+func (s *Shelf) shareWithDemand(last *heldShare) {
+	share := s.room() / 2
+	allowed := share
+	if time.Since(last.at) < ShortageGrace {
+		allowed = max(share, last.bytes)
+	}
+	s.dropHeld(s.heldSize() - allowed)
+	last.bytes = min(s.heldSize(), allowed)
+	if last.bytes <= share {
+		last.at = time.Now()
+	}
+}
+
+func (s *Shelf) heldSize() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heldBytes
 }
 
 // dropHeld deletes the oldest until so many bytes are free, and returns how many are.
@@ -212,16 +255,44 @@ func (s *Shelf) dropOldestIf(isDue func(heldFile) bool) (freed int64) {
 	if len(held) == 0 || !isDue(held[0]) {
 		return 0
 	}
-	oldest := held[0]
-	if !s.removeFile(oldest.path()) || !s.removeFile(oldest.path()+noteSuffix) {
+	return s.dropHeldAt(0, held[0])
+}
+
+// dropHeldOf deletes one of an upload's held files, if it has any.
+func (s *Shelf) dropHeldOf(upload object.UploadID) {
+	if !s.holds(upload) {
+		return
+	}
+	defer s.lockFiles()()
+	s.mu.Lock()
+	held := s.held
+	s.mu.Unlock()
+	for place, h := range slices.Backward(held) {
+		if h.upload == upload {
+			s.dropHeldAt(place, h)
+			return
+		}
+	}
+}
+
+// dropHeldAt needs the files locked.
+func (s *Shelf) dropHeldAt(place int, h heldFile) (freed int64) {
+	if !s.removeFile(h.path()) || !s.removeFile(h.path()+noteSuffix) {
 		return 0
 	}
-	freed = s.chargeOf(oldest)
+	freed = s.chargeOf(h)
 	s.budget.AddKept(-freed)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = s.held[1:]
-	delete(s.isHeld, oldest.upload)
+	if place == 0 {
+		s.held = s.held[1:]
+	} else {
+		s.held = slices.Delete(s.held, place, place+1)
+	}
+	s.heldCounts[h.upload]--
+	if s.heldCounts[h.upload] == 0 {
+		delete(s.heldCounts, h.upload)
+	}
 	s.heldBytes -= freed
 	return freed
 }

@@ -493,17 +493,42 @@ func TestWhatARuleReleasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
 }
 
 func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
-	scenario(t, func(t *testing.T, n *custodytest.Network) {
-		n.Log.SetUpgrading(true) // so that its name says nothing of its history
-		fork := n.Fork()
-		fork.BeginKeeping()
-		publishUntil(t, n, 0, 2000)
-		time.Sleep(soon)
-		n.Follow(fork, keepers[0])
-		time.Sleep(later)
-		disk := n.Box(keepers[0]).Disk
-		if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 {
-			t.Errorf("the keeper has %v", disk.Paths())
-		}
-	})
+	for _, isUpgrading := range []bool{true, false} {
+		t.Run(fmt.Sprint("upgrading ", isUpgrading), func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				n.Log.SetUpgrading(isUpgrading)
+				rec := publishUntil(t, n, 0, 2000)
+				time.Sleep(soon)
+				before := n.Back(keepers[0])
+				n.Log.Release(rec, false)
+				n.Restore(keepers[0], before.WithSnapshot())
+				time.Sleep(later)
+				disk := n.Box(keepers[0]).Disk
+				if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 || len(held(n)[""]) != 1 {
+					t.Errorf("the keeper has %v, and %d boxes hold it", disk.Paths(), len(held(n)[""]))
+				}
+			})
+		})
+	}
+}
+
+func TestACopyOfAVersionThatWasGivenUpUnseenIsAdoptedAtEitherFormat(t *testing.T) {
+	for _, isUpgrading := range []bool{true, false} {
+		t.Run(fmt.Sprint("upgrading ", isUpgrading), func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				n.Log.SetUpgrading(isUpgrading)
+				fork := n.Fork()
+				fork.BeginKeeping()
+				rec := publishUntil(t, n, 0, 2000)
+				time.Sleep(soon)
+				n.Follow(fork, keepers[0])
+				time.Sleep(later)
+				b := n.Box(keepers[0])
+				isAdopted := slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root && b.Floor.Verify(found) == nil })
+				if len(b.Disk.Files("kept/")) != 0 || !isAdopted {
+					t.Errorf("the keeper has %v", b.Disk.Paths())
+				}
+			})
+		})
+	}
 }

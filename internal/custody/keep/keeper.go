@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,12 +37,15 @@ type Ledger interface {
 	Position() object.Version
 	PlaceOf(object.Version) ledger.Place
 	Outcomes([]ledger.Provenance) []ledger.Fate
+	MayHaveGivenUp(object.UploadID) bool
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Contents(object.CopysetID) []object.FloorFile
 	Watch(func(ledger.Change))
 	Age(object.Record) time.Duration
 	HasLeader() bool
+	Settings(prefix string) map[string][]byte
+	Set(ctx context.Context, key string, value []byte) error
 	ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error
 }
 
@@ -73,6 +77,8 @@ type Keeper struct {
 	catalogues atomic.Int64
 	fetching   chan struct{} // slots for copies that nobody is waiting for
 	rebuilt    atomic.Int64
+	// needsReholding is set when another keeper may have lost held files.
+	needsReholding atomic.Bool
 	// reassigned has, as its keys, the large copysets whose holders have changed.
 	reassigned sync.Map
 
@@ -96,7 +102,6 @@ func New(cfg Config) *Keeper {
 	k.peers.of = map[roster.Box]peerState{}
 	k.work.init()
 	k.audits.init()
-	k.catches.at = map[roster.Box]time.Time{}
 	k.releases.onFloor = map[object.UploadID]object.Record{}
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
@@ -120,10 +125,11 @@ func fromTrusted[Q, A any](answer func(context.Context, Q) (A, error)) func(cont
 // Run keeps versions until ctx ends.
 func (k *Keeper) Run(ctx context.Context) error {
 	if k.shelf == nil {
+		k.followCatches(ctx)
 		return nil
 	}
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand} {
+	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand, k.holdInTwoSites, k.followCatches} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()
@@ -173,7 +179,7 @@ func (k *Keeper) isNeeded() bool { return k.shelf != nil && k.membership().hasOr
 
 // isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
 func (k *Keeper) isActive() bool {
-	return (k.isNeeded() || k.shelf.Count() > 0) && k.cfg.Ledger.HasLeader()
+	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.heldSize() > 0) && k.cfg.Ledger.HasLeader()
 }
 
 // awaitActive waits for the next tick at which the keeper is active, and reports whether ctx is still alive.
@@ -241,7 +247,7 @@ type Status struct {
 	Unkept, Bare int
 	// RoomBytes is how much more it could keep, of the CapacityBytes that floor and kept copies may have.
 	RoomBytes, CapacityBytes int64
-	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it to some keeper.
+	// Distrusted are the boxes that have claimed a floor copy, and could not show it to some keeper.
 	Distrusted []roster.Box
 	// Rebuilt counts the floors that this box has made again, since its start.
 	Rebuilt int64
@@ -253,9 +259,7 @@ func (k *Keeper) Status() Status {
 		return Status{}
 	}
 	s := Status{Rebuilt: k.rebuilt.Load()}
-	for _, c := range k.caught() {
-		s.Distrusted = append(s.Distrusted, c.Box)
-	}
+	s.Distrusted = slices.Sorted(maps.Keys(k.catches.all()))
 	s.RoomBytes = max(0, k.room())
 	s.CapacityBytes = k.self.DiskBytes - k.membership().demandRoom
 	s.Unkept, s.Bare = k.work.count()

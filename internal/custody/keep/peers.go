@@ -45,8 +45,10 @@ type surveyReply struct {
 	Losses uint64 `cbor:"4,keyasint,omitempty"`
 	// Lost has the versions that it has lost since the survey's Losses, if it can list them all.
 	Lost []object.Version `cbor:"122,keyasint,omitempty"`
-	// Caught is sent only when the survey asks how the keeper is.
-	Caught []catch `cbor:"5,keyasint,omitempty"`
+	// Number 5 is retired.
+
+	// Held is the set of those that it holds as released.
+	Held []byte `cbor:"7,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
 }
@@ -132,7 +134,7 @@ func (k *Keeper) isUnsure() bool {
 	})
 }
 
-// watchPeers checks the keepers in turn, to learn their room, whom they have caught, and of any loss among them.
+// watchPeers checks the keepers in turn, to learn their room, and of any loss among them.
 func (k *Keeper) watchPeers(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
@@ -171,7 +173,6 @@ func (k *Keeper) check(ctx context.Context, box roster.Box) {
 
 // ask puts a survey to a keeper, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
 func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
-	asked := time.Now()
 	question.Losses = k.peers.get(box).losses
 	if box == k.self.Box {
 		reply, err = k.answerSurvey(ctx, question)
@@ -181,7 +182,6 @@ func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (repl
 	if err != nil && ctx.Err() != nil {
 		return reply, err // which says nothing of the keeper
 	}
-	k.hearOfCatches(reply.Caught, asked)
 	for _, v := range reply.Lost {
 		k.lookSoon(v, changed)
 	}
@@ -232,19 +232,20 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 	}
 	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
-	var floor, kept big.Int
+	var floor, kept, held big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
 		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
 			floor.SetBit(&floor, i, 1)
 		} else if found && !c.bad && !c.steppedBack {
 			kept.SetBit(&kept, i, 1)
+		} else if k.shelf.holds(upload) {
+			held.SetBit(&held, i, 1)
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Room: k.room()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Held: held.Bytes(), Room: k.room()}
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
-		reply.Caught = k.caught()
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()
 	}
 	return reply, nil
@@ -256,7 +257,7 @@ func (k *Keeper) reread(rec object.Record) bool {
 }
 
 // whereabouts are the trusted boxes that have one version, by their kind of copy.
-type whereabouts struct{ floor, kept []roster.Member }
+type whereabouts struct{ floor, kept, held []roster.Member }
 
 // surveyAll asks each keeper in reach about some versions, in one message. The answers are in the same order.
 func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
@@ -275,11 +276,14 @@ func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []where
 	for i, m := range keepers {
 		floor := new(big.Int).SetBytes(replies[i].Floor)
 		kept := new(big.Int).SetBytes(replies[i].Kept)
+		held := new(big.Int).SetBytes(replies[i].Held)
 		for place := range found {
 			if floor.Bit(place) == 1 {
 				found[place].floor = append(found[place].floor, m)
 			} else if kept.Bit(place) == 1 {
 				found[place].kept = append(found[place].kept, m)
+			} else if held.Bit(place) == 1 {
+				found[place].held = append(found[place].held, m)
 			}
 		}
 	}

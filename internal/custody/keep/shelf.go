@@ -43,6 +43,8 @@ type Shelf struct {
 	// rotted and sought have the versions whose copies were found bad, and those that a reader came here for.
 	rotted, sought chan object.Version
 
+	// leftovers has the bytes reserved for each incoming file that could not be removed, by its path.
+	leftovers sync.Map
 	// changing has a token while a file is renamed or removed, and the index changed to match.
 	changing chan struct{}
 
@@ -51,9 +53,11 @@ type Shelf struct {
 	held   []heldFile // oldest first
 	// unsynced are the paths of their latest notes.
 	unsynced []string
-	// isHeld has their uploads, and heldBytes is what they are charged.
-	isHeld    map[object.UploadID]bool
-	heldBytes int64
+	// newlyHeld are those that have yet to be looked for on other keepers.
+	newlyHeld []heldFile
+	// heldCounts counts them by upload, and heldBytes is what they are charged.
+	heldCounts map[object.UploadID]int
+	heldBytes  int64
 }
 
 // A keptCopy's fields are guarded by Shelf.mu.
@@ -77,18 +81,18 @@ type keptCopy struct {
 func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	const queued = 256 // what overflows is found again, by a sweep or by the next reader
 	s := &Shelf{
-		disk:     store.Watch(disk),
-		budget:   budget,
-		losses:   newLossLog(),
-		rotted:   make(chan object.Version, queued),
-		sought:   make(chan object.Version, queued),
-		hashers:  make(chan struct{}, maxHashing),
-		changing: make(chan struct{}, 1),
-		isHeld:   map[object.UploadID]bool{},
-		copies:   map[object.UploadID]*keptCopy{},
+		disk:       store.Watch(disk),
+		budget:     budget,
+		losses:     newLossLog(),
+		rotted:     make(chan object.Version, queued),
+		sought:     make(chan object.Version, queued),
+		hashers:    make(chan struct{}, maxHashing),
+		changing:   make(chan struct{}, 1),
+		heldCounts: map[object.UploadID]int{},
+		copies:     map[object.UploadID]*keptCopy{},
 	}
 	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
-	names, _ := s.disk.List(keptDir)
+	names, _ := store.ListAtStart(s.disk, keptDir)
 	// The last process may have died between a rename and its sync, and this one will vouch for the file.
 	unsynced := len(names) > 0 && s.disk.SyncDir(keptDir) != nil
 	for _, name := range names {
@@ -102,7 +106,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		}
 	}
 	s.loadHeld()
-	budget.OnKeptPressure(func(need int64) { s.dropHeld(need) })
+	budget.OnKeptPressure(s.dropHeld)
 	return s
 }
 
@@ -226,12 +230,7 @@ func (s *Shelf) versions() (versions []object.Version) {
 }
 
 // room is how many more bytes could be kept. What a rule released makes way for those.
-func (s *Shelf) room() int64 {
-	s.mu.Lock()
-	held := s.heldBytes
-	s.mu.Unlock()
-	return s.budget.KeptRoom() + held
-}
+func (s *Shelf) room() int64 { return s.heldSize() + s.budget.KeptRoom() }
 
 func (s *Shelf) lockFiles() (unlock func()) {
 	s.changing <- struct{}{}

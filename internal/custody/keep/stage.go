@@ -45,7 +45,10 @@ func (s *Shelf) reserve(bytes int64) bool {
 	if bytes > s.room() {
 		return false
 	}
-	s.dropHeld(bytes - s.budget.KeptRoom())
+	if s.dropHeld(min(bytes, bytes-s.budget.KeptRoom())) >= bytes { // in exchange, however overdrawn the budget is
+		s.budget.AddKept(bytes)
+		return true
+	}
 	return s.budget.ReserveKept(bytes)
 }
 
@@ -167,7 +170,7 @@ func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, ren
 	return c, nil
 }
 
-// discard gives back whatever the stage still has. A file that the disk won't remove stays charged until the next start.
+// discard gives back whatever the stage still has. A file that the disk won't remove stays charged until it does.
 func (st *stage) discard() {
 	st.expect(-st.unwritten)
 	if st.out != nil {
@@ -175,5 +178,16 @@ func (st *stage) discard() {
 	}
 	if st.path == "" || st.out == nil || st.shelf.removeFile(st.path) {
 		st.shelf.budget.AddKept(-st.reserved)
+	} else {
+		st.shelf.leftovers.Store(st.path, st.reserved)
+	}
+}
+
+func (s *Shelf) removeLeftovers() {
+	for path, reserved := range s.leftovers.Range {
+		if s.removeFile(path.(string)) {
+			s.leftovers.Delete(path)
+			s.budget.AddKept(-reserved.(int64))
+		}
 	}
 }

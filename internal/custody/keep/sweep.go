@@ -31,6 +31,7 @@ func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
+		k.needsReholding.Store(true)
 		pages, sawAll := k.sweep(ctx)
 		if !sawAll {
 			k.needsSweep.Store(true)

@@ -191,7 +191,7 @@ func TestNoVersionIsLostThoughEveryOrdinaryBoxIsStolen(t *testing.T) {
 	})
 }
 
-func TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilTheHourIsUp(t *testing.T) {
+func TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilItIsRevoked(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		expectDistrusted := func(when string, want ...roster.Box) {
 			for _, box := range keepers {
@@ -211,7 +211,12 @@ func TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilTheHourIsUp(t *testing.T
 		time.Sleep(time.Hour - later)
 		expectDistrusted("after a restart, and just within the hour", thief)
 		time.Sleep(later)
-		expectDistrusted("after the hour")
+		expectDistrusted("after the hour", thief)
+		n.Log.Edit(func(all []roster.Member) []roster.Member {
+			return slices.DeleteFunc(all, func(m roster.Member) bool { return m.Box == thief })
+		})
+		time.Sleep(soon)
+		expectDistrusted("after its revocation")
 	})
 }
 
@@ -274,4 +279,33 @@ func TestAPublisherGivesNoCopyToABoxThatWasCaught(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout(t *testing.T) {
+	for _, hasLeader := range []bool{true, false} {
+		t.Run(fmt.Sprint("leader ", hasLeader), func(t *testing.T) {
+			scenarioOf(t, tinyKeepers(5, 1), func(t *testing.T, n *custodytest.Network) {
+				n.Log.BeginKeeping()
+				thief := publishUntil(t, n, 0, 2000).Holders[0]
+				time.Sleep(soon)
+				steal(n, thief)
+				time.Sleep(later)
+				n.Wipe(thief) // so that it would take copies
+				time.Sleep(time.Hour + later)
+				records := publishMany(t, n, 30, 100)
+				time.Sleep(soon)
+
+				n.Log.SetLeader(hasLeader)
+				for _, dead := range ordinary(n, thief) {
+					n.Crash(dead)
+					time.Sleep(later)
+					for _, rec := range records {
+						n.ExpectFloor(rec, dead, thief)
+					}
+					n.Restart(dead)
+					time.Sleep(later)
+				}
+			})
+		})
+	}
 }

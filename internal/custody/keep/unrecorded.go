@@ -37,7 +37,7 @@ func (k *Keeper) settle(p ledger.Provenance, outcome ledger.UploadOutcome) (isSe
 	switch {
 	case outcome == ledger.Pending || outcome == ledger.Committed:
 		return false
-	case outcome == ledger.Orphaned && p.Ticket.Tenure != 0:
+	case outcome == ledger.Orphaned && (p.Ticket.Tenure != 0 || k.cfg.Ledger.MayHaveGivenUp(p.Upload)):
 		return k.offerAsOrphan(p)
 	}
 	k.shelf.hold(object.Record{Upload: p.Upload}, k.ledgerMs())

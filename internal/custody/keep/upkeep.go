@@ -2,14 +2,11 @@ package keep
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -37,25 +34,22 @@ type release struct {
 
 func (k *Keeper) noteRelease(c ledger.Change) {
 	rec := c.Record
+	if c.IsCauseUnknown {
+		rec.PublishedUnixMs = 0 // see isByRule
+	}
 	isHeld := c.ByRule && k.isWorthHolding(rec)
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(rec.Upload) // even if it can't be read just now
 	k.releases.mu.Lock()
 	defer k.releases.mu.Unlock()
-	if isKeptHere {
+	_, wasToBeHeld := k.releases.onFloor[rec.Upload] // on the leader's word, ahead of this entry
+	delete(k.releases.onFloor, rec.Upload)
+	if isKeptHere || wasToBeHeld || k.shelf.holds(rec.Upload) {
 		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
 	}
-	if isHeld && rec.HasFile() && !k.shelf.Has(rec) && isOnFloor && !k.isThirdHolder(rec) {
+	if isHeld && rec.HasFile() && isOnFloor {
 		k.releases.onFloor[rec.Upload] = rec
 	}
-}
-
-// isThirdHolder reports whether two other sites will hold a version. While its copies are moving, their names don't show that.
-func (k *Keeper) isThirdHolder(rec object.Record) bool {
-	counted := custody.Boxes(custody.Counted(custody.TrustedAmong(rec.Holders, k.cfg.Ledger.Roster())))
-	isAtRest := len(rec.Holders) == custody.FloorBoxes && slices.Contains(rec.Holders, k.self.Box)
-	mayNotHold := func(box roster.Box) bool { return box == k.self.Box || k.cfg.Net.Link(box).Suspect }
-	return isAtRest && len(counted) == custody.KeptSites && !slices.ContainsFunc(counted, mayNotHold)
 }
 
 // isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
@@ -78,8 +72,9 @@ func (k *Keeper) collect() {
 			k.shelf.hold(r.rec, k.ledgerMs())
 		} else {
 			k.shelf.remove(r.rec.Upload)
+			k.shelf.dropHeldOf(r.rec.Upload)
 		}
-		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft {
+		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft || !r.isHeld && k.shelf.holds(r.rec.Upload) {
 			left = append(left, r)
 		}
 	}
@@ -91,13 +86,15 @@ func (k *Keeper) collect() {
 // tidy frees what has been released or held long enough, or is held in room that demand copies should have.
 func (k *Keeper) tidy(ctx context.Context) {
 	hasServed := func(h heldFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= HoldFor }
+	share := heldShare{at: time.Now(), bytes: k.shelf.heldSize()}
 	for sleep.Tick(ctx, tick) {
 		k.collect()
 		k.shelf.syncNotes()
+		k.shelf.removeLeftovers()
 		for k.shelf.dropOldestIf(hasServed) > 0 {
 		}
 		k.membership()
-		k.shelf.shareWithDemand()
+		k.shelf.shareWithDemand(&share)
 		for len(k.shelf.rotted) > 0 {
 			v := <-k.shelf.rotted
 			k.cfg.Log.Warn("a kept copy is corrupt, and will be replaced", "version", v)

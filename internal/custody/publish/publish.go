@@ -37,7 +37,7 @@ type Config struct {
 	Ledger Ledger
 	// Orders may be nil.
 	Orders Orders
-	// Distrusts, if set, says which boxes have lately claimed a copy that they could not show. Those are asked last.
+	// Distrusts, if set, says which boxes have claimed a copy that they could not show. Those are asked last.
 	Distrusts func(roster.Box) bool
 }
 

@@ -48,6 +48,7 @@ func (rp *Repairer) resolveUnbound(ctx context.Context) {
 		tenure := rp.cfg.Ledger.Here().Tenure
 		isOfThisTenure := func(label store.Label) bool { return label.Tenure == tenure }
 		rp.undecided.Store(uint32(len(slices.DeleteFunc(rp.unboundFiles(), isOfThisTenure))))
+		rp.verifyAdoptions()
 		rp.cfg.Floor.Tidy()
 	}
 }

@@ -120,11 +120,11 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.Label, s source, t terms) error {
 	stage, err := rp.cfg.Floor.Stage(rec.Size)
 	noRoom := err != nil && object.AsRefusal(err).Reason == object.NoRoom
+	if noRoom && rp.patch(rec) {
+		return nil
+	}
 	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec)) {
 		stage, err = rp.cfg.Floor.Stage(rec.Size)
-	}
-	if noRoom && err != nil && rp.patch(rec) {
-		return nil
 	}
 	if err != nil {
 		return notStored(err)
@@ -176,7 +176,8 @@ func (rp *Repairer) freeRoomOfBadCopy(ctx context.Context, rec object.Record, so
 }
 
 // mayDropBadCopy reports whether this box's copy may go before its replacement has come. It may have chunks that nobody else has,
-// or be intact and only unreadable for now. So it goes only when one of the sources has just re-read all of its own, and never while it is out of sight.
+// or be intact and only unreadable for now. So it goes only when one of the sources has just re-read all of its own,
+// and has sent it all unless it is trusted, and never while it is out of sight.
 func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
 	_, err := rp.cfg.Floor.Size(rec.Upload)
 	if err != nil || !errors.Is(rp.cfg.Floor.Verify(rec), store.ErrRotten) {
@@ -185,9 +186,17 @@ func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sourc
 	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}
 	isWholeElsewhere := slices.ContainsFunc(sources, func(box roster.Box) bool {
 		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout+custody.ReadTime(rec.Size))
-		return box != rp.self.Box && err == nil && said.CopyState.Vouches() && said.Verify
+		m, _ := rp.cfg.Ledger.Roster().Lookup(box)
+		return box != rp.self.Box && err == nil && said.CopyState.Vouches() && said.Verify && (m.Trusted || rp.canPull(rec, box))
 	})
 	return isWholeElsewhere && !rp.cfg.Floor.Has(rec) // if it counts again, another box may have gone by it
+}
+
+// canPull fetches all of a version, and keeps none of it.
+func (rp *Repairer) canPull(rec object.Record, from roster.Box) bool {
+	pulling, w, end := rp.beginTransfer(rec.Version, io.Discard)
+	defer end()
+	return rp.cfg.Pull(pulling, rec, []roster.Box{from}, true, w) == nil
 }
 
 // freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestCopiesWithDifferentBadPlacesAreJoinedOnRoomyDisksAndFullOnes(t *testing.T) {
@@ -109,6 +110,25 @@ func TestTheLastCopiesOfABoxThatFollowsAnotherLedgerAreNotTakenToBeNone(t *testi
 		last, err := n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
 		if err == nil {
 			t.Errorf("it is said to have %d", last)
+		}
+	})
+}
+
+func TestADamagedCopyOnAFullDiskDoesNotGoOnAnOrdinaryBoxsWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 4 * object.ChunkBytes
+		n := custodytest.StartMembers(t, 1, []roster.Member{
+			{Box: "s0-0", Site: "s0", Trusted: true, DiskBytes: size},
+			{Box: "s1-0", Site: "s1", DiskBytes: size},
+			{Box: "s2-0", Site: "s2", DiskBytes: size},
+		})
+		rec := n.Publish(1, size)[0]
+		n.Vouch("s1-0")
+		n.Vouch("s2-0")
+		n.Box("s0-0").Disk.BreakSector(custodytest.Path(rec), 100)
+		time.Sleep(2 * deadline)
+		if len(n.Box("s0-0").Disk.Files(custodytest.Path(rec))) == 0 {
+			t.Error("the last of its bytes were deleted")
 		}
 	})
 }

@@ -15,8 +15,8 @@ import (
 // Repairer.mu guards it.
 type holding struct {
 	set object.Copyset
-	// changed is when this box learnt of the copyset's present holders.
-	changed time.Time
+	// changed is when this box learnt of the copyset's present holders, and letGoAfter when it may first give way to them.
+	changed, letGoAfter time.Time
 	// lacks is how many versions a holder has yet to fetch.
 	lacks int
 	// strayedSince is when copies were found here though the copyset doesn't name this box, or zero.
@@ -110,6 +110,10 @@ func (rp *Repairer) holdLocked(set object.Copyset) *holding {
 	rp.shareLocked(h.set, -1)
 	if h.set.ChangedAt != set.ChangedAt {
 		h.changed = time.Now()
+		h.letGoAfter = h.changed.Add(custody.SpreadTime)
+		if rp.isHolderOf(h.set) && !slices.Contains(h.set.Home, rp.self.Box) {
+			h.letGoAfter = h.changed.Add(custody.SteadyTime)
+		}
 		h.hasGivenUp = false
 		h.hasVacated = false
 		h.wasPaced = false

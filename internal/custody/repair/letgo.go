@@ -33,7 +33,7 @@ var (
 // even one that it can't find here, since its disk may only be out of sight.
 func (rp *Repairer) vacate(ctx context.Context, h *holding, set object.Copyset) (failure error) {
 	rp.mu.Lock()
-	isNews := h.set.ChangedAt != set.ChangedAt || time.Since(h.changed) < custody.SpreadTime
+	isNews := h.set.ChangedAt != set.ChangedAt || time.Now().Before(h.letGoAfter)
 	rp.mu.Unlock()
 	files := rp.contents(set.ID)
 	isHere := func(f object.FloorFile) bool { return rp.hasFile(f.Upload) }

@@ -82,7 +82,7 @@ func (rp *Repairer) probeThirdParties() {
 
 func (rp *Repairer) probe(boxes []roster.Member) {
 	for _, m := range boxes {
-		if !rp.cfg.Net.Link(m.Box).Suspect {
+		if m.Box != rp.self.Box && !rp.cfg.Net.Link(m.Box).Suspect {
 			rp.cfg.Net.Probe(m.Box)
 		}
 	}

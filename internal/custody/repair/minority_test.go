@@ -68,15 +68,14 @@ func TestTheSmallSideOfACutMakesThirdCopiesSlowly(t *testing.T) {
 	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
 		const bytes = 1_000_000
 		small := cutOffTwoHolders(t, n, 30, bytes)
-		const seconds = 30
-		awaitFirstCopy(t, n, small)
-		time.Sleep(seconds * time.Second)
+		const seconds = 15
+		time.Sleep(custody.Grace(2, true) + seconds*time.Second)
 
 		// A box fetches 50 KB a second, and pays for its last copy afterwards.
 		share := ((seconds+1)*50_000/bytes + 1) * len(small)
 		made := int(adopted(n, small...))
 		if made == 0 || made > share {
-			t.Errorf("it made %d copies in the %d s after its first, and its share is %d", made, seconds, share)
+			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)
 		}
 		t.Logf("it made %d copies, of %d allowed", made, share)
 	})
@@ -119,15 +118,14 @@ func TestTheSmallSideOfACutMakesThirdCopiesAtItsShareOfTheNetworksRate(t *testin
 			return members
 		})
 		const seconds = 120
-		awaitFirstCopy(t, n, small)
-		time.Sleep(seconds * time.Second)
+		time.Sleep(custody.Grace(2, true) + seconds*time.Second)
 
 		// A box may have saved up five seconds, and pays for its last copy afterwards.
 		const networkCopiesPerS = 50
 		share := (seconds+5)*networkCopiesPerS*len(small)/boxes + len(small)
 		made := int(adopted(n, small...))
 		if made == 0 || made > share {
-			t.Errorf("it made %d copies in the %d s after its first, and its share is %d", made, seconds, share)
+			t.Errorf("it made %d copies in the %d s after its grace, and its share is %d", made, seconds, share)
 		}
 		t.Logf("it made %d copies, of %d allowed", made, share)
 	})
@@ -153,11 +151,30 @@ func TestAStandInLetsGoSoonAfterAHealThoughItWasFetchingSlowly(t *testing.T) {
 	})
 }
 
-func awaitFirstCopy(t *testing.T, n *custodytest.Network, boxes []roster.Box) {
-	t.Helper()
-	began := time.Now()
-	for adopted(n, boxes...) == 0 && time.Since(began) < 5*deadline {
-		time.Sleep(time.Second)
-	}
-	t.Logf("the first copy was made after %v", time.Since(began))
+func TestTheSmallSideOfACutHurriesOnlyLastCopiesAndOnlyToTheirFloor(t *testing.T) {
+	scenario(t, 8, 3, func(t *testing.T, n *custodytest.Network) {
+		const bytes = 1_000_000
+		records := n.Publish(120, bytes)
+		small := slices.Concat(custody.Boxes(n.Roster().In("s0")), custody.Boxes(n.Roster().In("s1")))
+		n.Log.SetLeader(false)
+		n.IsolateSites("s0", "s1")
+		const seconds = 15
+		time.Sleep(custody.Grace(1, true) + seconds*time.Second)
+
+		paced := 0
+		for _, rec := range records {
+			had := len(without(rec.Holders, n.Names(small...)...))
+			has := len(without(n.Holding(rec), n.Names(small...)...))
+			if has > custody.FloorBoxes {
+				t.Errorf("it has %d copies of version %d", has, rec.Version)
+			}
+			if had > 1 {
+				paced += has - had
+			}
+		}
+		share := ((seconds+1)*50_000/bytes + 1) * len(small)
+		if made := adopted(n, small...); made == 0 || paced > share {
+			t.Errorf("it made %d copies in the %d s after its grace, of which %d had to fit its share of %d", made, seconds, paced, share)
+		}
+	})
 }

@@ -137,9 +137,6 @@ func (rp *Repairer) settleOffers(offers []offer) {
 			continue
 		}
 		rp.dispose(o.label, fate)
-		if fate.Outcome == ledger.Committed {
-			_ = rp.cfg.Floor.Verify(fate.Record) // no scrub could read it while it had no record. The store reports what it finds
-		}
 	}
 }
 
@@ -154,4 +151,22 @@ func (rp *Repairer) becomeCopy(upload object.UploadID, rec object.Record) bool {
 	}
 	rp.forgetOrphan(upload)
 	return true
+}
+
+// noteAdoption has a file hashed that has become a version in lost+found. No scrub could read it while it had no record.
+func (rp *Repairer) noteAdoption(rec object.Record) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.newlyAdopted = append(rp.newlyAdopted, rec)
+	wake(rp.resolveWake)
+}
+
+func (rp *Repairer) verifyAdoptions() {
+	rp.mu.Lock()
+	records := rp.newlyAdopted
+	rp.newlyAdopted = nil
+	rp.mu.Unlock()
+	for _, rec := range records {
+		_ = rp.cfg.Floor.Verify(rec) // the store reports what it finds
+	}
 }

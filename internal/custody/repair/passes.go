@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -147,7 +146,7 @@ func (rp *Repairer) endPass(h *holding, err error) {
 	case h.wasPaced:
 		rp.enqueueLocked(h, 0)
 	case errors.Is(err, errTooSoon):
-		rp.enqueueLocked(h, max(passTick, custody.SpreadTime-time.Since(h.changed)))
+		rp.enqueueLocked(h, max(passTick, time.Until(h.letGoAfter)))
 	case err != nil:
 		rp.cfg.Log.Debug("custody will try again", "copyset", h.set.ID, "err", err)
 		wait := min(time.Second<<min(h.failures, maxDoublings), maxStuckBackoff)

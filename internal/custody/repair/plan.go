@@ -114,10 +114,12 @@ func (p *planner) isUnwilling(box roster.Box) bool {
 	p.mu.Lock()
 	isSilent := p.coHolders[box].silent()
 	p.mu.Unlock()
-	return isSilent || p.cfg.Keepers.Distrusts(box)
+	return isSilent || p.cfg.Keepers.Shuns(box)
 }
 
-func (p *planner) isReluctant(box roster.Box) bool { return time.Since(p.gaveUp[box]) < reluctantFor }
+func (p *planner) isReluctant(box roster.Box) bool {
+	return time.Since(p.gaveUp[box]) < reluctantFor || p.cfg.Keepers.Distrusts(box)
+}
 
 // acceptResignations gives the assignments that take former holders off, and lists the holders that have given up.
 // A box that has left the roster need not ask.

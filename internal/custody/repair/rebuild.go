@@ -28,8 +28,9 @@ type Keepers interface {
 	MakeWay(ctx context.Context, bytes int64) bool
 	// ReportLost is given versions of which no floor copy can be found. It does not block.
 	ReportLost([]object.Record)
-	// Distrusts reports whether a box has lately claimed a copy that it could not show.
+	// Distrusts reports whether a box has claimed a copy that it could not show, and Shuns whether it has lately.
 	Distrusts(roster.Box) bool
+	Shuns(roster.Box) bool
 }
 
 // Rebuild makes a floor copy here, from the kept one. The other holders then fetch theirs from it.

@@ -111,9 +111,10 @@ type Repairer struct {
 	steppedBack map[object.Version]bool
 	// unbound are the files that are not known to have a record, and orphans those that are known to have none.
 	// Each unbound file has the count of catalogues at which its fate was last seen to be open, or zero.
-	unbound  map[object.UploadID]int64
-	orphans  map[object.UploadID]*orphan
-	released []object.Record // whose files are still to be removed
+	unbound      map[object.UploadID]int64
+	orphans      map[object.UploadID]*orphan
+	released     []object.Record // whose files are still to be removed
+	newlyAdopted []object.Record // whose files are still to be hashed
 
 	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
 	resignations   map[part]object.Version

@@ -60,6 +60,9 @@ func (rp *Repairer) reportToLeader(ctx context.Context) {
 			continue
 		}
 		if !rp.cfg.Ledger.HasLeader() {
+			if time.Since(recruited) >= askedFor { // it has only just gone, perhaps in a cut
+				rp.probeCoHoldersSoon()
+			}
 			if time.Since(recruited) >= recruitInterval {
 				rp.recruitStandIns(ctx)
 				recruited = time.Now()

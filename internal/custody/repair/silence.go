@@ -93,7 +93,7 @@ func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyCh
 	for _, set := range sets {
 		missing := slices.DeleteFunc(slices.Clone(set.Holders), func(box roster.Box) bool { return quiet[box] == nil })
 		for _, box := range missing {
-			if !silent[box] && !rp.isGone(box) && quiet[box].isPastGrace(len(set.Holders)-len(missing), false) {
+			if !silent[box] && !rp.isGone(box) && quiet[box].silent() && quiet[box].graceLeft(len(set.Holders)-len(missing), false) <= 0 {
 				silent[box] = true
 				change.Silent = append(change.Silent, box)
 			}

@@ -25,6 +25,10 @@ const (
 	askedFor        = 30 * time.Second
 	// maxRecruitRounds bounds how often, in one go, boxes that refuse are replaced by the next choice.
 	maxRecruitRounds = 4
+	// On the small side of a cut most choices are out of reach. So they are probed in the last scoutTime of a grace,
+	// and a box that is asked probes up to maxScouted of those that come before it at once.
+	scoutTime  = 20 * time.Second
+	maxScouted = 16
 	// turnLength is how long each choice leaves a copyset to the one before.
 	turnLength = 10 * time.Second
 	// The small side of a cut is probably not needed, and its demand copies are all that it has of most versions.
@@ -64,8 +68,8 @@ func (s *standIn) terms(boxes int) terms {
 	return t
 }
 
-// shortCopysets lists those of which this box has copies, and a holder's grace has run out. It also gives those holders.
-func (rp *Repairer) shortCopysets() (short []object.Copyset, silent map[roster.Box]bool, inMinority bool) {
+// shortCopysets lists those of which this box has copies, and a holder's grace runs out within some time. It also gives those holders.
+func (rp *Repairer) shortCopysets(within time.Duration) (short []object.Copyset, silent map[roster.Box]bool, inMinority bool) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	silent = map[roster.Box]bool{}
@@ -77,7 +81,8 @@ func (rp *Repairer) shortCopysets() (short []object.Copyset, silent map[roster.B
 		left := len(rp.answeringLocked(h.set.Holders))
 		isShort := !custody.Whole(custody.Members(h.set.Holders, rp.cfg.Ledger.Roster()))
 		for _, box := range h.set.Holders {
-			if rp.coHolders[box].isPastGrace(left, inMinority) {
+			co := rp.coHolders[box]
+			if co.silent() && co.graceLeft(left, inMinority) <= within {
 				silent[box] = true
 				isShort = true
 			}
@@ -89,8 +94,37 @@ func (rp *Repairer) shortCopysets() (short []object.Copyset, silent map[roster.B
 	return short, silent, inMinority
 }
 
+// scout finds out which stand-ins are in reach, just before they are needed.
+func (rp *Repairer) scout() {
+	short, silent, _ := rp.shortCopysets(scoutTime)
+	if len(short) == 0 {
+		return
+	}
+	layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: custody.FillOf(rp.cfg.Ledger.Copysets()), Silent: silent}
+	for _, set := range short {
+		rp.probe(custody.Members(rp.choices(layout, set, maxRecruitRounds), layout.Roster))
+	}
+}
+
+// choices lists a copyset's stand-ins, and those that would follow if they refused, for so many rounds or until this box is one.
+func (rp *Repairer) choices(layout custody.Layout, set object.Copyset, rounds int) (boxes []roster.Box) {
+	layout.Unwilling = func(box roster.Box) bool { return slices.Contains(boxes, box) || rp.cannotStandIn(box) }
+	layout.Reluctant = rp.cfg.Keepers.Distrusts
+	for ; rounds > 0 && !slices.Contains(boxes, rp.self.Box); rounds-- {
+		boxes = append(boxes, layout.StandIns(set)...)
+	}
+	return boxes
+}
+
+func (rp *Repairer) cannotStandIn(box roster.Box) bool {
+	return rp.isOutOfReach(box) || rp.cfg.Keepers.Shuns(box)
+}
+
 func (rp *Repairer) recruitStandIns(ctx context.Context) {
-	short, silent, inMinority := rp.shortCopysets()
+	short, silent, inMinority := rp.shortCopysets(0)
+	if inMinority {
+		rp.scout()
+	}
 	if len(short) == 0 {
 		return
 	}
@@ -99,10 +133,10 @@ func (rp *Repairer) recruitStandIns(ctx context.Context) {
 	for range maxRecruitRounds {
 		wanted := map[roster.Box][]object.CopysetID{}
 		for _, set := range short {
-			layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: fill, Silent: silent}
+			layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: fill, Silent: silent, Reluctant: rp.cfg.Keepers.Distrusts}
 			layout.Unwilling = func(box roster.Box) bool {
 				took, wasAsked := answers[part{copyset: set.ID, box: box}]
-				return wasAsked && !took || rp.isOutOfReach(box)
+				return wasAsked && !took || rp.cannotStandIn(box)
 			}
 			for _, box := range layout.StandIns(rp.copyset(set.ID)) {
 				if !answers[part{copyset: set.ID, box: box}] && len(wanted[box]) < maxCopysetsListed {
@@ -203,19 +237,15 @@ func (rp *Repairer) isChosen(h *holding, set object.Copyset) bool {
 		return true
 	}
 	layout.Fill = custody.FillOf(rp.cfg.Ledger.Copysets())
-	var earlier []roster.Box
-	layout.Unwilling = func(box roster.Box) bool { return slices.Contains(earlier, box) || rp.isOutOfReach(box) }
 	listed := rp.listedBut(func(box roster.Box) bool { return layout.Silent[box] || rp.isOutOfReach(box) })(object.Record{Copyset: set.ID, Holders: set.Holders})
 	if custody.Whole(custody.Members(listed, layout.Roster)) {
 		rp.probe(custody.Members(listed, layout.Roster)) // an announcement outlasts its box
 		turns = 0
 	}
-	for range min(1+turns, maxRecruitRounds) {
-		earlier = append(earlier, layout.StandIns(set)...)
-	}
-	if slices.Contains(earlier, rp.self.Box) {
+	if slices.Contains(rp.choices(layout, set, min(1+turns, maxRecruitRounds)), rp.self.Box) {
 		return true
 	}
+	earlier := rp.choices(layout, set, maxScouted)
 	rp.probe(custody.Members(earlier, layout.Roster)) // or it would wait for ever behind dead boxes that it has never tried
 	return false
 }

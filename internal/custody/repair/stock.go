@@ -47,6 +47,9 @@ func (rp *Repairer) observeRecord(rec object.Record, hasNewNames bool) {
 	if !hasPart && !hasNewNames {
 		return
 	}
+	if !hasNewNames && rec.Name.Bucket() == object.LostFound {
+		rp.noteAdoption(rec)
+	}
 	isAsNamed := isNamed && !hasNewNames && rp.cfg.Floor.Has(rec)
 	rp.mu.Lock()
 	delete(rp.unbound, rec.Upload)

@@ -122,7 +122,7 @@ func TestAShortSpellWithoutTheLedgerCopiesNothing(t *testing.T) {
 	})
 }
 
-func TestOutagesOfLongAgoDoNotDelayARepair(t *testing.T) {
+func TestEarlierOutagesDoNotDelayARepair(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(5, 2000)
 		flapping := records[0].Holders[0]
@@ -132,7 +132,6 @@ func TestOutagesOfLongAgoDoNotDelayARepair(t *testing.T) {
 			n.Heal()
 			time.Sleep(45 * time.Second)
 		}
-		time.Sleep(time.Hour + deadline)
 		n.Crash(flapping)
 		time.Sleep(deadline)
 		expectFloors(n, records, flapping)

@@ -36,7 +36,7 @@ const (
 	reportedPerTick = 128
 	// maxSilenceStep is the most silence that one failed probe proves. The rest may be this box's own pause.
 	maxSilenceStep = 6 * time.Second
-	// coHolderMemory is how long a box's flapping is held against it, and how long one that shares nothing any more is remembered.
+	// coHolderMemory is how long a box that shares nothing any more is remembered.
 	coHolderMemory = time.Hour
 	// healTime is left to the ledger and to readers when a silent co-holder comes back, before any surplus is looked into.
 	healTime = 2 * time.Second
@@ -81,10 +81,6 @@ type coHolder struct {
 	// The transport says whether the box can be reached. These time its grace: how long it has failed to answer for its copies.
 	lastMiss time.Time // zero unless it is silent
 	silence  time.Duration
-	flaps    int
-	flapped  time.Time
-	// answers is set if its last probe was answered, even if it was not found fit.
-	answers bool
 }
 
 func (co *coHolder) silent() bool { return co != nil && !co.lastMiss.IsZero() }
@@ -93,20 +89,9 @@ func (co *coHolder) isReported() bool {
 	return co.reported.After(co.heard) && time.Since(co.reported) < lookIntoFor
 }
 
-// recentFlaps counts the flaps that are held against it in its present silence.
-func (co *coHolder) recentFlaps() int {
-	if time.Since(co.flapped)-co.silence > coHolderMemory {
-		return 0
-	}
-	return co.flaps
-}
-
-// isPastGrace reports whether it is to be replaced, where so many copies are left.
-func (co *coHolder) isPastGrace(left int, inMinority bool) bool {
-	if co.silent() && co.answers { // it has no longer for having been away, as it must be to have its disk changed
-		return co.silence >= custody.Grace(left, 0, inMinority)
-	}
-	return co.silent() && co.silence >= custody.Grace(left, co.recentFlaps(), inMinority)
+// graceLeft is how much longer it may be silent before it is replaced, where so many copies are left.
+func (co *coHolder) graceLeft(left int, inMinority bool) time.Duration {
+	return custody.Grace(left, inMinority) - co.silence
 }
 
 func (rp *Repairer) coHolderLocked(box roster.Box) *coHolder {
@@ -132,6 +117,12 @@ func (rp *Repairer) probeSoonLocked(boxes []roster.Box) {
 			rp.coHolderLocked(box).next = time.Now()
 		}
 	}
+}
+
+func (rp *Repairer) probeCoHoldersSoon() {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.probeSoonLocked(slices.Collect(maps.Keys(rp.coHolders)))
 }
 
 // answeringLocked lists those of some boxes that are enrolled, and not known to be silent.
@@ -205,7 +196,6 @@ func (rp *Repairer) probeCoHolder(ctx context.Context, box roster.Box) (isFit bo
 	defer rp.mu.Unlock()
 	co := rp.coHolderLocked(box)
 	isFit = err == nil && rp.takeHealthLocked(co, said, position)
-	co.answers = err == nil || refused(err)
 	wait := probeInterval
 	if !isFit {
 		rp.missedLocked(co)
@@ -270,8 +260,6 @@ func (rp *Repairer) takeHealthLocked(co *coHolder, said health, position object.
 	}
 	if co.silence >= custody.ShortestGrace {
 		rp.cfg.Log.Info("a silent co-holder is back", "peer", co.box, "silence", co.silence.Round(time.Second))
-		co.flaps = co.recentFlaps() + 1
-		co.flapped = time.Now()
 	}
 	if co.silent() || len(said.Lacks) < len(co.said.Lacks) {
 		rp.retryAllLocked(healTime)

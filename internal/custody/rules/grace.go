@@ -6,8 +6,8 @@ const (
 	// ShortestGrace is how long a silent holder has to restart before its copies are made again, if one is left. Otherwise it has usualGrace.
 	ShortestGrace = 20 * time.Second
 	usualGrace    = 30 * time.Second
-	// maxFlaps caps the doubling of a flapping box's grace, at eight minutes.
-	maxFlaps = 4
+	// SteadyTime is how long a holder must have been back before its stand-in lets go, so that one which keeps coming and going is copied once.
+	SteadyTime = 20 * time.Second
 	// A box that can't hear most sites is probably the one that is cut off, and the rest are repairing already.
 	minorityGraceFactor = 3
 
@@ -17,8 +17,7 @@ const (
 )
 
 // Grace is how long a holder may be silent before it is replaced, when so many copies are left.
-// flaps counts the times lately that it came back from a long silence.
-func Grace(left, flaps int, inMinority bool) time.Duration {
+func Grace(left int, inMinority bool) time.Duration {
 	grace := usualGrace
 	if left < FloorBoxes-1 {
 		grace = ShortestGrace
@@ -26,5 +25,5 @@ func Grace(left, flaps int, inMinority bool) time.Duration {
 	if inMinority {
 		grace *= minorityGraceFactor
 	}
-	return grace << min(flaps, maxFlaps)
+	return grace
 }

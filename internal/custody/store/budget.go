@@ -56,7 +56,6 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 	defer b.mu.Unlock()
 	possible := b.usage.Floor + b.usage.Kept + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
-	b.clearKeptLocked()
 	reclaim := b.reclaim
 	need := min(-b.freeLocked(), b.usage.Demand)
 	if need > 0 {
@@ -86,7 +85,9 @@ func (b *Budget) ReserveFloor(n int64) error {
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
-	b.clearKeptLocked()
+	if n > 0 && b.clearKeptLocked(n) >= n { // in exchange, so the disk is no fuller
+		return nil
+	}
 	if b.usage.Kept > 0 && b.usage.Floor+b.usage.Kept > b.usage.Limit {
 		b.usage.Floor -= n
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -60,3 +61,6 @@ func (d *Dir) uncache(name string) {
 	defer f.Close()
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
+
+// unitBytes is the size of the blocks that a file system counts in.
+func unitBytes(s *unix.Statfs_t) int64 { return int64(cmp.Or(s.Frsize, s.Bsize)) }

@@ -33,7 +33,7 @@ func (l *sidecarLog) sparseSegments() (sparse []uint32) {
 	defer l.mu.Unlock()
 	for segment, live := range l.liveBytes {
 		isActive := l.active != nil && segment == l.last
-		if !isActive && live < segmentBytes/2 {
+		if !isActive && live < segmentBytes/2 && !slices.Contains(l.damaged, segment) {
 			sparse = append(sparse, segment)
 		}
 	}
@@ -81,4 +81,19 @@ func (l *sidecarLog) evacuate(segment uint32) error {
 	defer l.mu.Unlock()
 	delete(l.liveBytes, segment)
 	return nil
+}
+
+// StraySidecarBytes is how much of the log a compaction would keep, beyond the sidecars of the files that are here. At rest it is zero.
+func (f *Floor) StraySidecarBytes() (bytes int64) {
+	f.sidecars.mu.Lock()
+	defer f.sidecars.mu.Unlock()
+	for _, live := range f.sidecars.liveBytes {
+		bytes += int64(live)
+	}
+	for e := range f.index.all() {
+		if e.exists() {
+			bytes -= int64(e.sidecar.bytes)
+		}
+	}
+	return bytes
 }

@@ -214,5 +214,5 @@ func (d *Dir) Available() (int64, error) {
 	if s.Files > 0 && s.Ffree < spareInodes {
 		return 0, nil
 	}
-	return int64(s.Bavail) * int64(s.Bsize), nil
+	return int64(s.Bavail) * unitBytes(&s), nil
 }

@@ -73,7 +73,8 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
-	var err error
+	_, err := ListAtStart(f.disk, SidecarDir)
+	f.faults.note(err)
 	f.sidecars, err = openSidecars(f.disk, f.index)
 	f.faults.note(err)
 	f.faults.note(f.takeInFormerFolders())
@@ -112,7 +113,7 @@ func (f *Floor) Has(rec object.Record) bool {
 	return !f.Stalled() || !f.disk.shuns(c.path())
 }
 
-// Corrupt reports whether the box has a copy that will never count again. One that is only unreadable may.
+// Corrupt reports whether the box has a copy whose bytes were found to be wrong, and not only unreadable.
 func (f *Floor) Corrupt(rec object.Record) bool { return f.find(rec.Upload).is(rotten) }
 
 // UnchargeIfMissing gives back the room of a copy whose file is not there just now, and reports whether it did.

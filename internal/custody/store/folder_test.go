@@ -30,3 +30,17 @@ func TestTheCopiesOfADamagedFolderMoveToANewOne(t *testing.T) {
 		t.Errorf("%v are left aside, and the error is %v", left, err)
 	}
 }
+
+func TestAFolderThatCannotBeListedAtAStartIsSetAsideForANewOne(t *testing.T) {
+	data := t.TempDir()
+	dir, err := OpenDir(data)
+	if err := errors.Join(err, os.Symlink("released", data+"/released")); err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	_, err = ListAtStart(dir, "released")
+	aside, _ := filepath.Glob(data + "/released.damaged-*")
+	if err := errors.Join(err, os.WriteFile(data+"/released/file", nil, 0o600)); err != nil || len(aside) != 1 {
+		t.Errorf("%v are aside, and the error is %v", aside, err)
+	}
+}

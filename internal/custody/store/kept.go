@@ -9,11 +9,11 @@ import "harborline.example/tidewater/internal/object"
 type keptShare struct {
 	demandRoom int64
 	// drop is nil on a box that keeps nothing.
-	drop func(needBytes int64)
+	drop func(needBytes int64) (freed int64)
 }
 
 // OnKeptPressure sets the hook that frees those kept bytes which need no proof to go. It is called as OnPressure's is, and should call AddKept for what it deletes.
-func (b *Budget) OnKeptPressure(drop func(needBytes int64)) {
+func (b *Budget) OnKeptPressure(drop func(needBytes int64) (freed int64)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.kept.drop = drop
@@ -59,15 +59,17 @@ func (b *Budget) AddKept(n int64) {
 	b.usage.Kept += n
 }
 
-// clearKeptLocked calls that hook in an overdrawn budget, before any demand copy that is within its room makes way. It lets go of the lock meanwhile.
-func (b *Budget) clearKeptLocked() {
-	need := min(-b.freeLocked(), -b.keptRoomLocked())
+// clearKeptLocked calls that hook for up to so many bytes of an overdrawn budget, before any demand copy that is within its room makes way.
+// It lets go of the lock meanwhile.
+func (b *Budget) clearKeptLocked(most int64) (freed int64) {
+	need := min(most, -b.freeLocked(), -b.keptRoomLocked())
 	drop := b.kept.drop
-	if need > 0 && drop != nil {
-		b.mu.Unlock()
-		drop(need)
-		b.mu.Lock()
+	if need <= 0 || drop == nil {
+		return 0
 	}
+	b.mu.Unlock()
+	defer b.mu.Lock()
+	return drop(need)
 }
 
 // Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.

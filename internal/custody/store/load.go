@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -23,7 +25,7 @@ const (
 // clearStaging does what it can. A disk that won't let it will refuse new copies too, but may still have good ones.
 func (f *Floor) clearStaging() {
 	f.faults.note(f.disk.MakeDir(stagingDir))
-	names, err := f.disk.List(stagingDir)
+	names, err := ListAtStart(f.disk, stagingDir)
 	f.faults.note(err)
 	for _, name := range names {
 		f.unstage(stagingDir+"/"+name, 0)
@@ -64,11 +66,7 @@ func (w *Watchdog) isUnlistable(dir string) bool {
 
 // replaceFolder sets a damaged folder aside, and moves the copies that were found in it to a new one. The rest stay where they are.
 func (f *Floor) replaceFolder(dir string) error {
-	aside := asideName(dir)
-	err := f.disk.Rename(dir, aside)
-	if err == nil {
-		err = f.disk.MakeDir(dir)
-	}
+	aside, err := f.disk.renewFolder(dir)
 	if err != nil {
 		return err
 	}
@@ -79,6 +77,33 @@ func (f *Floor) replaceFolder(dir string) error {
 		}
 	}
 	return f.disk.SyncDir(dir)
+}
+
+// renewFolder sets a folder aside, and makes an empty one in its place.
+func (w *Watchdog) renewFolder(dir string) (aside string, _ error) {
+	aside = asideName(dir)
+	err := w.Rename(dir, aside)
+	if err != nil {
+		return "", err
+	}
+	return aside, w.MakeDir(dir)
+}
+
+// ListAtStart lists a folder. If the folder itself is damaged it is set aside, and the files that can be listed move to a new one.
+func ListAtStart(disk Disk, dir string) ([]string, error) {
+	w := Watch(disk)
+	names, err := w.List(dir)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return names, nil
+	}
+	if !w.isUnlistable(dir) {
+		return w.List(dir)
+	}
+	aside, err := w.renewFolder(dir)
+	if err != nil {
+		return names, err
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return w.Rename(aside+"/"+name, dir+"/"+name) != nil }), w.SyncDir(dir)
 }
 
 // admit takes in a file that was found at the start.

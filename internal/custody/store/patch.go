@@ -32,9 +32,5 @@ func (f *Floor) Patch(rec object.Record, hashes object.ChunkHashes, find func(in
 	if err != nil {
 		return f.writeFailed(err)
 	}
-	f.amend(c, func(c *file) { // so that it counts again only once it has hashed right
-		c.mark(unreadable, true)
-		c.mark(rotten, false)
-	})
 	return f.Verify(rec)
 }

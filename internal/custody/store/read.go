@@ -66,7 +66,7 @@ func (f *Floor) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 }
 
 // Verify reads the whole copy again, from the medium, and hashes it. A mismatch or an error condemns the copy,
-// and success clears one that was only unreadable.
+// and success clears it.
 func (f *Floor) Verify(rec object.Record) error {
 	c := f.find(rec.Upload)
 	if !c.exists() {
@@ -137,12 +137,12 @@ func (f *Floor) hashes(rec object.Record, c file) (object.ChunkHashes, error) {
 }
 
 func (f *Floor) verify(rec object.Record, c file) (object.ChunkHashes, error) {
-	if c.is(rotten) {
-		return nil, ErrRotten
-	}
 	stamp, hashes, err := f.hashAt(c.path(), rec)
 	if err == nil && c.is(unreadable) {
 		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
+	}
+	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) {
+		f.amend(c, func(c *file) { c.stamp = f.hashOf(stamp) }) // so that it is not Touched until it changes again
 	}
 	if err != nil {
 		return nil, f.condemnIfAtFault(rec, c, err)
@@ -152,6 +152,7 @@ func (f *Floor) verify(rec object.Record, c file) (object.ChunkHashes, error) {
 	f.amend(c, func(c *file) {
 		c.stamp = f.hashOf(stamp)
 		c.mark(unreadable, false)
+		c.mark(rotten, false)
 	})
 	return hashes, nil
 }

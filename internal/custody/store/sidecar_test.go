@@ -196,3 +196,28 @@ func TestFilesThatAnEarlierFormatKeptApartJoinTheFloorWithTheirNamesAndNoTenure(
 		t.Errorf("after its adoption the disk has %v: %v", disk.Paths(), err)
 	}
 }
+
+func TestABadSectorCostsOnlyTheSidecarsThatLieInIt(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 1<<20)
+	mustSaveWithIntent(t, floor, 1, 10)
+	later := mustSaveWithIntent(t, floor, 2, 10)
+	disk.BreakSector(store.SidecarDir+"/", 100)
+	floor = open(t, disk.Mount(), 1<<20)
+	floor.Tidy()
+	if !bytes.Equal(floor.Intent(later.Upload), intentOf(2)) {
+		t.Error("a later intent in its segment is lost")
+	}
+}
+
+func TestACorruptCopyCountsAgainOnceItsFileHasBeenPutRight(t *testing.T) {
+	disk := storetest.New(1 << 20)
+	floor := open(t, disk.Mount(), 1<<20)
+	rec := mustSaveWithIntent(t, floor, 1, 10)
+	for _, isRight := range []bool{false, true} {
+		disk.Rot("floor/", 1)
+		if err := floor.Verify(rec); (err == nil) != isRight || floor.Has(rec) != isRight {
+			t.Errorf("its bytes are right: %v, but hashing gave %v", isRight, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -34,6 +35,8 @@ type frame struct {
 type sidecarLog struct {
 	disk  Disk
 	index *index
+	// damaged are the segments that could not be read whole at the start. No compaction touches them.
+	damaged []uint32
 
 	// writers' turn is held across writes and syncs, and guards the segment that is being written.
 	writers     *group[frame]
@@ -42,13 +45,13 @@ type sidecarLog struct {
 	last        uint32 // the highest segment's number
 
 	mu sync.Mutex // held while a slot changes, and never across I/O
-	// liveBytes has every segment that could be read, and how much of it the slots point to.
+	// liveBytes has every segment, and how much of it the slots point to.
 	liveBytes map[uint32]uint32
 }
 
 func segmentPath(segment uint32) string { return fmt.Sprintf("%s/%d", SidecarDir, segment) }
 
-// scan visits each intact frame of a segment.
+// scan visits each intact frame of a segment, even if it fails for a bad sector.
 func (l *sidecarLog) scan(segment uint32, visit func(frame, slot)) error {
 	stamp, err := l.disk.Stat(segmentPath(segment))
 	if err != nil {
@@ -56,13 +59,20 @@ func (l *sidecarLog) scan(segment uint32, visit func(frame, slot)) error {
 	}
 	const longestSegmentBytes = 64 * segmentBytes // far more than a last batch can add
 	data := make([]byte, min(stamp.Bytes, longestSegmentBytes))
-	if err := ReadFull(l.disk, segmentPath(segment), data, 0); err != nil {
+	err = ReadFull(l.disk, segmentPath(segment), data, 0)
+	if errors.Is(err, ErrStalled) {
 		return err
+	}
+	for offset := 0; errors.Is(err, syscall.EIO) && offset < len(data); offset += BlockBytes {
+		block := data[offset:min(offset+BlockBytes, len(data))]
+		if errors.Is(ReadFull(l.disk, segmentPath(segment), block, int64(offset)), ErrStalled) {
+			return err
+		}
 	}
 	for offset := 0; ; {
 		skipped := bytes.Index(data[offset:], []byte(frameMagic))
 		if skipped < 0 {
-			return nil
+			return err
 		}
 		offset += skipped
 		intact, upload := checkFrame(data[offset:])
@@ -85,7 +95,7 @@ func openSidecars(disk Disk, x *index) (*sidecarLog, error) {
 			}
 		})
 		if unreadable != nil {
-			delete(l.liveBytes, segment)
+			l.damaged = append(l.damaged, segment)
 		}
 		err = errors.Join(err, unreadable)
 	}

@@ -23,7 +23,7 @@ type Health struct {
 	// Unkept is how many of the versions in its charge lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	Unkept int `cbor:"81,keyasint,omitempty" json:"unkept,omitempty"`
 	Bare   int `cbor:"82,keyasint,omitempty" json:"kept_nowhere,omitempty"`
-	// Distrusted are the boxes that have lately claimed a floor copy, and could not show it to a keeper.
+	// Distrusted are the boxes that have claimed a floor copy, and could not show it to a keeper.
 	Distrusted []roster.Box `cbor:"83,keyasint,omitempty" json:"distrusted,omitempty"`
 	// BelievedBytes is the disk that the roster gives it, if that is less than it was started with.
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`

@@ -1,0 +1,157 @@
+package keep_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// expectHeld wants each version on two boxes, or on all three of its holders if they are trusted.
+func expectHeld(t *testing.T, n *custodytest.Network, records []object.Record) {
+	t.Helper()
+	files := held(n)
+	for _, rec := range records {
+		want := max(2, len(rec.Holders)-len(without(rec.Holders, keepers...)))
+		if len(files[rec.Name]) != want || !bytes.Equal(files[rec.Name][0], files[rec.Name][want-1]) {
+			t.Fatalf("%d boxes hold version %d, want %d with the same bytes", len(files[rec.Name]), rec.Version, want)
+		}
+	}
+}
+
+func releaseByRule(t *testing.T, n *custodytest.Network, count, size int) []object.Record {
+	records := publishMany(t, n, count, size)
+	time.Sleep(soon)
+	for _, rec := range records {
+		n.Log.Release(rec, true)
+	}
+	time.Sleep(soon)
+	return records
+}
+
+func TestNoTrustedHolderLeavesWhatARuleReleasedToOthersThatItHasNotAsked(t *testing.T) {
+	scenarioOf(t, members(roomy, roomy, roomy)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		expectHeld(t, n, releaseByRule(t, n, 3, 2000))
+	})
+}
+
+func TestWhatARuleReleasedIsCopiedAgainWhenADiskThatHoldsItIsLost(t *testing.T) {
+	for name, lose := range map[string]func(*custodytest.Network, roster.Box){"wiped": (*custodytest.Network).Wipe, "dead": (*custodytest.Network).Crash} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				records := slices.DeleteFunc(releaseByRule(t, n, 10, 100_000), func(rec object.Record) bool { return len(without(rec.Holders, keepers...)) == 0 })
+				time.Sleep(later)
+				lose(n, keepers[0])
+				n.Box(keepers[0]).Disk.Delete("released/")
+				time.Sleep(later)
+				expectHeld(t, n, records)
+			})
+		})
+	}
+}
+
+func TestAVersionThatARuleReleasesBeforeItsSecondCopyIsHeldTwice(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		time.Sleep(later)
+		rec := publishUntil(t, n, 0, 2000)
+		n.Log.Release(rec, true)
+		time.Sleep(later)
+		expectHeld(t, n, []object.Record{rec})
+	})
+}
+
+func TestHeldFilesOutlastALimitThatIsLoweredForAWhile(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		const mistyped = 400_000
+		records := releaseByRule(t, n, 10, 100_000)
+		n.Resize(keepers[0], mistyped)
+		time.Sleep(later)
+		expectHeld(t, n, records)
+
+		before := n.Box(keepers[0]).Keeper.Status().Held
+		publish(t, n, 1000)
+		if after := n.Box(keepers[0]).Keeper.Status().Held; after < before-2 {
+			t.Errorf("one small version took the room of %d held files", before-after)
+		}
+		time.Sleep(time.Hour)
+		if used := n.Box(keepers[0]).Disk.Used(); used > mistyped {
+			t.Errorf("it still has %d bytes", used)
+		}
+	})
+}
+
+func TestAFloorFileThatCannotBeReadAsItMovesIsKept(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 1, 2000)
+		time.Sleep(soon)
+		box := rec.Holders[slices.IndexFunc(rec.Holders, isKeeper)]
+		b := n.Box(box)
+		b.Disk.Spoil(custodytest.Path(rec), syscall.EACCES)
+		if b.Floor.Verify(rec) == nil {
+			t.Fatal("it can be read")
+		}
+		err := b.Keeper.Retire(rec)
+		if err != nil || len(b.Disk.Files("kept/")) != 1 || b.Shelf.Has(rec) {
+			t.Errorf("it ended with %v, left %v, and counts: %v", err, b.Disk.Paths(), b.Shelf.Has(rec))
+		}
+	})
+}
+
+func TestHeldFilesOutlastAFileSystemThatIsFullForAMoment(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		releaseByRule(t, n, 5, 2000)
+		disk := n.Box(keepers[0]).Disk.Clone()
+		before := len(disk.Files("released/"))
+		budget := store.NewBudget(roomy)
+		keep.OpenShelf(disk.Mount(), budget)
+		budget.Fit(-roomy)
+		if after := len(disk.Files("released/")); after == 0 || after != before {
+			t.Errorf("%d files of %d are left", after, before)
+		}
+	})
+}
+
+func TestWhatAFullBoxHeldOnTheLeadersWordGoesOnceTheEntryShowsThatAPublisherReleasedIt(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 2, 2000)
+		time.Sleep(soon)
+		full := rec.Holders[slices.IndexFunc(rec.Holders, isKeeper)]
+		n.Blind(full)
+		n.Log.Release(rec, false)
+		n.AnnounceRelease(full, rec)
+		time.Sleep(soon)
+		before := len(held(n)[rec.Name])
+		n.Blind()
+		time.Sleep(soon)
+		if before != 1 || len(held(n)) > 0 {
+			t.Errorf("it was held %d times before the entry, and %d after", before, len(held(n)))
+		}
+	})
+}
+
+func TestAnIncomingCopyThatTheDiskWouldNotRemoveGoesOnceItWill(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		disk := n.Box(keepers[0]).Disk
+		n.BeforeStep(func(box roster.Box, op, path string) {
+			if box == keepers[0] && op == "write" && strings.HasPrefix(path, "kept/") {
+				disk.RefuseChanges(syscall.EROFS)
+			}
+		})
+		publish(t, n, 2000)
+		n.BeforeStep(nil)
+		disk.RefuseChanges(nil)
+		time.Sleep(later)
+		if len(disk.Files("kept/incoming")) > 0 {
+			t.Errorf("it has %v", disk.Paths())
+		}
+	})
+}

@@ -1,0 +1,8 @@
+package ledger
+
+import "harborline.example/tidewater/internal/object"
+
+// MayHaveGivenUp reports whether a version that this box once had may have left the catalogue without being released.
+func (l *Ledger) MayHaveGivenUp(upload object.UploadID) bool {
+	return object.Epoch(l.Position()) > 0 || l.replica.IsDisputed(upload)
+}
