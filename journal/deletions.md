@@ -7,18 +7,18 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 
 | where | what goes | what it rests on |
 | --- | --- | --- |
-| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, unless it is rotten or unreadable, the box has a verified one, two other trusted sites were among the witnesses, or the version needs no keeper. |
-| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it is rotten, the box has a kept copy, or the record names trusted holders in two other sites that count first and are not suspect (`isThirdHolder`). |
+| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, even if it can't be read, unless it is missing or has hashed wrong, the box has just verified a kept one, two other trusted sites were among the witnesses, or the version needs no keeper. |
+| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or an origin's). |
 | `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
-| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It has just failed its hashing, and another holder has just passed. |
+| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It could not be mended in place, and has just failed its hashing. A trusted holder has just passed, or this box has just fetched and verified every chunk from others. |
 | `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. A condemned one that blocks the rename is removed first, with its contents if it is a folder. | The new file has been hashed against the record. |
 | `store.Patch` | Chunks of a damaged copy. | Each fails its hash or can't be read, and the new bytes pass it. |
 | `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is going by a row above. |
 | `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
 | `store.unstage`, `clearStaging` | Staged bytes. | They were never sealed, so nothing counted on them. |
-| `store.evacuate` | A segment of the sidecar log. | Its live sidecars were appended to the log first. |
-| `store.MakeDir`, `replaceFolder` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later. |
+| `store.evacuate` | A segment of the sidecar log. | All of it was read, and its live sidecars were appended to the log first. |
+| `store.MakeDir`, `replaceFolder`, `ListAtStart` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later. |
 
 ## Kept and held copies (`custody/keep`)
 
@@ -27,14 +27,15 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `letGo` | A surplus kept copy. | It has stepped back, and keepers in two sites have since read theirs (`kept.pml`). |
 | `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
 | `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
-| `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never` or `Orphaned`. |
+| `collect`, by `dropHeldOf` | A held file. | The entry has come, and shows that a publisher released it. |
+| `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
 | `Keeper.install` | A copy that has just arrived. | The ledger has passed its version and lacks it. The box had no copy before. |
-| `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one was hashed, or is a floor copy that replaces one which failed. |
+| `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
 | `tidy` | A held file. | 30 days of the ledger's time have passed. |
-| `dropHeld` | The oldest held files. | Their room is needed, or they have half of what is spare. No file's size is only presumed. |
-| `holdFloorCopy` | A released floor file that was to be held. | It is empty, missing or rotten, or is held already. |
-| `OpenShelf`, `loadHeld`, `stage.discard` | Incoming files, and notes with no file. | Nothing counted on them. |
+| `dropHeld` | The oldest held files. | They are promised only room permitting. A live version's copy needs their room, and takes only as much as it has. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
+| `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
+| `OpenShelf`, `loadHeld`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
 
 ## The ledger (`ledger`)
 
@@ -46,13 +47,12 @@ Records leave the catalogue only by entries, which every box applies alike: a re
 | `packs.dropLocked` | A pack. | Neither the saved index nor any page in use is in it. |
 | `replica`, on a snapshot | The catalogue and its log. | A checkpoint that a trusted box signed. If the two disagree, uploads that only the old one had are noted first (`disputed.add`). |
 | `chain.Log.drop`, in trimming | The oldest segments. | The saved catalogue has all of them. |
-| `chain.OpenLog` | Segments on one side of a gap, a damaged one, or a log that doesn't join the catalogue. | The catalogue has them, or they can't be applied to it. |
+| `chain.OpenLog` | Segments before a gap, a damaged one, or a log that ends short of the catalogue. | The catalogue has them. Segments beyond a gap are renamed `*.cut-*`. |
 | `chain.Log.Append` | A run whose sync failed. | It was never reported as saved. |
-| `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. A seat is first tested for rot, and its disk then counts as old. |
+| `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. The log's is first saved as `*.cut-*`, unless it is a torn write. A seat is first tested for rot, and its disk then counts as old. |
 | `voting.seatDisk.rewrite` | The seat's file. | A synced file with the same state and entries takes its place atomically. |
 | `voting.seatDisk.remove`, `forgetNote` | A seat, its spare file and its note. | The box has given that seat up. |
-| `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. |
-| `replica.removeIfOvertaken` | A history that was set aside. | A leader has confirmed one in the same epoch that reaches the position in the folder's name. The two are not compared. |
+| `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. Nothing removes it later. |
 | `recovery.replaceLedger` | The catalogue and its log. | The operator's recovery or restore. A history that this gives up is set aside first. |
 | `voting.forgetOldDisk`, `witness.forgetSpentHalt`, `tables.check` | Marks of an old disk, a halt and a suspect store. | The seat has caught up, the halt has ended, or every page has been read. |
 | `snapshot.seals` | A seal, and an earlier build's copy of a snapshot. | Both can be had again. |
@@ -76,7 +76,7 @@ No command removes a snapshot or a version's bytes from a store.
 | where | what goes |
 | --- | --- |
 | `read/cache` | Demand copies, at any time. |
-| `frontend/s3/parts` | Parts of an upload that has ended, and all parts at a start. |
+| `frontend/s3/parts` | Parts of an upload that has ended, and all parts at a start. No version has them, and a completion then gets `NoSuchUpload`, so its client sends them again. |
 | `service`, its `sandbox` and `engine` | Machine code, and cached modules. |
 | `placement/engine.save`, `observe/usage` | Saved demand, and the hours of usage farthest from now. |
 | `auth/certificate` | The box's copy of the riders' certificate, when the network's changes or goes. |
@@ -87,14 +87,8 @@ No command removes a snapshot or a version's bytes from a store.
 
 ## What rests on less than proof
 
-- Held files go for room, also when another program fills the file system for a moment, or `--disk-mb` is lowered by mistake.
-- A kept copy that has yet to be named by its history (one from before format 5) is held, and not adopted, if a recovery gives its version up.
-- An ordinary holder's vouch is its word. That is why a trusted copy stays.
-- A log is cut at its first bad frame, though later ones may be sound. Those entries must come from other boxes.
-- The parts of an unfinished multipart upload don't outlast a restart.
-- A trusted holder deletes what a rule released if two others, which it doesn't suspect, are named to hold it. They are not asked.
-- A floor file that is only unreadable when it moves is deleted, and not kept.
-- A history that was set aside goes by its position alone. If the record of progress was lost too, any confirmed history of the first epoch removes it.
-- A damaged copy on a full disk goes on one holder's word, and that may be an ordinary box.
+- An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
+  So no such word takes a version's last trusted copy, unless the version may go unkept.
+- A voter's seat is cut at its first bad frame, though later ones may be sound. It then counts as an old disk, and has no vote until it has caught up.
 
-An independent check matched this list against the code. It did not read the proofs for packs, `evacuate`, `takeIn`, `publish.unstage`, `Keeper.install`, snapshots, the seat's rewrite or backups.
+An independent check matched an earlier form of this list against the code. It did not read the proofs for packs, `evacuate`, `takeIn`, `publish.unstage`, `Keeper.install`, snapshots, the seat's rewrite or backups.
