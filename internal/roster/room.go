@@ -1,6 +1,9 @@
 package roster
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// floorBoxes is how many copies each version has.
@@ -10,16 +13,16 @@ const (
 )
 
 // RoomForPublishes is how many bytes of floor copies the boxes may take, and still have room to replace the largest.
-// Where every box holds everything, or a disk's size is unknown, nothing is set aside.
+// Where every box holds everything, or a disk's size is unknown, nothing is set aside. Some boxes may be left out.
 //
 // The ledger's entries go by this, so it can change only with their format.
-func (r *Roster) RoomForPublishes() (bytes int64) {
+func (r *Roster) RoomForPublishes(without ...Box) (bytes int64) {
 	const mostBytes = 1 << 48 // so that no sum overflows
 	var largest int64
 	boxes := 0
 	for i := range r.members {
 		m := &r.members[i]
-		if m.Draining {
+		if m.Draining || slices.Contains(without, m.Box) {
 			continue
 		}
 		if m.DiskBytes <= 0 || m.DiskBytes > mostBytes {

@@ -82,13 +82,7 @@ func TestADrainOrderedAtAnotherBoxShowsProgressAndOutlastsARestartAndDevThenStar
 		output, _ := exec.CommandContext(t.Context(), harness.Binary(t), "drain", leaving.Name, "--dir", n.Dir).CombinedOutput()
 		ended <- string(output)
 	}()
-	harness.Within(t, harness.RepairedIn, "the drain has begun", func() error {
-		var progress struct{ Draining bool }
-		if err := n.Boxes[0].Admin("/v1/drain/"+leaving.Name, &progress); err != nil || !progress.Draining {
-			return errors.Join(err, errors.New("it is not draining"))
-		}
-		return nil
-	})
+	awaitDraining(t, n, leaving)
 	time.Sleep(5 * time.Second)
 	leaving.Kill()
 	leaving.Start()
@@ -159,9 +153,8 @@ func TestADrainWithNowhereToGoCanBeCalledOff(t *testing.T) {
 	kept := publishSoon(t, live[0], "maps/kept")
 	leaving := live[1]
 	drained := drain(leaving)
-	harness.Within(t, harness.VisibleIn, "two boxes are too few", func() error {
-		return live[0].Put("maps/refused", []byte("one of two")).Refuses(http.StatusServiceUnavailable)
-	})
+	awaitDraining(t, n, leaving)
+	publishSoon(t, live[0], "maps/meanwhile")
 
 	harness.MustRun(t, "drain", leaving.Name, "--cancel", "--dir", n.Dir)
 	harness.Must(t, (<-drained).Refuses(http.StatusServiceUnavailable))
@@ -189,4 +182,15 @@ func TestDevStartsAgainWithoutTheBoxesThatHaveLeft(t *testing.T) {
 		t.Errorf("cluster.json lists %v", n.Boxes)
 	}
 	readEverywhere(t, n.Boxes, o)
+}
+
+func awaitDraining(t *testing.T, n *harness.Network, leaving *harness.Box) {
+	t.Helper()
+	harness.Within(t, harness.RepairedIn, "the drain has begun", func() error {
+		var progress struct{ Draining bool }
+		if err := n.Boxes[0].Admin("/v1/drain/"+leaving.Name, &progress); err != nil || !progress.Draining {
+			return errors.Join(err, errors.New("it is not draining"))
+		}
+		return nil
+	})
 }

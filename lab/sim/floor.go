@@ -150,14 +150,14 @@ func (s *sim) note(r *run, rec object.Record) *version {
 	return v
 }
 
-// checkAdoption allows into lost+found only an upload that never became a version, once, under its own name, and after an election.
+// checkAdoption allows into lost+found only an upload that was not refused and never became a version, once, under its own name, and after an election.
 func (s *sim) checkAdoption(r *run, v *version) {
 	s.counts["uploads adopted into lost+found"]++
 	var since object.Version
 	place, isOwnName := strings.CutPrefix(string(v.Name), fmt.Sprintf("%s/%s@", object.LostFound, v.name))
 	_, err := fmt.Sscanf(place, "%d-", &since)
 	elected, _ := r.ledger.Tenure(v.Version)
-	if v.became != 0 || !isOwnName || err != nil || elected <= since {
+	if v.became != 0 || v.refused || !isOwnName || err != nil || elected <= since {
 		s.broken(exact, "version %d is %s: its upload was for %s, and became version %d, and the last election was at %d", v.Version, v.Name, v.name, v.became, elected)
 	}
 	v.became = v.Version

@@ -19,6 +19,7 @@ type tables struct {
 	copysets map[object.CopysetID]object.Copyset
 	contents map[object.CopysetID][]object.FloorFile
 	silent   map[roster.Box]bool
+	bytes    int64
 	lastID   object.CopysetID
 }
 
@@ -89,6 +90,7 @@ func (t *tables) enter(rec object.Record, set object.Copyset) {
 	rec.Copyset = set.ID
 	set.Versions++
 	set.Bytes += rec.Size
+	t.bytes += rec.Size
 	t.records[rec.Version] = rec
 	t.copysets[set.ID] = set
 	t.contents[set.ID] = append(t.contents[set.ID], object.FloorFile{Version: rec.Version, Upload: rec.Upload, Size: rec.Size})
@@ -101,6 +103,7 @@ func (t *tables) leave(rec object.Record) {
 	}
 	set.Versions--
 	set.Bytes -= rec.Size
+	t.bytes -= rec.Size
 	delete(t.records, rec.Version)
 	t.copysets[set.ID] = set
 	t.contents[set.ID] = slices.DeleteFunc(t.contents[set.ID], func(f object.FloorFile) bool { return f.Version == rec.Version })

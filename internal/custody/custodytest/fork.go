@@ -20,6 +20,7 @@ func (n *Network) Fork() *Log {
 		changes:      slices.Clone(l.changes),
 		forked:       object.Version(len(l.changes)),
 		members:      l.members,
+		newest:       maps.Clone(l.newest),
 		announced:    map[roster.Box][]object.CopysetID{},
 		custody:      maps.Clone(l.custody),
 		smallestDisk: l.smallestDisk,

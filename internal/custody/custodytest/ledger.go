@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -28,6 +29,7 @@ type Log struct {
 	skipped                          atomic.Int64
 	members                          *roster.Roster
 	refuse                           func() (commit bool, err error)
+	newest                           map[object.Name]object.Version
 	settings                         sync.Map
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
@@ -190,9 +192,13 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 		return v.log.changes[earlier].Record, err
 	case !c.Holds(object.Record{}):
 		return object.Record{}, cmp.Or(err, object.Refuse(object.ConditionFailed, "every name is new here"))
+	case commit && (catalog.Summary{Format: catalog.Format5, Bytes: v.log.catalogLocked().bytes}).TakesRoomForRepair(draft, v.log.members):
+		return object.Record{}, object.ErrRoomForRepair(draft.Size)
 	case commit:
 		draft.PublishedUnixMs = time.Now().UnixMilli()
 		draft.Version = object.Version(len(v.log.changes) + 1)
+		draft.Previous = v.log.newest[draft.Name]
+		v.log.newest[draft.Name] = draft.Version
 		v.log.changes = append(v.log.changes, ledger.Change{Record: draft})
 		draft, _ = v.log.presentLocked(draft.Version)
 	}
@@ -208,4 +214,12 @@ func (v *view) Release(_ context.Context, _ object.Name, version object.Version)
 	defer v.log.mu.Unlock()
 	v.log.changes = append(v.log.changes, ledger.Change{Record: v.log.changes[version-1].Record, Released: true})
 	return object.Record{}, nil
+}
+
+func (v *view) Usage(string) (usedBytes, quotaBytes int64) { return 0, 0 }
+
+func (v *view) Newest(name object.Name) (object.Record, bool) {
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	return v.log.presentLocked(v.log.newest[name])
 }

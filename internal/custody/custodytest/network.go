@@ -89,6 +89,7 @@ func Start(t *testing.T, seed uint64, sites, boxes int, diskBytes int64) *Networ
 func StartMembers(t *testing.T, seed uint64, members []roster.Member) *Network {
 	log := &Log{
 		members:      roster.New(members),
+		newest:       map[object.Name]object.Version{},
 		announced:    map[roster.Box][]object.CopysetID{},
 		custody:      map[object.Version]object.CustodyChange{},
 		smallestDisk: slices.MinFunc(members, func(a, b roster.Member) int { return cmp.Compare(a.DiskBytes, b.DiskBytes) }).DiskBytes,

@@ -142,3 +142,27 @@ func TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent(t *testing.T) 
 		})
 	}
 }
+
+func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		dead := slices.Concat(rec.Holders, keepers[1:])
+		n.Log.SetLeader(false)
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		time.Sleep(3 * time.Minute)
+		n.ExpectFloor(rec, dead...)
+
+		for _, box := range dead {
+			n.Restart(box)
+		}
+		n.Log.SetLeader(true)
+		time.Sleep(repairTime)
+		expectTwoCopies(t, n, []object.Record{rec})
+		if holders := n.Holding(rec); len(holders) != 3 {
+			t.Errorf("it ends on %v", holders)
+		}
+	})
+}

@@ -129,7 +129,10 @@ func (k *Keeper) Run(ctx context.Context) error {
 		return nil
 	}
 	var parts sync.WaitGroup
-	for _, part := range []func(context.Context){k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand, k.holdInTwoSites, k.followCatches} {
+	for _, part := range []func(context.Context){
+		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
+		k.holdInTwoSites, k.followCatches, k.rebuildWithNoLeader,
+	} {
 		parts.Go(func() { part(ctx) })
 	}
 	parts.Wait()

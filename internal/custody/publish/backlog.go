@@ -95,41 +95,32 @@ func (b *backlog) enter(ctx context.Context, weight int64) error {
 	return errBehind
 }
 
-// leave undoes enter.
-func (b *backlog) leave(weight int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.classOf(weight).add(-1, weight)
-	b.admitLocked()
-}
-
-// A streamLoad has a stream count only for the chunks that it has on their way, so that a slow client holds nobody up. backlog.mu guards it.
-type streamLoad struct {
+// A load is an upload that has entered the backlog. Once it says what it has on the way, it counts only for that, so that
+// neither a slow client nor a holder's sync holds anybody up. backlog.mu guards it.
+type load struct {
 	*backlog
-	weight, counted, chunks int64
+	weight, counted, onTheWay int64
 }
 
-// add takes one for a chunk that sets out, and minus one for one that has arrived.
-func (l *streamLoad) add(chunks int64) {
+// add takes the bytes that set out or, if negative, that have arrived.
+func (l *load) add(bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.chunks += chunks
-	l.countLocked(min(l.weight, custody.FloorBoxes*l.chunks*object.ChunkBytes))
-	if chunks < 0 {
+	l.onTheWay += bytes
+	counted := min(l.weight, l.onTheWay)
+	l.classOf(l.weight).sendingBytes += counted - l.counted
+	l.counted = counted
+	if bytes < 0 {
 		l.admitLocked()
 	}
 }
 
-// end gives the stream its whole weight again.
-func (l *streamLoad) end() {
+// leave undoes enter.
+func (l *load) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.countLocked(l.weight)
-}
-
-func (l *streamLoad) countLocked(bytes int64) {
-	l.classOf(l.weight).sendingBytes += bytes - l.counted
-	l.counted = bytes
+	l.classOf(l.weight).add(-1, l.counted)
+	l.admitLocked()
 }
 
 func (c *weightClass) add(uploads, weight int64) {
@@ -137,7 +128,7 @@ func (c *weightClass) add(uploads, weight int64) {
 	c.sendingBytes += uploads * weight
 }
 
-// noteCarried hears of each call that has reached its holder.
+// noteCarried hears of each piece that has reached its holder. began leaves out the time that the holder's disk took.
 // A full link delays every call that leaves the site. So if a like one was prompt meanwhile, a slow call is its holder's fault.
 func (b *backlog) noteCarried(bytes int, began time.Time, leftSite bool) {
 	b.mu.Lock()

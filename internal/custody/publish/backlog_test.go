@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -173,4 +174,42 @@ func TestOneHoldersSlowSyncIsNotTakenForAFullLink(t *testing.T) {
 			t.Errorf("there were %v", f)
 		}
 	})
+}
+
+func TestUploadsThatOnlyWaitForSyncsHoldNoOthersUp(t *testing.T) {
+	for _, c := range []struct {
+		size, clients int
+		sync          time.Duration
+	}{
+		{size: 2_800_000, clients: 8, sync: 2 * time.Second},
+		{size: 1_000_000, clients: 24, sync: 2 * time.Second},
+		{size: pageBytes, clients: 16, sync: 4 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c.size), func(t *testing.T) {
+			scenario(t, 3, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+				n.BeforeStep(func(_ roster.Box, op, _ string) {
+					if strings.HasPrefix(op, "sync") {
+						time.Sleep(c.sync)
+					}
+				})
+				burst := func(clients int) time.Duration {
+					began := time.Now()
+					p := &thinPublisher{Publisher: n.Box("s0-0").Publisher}
+					f := new(fates)
+					for range clients {
+						p.clients.Go(func() { p.put(c.size, f) })
+					}
+					p.clients.Wait()
+					if f.saved.Load() != int64(clients) {
+						t.Errorf("there were %v", f)
+					}
+					return time.Since(began)
+				}
+				alone := burst(1)
+				if together := burst(c.clients); together > 3*alone {
+					t.Errorf("one upload took %v of simulated time, and %d took %v", alone, c.clients, together)
+				}
+			})
+		})
+	}
 }

@@ -93,6 +93,7 @@ type willingLedger struct {
 }
 
 func (l willingLedger) Roster() *roster.Roster                    { return l.members }
+func (l willingLedger) SilentBoxes() []roster.Box                 { return nil }
 func (l willingLedger) AwaitFresh(context.Context) bool           { return true }
 func (l willingLedger) Watch(func(ledger.Change))                 {}
 func (l willingLedger) Ticket(time.Duration) ledger.Ticket        { return ledger.Ticket{} }

@@ -1,9 +1,11 @@
 package publish
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -28,7 +30,9 @@ type disks struct {
 	total   int64
 	isStale bool
 	read    time.Time
-	faults  map[roster.Box]time.Time // of those whose last receipt told of one
+	// roomOfLiving is the room for publishes without the boxes that are recorded as silent, or zero if there are none.
+	roomOfLiving int64
+	faults       map[roster.Box]time.Time // of those whose last receipt told of one
 }
 
 func (d *disks) observe(c ledger.Change) {
@@ -63,23 +67,39 @@ func (d *disks) refresh(l Ledger) {
 	for _, bytes := range floors {
 		total += bytes
 	}
+	var roomOfLiving int64
+	if silent := l.SilentBoxes(); len(silent) > 0 {
+		roomOfLiving = l.Roster().RoomForPublishes(silent...)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.roomOfLiving = roomOfLiving
 	d.floors = floors
 	d.total = total
 }
 
-// checkRoom refuses a version that would take the room which a repair may need.
-func (p *Publisher) checkRoom(bytes int64) error {
+// checkRoom refuses a version of so many bytes that would take the room which a repair may need.
+func (p *Publisher) checkRoom(in api.Upload, bytes int64) error {
 	p.disks.refresh(p.cfg.Ledger)
+	if in.Origin != nil {
+		used, quota := p.cfg.Ledger.Usage(in.Name.Bucket())
+		if quota > 0 && used+bytes > quota {
+			return nil // it takes the place of others, and the ledger can tell whether that is enough
+		}
+	}
 	room := p.cfg.Ledger.Roster().RoomForPublishes()
 	p.disks.mu.Lock()
 	defer p.disks.mu.Unlock()
-	if p.disks.total+custody.FloorBoxes*bytes <= room {
+	needed := p.disks.total + custody.FloorBoxes*bytes
+	if needed <= min(room, cmp.Or(p.disks.roomOfLiving, room)) {
 		return nil
 	}
 	p.disks.isStale = true // releases have been counted in bytes, and free whole blocks
-	return object.ErrRoomForRepair(bytes)
+	if needed > room {
+		return object.ErrRoomForRepair(bytes)
+	}
+	return object.Refuse(object.NotNow, "some boxes are down, and the rest need their room for repairs, so %d bytes were not published: "+
+		"start those that `tidewater status` shows as down, release old versions, or add disks", bytes)
 }
 
 func (d *disks) correct(box roster.Box, r receipt) {

@@ -117,11 +117,13 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	}
 	refusals := 0
 	failures := 0
+	mayUseLeaving := false // only for a box that is down, or a drain would take all that the others had no room or time for
 	for _, err := range u.outcomes {
 		if declined(err) {
 			refusals++
 		} else if err != nil {
 			failures++
+			mayUseLeaving = mayUseLeaving || err != errNotNeeded
 		}
 	}
 	askedEnough := refusals >= maxFullBoxes || failures+len(waiting) >= maxFailedBoxes
@@ -135,16 +137,17 @@ func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attem
 	}
 	members := u.cfg.Ledger.Roster()
 	return u.families.of(members).Choose(custody.Need{
-		Rotation: u.families.rotation(u.cfg.Net.Self().Box),
-		Cost:     u.cost,
-		Bytes:    bytes,
-		Home:     u.cfg.Net.Self().Site,
-		Have:     floorOf(hoped),
-		Seed:     binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
+		Rotation:      u.families.rotation(u.cfg.Net.Self().Box),
+		Cost:          u.cost,
+		Bytes:         bytes,
+		Home:          u.cfg.Net.Self().Site,
+		Have:          floorOf(hoped),
+		Seed:          binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
+		MayUseLeaving: mayUseLeaving,
 		Candidate: func(m roster.Member) custody.Candidate {
 			p := u.candidate(m)
 			present, isEnrolled := members.Lookup(m.Box) // the family may be a little older
-			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining || present.Metered && maySpareMetered
+			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining && !mayUseLeaving || present.Metered && maySpareMetered
 			p.Slow = p.Slow || m.Site != u.cfg.Net.Self().Site && custody.IsTooThin(members.Venue(m.Site), bytes)
 			for asked := range waiting {
 				p.RuledOut = p.RuledOut || asked.Box == m.Box

@@ -20,6 +20,10 @@ import (
 type Ledger interface {
 	Roster() *roster.Roster
 	AwaitFresh(context.Context) bool
+	Newest(object.Name) (object.Record, bool)
+	PlaceOf(object.Version) ledger.Place
+	Usage(bucket string) (usedBytes, quotaBytes int64)
+	SilentBoxes() []roster.Box
 	Copysets() []object.Copyset
 	CopysetOn([]roster.Box) object.CopysetID
 	Watch(func(ledger.Change))
@@ -85,14 +89,14 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 	if err := p.awaitLeader(ctx); err != nil {
 		return object.Record{}, err
 	}
-	if err := p.checkRoom(max(in.Size, 0)); err != nil {
+	if err := p.checkRoom(in, max(in.Size, 0)); err != nil {
 		return object.Record{}, err
 	}
 	u := p.newUpload(in)
 	err := u.save(ctx)
 	p.families.notePublish(u.draft.Size)
 	if err == nil && in.Size < 0 {
-		err = p.checkRoom(u.draft.Size)
+		err = p.checkRoom(in, u.draft.Size)
 	}
 	if err == nil {
 		err = check(u.draft)
@@ -114,7 +118,15 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 		err = &api.Unanswered{Err: err, Settle: u.settler()}
 	}
-	return rec, err
+	if err != nil {
+		return rec, err
+	}
+	err = u.reorder(context.WithoutCancel(ctx), rec)
+	if err != nil {
+		err = object.Refuse(object.NotNow, "version %d was recorded, but one of its holders then failed (%v); publish it again", rec.Version, err)
+		return rec, &api.Unanswered{Err: err, Settle: u.settler()}
+	}
+	return rec, nil
 }
 
 // awaitLeader keeps a box that can't commit from staging. The ledger's time stands

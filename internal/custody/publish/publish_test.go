@@ -214,23 +214,23 @@ func TestNoRoomMeansThatNoCopysetFitsOrOnlyTheRoomForARepairIsLeft(t *testing.T)
 			_, err = n.Try(members[i%len(members)].Box, n.Upload(1000))
 		}
 		var fit []roster.Box
-		var free, largest int64
+		var free, largest, total int64
 		for _, m := range members {
+			total += m.DiskBytes
 			free += m.DiskBytes - n.Box(m.Box).Disk.Used()
 			largest = max(largest, m.DiskBytes)
 			if m.DiskBytes-n.Box(m.Box).Disk.Used() >= 1000 {
 				fit = append(fit, m.Box)
 			}
 		}
-		if object.AsRefusal(err).Reason != object.NoRoom || len(fit) >= 3 && custodytest.Sites(fit) >= 2 && free-3000 >= largest {
+		if object.AsRefusal(err).Reason != object.NoRoom || len(fit) >= 3 && custodytest.Sites(fit) >= 2 && free-3000 >= largest+(total-largest)/32 {
 			t.Errorf("%v, though %v have room", err, fit)
 		}
 		n.ExpectSettled()
 
-		for _, rec := range n.Log.Records()[:4] { // publishers that had not heard of each other's last few went that far over
-			if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
-				t.Fatal(err)
-			}
+		rec := n.Log.Records()[0]
+		if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			t.Fatal(err)
 		}
 		time.Sleep(time.Second)
 		n.Publish(1, 1000)

@@ -86,6 +86,10 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	if p.Reserve < 0 || p.Reserve > object.MaxBytes {
 		return nil, errTooLarge()
 	}
+	if p.Intent != nil {
+		return nil, r.floor.ReplaceIntent(p.Upload, p.Intent)
+	}
+	began := time.Now()
 	r.passOn(p)
 	a, err := r.arrive(p.Upload, from)
 	if err != nil {
@@ -112,7 +116,7 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 		}
 	}
 	if err == nil {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, Taken: p.Take != nil && len(p.Bytes) > 0})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, Taken: p.Take != nil && len(p.Bytes) > 0, Took: time.Since(began)})
 	}
 	if r.end(a, err) == object.NoRoom {
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})

@@ -10,12 +10,12 @@ import (
 // refuse frees the bytes of an upload that is certain never to commit, and returns what its client may be told.
 //
 // A holder that misses the message asks the ledger, and after an election that can't tell an upload with no entry from a lost one, whose
-// bytes go to lost+found. A 4xx promises that they are published nowhere. So it is given only once every holder has heard, or the
-// refusal has an entry. One for lack of time or room gets none: those come by the thousand, and promise the client no such thing.
+// bytes go to lost+found. A 4xx or a 507 promises that they are published nowhere. So it is given only once every holder has heard, or the
+// refusal has an entry. One for lack of time gets none: those come by the thousand, and promise the client no such thing.
 func (u *upload) refuse(ctx context.Context, refusal error) error {
 	allHeard := u.withdraw(ctx)
 	reason := object.AsRefusal(refusal).Reason
-	if allHeard || u.intent == nil || reason == object.NotNow || reason == object.NoRoom {
+	if allHeard || u.intent == nil || reason == object.NotNow {
 		return refusal
 	}
 	ctx = context.WithoutCancel(ctx)

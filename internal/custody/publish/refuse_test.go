@@ -52,3 +52,18 @@ func TestALossOfPowerDoesNotBringBackARefusedUpload(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadGetsNo507WhileAHolderHasMissedItsRefusalAndTheLedgerHasNoEntry(t *testing.T) {
+	scenario(t, 3, 1, 10_000, func(t *testing.T, n *custodytest.Network) {
+		stage, err := n.Box("s2-0").Floor.Stage(10_000)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stage.Discard()
+		n.SetFilter(func(_, to roster.Box, m peer.Message) bool { return to != "s1-0" || m.Kind != peer.KindUnstage })
+		expectRefusal(t, n, n.Upload(1000), object.NoRoom)
+		n.Log.Refuse(func() (bool, error) { return false, object.Refuse(object.NotNow, "there is no leader") })
+		expectRefusal(t, n, n.Upload(1000), object.NotNow)
+		time.Sleep(2 * time.Minute) // for the box to give up
+	})
+}

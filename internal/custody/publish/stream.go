@@ -58,8 +58,6 @@ func (u *upload) roomNeeded() int64 {
 // fanOut gets each chunk to every holder that lacks it and is still standing. Only an error from the body is returned.
 func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *opening) error {
 	head := opening.head
-	load := &streamLoad{backlog: &u.backlog, weight: u.weight, counted: u.weight}
-	defer load.end()
 	window := u.newWindow(new(errgroup.Group))
 	defer window.Wait()
 	chain := u.newChain(holders)
@@ -80,9 +78,9 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *o
 			return err
 		}
 		p := forwardedChunk{encoded: encoded, offset: offset, length: len(chunk), sum: u.body.sum(offset), had: opening.holdersOf(offset)}
-		load.add(1)
+		u.load.add(custody.FloorBoxes * object.ChunkBytes)
 		window.start(func() error {
-			defer load.add(-1)
+			defer u.load.add(-custody.FloorBoxes * object.ChunkBytes)
 			chain.carry(ctx, p)
 			return nil
 		})
@@ -100,6 +98,7 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 		}
 		return u.send(ctx, to.Box, u.sealPiece(chunk))
 	}
+	u.load.add(u.draft.Size)
 	sends, windowCtx := errgroup.WithContext(ctx)
 	window := u.newWindow(sends)
 	for index := 0; index < u.draft.Chunks() && windowCtx.Err() == nil; index++ {
@@ -111,7 +110,9 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 			return u.send(windowCtx, to.Box, piece{Upload: u.draft.Upload, Reserve: u.draft.Size, Offset: u.draft.ChunkSpan(index).Offset, Bytes: chunk})
 		})
 	}
-	if err := window.Wait(); err != nil {
+	err := window.Wait()
+	u.load.add(-u.draft.Size)
+	if err != nil {
 		return err
 	}
 	return u.send(ctx, to.Box, u.sealPiece(nil))

@@ -45,8 +45,7 @@ type upload struct {
 	intent []byte // signed
 	// patience is as in api.Upload.
 	patience time.Duration
-	// weight is what it counts for in the backlog.
-	weight int64
+	load     load
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
 	// chunksHeld is how much of the body is read before any is sent.
@@ -97,15 +96,16 @@ func (u *upload) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.weight = weightOf(u.body.declared)
+	weight := weightOf(u.body.declared)
 	if u.body.ended {
-		u.weight = weightOf(u.body.read)
+		weight = weightOf(u.body.read)
 	}
-	err = u.backlog.enter(ctx, u.weight)
+	err = u.backlog.enter(ctx, weight)
 	if err != nil {
 		return err
 	}
-	defer u.backlog.leave(u.weight)
+	u.load = load{backlog: &u.backlog, weight: weight, counted: weight}
+	defer u.load.leave()
 	var holders []roster.Member
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
@@ -162,6 +162,7 @@ func (u *upload) sendEncoded(ctx context.Context, to roster.Box, encoded []byte)
 }
 
 func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r receipt, err error) {
+	began := time.Now()
 	reply, err := u.call(ctx, to, peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: encoded})
 	if err != nil {
 		return r, err
@@ -171,6 +172,9 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 		return r, fmt.Errorf("decode the receipt from %s: %v", to, err)
 	}
 	u.disks.correct(to, r)
+	holder, _ := u.cfg.Ledger.Roster().Lookup(to)
+	onDisk := min(max(0, r.Took), time.Since(began))
+	u.backlog.noteCarried(len(encoded), began.Add(onDisk), holder.Site != u.cfg.Net.Self().Site)
 	if r.Fault != "" {
 		return r, fmt.Errorf("%w: %.200q", errFaulty, r.Fault)
 	}
@@ -196,16 +200,12 @@ func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byt
 	var reply peer.Reply
 	window := u.windowTo(to)
 	bytes := int64(max(len(m.Body), leastCallBytes))
-	began := time.Now()
 	err := window.Acquire(ctx, bytes)
 	if err == nil {
 		reply, err = u.cfg.Net.Call(ctx, to, m)
 		window.Release(bytes)
 	}
-	if err == nil {
-		holder, _ := u.cfg.Ledger.Roster().Lookup(to)
-		u.backlog.noteCarried(len(m.Body), began, holder.Site != u.cfg.Net.Self().Site)
-	} else if ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return reply.Body, err

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"time"
+
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -18,6 +20,8 @@ type piece struct {
 	Seal *seal `cbor:"5,keyasint,omitempty"`
 	// Take stands in for Bytes.
 	Take *take `cbor:"6,keyasint,omitempty"`
+	// Intent comes alone, after the seal, and replaces that one's.
+	Intent []byte `cbor:"7,keyasint,omitempty"`
 	// Label is set if Bytes have been ordered, and the holder is to pass them on in its site.
 	Label []byte `cbor:"98,keyasint,omitempty"`
 }
@@ -53,6 +57,8 @@ type receipt struct {
 	Taken bool `cbor:"3,keyasint,omitempty"`
 	// Fault says why a disk that is failing took nothing. Full is set too, for a publisher that knows no better.
 	Fault string `cbor:"4,keyasint,omitempty"`
+	// Took is how long the holder had the piece, which is no fault of the link's.
+	Took time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // An unstage is a KindUnstage request.

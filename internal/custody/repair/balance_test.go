@@ -148,7 +148,7 @@ func TestARepairLeavesASmallDiskRoomForLastCopies(t *testing.T) {
 		large := []roster.Box{"s0-0", "s1-0", "s2-0"}
 		members := []roster.Member{{Box: "s3-0", Site: "s3", Trusted: true, DiskBytes: smallDisk}}
 		for _, box := range large {
-			members = append(members, roster.Member{Box: box, Site: roster.Site(box[:2]), Trusted: true, DiskBytes: 5 * smallDisk})
+			members = append(members, roster.Member{Box: box, Site: roster.Site(box[:2]), Trusted: true, DiskBytes: 1000 * smallDisk})
 		}
 		n := custodytest.StartMembers(t, 1, members)
 		publishOn(t, n, 99, 1000, large...)

@@ -110,7 +110,7 @@ func (rp *Repairer) pass(ctx context.Context, h *holding, set object.Copyset) er
 		return store.ErrStalled
 	}
 	if rp.isHolderOf(set) {
-		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.holdersTerms(set)), rp.spotCheck(ctx, set))
+		return cmp.Or(rp.fetchCopyset(ctx, h, set, rp.holdersTerms(h, set)), rp.spotCheck(ctx, set))
 	}
 	termsOf := func(have []roster.Box) (terms, bool) {
 		t, isNeeded := rp.standInTerms(h)

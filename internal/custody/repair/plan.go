@@ -3,6 +3,8 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -92,6 +94,9 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling, Reluctant: p.isReluctant}
 	vacated, givenUp := p.acceptResignations(sets)
 	moves := p.paceOutage(layout.Plan(sets), layout)
+	if len(moves) == 0 {
+		moves = p.splitLastCopies(layout, sets)
+	}
 	layout = layout.WithoutReluctant()
 	for _, r := range givenUp {
 		a, isChange := layout.Assign(p.copyset(r.copyset), r.box)
@@ -108,6 +113,21 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
 	change.Dropped = p.longEmpty(sets)
 	return change
+}
+
+// splitLastCopies uses room that is too scattered for whole copysets, for those that are down to one holder. It reads only a few in one pass.
+func (p *planner) splitLastCopies(layout custody.Layout, sets []object.Copyset) (moves []object.Assignment) {
+	const mostRead = 8
+	last := slices.DeleteFunc(slices.Clone(sets), func(set object.Copyset) bool { return set.Versions < 2 || !layout.IsLastCopy(set) })
+	rand.Shuffle(len(last), reflect.Swapper(last))
+	for _, set := range last[:min(len(last), mostRead)] {
+		files := p.contents(set.ID)
+		for i := range files {
+			files[i].Size = p.cfg.Floor.Footprint(files[i].Size)
+		}
+		moves = append(moves, layout.Split(set, files, maxChanges-len(moves))...)
+	}
+	return moves
 }
 
 func (p *planner) isUnwilling(box roster.Box) bool {

@@ -73,8 +73,9 @@ type Config struct {
 
 // A Repairer answers for one box's floor copies.
 type Repairer struct {
-	cfg  Config
-	self roster.Member
+	cfg     Config
+	self    roster.Member
+	started time.Time
 	// life ends with Run.
 	life context.Context
 	stop context.CancelFunc
@@ -132,6 +133,7 @@ func New(cfg Config) *Repairer {
 	rp := &Repairer{
 		cfg:            cfg,
 		self:           cfg.Net.Self(),
+		started:        time.Now(),
 		stockWake:      make(chan struct{}, 1),
 		passWake:       make(chan struct{}, 1),
 		planWake:       make(chan struct{}, 1),

@@ -44,15 +44,18 @@ type termsFunc func(have []roster.Box) (_ terms, isWanted bool)
 func alwaysAtOnce([]roster.Box) (terms, bool) { return atOnce, true }
 
 // holdersTerms are easy for a version that has three copies without this box's. That of a silent box
-// for which it stands in counts, and that of one which is leaving doesn't.
-func (rp *Repairer) holdersTerms(set object.Copyset) termsFunc {
+// for which it stands in counts, and that of one which is leaving doesn't. A box that was a stand-in before it started may have lost its disk, and so counts neither.
+func (rp *Repairer) holdersTerms(h *holding, set object.Copyset) termsFunc {
+	rp.mu.Lock()
+	isNewlyAssigned := h.changed.Sub(rp.started) >= custody.ShortestGrace
+	rp.mu.Unlock()
 	return func(have []roster.Box) (terms, bool) {
 		if rp.copyset(set.ID).ChangedAt != set.ChangedAt {
 			return terms{}, false
 		}
 		have = slices.DeleteFunc(slices.Clone(have), rp.isOutOfReach)
 		place := slices.Index(set.Holders, rp.self.Box)
-		if place < len(set.Home) && set.Home[place] != rp.self.Box && !slices.Contains(have, set.Home[place]) {
+		if isNewlyAssigned && place < len(set.Home) && set.Home[place] != rp.self.Box && !slices.Contains(have, set.Home[place]) {
 			have = append(have, set.Home[place])
 		}
 		staying := slices.DeleteFunc(custody.Members(have, rp.cfg.Ledger.Roster()), func(m roster.Member) bool { return m.Draining })

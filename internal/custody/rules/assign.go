@@ -20,6 +20,7 @@ const (
 	smallDiskPrice   = 4
 	standInRatio     = 4
 	// One part in lastCopiesShare of such a disk is kept for copysets that are down to one holder. Any large box's repair could fill it.
+	// So it is of every disk, when there is no room for all third copies anyway.
 	lastCopiesShare = 10
 )
 
@@ -32,6 +33,8 @@ type Layout struct {
 	Silent map[roster.Box]bool
 	// Unwilling, if set, says which boxes are to be given nothing more, and Reluctant which are to stand in only if no other can.
 	Unwilling, Reluctant func(roster.Box) bool
+	// isOverfull is set by Plan if the boxes that are staying can't hold three copies of everything.
+	isOverfull bool
 }
 
 // FillOf adds up, for each box, the room that the copysets take of which it is a holder.
@@ -159,11 +162,11 @@ func (l Layout) mayTake(m roster.Member, set object.Copyset, staying []roster.Me
 	return !hasPlace && !isUnfit && helps(staying, m) && l.hasRoom(m, set) && !l.takesRoomOfLastCopies(m, set, staying)
 }
 
-// takesRoomOfLastCopies reports whether a stand-in's third copies would leave too little of a small disk.
+// takesRoomOfLastCopies reports whether a stand-in's third copies would leave too little of its disk.
 func (l Layout) takesRoomOfLastCopies(m roster.Member, set object.Copyset, staying []roster.Member) bool {
 	isNearlyFull := l.Fill[m.Box]+set.Bytes > capacity(m)-capacity(m)/lastCopiesShare
 	mayReturn := func(box roster.Box) bool { return l.Silent[box] && !l.isLeaving(box) }
-	return isNearlyFull && len(staying) > 1 && isSmallBeside(staying, m) && slices.ContainsFunc(set.Holders, mayReturn)
+	return isNearlyFull && len(staying) > 1 && (l.isOverfull || isSmallBeside(staying, m) && slices.ContainsFunc(set.Holders, mayReturn))
 }
 
 func isSmallBeside(holders []roster.Member, m roster.Member) bool {

@@ -44,6 +44,8 @@ type Need struct {
 	Rotation uint64
 	// Cost, if set, chooses among copysets that are equally good for the disks: the least sum over their boxes' sites wins.
 	Cost func(roster.Site) int
+	// MayUseLeaving lets a box that is being drained take it, if no other can.
+	MayUseLeaving bool
 	// Candidate says what the publisher believes about a box.
 	Candidate func(roster.Member) Candidate
 }
@@ -160,8 +162,12 @@ func (f *Family) complete(n Need) []roster.Member {
 		Candidate
 	}
 	var options []option
-	available := slices.Clone(n.Have) // the holders and the options, which must be able to make a floor
-	for _, members := range [][]roster.Member{f.members, f.reserves} {
+	available := slices.Clone(n.Have) // the holders and the options that have room, which should be able to make a floor
+	groups := [][]roster.Member{f.members, f.reserves}
+	if n.MayUseLeaving {
+		groups = append(groups, f.leaving)
+	}
+	for _, members := range groups {
 		enough := len(options) + drawnBoxes
 		for m := range shuffled(members, n.Seed) {
 			tooSmall := m.DiskBytes != 0 && m.DiskBytes < n.Bytes
@@ -173,7 +179,9 @@ func (f *Family) complete(n Need) []roster.Member {
 				continue
 			}
 			options = append(options, option{Member: m, Candidate: candidate})
-			available = append(available, m)
+			if n.fits(m, candidate) {
+				available = append(available, m)
+			}
 			if len(options) >= enough && Whole(available) {
 				break
 			}
@@ -187,6 +195,7 @@ func (f *Family) complete(n Need) []roster.Member {
 		}
 		holders = append(holders, slices.MinFunc(options, func(a, b option) int {
 			return cmp.Or(
+				before(!a.Draining, !b.Draining),
 				before(!a.Suspect, !b.Suspect),
 				before(n.fits(a.Member, a.Candidate), n.fits(b.Member, b.Candidate)),
 				before(!a.Metered, !b.Metered),

@@ -16,7 +16,9 @@ type Copyset = [FloorBoxes]roster.Member
 type Family struct {
 	// members share the floor. The reserves, which are metered, take only what those can't.
 	members, reserves []roster.Member
-	copysets          []Copyset
+	// leaving are the boxes that are being drained.
+	leaving  []roster.Member
+	copysets []Copyset
 	// largestFirst has the members by their capacity.
 	largestFirst []roster.Member
 	division
@@ -27,6 +29,7 @@ type Family struct {
 // More would give Choose more choice, and give boxes that fail together more chances to hold all of something.
 func NewFamily(r *roster.Roster) *Family {
 	f := &Family{members: slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return m.Draining })}
+	f.leaving = slices.DeleteFunc(slices.Clone(r.Members()), func(m roster.Member) bool { return !m.Draining })
 	if !Whole(f.members) {
 		return f
 	}

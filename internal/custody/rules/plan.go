@@ -18,6 +18,7 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 		set                      object.Copyset
 		left, places, crowdedOut int
 	}
+	l.isOverfull = l.lacksRoomForAll()
 	var needs []need
 	for _, set := range sets {
 		staying := l.staying(set.Holders)
@@ -49,6 +50,37 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 		if allFit {
 			break
 		}
+	}
+	return plan
+}
+
+func (l Layout) lacksRoomForAll() bool {
+	var lacking float64
+	for _, bytes := range l.Fill {
+		lacking += float64(bytes)
+	}
+	for _, m := range l.Roster.Members() {
+		if !m.Draining && !l.Silent[m.Box] {
+			lacking -= float64(capacity(m))
+		}
+	}
+	return lacking > 0
+}
+
+// IsLastCopy reports whether a copyset is down to one holder.
+func (l Layout) IsLastCopy(set object.Copyset) bool { return len(l.staying(set.Holders)) == 1 }
+
+// Split finds holders for single versions of a copyset that fits nowhere whole, up to so many and the smallest first.
+func (l Layout) Split(set object.Copyset, files []object.FloorFile, most int) (plan []object.Assignment) {
+	slices.SortFunc(files, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
+	for _, f := range files[:min(len(files), most)] {
+		set.Bytes = f.Size
+		a, isChange := l.Assign(set, "")
+		if !isChange {
+			break
+		}
+		a.Only = f.Version
+		plan = append(plan, a)
 	}
 	return plan
 }

@@ -23,3 +23,22 @@ func TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize(t *testing.T) {
 	}
 	knownbug.Expect(t, "repair-leaves-no-room-for-last-copies", symptom)
 }
+
+func TestThirdCopiesLeaveRoomForLastOnesWhenNotAllOfThemFit(t *testing.T) {
+	var members []roster.Member
+	for _, name := range "abcde" {
+		members = append(members, roster.Member{Box: roster.Box(name), Site: roster.Site(name), DiskBytes: 100})
+	}
+	var sets []object.Copyset
+	for i := range 140 {
+		holders := []roster.Box{members[i%5].Box, members[(i+1)%5].Box, members[(i+2)%5].Box}
+		sets = append(sets, object.Copyset{ID: object.CopysetID(i + 1), Home: holders, Holders: holders, Versions: 1, Bytes: 1})
+	}
+	l := Layout{Roster: roster.New(members), Fill: FillOf(sets), Silent: map[roster.Box]bool{"e": true}}
+	l.Plan(sets)
+	for _, m := range members[:4] {
+		if l.Fill[m.Box] != 90 {
+			t.Errorf("the disks are filled to %v", l.Fill)
+		}
+	}
+}

@@ -55,27 +55,36 @@ func checkFrame(data []byte) (frame []byte, upload object.UploadID) {
 // Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its signature.
 func (f *Floor) Intent(upload object.UploadID) []byte { return f.sidecars.get(upload).Intent }
 
+// ReplaceIntent saves another intent for an upload's file, durably, if that is here.
+func (f *Floor) ReplaceIntent(upload object.UploadID, intent []byte) error {
+	return f.amendSidecar(upload, func(s *sidecar) bool {
+		s.Intent = intent
+		return true
+	})
+}
+
 // NoteName remembers what a file with no intent was published as.
 func (f *Floor) NoteName(upload object.UploadID, name object.Name) {
-	f.amendSidecar(upload, func(s *sidecar) bool {
+	_ = f.amendSidecar(upload, func(s *sidecar) bool {
 		s.Name = name
 		return s.Intent == nil
 	})
 }
 
 // amendSidecar saves a change to the sidecar of a file that is here, if amend reports one.
-func (f *Floor) amendSidecar(upload object.UploadID, amend func(*sidecar) bool) {
+func (f *Floor) amendSidecar(upload object.UploadID, amend func(*sidecar) bool) error {
 	defer f.locks.lock(upload)()
 	s := f.sidecars.get(upload)
 	if f.find(upload).exists() && amend(&s) {
-		f.faults.note(f.sidecars.put(s))
+		return f.faults.note(f.sidecars.put(s))
 	}
+	return nil
 }
 
 // keepHashes gives a verified copy the chunk hashes that it lacks: an earlier format kept none, and a sidecar may rot.
 func (f *Floor) keepHashes(rec object.Record, hashes object.ChunkHashes) {
 	if rec.Chunks() > 1 && !rec.Matches(f.sidecars.get(rec.Upload).Hashes) {
-		f.amendSidecar(rec.Upload, func(s *sidecar) bool {
+		_ = f.amendSidecar(rec.Upload, func(s *sidecar) bool {
 			s.Hashes = hashes
 			return true
 		})
