@@ -21,7 +21,8 @@ type Log struct {
 	mu      sync.Mutex
 	changes []ledger.Change // change i is at position i+1
 	// forked is the first position that is its own, if it is a fork. It never changes.
-	forked object.Version
+	forked       object.Version
+	keepsReserve atomic.Bool
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
 	// These are what keepers see of its format, its buckets and its time.
@@ -47,6 +48,9 @@ func (l *Log) Refuse(hook func() (commit bool, err error)) {
 	defer l.mu.Unlock()
 	l.refuse = hook
 }
+
+// KeepReserve has each commit tested against the room for a repair, as from format 5. Until then only publishers test it.
+func (l *Log) KeepReserve() { l.keepsReserve.Store(true) }
 
 // Edit changes the roster.
 func (l *Log) Edit(edit func([]roster.Member) []roster.Member) {
@@ -192,7 +196,7 @@ func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition
 		return v.log.changes[earlier].Record, err
 	case !c.Holds(object.Record{}):
 		return object.Record{}, cmp.Or(err, object.Refuse(object.ConditionFailed, "every name is new here"))
-	case commit && (catalog.Summary{Format: catalog.Format5, Bytes: v.log.catalogLocked().bytes}).TakesRoomForRepair(draft, v.log.members):
+	case commit && v.log.keepsReserve.Load() && (catalog.Summary{Format: catalog.Format5, Bytes: v.log.catalogLocked().bytes}).TakesRoomForRepair(draft, v.log.members):
 		return object.Record{}, object.ErrRoomForRepair(draft.Size)
 	case commit:
 		draft.PublishedUnixMs = time.Now().UnixMilli()

@@ -209,6 +209,7 @@ func TestNoRoomMeansThatNoCopysetFitsOrOnlyTheRoomForARepairIsLeft(t *testing.T)
 			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint(site, "-", i%3)), Site: site, Trusted: true, DiskBytes: int64(1 + i%4*i%7*1000)})
 		}
 		n := custodytest.StartMembers(t, 1, members)
+		n.Log.KeepReserve()
 		var err error
 		for i := 0; err == nil; i++ {
 			_, err = n.Try(members[i%len(members)].Box, n.Upload(1000))
