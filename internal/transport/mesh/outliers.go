@@ -24,6 +24,8 @@ const (
 	farProbeBytes = 256 << 10
 	// In a site of more than usualMates, each probes an outlier that much less often.
 	usualMates = 8
+	// An ordinary box probes a trusted one of another site only every trustedProbeGap. When such a box is busy, all who follow it doubt it at once.
+	trustedProbeGap = 5 * time.Second
 )
 
 // Straggled implements peer.Network.
@@ -79,7 +81,11 @@ func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
 	path := c.path()
-	if !m.waitAbout(liveness.TrialGap) || !m.hasCaseToAnswer(c, bytes) {
+	var leastGap time.Duration
+	if path.Far && c.peer.Trusted && !m.cfg.Self.Trusted {
+		leastGap = trustedProbeGap
+	}
+	if !m.waitAbout(max(liveness.TrialGap, leastGap)) || !m.hasCaseToAnswer(c, bytes) {
 		return
 	}
 	var worst time.Duration
@@ -94,7 +100,7 @@ func (m *Mesh) try(c *connection, bytes int) {
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		if !ok || !m.waitAbout(max(gap, probe.LeastGap(worst))) {
+		if !ok || !m.waitAbout(max(gap, leastGap, probe.LeastGap(worst))) {
 			return
 		}
 	}
