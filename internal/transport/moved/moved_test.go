@@ -15,12 +15,26 @@ import (
 )
 
 func TestBoxesThatHaveMovedMeetAmongManyThoughHalfOfThemLie(t *testing.T) {
+	meetAmongLiars(t, func(i int) roster.Site { return roster.Site(fmt.Sprint("s", i)) })
+}
+
+func TestBoxesThatHaveMovedMeetThoughHalfOfTheirSiteMatesLie(t *testing.T) {
+	meetAmongLiars(t, func(i int) roster.Site {
+		if i == 3 {
+			return "elsewhere"
+		}
+		return "stadium"
+	})
+}
+
+// meetAmongLiars moves the trusted boxes b0 and b1. The liars also say that b3 has moved, which is ordinary, and must be in another site.
+func meetAmongLiars(t *testing.T, siteOf func(box int) roster.Site) {
 	synctest.Test(t, func(t *testing.T) {
 		world := peertest.New(1)
 		defer world.Close()
 		var members []roster.Member
 		for i := range 400 {
-			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: roster.Site(fmt.Sprint("s", i)), Addr: "old:1", Trusted: i < 2})
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: siteOf(i), Addr: "old:1", Trusted: i < 2})
 		}
 		listed := roster.New(members)
 		var movers []*Hints
