@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/address"
@@ -45,6 +46,7 @@ func Connect(cfg NetworkConfig, add AddPart) (_ *Network, err error) {
 	m.Elsewhere = func(box roster.Box) []string { return moves.Elsewhere(box) }
 	m.Revoked = func(box roster.Box) bool { return n.Ledger.Revoked(box) }
 	m.Date = n.date
+	m.Position = func() object.Version { return n.Ledger.Position() }
 	m.Met = func(box roster.Box) { n.Ledger.Met(box) }
 	m.Guest = enroller.Receive
 	n.Mesh = mesh.New(m)

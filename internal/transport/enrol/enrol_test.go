@@ -60,6 +60,9 @@ func (n *network) Roster() *roster.Roster {
 	return roster.New(n.members)
 }
 
+// Position counts an entry for each member.
+func (n *network) Position() object.Version { return object.Version(len(n.Roster().Members())) }
+
 func (n *network) Date() (time.Time, bool) { return time.Now(), true }
 func (n *network) Latest() time.Time       { return time.Now() }
 func (n *network) Now() time.Time          { return time.Now() }
@@ -237,6 +240,17 @@ func FuzzApplication(f *testing.F) {
 		}
 		if got := n.enroller(n.founder).answer(t.Context(), app, []byte("challenge")); got.Grant != nil && got.Grant.Secret != nil || len(got.Seeds) > 0 && got.Grant == nil {
 			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestANewcomersCertificateSaysWhereInTheLedgerItJoined(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		before := n.Position()
+		leaf := must(n.join("quay-1", "depot-1", n.invite(identity.Invitation{}))).Certificate().Leaf
+		if !identity.WasMemberAfter(leaf, before) || identity.WasMemberAfter(leaf, n.Position()) {
+			t.Errorf("it joined at %d, and is certified as %v", n.Position(), leaf.Subject)
 		}
 	})
 }

@@ -69,6 +69,7 @@ func (d *Server) recertify(app application, challenge []byte) (identity.Grant, e
 	if err := app.checkProof(challenge); err != nil {
 		return identity.Grant{}, err
 	}
+	position := d.Register.Position()
 	members := d.Register.Roster().Members()
 	if len(members) == 0 {
 		return identity.Grant{}, object.Refuse(object.NotNow, "%s has yet to catch up", d.Credentials.Self().Box)
@@ -80,7 +81,7 @@ func (d *Server) recertify(app application, challenge []byte) (identity.Grant, e
 		return identity.Grant{}, object.Refuse(object.Forbidden, "only a member's own key is certified again")
 	}
 	date, _ := d.Register.Date() // a lower bound only shortens the certificate
-	certificate, err := d.Credentials.Issue(members[at], app.Key, date)
+	certificate, err := d.Credentials.Issue(members[at], app.Key, date, position)
 	return identity.Grant{Certificate: certificate}, err
 }
 

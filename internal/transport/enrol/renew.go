@@ -38,12 +38,13 @@ func NewRenewer(enroller *Server, net peer.Network) *Renewer {
 
 // handle certifies again exactly what the caller's certificate says. The body is its public key.
 func (r *Renewer) handle(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	position := r.enroller.Register.Position()
 	enrolled, known := r.enroller.Register.Roster().Lookup(from.Box)
 	if len(m.Body) != ed25519.PublicKeySize || identity.Fingerprint(m.Body) != from.Key || !known || enrolled.Key != from.Key {
 		return nil, object.Refuse(object.Forbidden, "only a member's own key is certified again")
 	}
 	date, _ := r.enroller.Register.Date() // a lower bound only shortens the certificate
-	return r.enroller.Credentials.Issue(from, m.Body, date)
+	return r.enroller.Credentials.Issue(from, m.Body, date, position)
 }
 
 // Run renews the certificate whenever it is due, until ctx ends.
@@ -68,7 +69,7 @@ func (r *Renewer) Run(ctx context.Context) error {
 func (r *Renewer) renew(ctx context.Context, date time.Time) error {
 	credentials := r.enroller.Credentials
 	if credentials.Self().Trusted {
-		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), date)
+		certificate, err := credentials.Issue(credentials.Self(), credentials.PublicKey(), date, 0)
 		if err != nil {
 			return err
 		}

@@ -27,6 +27,7 @@ const (
 // A Register is the record of who belongs to the network. The ledger is one.
 type Register interface {
 	Roster() *roster.Roster
+	Position() object.Version
 	Revoked(roster.Box) bool
 	// Admit adds a member. It refuses a name that was revoked or has another key, and a token that was ended or is used up.
 	Admit(context.Context, roster.Member, roster.Admission) error
@@ -86,7 +87,7 @@ func (d *Server) answer(ctx context.Context, app application, challenge []byte) 
 	}
 	var grant identity.Grant
 	if err == nil {
-		grant, err = d.Credentials.Grant(member, app.Key, d.Register.Now())
+		grant, err = d.Credentials.GrantToMember(member, app.Key, d.Register.Now(), d.Register.Position())
 	}
 	if err != nil {
 		return refusing(err)

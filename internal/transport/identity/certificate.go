@@ -14,8 +14,10 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -75,7 +77,8 @@ func newAuthority(now time.Time) (*x509.Certificate, ed25519.PrivateKey, error) 
 }
 
 // Issue certifies that key belongs to a box with m's name, site and role. Only a trusted box can.
-func (c *Credentials) Issue(m roster.Member, key ed25519.PublicKey, now time.Time) ([]byte, error) {
+// memberAt is a position of the ledger at which that box is on the roster, or zero.
+func (c *Credentials) Issue(m roster.Member, key ed25519.PublicKey, now time.Time, memberAt object.Version) ([]byte, error) {
 	if c.authorityKey == nil {
 		return nil, errNotTrusted
 	}
@@ -91,7 +94,16 @@ func (c *Credentials) Issue(m roster.Member, key ed25519.PublicKey, now time.Tim
 		Subject:   pkix.Name{CommonName: string(m.Box), Locality: []string{string(m.Site)}, OrganizationalUnit: []string{role}},
 		NotBefore: now, NotAfter: now.Add(Lifetime),
 	}
+	if memberAt != 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(uint64(memberAt), 10)
+	}
 	return x509.CreateCertificate(rand.Reader, template, c.authority, key, c.authorityKey)
+}
+
+// WasMemberAfter reports whether a certificate says that its box was on the roster beyond a position of the ledger. It doesn't check who signed it.
+func WasMemberAfter(leaf *x509.Certificate, position object.Version) bool {
+	memberAt, err := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 64)
+	return err == nil && object.Version(memberAt) > position
 }
 
 // Identify checks a certificate against this network's authority, and returns what it says.

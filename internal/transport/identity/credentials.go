@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -81,9 +82,14 @@ func Init(dir string, box roster.Box, site roster.Site, advertise string) (*Cred
 	return Accept(dir, grant, Notes{MustFound: true, Advertise: advertise})
 }
 
-// Grant makes everything that a new box needs besides its own key.
+// Grant makes everything that a new box needs besides its own key. It is for one that no ledger lists yet.
 func (c *Credentials) Grant(m roster.Member, key ed25519.PublicKey, now time.Time) (Grant, error) {
-	certificate, err := c.Issue(m, key, now)
+	return c.GrantToMember(m, key, now, 0)
+}
+
+// GrantToMember is Grant for a box that is on the roster at a position of the ledger.
+func (c *Credentials) GrantToMember(m roster.Member, key ed25519.PublicKey, now time.Time, memberAt object.Version) (Grant, error) {
+	certificate, err := c.Issue(m, key, now, memberAt)
 	if err != nil {
 		return Grant{}, err
 	}

@@ -39,7 +39,7 @@ func TestAnOrdinaryBoxHoldsNothingButItsOwnKey(t *testing.T) {
 	}
 	_, signing := box.Sign([]byte("head"))
 	_, inviting := box.Invite(Invitation{Expires: time.Now()})
-	_, issuing := box.Issue(box.Self(), box.PublicKey(), time.Now())
+	_, issuing := box.Issue(box.Self(), box.PublicKey(), time.Now(), 0)
 	if signing == nil || inviting == nil || issuing == nil || box.Secret() != nil {
 		t.Errorf("signing: %v, inviting: %v, issuing: %v, secret: %x", signing, inviting, issuing, box.Secret())
 	}
@@ -55,7 +55,7 @@ func TestAnOrdinaryBoxCannotForgeASignatureOrACertificate(t *testing.T) {
 	if founder.Verify([]byte("head"), must(thief.Sign([]byte("head")))) {
 		t.Error("its signature counts")
 	}
-	forged := must(thief.Issue(roster.Member{Box: "quay-1", Site: "quay", Trusted: true}, box.PublicKey(), time.Now()))
+	forged := must(thief.Issue(roster.Member{Box: "quay-1", Site: "quay", Trusted: true}, box.PublicKey(), time.Now(), 0))
 	if _, err := founder.Identify(must(x509.ParseCertificate(forged)), time.Now()); err == nil {
 		t.Error("its certificate counts")
 	}
@@ -87,11 +87,11 @@ func TestARenewalMustExtendTheBoxsOwnCertificate(t *testing.T) {
 	if box.RenewalDue(time.Now()) || !box.RenewalDue(later) {
 		t.Error("renewal should be due later, and not now")
 	}
-	if box.Renew(must(founder.Issue(box.Self(), founder.PublicKey(), later)), later) == nil {
+	if box.Renew(must(founder.Issue(box.Self(), founder.PublicKey(), later, 0)), later) == nil {
 		t.Error("it took a certificate for another key")
 	}
 	old := box.Certificate().Leaf
-	if err := box.Renew(must(founder.Issue(box.Self(), box.PublicKey(), later)), later); err != nil || must(Load(box.dir)).RenewalDue(later) {
+	if err := box.Renew(must(founder.Issue(box.Self(), box.PublicKey(), later, 0)), later); err != nil || must(Load(box.dir)).RenewalDue(later) {
 		t.Errorf("the renewal did not last: %v", err)
 	}
 	if _, err := founder.Identify(old, later.Add(Lifetime*2/3)); !errors.Is(err, ErrExpired) {

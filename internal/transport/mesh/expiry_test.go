@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/sys/knownbug"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/identity"
 )
 
@@ -23,14 +23,28 @@ func TestAMemberWhoseCertificateHasRunOutIsLetInToRenewIt(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/future-date-refuses-a-new-site-mate.md.
-// To the box, whose date is far ahead, the newcomer's certificate is as old as this one.
-func TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf(t *testing.T) {
+// callWithAnOldCertificate has a box that joined at position 10 call one that doesn't list it, and by whose date its certificate has run out.
+func callWithAnOldCertificate(w *world, calleesPosition object.Version) error {
+	w.position = 10
+	caller := w.certify("b", "north")
+	time.Sleep(2 * identity.Lifetime)
+	w.position = calleesPosition
+	w.start(w.enrol("a", "north"), nil)
+	return w.start(caller, nil).echo("a")
+}
+
+func TestABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
-		newcomer := w.certify("b", "north")
-		time.Sleep(2 * identity.Lifetime)
-		w.start(w.enrol("a", "north"), nil)
-		b := w.start(newcomer, nil)
-		knownbug.Expect(t, "future-date-refuses-a-new-site-mate", b.echo("a"))
+		if err := callWithAnOldCertificate(w, 9); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestABoxThatHasLeftTheRosterIsRefusedOnceItsCertificateHasRunOut(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		if callWithAnOldCertificate(w, 10) == nil {
+			t.Error("it was let in")
+		}
 	})
 }

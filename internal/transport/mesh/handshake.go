@@ -111,8 +111,10 @@ func (m *Mesh) identify(state tls.ConnectionState) (roster.Member, error) {
 	members := m.cfg.Roster()
 	member, err := m.cfg.Credentials.Identify(state.PeerCertificates[0], m.cfg.Date())
 	// A member is given a new certificate for the asking, and needs a connection to ask. So the date counts only against others.
+	// Nor does it against one that is a member by entries which this box lacks, since those may have put the date back.
 	enrolled, known := members.Lookup(member.Box)
-	mayRenew := errors.Is(err, identity.ErrExpired) && known && enrolled.Key == member.Key
+	isLaterMember := m.cfg.Position != nil && identity.WasMemberAfter(state.PeerCertificates[0], m.cfg.Position())
+	mayRenew := errors.Is(err, identity.ErrExpired) && (known && enrolled.Key == member.Key || isLaterMember)
 	if err != nil && !mayRenew {
 		return member, fmt.Errorf("%w: %w", errRefused, err)
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	Revoked func(roster.Box) bool
 	// Date is what other boxes' certificates expire by. Nil means this box's own clock.
 	Date func() time.Time
+	// Position is how far this box has followed the ledger. Nil means that it has every entry.
+	Position func() object.Version
 	// Met, if set, is told of each box that shows a good certificate. It must not block.
 	Met func(roster.Box)
 	// Guest, if set, talks to a box that has no certificate and asks for JoinProtocol.

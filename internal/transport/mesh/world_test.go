@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh/splice"
@@ -31,6 +32,8 @@ type world struct {
 	authority *identity.Credentials
 	members   atomic.Pointer[roster.Roster]
 	revoked   sync.Map
+	// position is the ledger's. Certificates name it, and a box stays where it was at its start.
+	position  object.Version
 	oneWay    func(a, b roster.Site) time.Duration
 	answers   []peer.Kind                              // are handled like kindOther
 	inline    func(*host, roster.Member, peer.Message) // if set, takes KindAskChunks and KindChunkData
@@ -93,7 +96,7 @@ func newWorld(t testing.TB) *world {
 func (w *world) certify(box roster.Box, site roster.Site) *identity.Credentials {
 	dir := w.t.TempDir()
 	key, keyErr := identity.BoxKey(dir)
-	grant, grantErr := w.authority.Grant(roster.Member{Box: box, Site: site}, key.Public().(ed25519.PublicKey), time.Now())
+	grant, grantErr := w.authority.GrantToMember(roster.Member{Box: box, Site: site}, key.Public().(ed25519.PublicKey), time.Now(), w.position)
 	credentials, err := identity.Accept(dir, grant, identity.Notes{})
 	err = errors.Join(keyErr, grantErr, err)
 	if err != nil {
@@ -114,7 +117,9 @@ func (w *world) enrol(box roster.Box, site roster.Site) *identity.Credentials {
 // start runs a box that echoes kindEcho, and gives kindOther to other.
 func (w *world) start(credentials *identity.Credentials, other peer.Handler) *host {
 	h := &host{member: credentials.Self(), credentials: credentials, arrivals: make(chan net.Conn, 1024), down: make(chan struct{})}
+	position := w.position
 	h.Mesh = New(Config{
+		Position:    func() object.Version { return position },
 		WarmBoxes:   w.warmBoxes,
 		Credentials: credentials, Self: h.member, Listener: listener{h}, Roster: w.members.Load, Log: slog.New(slog.DiscardHandler),
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) { return w.dial(ctx, h, addr) },
