@@ -246,11 +246,7 @@ func falseQueue(t *testing.T) (wait time.Duration) {
 		r.world.IsolateSites("d")
 		lying, stop := context.WithCancel(r.t.Context())
 		defer stop()
-		go func() {
-			for sleep.For(lying, 100*time.Millisecond) {
-				nets["d1"].Send("d0", peer.Message{Kind: peer.KindUplinkQueue, Tag: [16]byte{1, 0, 0, 0, 1}}) // hours long, and proven
-			}
-		}()
+		go reportFalseQueue(lying, nets["d1"], "d0")
 		o := r.try("d0", api.Query{Name: old.Name})
 		if o.Record.Version != old.Version || !o.Stale {
 			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)

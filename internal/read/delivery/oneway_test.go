@@ -10,7 +10,6 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -188,8 +187,13 @@ func TestACutThatComesAfterALateReadsFirstSearchLeavesTimeForAnOlderVersion(t *t
 	}
 }
 
-// This is expected to fail: see journal/bugs/mute-cut-refuses-old-version.md.
-func TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion(t *testing.T) {
-	o := cutDuringALateFetch(t, 7*time.Second)
-	knownbug.Expect(t, "mute-cut-refuses-old-version", o.err)
+func TestACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion(t *testing.T) {
+	for _, cutAfter := range []time.Duration{6 * time.Second, 7 * time.Second, 8500 * time.Millisecond} {
+		t.Run(cutAfter.String(), func(t *testing.T) {
+			o := cutDuringALateFetch(t, cutAfter)
+			if o.err != nil || !o.Stale || o.wait >= cutAfter+version.VisibleIn {
+				t.Errorf("after %v: stale %t, %v", o.wait, o.Stale, o.err)
+			}
+		})
+	}
 }

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// The known issues here are expected to fail: see journal/bugs/lossy-links-outlast-a-client.md. Times are simulated.
+// Times are simulated.
 
 // besideAClaim reads a name at b0, which has only the old version. The newest is beyond a cut, but c0 claims it and sends none of it.
 // c1 is named too, and says that it lacks it. b0's uplink is idle.
@@ -30,11 +30,14 @@ func besideAClaim(t *testing.T, l layout, meanwhile func(ctx context.Context)) (
 		defer stop()
 		go meanwhile(reading)
 		o = r.try("b0", api.Query{Name: old.Name})
+		if o.Record.Version != old.Version && !refusedFor(o, object.NotNow) {
+			t.Errorf("got version %d: %v", o.Record.Version, o.err)
+		}
 	})
 	return o
 }
 
-func TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds(t *testing.T) {
+func TestOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds(t *testing.T) {
 	const late = 2 * time.Second
 	l := line(3, 2)
 	detectors := map[roster.Box]*liveness.Detector{}
@@ -44,13 +47,15 @@ func TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds(t *testing.
 	}
 	o := besideAClaim(t, l, func(ctx context.Context) {
 		// As the mesh would report them: c0's answers are late, and c1's come over the same uplink at once.
-		far := liveness.Path{Far: true, RTT: 10 * time.Millisecond}
+		const trip = 10 * time.Millisecond
 		for sleep.For(ctx, 200*time.Millisecond) {
-			detectors["b0"].Answered(far, late)
-			detectors["b0"].Answered(far, far.RTT)
+			detectors["b0"].Answered(liveness.Path{To: "c0", Far: true, RTT: trip}, late)
+			detectors["b0"].Answered(liveness.Path{To: "c1", Far: true, RTT: trip}, trip)
 		}
 	})
-	knownbug.Expect(t, "lossy-links-outlast-a-client", tooLong(o.wait))
+	if err := tooLong(o.wait); err != nil {
+		t.Error(err)
+	}
 }
 
 // alwaysMidMessage is a box's view while site c's boxes keep sending it long messages, none of which it has asked for.
@@ -63,10 +68,13 @@ func (n alwaysMidMessage) Arriving(box roster.Box) time.Time {
 	return time.Now()
 }
 
-func TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds(t *testing.T) {
+func TestBytesThatNobodyAskedForHoldAReadForUnderTenSeconds(t *testing.T) {
 	l := line(3, 2)
 	l.wrap = func(net peer.Network) peer.Network { return alwaysMidMessage{net} }
-	knownbug.Expect(t, "lossy-links-outlast-a-client", tooLong(besideAClaim(t, l, func(context.Context) {}).wait))
+	o := besideAClaim(t, l, func(context.Context) {})
+	if err := tooLong(o.wait); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAClaimFromASiteThatIsPromptAndQuietHoldsAReadForUnderTenSeconds(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -22,17 +23,22 @@ const (
 	// activePeerFactor multiplies the time allowed to a box that sends other traffic meanwhile. It may be behind with
 	// its questions, or it may be across a cut that loses only what this box sends.
 	activePeerFactor = 3
+	// firstSilencePct of the usual patience, 2.5 s, is given to a box in another site that has yet to ignore a question. That outlasts two lost
+	// packets of a dial, or three of a connection, or the replacing of a hidden box's homes. None of those is a cut.
+	firstSilencePct = 250
+	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then is busy, and not out of reach.
+	longestQuestion = 3 * version.VisibleIn
 	// recheckInterval is how often a question reads the adaptive timeout again. That estimate decays quickly, so rarer looks would miss its peak.
 	recheckInterval = 4 * liveness.Turn
 	// firstRetry is the pause after a question's first quick failure. It doubles, so a box that refuses connections is dialled three times.
 	firstRetry = 2 * liveness.Turn
 	// renewAfter is the age at which a reader has evidence renewed in the background. It leaves time to finish before the evidence expires.
-	renewAfter = version.EvidenceLife - 3*time.Second
+	renewAfter = version.EvidenceLife - 2*time.Second
 )
 
 var errSilent = errors.New("it did not answer")
 
-// A grant is the most patience that any open question has.
+// A grant is the most patience that any open question has for the sake of the uplink or the site.
 type grant struct {
 	mu       sync.Mutex
 	patience time.Duration
@@ -77,9 +83,7 @@ func (l *Locator) stillSilent(box roster.Box, since time.Time) bool {
 // failure says nothing of the box, which is then asked itself. It fails with errBusy, or because the box is out of reach.
 func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, error) {
 	if l.Net.Link(box).Shared {
-		relayed, cancel := l.withPatience(ctx, func(patience, _ time.Duration) time.Duration { return patience / 2 })
-		a, err := l.exchange(relayed, box, peer.Message{Body: wire.Encode(q)})
-		cancel()
+		a, err := l.askBriefly(ctx, box, q)
 		if err == nil {
 			return a, nil
 		}
@@ -87,19 +91,31 @@ func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, 
 	return l.askDirectly(ctx, box, q)
 }
 
+// askBriefly puts a question once, by whatever way is open, and allows it half of the usual time.
+func (l *Locator) askBriefly(ctx context.Context, box roster.Box, q question) (answer, error) {
+	ctx, cancel := l.withPatience(ctx, box, func(patience, _ time.Duration) time.Duration { return patience / 2 })
+	defer cancel()
+	return l.exchange(ctx, box, peer.Message{Body: wire.Encode(q)})
+}
+
 // askDirectly puts a question until it is answered or has had its time. A failure is not believed sooner than
 // silence: it may be that of a connection from before a heal, or of a dial that this box was too slow for.
 func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (answer, error) {
 	asked := time.Now()
 	active := func() bool { return l.Net.Link(box).Heard.After(asked) }
-	calling, cancel := l.withPatience(ctx, func(patience, waited time.Duration) time.Duration {
-		if waited >= patience && l.isQueued(box, asked) {
-			return waited + liveness.Turn
+	var isStillQueued atomic.Bool
+	calling, cancel := l.withPatience(ctx, box, func(patience, waited time.Duration) time.Duration {
+		if waited >= patience && l.isFar(box) && l.Queued(box, asked) {
+			isStillQueued.Store(waited >= longestQuestion)
+			return min(waited+liveness.Turn, longestQuestion)
 		}
 		if active() {
 			return activePeerFactor * patience
 		}
-		return l.legsTo(box) * patience
+		if l.isFar(box) && l.Net.Link(box).Ignored.IsZero() {
+			return patience * firstSilencePct / 100
+		}
+		return patience
 	})
 	defer cancel()
 
@@ -116,7 +132,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		}
 		sleep.For(calling, time.Until(again))
 	}
-	if refused && active() {
+	if refused && active() || isStillQueued.Load() {
 		return answer{}, errBusy
 	}
 	if context.Cause(calling) == errSilent {
@@ -125,30 +141,23 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 	return answer{}, context.Cause(calling)
 }
 
-// legsTo is how many paths a connection to a box is opened over, each of which may need the usual patience. A hidden box is reached by way of a home.
-func (l *Locator) legsTo(box roster.Box) time.Duration {
-	if member, _ := l.Catalog.Roster().Lookup(box); member.Hidden() && member.Site != l.self.Site {
-		return 2
-	}
-	return 1
-}
-
-// isQueued reports whether a box's silence is better explained by this site's own requests, which have filled the uplink.
-func (l *Locator) isQueued(box roster.Box, asked time.Time) bool {
+// isFar reports whether a box is in another site.
+func (l *Locator) isFar(box roster.Box) bool {
 	member, _ := l.Catalog.Roster().Lookup(box)
-	return member.Site != l.self.Site && l.Queued(box, asked)
+	return member.Site != l.self.Site
 }
 
 // withPatience returns a context that ends, with errSilent, once this box has listened for as long as
-// allow gives. That is a function of the longest that the transport's patience has been meanwhile, and of the wait so far.
-func (l *Locator) withPatience(ctx context.Context, allow func(patience, waited time.Duration) time.Duration) (context.Context, context.CancelFunc) {
+// allow gives. That is a function of the longest that the transport's patience with a box has been meanwhile, and of the wait so far.
+func (l *Locator) withPatience(ctx context.Context, box roster.Box, allow func(patience, waited time.Duration) time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
 	go func() {
-		var patience time.Duration
+		var patience, common time.Duration
 		for {
-			patience = max(patience, l.Liveness.Patience())
-			l.granted.note(patience)
+			patience = max(patience, l.Liveness.PatienceWith(box))
+			common = max(common, l.Liveness.Patience())
+			l.granted.note(common) // so a box's own lateness buys it no more of a read's time
 			waited := l.Liveness.Since(began)
 			left := allow(patience, waited) - waited
 			if left <= 0 {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -15,6 +17,9 @@ import (
 const (
 	// alwaysAsked site-mates are next in line to lead. That is all of most stations.
 	alwaysAsked = 4
+	// Up to neighboursAsked sites are asked, of the nearest neighboursSeen. Gossip goes no further than those.
+	neighboursSeen  = 24
+	neighboursAsked = 4
 	// The allowance is one question in canvassGap. It saves up canvassBurst, which is a few rounds of the largest site.
 	canvassGap   = 20 * time.Millisecond
 	canvassBurst = 600 * canvassGap
@@ -42,26 +47,60 @@ func (a *allowance) take(cost time.Duration) bool {
 	return true
 }
 
-// askRestOfSite asks the site-mates about whatever would be better than the best that has been found.
-func (s *search) askRestOfSite() {
-	var better []int
+// A round is a question for boxes that nobody has pointed to: it is about whatever would be better than the best that has been found.
+type round struct {
+	wants []int
+	key   object.LeadKey
+	cost  time.Duration
+}
+
+func (s *search) newRound() (r round) {
 	for i := 0; i < len(s.wants) && !s.found(i); i++ {
-		better = append(better, i)
-	}
-	if len(better) == 0 {
-		return
+		r.wants = append(r.wants, i)
 	}
 	best := s.wants[0]
-	key := uint64(best.Record.Name.LeadKey(best.Record.PieceOf(best.chunks().First).Index))
+	r.key = best.Record.Name.LeadKey(best.Record.PieceOf(best.chunks().First).Index)
+	r.cost = canvassGap * time.Duration(1+len(r.wants)/wantsPerQuestion)
+	return r
+}
+
+func (s *search) askRestOfSite() {
+	if s.found(0) {
+		return
+	}
+	r := s.newRound()
 	mates := slices.DeleteFunc(slices.Clone(s.Catalog.Roster().In(s.self.Site)), func(m roster.Member) bool {
 		return m.Box == s.self.Box || !s.InGoodStanding(m.Box)
 	})
+	key := uint64(r.key)
 	slices.SortFunc(mates, func(a, b roster.Member) int { return cmp.Compare(roster.Score(b.Box, key), roster.Score(a.Box, key)) })
-	cost := canvassGap * time.Duration(1+len(better)/wantsPerQuestion)
 	for rank, mate := range mates {
-		if rank >= alwaysAsked && !s.canvass.take(cost) {
+		if rank >= alwaysAsked && !s.canvass.take(r.cost) {
 			return
 		}
-		s.put(mate.Box, better, 0)
+		s.put(mate.Box, r.wants, 0)
+	}
+}
+
+// askNeighbours is for a search that is about to settle for less than the best. It asks the leads of the nearest sites that need no dial.
+// Gossip tells of a demand copy only once, and may be lost, so the only copy on this side of a cut may be unheard of.
+func (s *search) askNeighbours() {
+	r := s.newRound()
+	if len(r.wants) == 0 || len(r.wants) == len(s.wants) {
+		return
+	}
+	near := s.Net.Neighbours()
+	asked := 0
+	for _, n := range near[:min(len(near), neighboursSeen)] {
+		lead, ok := placement.Lead(s.Catalog.Roster().In(n.Site), r.key, func(box roster.Box) bool { return !s.InGoodStanding(box) })
+		if !ok || !s.isConnected(lead.Box) {
+			continue
+		}
+		if asked == neighboursAsked || !s.canvass.take(r.cost) {
+			return
+		}
+		asked++
+		s.Net.Probe(lead.Box) // if it is beyond the cut, the next search knows
+		s.inquire(reply{from: lead, hops: maxHops, isLongShot: true}, r.wants)
 	}
 }

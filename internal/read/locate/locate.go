@@ -3,6 +3,7 @@
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
 // If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy, and the keepers.
+// Before it settles for an older version, it also asks a few sites nearby.
 package locate
 
 import (
@@ -205,7 +206,7 @@ type Finding struct {
 type Scope int
 
 const (
-	Anywhere  Scope = iota // those that there is reason to ask, and then the rest of this site
+	Anywhere  Scope = iota // those that there is reason to ask, and then the rest of this site, and the nearest others
 	likely                 // only the former: a read that fails is asked for by several fetches, and makes just one wider search
 	Connected              // this site's, and those that have a connection open, but no suspect
 	inSite                 // this site's, but no suspect
@@ -227,6 +228,7 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		s.askFloorThenKeepers()
 		if scope != likely {
 			s.askRestOfSite()
+			s.askNeighbours()
 			s.wait(0)
 		}
 		return s.finding(), nil

@@ -67,6 +67,8 @@ type reply struct {
 	// isSecondChance is set if the reply is not awaited, as when the box has already ignored a question that counts.
 	isSecondChance bool
 	isKeeper       bool
+	// isLongShot is set if nothing says that the box has any of them. It is asked once, and its silence needs no proof.
+	isLongShot bool
 	answer
 	err error
 }
@@ -135,11 +137,15 @@ func (s *search) put(box roster.Box, wants []int, hops int) {
 	if !enrolled || box == s.self.Box || !s.mayAsk(member) {
 		return
 	}
-	r := reply{from: member, hops: hops}
+	s.inquire(reply{from: member, hops: hops}, wants)
+}
+
+func (s *search) inquire(r reply, wants []int) {
+	box := r.from.Box
 	var q question
 	for _, i := range wants {
 		if !s.asked[boxAndWant{box, i}] && !s.found(i) {
-			s.asked[boxAndWant{box, i}] = true
+			s.asked[boxAndWant{box, i}] = !r.isLongShot // a pointer to it may yet come
 			r.about = append(r.about, i)
 			q = append(q, s.wants[i].chunks())
 		}
@@ -158,16 +164,25 @@ func (s *search) mayAsk(m roster.Member) bool {
 	if s.scope == Anywhere || s.scope == likely {
 		return true
 	}
-	link := s.Net.Link(m.Box)
-	return !link.Suspect && (m.Site == s.self.Site || s.scope == Connected && (link.Warm || link.Shared))
+	return s.InGoodStanding(m.Box) && (m.Site == s.self.Site || s.scope == Connected && s.isConnected(m.Box))
+}
+
+// isConnected reports whether a box can be asked without a dial.
+func (l *Locator) isConnected(box roster.Box) bool {
+	link := l.Net.Link(box)
+	return link.Warm || link.Shared
 }
 
 func (s *search) send(q question, r reply) {
 	if !r.isSecondChance {
 		s.pending++
 	}
+	ask := s.ask
+	if r.isLongShot {
+		ask = s.askBriefly
+	}
 	go func() {
-		r.answer, r.err = s.ask(s.ctx, r.from.Box, q)
+		r.answer, r.err = ask(s.ctx, r.from.Box, q)
 		select {
 		case s.replies <- r:
 		case <-s.ctx.Done():
@@ -224,7 +239,7 @@ func (s *search) wait(limit time.Duration) {
 func (s *search) learn(r reply) {
 	busy := errors.Is(r.err, errBusy)
 	s.silent = slices.DeleteFunc(s.silent, func(box roster.Box) bool { return r.isSecondChance && box == r.from.Box })
-	if r.err != nil && !busy {
+	if r.err != nil && !busy && !r.isLongShot {
 		s.silent = append(s.silent, r.from.Box)
 	}
 	if busy && r.from.Site == s.self.Site {

@@ -115,8 +115,11 @@ func (e *Evidence) Miss(step Step, stalled bool) (passOver bool) {
 }
 
 // isOnlySlow reports whether a fetch that brought nothing is better explained by a queue than by a liar behind a cut:
-// other bytes are coming as late, or there is no sign of a cut, and more holders are in touch than one thief has.
-func (e Evidence) isOnlySlow() bool { return e.Backlog >= fairTry || e.Fresh && e.HoldersInTouch > 1 }
+// other bytes are coming as late, or the box is in touch.
+func (e Evidence) isOnlySlow() bool { return e.Backlog >= fairTry || e.isInTouch() }
+
+// isInTouch reports whether there is no sign of a cut, and more holders are in touch than one thief has.
+func (e Evidence) isInTouch() bool { return e.Fresh && e.HoldersInTouch > 1 }
 
 // LagSigns are the signs that a box which is not fresh is late, and not cut off.
 type LagSigns struct {
@@ -196,6 +199,10 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 	// The steps share one limit, or a box that claims copies and never gives them could send the read round for many times that.
 	if step.Action == Serve || step.Action == Seek {
 		step.Within = e.TimeLeft() + lastChance
+	}
+	// A cut may come as late as the read's last moment, and only a whole search tells it from bytes that are late. With no cut that ends at once.
+	if step.Action == Seek && !e.Stalled && e.isInTouch() {
+		step.Within = max(step.Within, searchFactor*e.LinkPatience)
 	}
 	return step
 }

@@ -5,11 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (
 	// leastTimeout covers a busy box's scheduling. A site-mate that is paused costs this much.
 	leastTimeout = 20 * time.Millisecond
+	// A question has leastPatience, or time to wait in the queue queuesPerPatience times, as one on a new connection does.
+	leastPatience     = 8 * Turn
+	queuesPerPatience = 4
 	// queueHalfLife is how fast a long queue is forgotten. Behind a cut no answer comes to say that it has gone.
 	queueHalfLife = 2 * time.Second
 	// longestQueue keeps Patience within the 10 s in which a version must be visible.
@@ -22,10 +27,15 @@ type Detector struct {
 	Disk DiskGauge
 	// Answers from other sites all wait in the same uplink, so one peer's lateness excuses another's.
 	site, uplink queue
+	// others is the uplink's queue without the answers of the peer that was latest of all.
+	others queue
+	// prompt is when an answer of any other peer last came over the uplink with no wait worth counting.
+	prompt Instant
 }
 
 // A Path is the way to a peer.
 type Path struct {
+	To roster.Box
 	// Far is whether it crosses the uplink.
 	Far bool
 	// RTT is the shortest time in which the peer could answer.
@@ -41,9 +51,17 @@ func (d *Detector) queueOn(p Path) *queue {
 
 // Answered notes that a short question has just been answered, and how long that took.
 func (d *Detector) Answered(p Path, took time.Duration) {
-	if took-p.RTT > leastTimeout/4 { // most are prompt, and take no lock
-		d.queueOn(p).note(d.Since(time.Now().Add(-took)) - p.RTT)
+	if p.Far && took-p.RTT < Turn && p.To != d.uplink.latest() {
+		d.prompt.Store(time.Now())
 	}
+	if took-p.RTT <= leastTimeout/4 {
+		return // as most do, which take no lock
+	}
+	waited := d.Since(time.Now().Add(-took)) - p.RTT
+	if p.Far && p.To != d.uplink.latest() {
+		d.others.note(p.To, waited)
+	}
+	d.queueOn(p).note(p.To, waited)
 }
 
 // Timeout is how long a peer may ignore a probe before it is suspected. A mistake costs a needless request elsewhere.
@@ -52,8 +70,25 @@ func (d *Detector) Timeout(p Path) time.Duration {
 }
 
 // Patience is how long any peer must ignore a question, on the Clock, to count as out of reach. A mistake costs a client the newest version.
+// While other answers cross the uplink promptly, one peer's lateness is its own.
 func (d *Detector) Patience() time.Duration {
-	return 4 * d.site.atLeast(d.uplink.atLeast(2*Turn))
+	patience := d.patienceBehind(&d.uplink)
+	if patience > leastPatience && time.Since(d.prompt.Load()) < queueHalfLife {
+		return min(patience, d.patienceBehind(&d.others))
+	}
+	return patience
+}
+
+// PatienceWith is Patience, or more for the peer whose own answers are late.
+func (d *Detector) PatienceWith(box roster.Box) time.Duration {
+	if box == d.uplink.latest() {
+		return d.patienceBehind(&d.uplink)
+	}
+	return d.Patience()
+}
+
+func (d *Detector) patienceBehind(far *queue) time.Duration {
+	return queuesPerPatience * d.site.atLeast(far.atLeast(leastPatience/queuesPerPatience))
 }
 
 // A queue is the longest that answers have lately waited, beyond their round trip.
@@ -61,16 +96,26 @@ type queue struct {
 	mu   sync.Mutex
 	peak atomic.Int64 // a Duration, which may be read without the lock
 	at   time.Time
+	of   atomic.Pointer[roster.Box]
 }
 
 // note lets one answer no more than double the estimate, since it may have waited out a pause at the other end.
-func (q *queue) note(waited time.Duration) {
+func (q *queue) note(from roster.Box, waited time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if length := q.lengthLocked(); waited > length {
 		q.peak.Store(int64(min(waited, 2*length+leastTimeout, longestQueue)))
 		q.at = time.Now()
+		q.of.Store(new(from))
 	}
+}
+
+// latest is the peer whose answer made the peak.
+func (q *queue) latest() roster.Box {
+	if box := q.of.Load(); box != nil {
+		return *box
+	}
+	return ""
 }
 
 // atLeast is the greater of the length and a floor. Every read asks, so it takes no lock while the queue is short.

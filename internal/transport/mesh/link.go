@@ -154,7 +154,7 @@ func (c *connection) Measured(rtt time.Duration) {
 }
 
 func (c *connection) path() liveness.Path {
-	return liveness.Path{Far: c.isFar(), RTT: max(c.trip.estimate(), time.Duration(c.splicedRTT.Load()))}
+	return liveness.Path{To: c.peer.Box, Far: c.isFar(), RTT: max(c.trip.estimate(), time.Duration(c.splicedRTT.Load()))}
 }
 
 func (c *connection) Sending(kind peer.Kind, bytes int) {

@@ -17,8 +17,6 @@ const (
 	promptSlack = 100 * time.Millisecond
 	// longestQueue is the most that anything is left waiting in one. It is as long as any read waits.
 	longestQueue = 30 * time.Second
-	// restingQueue is the longest queue that excuses a box which sends nothing. So a read still has time to fall back, whatever a site-mate reports.
-	restingQueue = 10 * time.Second
 	// lookGap is the least time between two looks at the messages that are arriving.
 	lookGap = slack / 2
 	// reportGap is how old a queue must be for the site to be told of it, and how often that is repeated. A question is given four times as long.
@@ -77,7 +75,7 @@ func (f *flow) own(now time.Duration) Report {
 func (f *flow) known(now time.Duration) Report {
 	r := f.own(now)
 	if isRecent(f.toldAt, now) {
-		r.Took = max(r.Took, f.told.Took)
+		r.Took = max(r.Took, min(f.told.Took, longestQueue))
 		r.Proven = r.Proven || f.told.Proven
 	}
 	return r
@@ -141,7 +139,7 @@ func (m *Machine) look(now time.Duration) {
 	seen := map[roster.Box]bool{}
 	sending := 0
 	for a := range m.requests {
-		if seen[a.Box] {
+		if seen[a.Box] || a.refused {
 			continue
 		}
 		seen[a.Box] = true
@@ -157,11 +155,16 @@ func (m *Machine) look(now time.Duration) {
 	}
 }
 
-// queuedSince reports whether the uplink explains why an answer has not come: in the latter half
-// of its wait bytes have, and no later request has had a prompt answer.
+// queuedSince reports whether a request may still be left waiting in the uplink's queue.
 func (m *Machine) queuedSince(sent, rtt, now time.Duration) bool {
+	return now-sent < longestQueue && m.queueExplains(sent, rtt, now)
+}
+
+// queueExplains reports whether the uplink explains why an answer has not come: in the latter half
+// of its wait bytes have, and no later request has had a prompt answer.
+func (m *Machine) queueExplains(sent, rtt, now time.Duration) bool {
 	lately := (sent + now) / 2
-	if now-sent >= longestQueue || m.flow.promptAt > lately && m.flow.promptDue > sent+rtt+slack {
+	if m.flow.promptAt > lately && m.flow.promptDue > sent+rtt+slack {
 		return false
 	}
 	m.look(now)
@@ -170,12 +173,13 @@ func (m *Machine) queuedSince(sent, rtt, now time.Duration) bool {
 
 // longestRest is how long one connection may carry nothing while others go on, since a full link drops packets.
 func (m *Machine) longestRest(now time.Duration) time.Duration {
-	return max(lostAfter, 2*min(m.flow.known(now).Took, restingQueue))
+	return max(lostAfter, 2*m.flow.known(now).Took)
 }
 
 // Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting its turn on the uplink.
+// That can last, so the caller must bound its wait.
 func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
-	return m.queuedSince(asked, 0, now) && now-max(asked, m.senders[box]) < m.longestRest(now)
+	return m.queueExplains(asked, 0, now) && now-max(asked, m.senders[box]) < m.longestRest(now)
 }
 
 // Backlog is about how long the uplink may keep a read: as long as it did the starts that have lately come, or as it has this one, in a proven queue.
