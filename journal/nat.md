@@ -59,6 +59,6 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
 - That wait was a rule in the search: 5 s more while a home was a suspect. Reads ran out of their 8 s, and got an older version than one in reach. Dating the 5 s from
   each home's first silence left the same fault for a read that met two lost homes in turn. The cause was that the mesh took 3 to 5 s, in ticks, to replace a splice.
   It now probes the home as soon as an answer is late, and dials beside the old splice. With a path of 180 ms, and one to four homes lost at once, an answer comes in under 2 s
-  (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff`). So the rule and its memory are gone, and a hidden box always gets twice the usual second.
+  (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff`). So the rule and its memory are gone, and a hidden box gets [the 2.5 s that any far box does](bugs/k22-lost-packets-give-an-old-version.md).
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.

@@ -6,14 +6,10 @@
 
 **Cause.** A certificate's date is forgiven only in a box that is on the roster, and the newcomer was not yet on this box's.
 
-**Open.** No fix has been tried, since each lets in a box that must be refused. Such a box has a date, a roster that lacks the caller, and a certificate that ran out before that date.
-It has just the same if its date is right, and the caller was given a certificate long ago and never enrolled, or joined and left while the box was off. Only the date keeps those out.
-- To go by its own clock, when that is earlier, would let one wall clock grant trust.
-- To forgive the date while no trusted box is in reach would let any old certificate in during any cut.
-- To take the newcomer's word for the date needs a signed date that is later in the log than the box's own. Only the newcomer has that, so the handshake would have to carry entries from a caller that has yet to be let in.
+**Fix.** The box needed a signed sign that the caller is a member by entries which it lacks. The certificate now carries that: the ledger's position when it was issued.
+A box that is short of that position forgives the date, as it would once it had caught up so far. To go by its own clock would let one wall clock grant trust,
+and to forgive every date in a cut would let in any box that has left.
 
-The last is sound, but it is a new protocol at the port that strangers reach. What it would spare needs a majority of the voters' clocks wrong by months, a box that is off just then, and every trusted box down when it returns.
+**Test.** `TestABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` in `internal/transport/mesh`, and `TestABoxThatHasLeftTheRosterIsRefusedOnceItsCertificateHasRunOut` for the other side.
 
-**Test.** `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` in `internal/transport/mesh`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** About 20 bytes in a certificate. Until it catches up, a box lets in one that joined and left while it was off, however long ago. Certificates from earlier builds name no position until they are renewed.

@@ -13,11 +13,13 @@ Let N sites all be cut off from each other, by links that drop packets and say n
 with no heal, and so sends the same. So the heal is found in 10 s only if that pair would have been probed in those 10 s anyway. That holds for each of the N(N−1)/2 pairs, so
 the average site sends at least (N−1)/20 probes a second, for as long as the cut lasts: 25 among 500 sites. Choosing at random only turns that into a chance. That is the storm which the lap prevents.
 
-The same holds for news that must cross a side with no leader. Let a cut leave only one pair joined, of those that don't usually talk. Neither can tell that from being alone until one sends to the other, so to be sure of 10 s every pair must be tried in that time.
+A lap of 8 s was tried. One site among 100 silent ones was then found, for 14 probes a second from each box, where there are 2. Among 500 sites that would be 64, and a box's work may not grow with the network.
+
+The same holds for [news](news-is-slow-on-a-leaderless-side.md) that must cross a side with no leader. Let a cut leave only one pair joined, of those that don't usually talk. Neither can tell that from being alone until one sends to the other, so to be sure of 10 s every pair must be tried in that time.
 
 The argument is about sites that are alone, so the limit can't go. It doesn't show that the side of 73 boxes which was measured had to be so slow. Sites that still reach each other could divide the lap among them, and that has not been tried.
 They would have to agree on who is on their side, with no leader, and a stolen box could take a share of the lap and probe nothing. Each would still need its own lap, so it adds probes to every cut and removes no limit.
 
-**Test.** `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` in `internal/transport/liveness`, which is expected to fail. No test shows the slow news of copies.
+**Test.** `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` in `internal/transport/liveness`, which is expected to fail.
 
 **Cost.** None.

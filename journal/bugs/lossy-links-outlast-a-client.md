@@ -17,14 +17,12 @@ The thief sends wrong chunks, asked for or not (298 MB in one run), and with tha
 *The fifty holders were starved,* as far as the record shows. In those 20 s the quickest tenth of the reads in the theft's network, on the same cores, took 8 to 15 ms, and later 0.5. The lab carries packets on those cores too.
 With room, the test passed. On three shared cores the lab made packets up to 1.2 s late, and 37 reads failed, while the test noticed no stall of its own.
 
-**Open.** The theft's is. Each sign was taken away in turn, and that ended its known issue's wait. But without the first, `TestAReadOutlastsASearchThatLateAnswersHaveLengthened` got 503 for a version in reach.
-Without the second box's proof, a burst that has yet to bring a whole chunk gains no time, which is [a bug that gave old versions](burst-on-real-tcp-gets-old.md).
+**Fix.** Simply to take either sign away gave 503s or old versions on honest links. Each now needs more than one box can give.
+- While other boxes' answers cross the uplink promptly, the latest box's lateness is its own. Its own questions get the longer time, and other holders and the read don't.
+- A box that has refused a chunk owes none, so what it sends is no proof of a queue.
 
-A box that claims a version and answers late looks just like the only honest holder behind a thin link, so a read must wait for both or for neither. Reads of versions that it doesn't claim could be spared:
-by an estimate for each box, a search that can end without its slowest answer, and counting only the bytes that were asked for. That changes the transport, the search and the deadline together, where a mistake
-gives an old version in place of a late one. It was not tried. Revoking the thief ends the waits.
+A late box that is the only one to answer still lengthens a read. It looks just like the only honest holder behind a thin link, so a read must wait for both or for neither.
 
-**Test.** `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds` and `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` in `internal/read/delivery` are expected to fail: each read waits 30 s.
-The same read with neither sign ends in time. `TestALongTheft` is unchanged, and fails more often than not with those flags. Each test on packet links now says how late the lab made its packets.
+**Test.** `TestOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds` and `TestBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` in `internal/read/delivery`. Without the fix each read waits 30 s.
 
-**Cost.** None.
+**Cost.** A look at the clock for each prompt answer from another site.

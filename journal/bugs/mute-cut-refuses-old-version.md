@@ -19,7 +19,7 @@ Seed 46528 still showed it with that fix, on a busy machine: 5 reads at one box.
 - A read that joined a search with older evidence made another after it. Now only searches whose evidence is as new are merged.
 - A question keeps the longest time that late answers have given it, and the read went by the present one. Now a read always has time for one search.
 
-**Open.** The seed was then replayed with its 100 boxes on three cores, which were starved throughout. Of 42,702 reads in cuts, 3 broke the promise, and none was traced.
+The seed was then replayed with its 100 boxes on three cores, which were starved throughout. Of 42,702 reads in cuts, 3 broke the promise, and none was traced.
 One was refused after 8.6 s with its version's plain bytes on the box. By reading, a read whose time was up could turn to an older version, and not to another encoding. Now it can.
 Another was refused after 8.7 s, half a second into a cut, with an older version on its side. The third got the right version after 16 s. The seed has not been replayed since.
 
@@ -27,17 +27,19 @@ One way to such a refusal is now known, though not that it was that read's. A fe
 That search has found nothing else, and the one after the miss has 0.6 s, in which it waits for the same holders. So a search that finds only what is being fetched is now made once more, at the last moment
 that leaves time for it and for a fetch: 5.2 s into the read, or later on a choked uplink. To have the first go on to the older versions would not do. It would say where they are, and nothing would show that the newest is out of reach.
 
-What is left is a read that has had no bytes for over 5.2 s from holders that answer, and only then meets a one-way cut. To show that a holder which is heard is out of reach takes 3 to 4 s. Until then the read can't be told from one
-whose bytes are only late, which must not get an older version. It can be refused within 10 s, or answered after them, and it is refused. The client's next read is served.
+That left a read which had no bytes for over 5.2 s from holders that answered, and only then met a one-way cut. Its last search had 0.6 s, and needs 3 to 4.
+No one deadline can do: the cut may come just before it. So the deadline now bounds the fetch, and the last search has its whole time, if the box is fresh and two holders are in touch.
+With no cut they answer at once, and the read is refused as before.
 
 `TestALongTheft` failed with the same signs at `d42c56bc`, seed 10300. That was [another bug](lead-keeps-a-start-back.md).
 
 **Test.** `oneway_test.go` in `internal/read/delivery`. Its first two tests fail without the first fix, and its next two without the second.
 `TestACutThatComesAfterALateReadsFirstSearchLeavesTimeForAnOlderVersion` was the test of the open bug, and fails without the last search.
-`TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` is expected to fail.
+`TestACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` fails if that search is cut short.
 
 **Cost.** One more search for a read that is 2 s late, if its name has an older version or another encoding, and a second if it is 5.2 s late though its holders answer. Site-mates whose reads are that late may each fetch
 an older version's start over the uplink. Such a read may still wait over 8 s, and over 10 s if answers are queueing for half a second or more.
+A read that meets the cut so late gets its older version after about 12 s, where it got 503 after 9.
 Steady readers of one name start a search each second, where they shared one until it ended.
 
 **Attack.** An independent tester made 72 plain, gzip and range reads at two real boxes behind one-way cuts, lasting and brief. All got the right bytes within 6 s, and old versions were marked.

@@ -24,9 +24,9 @@ const (
 	// floorEvery and useEvery are the least time between two rounds of the disks.
 	floorEvery = 100 * time.Millisecond
 	useEvery   = time.Second
-	// Each of the two watchers rests so many times as long as it worked. Together they take under a sixth of a core from the timed run.
+	// Each of the two watchers rests so many times as long as it worked. Together they take under a fifth of a core from the timed run.
 	floorRest = 9
-	useRest   = 19
+	useRest   = 9
 )
 
 // Config is what an Auditor needs.
