@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -35,60 +36,61 @@ func decodeAll(path string) string {
 	return string(decoded)
 }
 
-// lenientSegments splits a path as some server may: with no escapes, in one case and one Unicode form,
-// at backslashes too, and without ;parameters or the spaces around a name.
-func lenientSegments(path string) []string {
-	folded := strings.ToLower(strings.ToUpper(norm.NFKD.String(decodeAll(path))))
-	segments := strings.Split(separators.Replace(folded), "/")
-	for i, segment := range segments {
-		name, _, _ := strings.Cut(segment, ";")
-		segments[i] = strings.TrimFunc(name, func(r rune) bool { return r <= ' ' })
+// A segment is a part of a path, without its ;parameter or the spaces around it.
+type segment struct {
+	name string
+	// hasParameter is set if the segments that follow may be the rest of that: their slashes may have been escaped.
+	hasParameter bool
+}
+
+// lenientSegments splits a path as some server may: with no escapes, in one case and one Unicode form, and at backslashes too.
+func lenientSegments(path string) (segments []segment) {
+	folded := norm.NFKC.String(cases.Fold().String(strings.ToUpper(norm.NFKC.String(decodeAll(path)))))
+	for text := range strings.SplitSeq(separators.Replace(folded), "/") {
+		name, _, hasParameter := strings.Cut(text, ";")
+		segments = append(segments, segment{name: strings.TrimFunc(name, func(r rune) bool { return r <= ' ' }), hasParameter: hasParameter})
 	}
 	return segments
 }
 
 // MayClimb reports whether a decoded path has what some servers take for "..".
 func MayClimb(path string) bool {
-	mayHaveDots := strings.Contains(path, "..") || strings.Contains(path, "%") || !norm.NFKD.IsNormalString(path)
-	return mayHaveDots && slices.ContainsFunc(lenientSegments(path), func(segment string) bool {
-		return segment == ".." || strings.HasPrefix(segment, ".. ") && strings.Trim(segment, ". ") == ""
+	mayHaveDots := strings.Contains(path, "..") || strings.Contains(path, "%") || !norm.NFKC.IsNormalString(path)
+	return mayHaveDots && slices.ContainsFunc(lenientSegments(path), func(s segment) bool {
+		return s.name == ".." || strings.HasPrefix(s.name, ".. ") && strings.Trim(s.name, ". ") == ""
 	})
 }
 
-// lenientNames are the same for all the keys that a server may take for one, but for Windows' other names.
-// It also ignores the dots that end one.
-func lenientNames(key string) (names []string) {
-	segments := lenientSegments(key)
-	for i, segment := range segments {
-		name := strings.TrimRight(segment, ". ")
-		if name != "" || i == len(segments)-1 {
-			names = append(names, name)
-		}
-	}
-	return names
-}
+// file is a segment's name without the dots that end it, which Windows ignores.
+func (s segment) file() string { return strings.TrimRight(s.name, ". ") }
 
 // mayBeUnder reports whether a server may take a key for one that begins with any of some prefixes.
 func mayBeUnder(key string, prefixes []string) bool {
-	names := lenientNames(key)
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return mayBeginWith(names, prefix) })
+	segments := lenientSegments(key)
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return mayBeginWith(segments, prefix) })
 }
 
-func mayBeginWith(names []string, prefix string) bool {
+func mayBeginWith(segments []segment, prefix string) bool {
 	const next = "\x7f" // keeps a prefix's last dot, which ends no name
-	starts := lenientNames(prefix + next)
-	if len(names) < len(starts) {
-		return false
-	}
-	for i, start := range starts {
-		start = strings.TrimSuffix(start, next)
-		file, _, _ := strings.Cut(names[i], ":") // Windows takes the rest for a part of it
-		isSame := names[i] == start || file == start || i == len(starts)-1 && strings.HasPrefix(names[i], start)
-		if !isSame && !mayBeShortFor(names[i], start) {
+	starts := slices.DeleteFunc(lenientSegments(prefix+next), func(s segment) bool { return s.file() == "" })
+	maySkip := false
+	for _, s := range segments {
+		if len(starts) == 0 {
+			break
+		}
+		if s.mayBe(strings.CutSuffix(starts[0].file(), next)) {
+			starts = starts[1:]
+		} else if s.file() != "" && !maySkip {
 			return false
 		}
+		maySkip = maySkip || s.hasParameter
 	}
-	return true
+	return len(starts) == 0
+}
+
+func (s segment) mayBe(name string, isOnlyStart bool) bool {
+	whole, _, _ := strings.Cut(s.file(), ":") // Windows takes the rest for a part of that
+	return s.file() == name || whole == name || isOnlyStart && strings.HasPrefix(s.file(), name) || mayBeShortFor(s.file(), name)
 }
 
 func mayBeShortFor(name, long string) bool {

@@ -20,6 +20,7 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
 		"math": nil, "math/bits": nil, "net/netip": nil, "regexp": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
 		"golang.org/x/mod/semver":        nil,
+		"golang.org/x/text/cases":        nil,
 		"golang.org/x/text/unicode/norm": nil,
 		"lukechampine.com/blake3":        nil,
 		"fmt":                            {"Errorf", "Sprint", "Sprintf"},
