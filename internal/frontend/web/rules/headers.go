@@ -42,7 +42,7 @@ func (r *Rules) HeadersAt(host, path string) (headers []Header) {
 // HeadersVia are those of a file that is reached by another path than its own. It keeps all of its own, since
 // that must be no way round its policy, except for any that a rule gives to the other path in particular.
 func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string) bool) []Header {
-	var ofFile, ofPath []Header
+	var ofFile, ofPath, particular []Header
 	takenOffAt := map[string]int{} // by the last line of the file's that does so
 	for matched := range r.headers.matching(host, own) {
 		asked := own
@@ -56,7 +56,6 @@ func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string
 			}
 		}
 	}
-	isParticular := map[string]bool{}
 	for matched := range r.headers.matching(host, path) {
 		isShared := matched.path.matchPath(own, nil)
 		for _, h := range fillIn(matched.action.lines, matched.path.valuesIn(host, path)) {
@@ -64,11 +63,25 @@ func (r *Rules) HeadersVia(host, path, own string, isFilesAlone func(name string
 				continue
 			}
 			ofPath = merge(ofPath, h)
-			isParticular[h.Name] = isParticular[h.Name] || !isShared
+			if !isShared {
+				particular = append(particular, h)
+			}
 		}
 	}
-	ofFile = slices.DeleteFunc(ofFile, func(h Header) bool { return isParticular[h.Name] && !strings.Contains(h.Value, "no-store") })
-	return merge(ofFile, slices.DeleteFunc(ofPath, func(h Header) bool { return !isParticular[h.Name] })...)
+	for _, h := range ofPath {
+		lines := slices.DeleteFunc(slices.Clone(particular), func(line Header) bool { return line.Name != h.Name })
+		isGuard := slices.ContainsFunc(ofFile, func(own Header) bool { return own.Name == h.Name && own.isGuard() })
+		if len(lines) > 0 && !isGuard {
+			lines = []Header{{Name: h.Name}, h}
+		}
+		ofFile = merge(ofFile, lines...)
+	}
+	return ofFile
+}
+
+// isGuard reports whether a header forbids something, whatever is joined to it.
+func (h Header) isGuard() bool {
+	return strings.HasPrefix(h.Name, "Content-Security-Policy") || h.Name == "Permissions-Policy" || h.Name == "X-Robots-Tag" || strings.Contains(h.Value, "no-store")
 }
 
 // fillIn escapes what it takes from the path, since the reader chooses that.

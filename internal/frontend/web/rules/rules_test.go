@@ -253,6 +253,8 @@ func TestACleanURLsOwnRuleBringsBackNothingThatItsFileTookOff(t *testing.T) {
 
 func TestAFileThatIsReachedByAnotherPathGetsEachLineInItsPlace(t *testing.T) {
 	for text, want := range map[string]string{
+		"/*\n  X-Robots-Tag: a\n/a/file\n  ! X-Robots-Tag\n  X-Robots-Tag: b\n/a/path\n  X-Robots-Tag: c": "[{X-Robots-Tag b, c}]",
+
 		"/*\n  A: public\n/a/file\n  A: year\n/a/path\n  A: now":        "[{A public, now}]",
 		"/*\n  A: public\n/a/file\n  ! A\n  A: year\n/a/path\n  A: now": "[{A now}]",
 		"/*\n  Link: </:splat>\n  A: day\n/a/*\n  ! A":                  "[{Link </a/path>} {A }]",
