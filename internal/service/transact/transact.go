@@ -155,11 +155,11 @@ type Call struct {
 
 // Begin starts a call, once no other with its key is in hand. key may be nil. The caller must End it.
 func (m *Manager) Begin(ctx context.Context, bucket string, key *Key, by Caller, expectsToWrite bool) (*Call, error) {
-	if err := m.claim(ctx, key); err != nil {
-		return nil, err
-	}
 	if key != nil {
 		key = &Key{ID: key.ID, Request: key.Request, step: m.nextStep(key)}
+	}
+	if err := m.claim(ctx, key); err != nil {
+		return nil, err
 	}
 	return &Call{bucket: m.bucket(bucket), key: key, caller: by, expectsToWrite: expectsToWrite, committedOnly: map[object.Subject]bool{}}, nil
 }

@@ -56,7 +56,7 @@ func (m *Manager) isSuperseded(key *Key) bool {
 }
 
 // CheckKey refuses a run for the sake of another try with its key.
-func (c *Call) CheckKey(ctx context.Context) error {
+func (c *Call) CheckKey() error {
 	if c.bucket.isSuperseded(c.key) {
 		return errSuperseded
 	}
@@ -69,10 +69,10 @@ func (c *Call) CheckKey(ctx context.Context) error {
 			return errStillRunning
 		}
 	}
-	// A try may have lain at a paused box since before the last step, and its client have gone.
+	// A try may have lain at a paused box since before the last step.
 	last, _ := c.bucket.Ledger.Receipt(c.key.stepID(c.key.step - 1))
 	client := c.caller.Client
-	if client != nil && client.Fence < last.Position && c.caller.Look(ctx, *client, last.Position).Fence < last.Position {
+	if client != nil && client.Fence < last.Position {
 		return errSuperseded
 	}
 	return nil

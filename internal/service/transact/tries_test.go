@@ -46,7 +46,7 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 	for range 10 { // the key can still be used after each
 		first := beginRun(t, ledger, &Key{})
 		g, _ := first.bucket.form([]*member{newMember(t.Context(), first, Changes{Removed: []string{"s/seat"}}, nil)})
-		if len(g.members) != 1 || first.CheckKey(t.Context()) != nil {
+		if len(g.members) != 1 || first.CheckKey() != nil {
 			t.Fatal("the first try was refused")
 		}
 		onItsWay, _ := g.contents()
@@ -56,20 +56,20 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 		if _, err := ledger.Transact(t.Context(), "app", onItsWay); err == nil {
 			t.Fatal("the first try then wrote")
 		}
-		if err := first.CheckKey(t.Context()); !errors.Is(err, errSuperseded) {
+		if err := first.CheckKey(); !errors.Is(err, errSuperseded) {
 			t.Fatalf("its next run got %v", err)
 		}
 	}
 }
 
-func TestATryThatBeginsAfterAConflictRunsOnlyIfItsClientIsStillWaiting(t *testing.T) {
+func TestATryThatBeginsAfterAConflictRunsOnlyIfItCameAfterItToo(t *testing.T) {
 	ledger := newReceiptLedger()
 	_ = beginRun(t, ledger, &Key{}).Conclude(t.Context(), errConflict)
 	for fence, want := range map[object.Version]error{ledger.Position(): nil, ledger.Position() - 1: errSuperseded} {
 		late := beginRun(t, ledger, &Key{})
-		late.caller.Client = &Client{}
-		late.caller.Look = func(context.Context, Client, object.Version) Presence { return Presence{Fence: fence} }
-		if err := late.CheckKey(t.Context()); !errors.Is(err, want) {
+		late.caller.Client = &Client{Fence: fence}
+		late.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence { return Presence{Fence: at} }
+		if err := late.CheckKey(); !errors.Is(err, want) {
 			t.Errorf("with a fence of %d it got %v", fence, err)
 		}
 	}
@@ -90,11 +90,11 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 			t.Errorf("a try that began with it got %v", err)
 		}
 		ledger.now = ledger.now.Add(leasePeriods * leasePeriod)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); !errors.Is(err, errStillRunning) {
+		if err := beginRun(t, ledger, &Key{}).CheckKey(); !errors.Is(err, errStillRunning) {
 			t.Errorf("a try that began later got %v", err)
 		}
 		end(sender, ledger)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); err != nil {
+		if err := beginRun(t, ledger, &Key{}).CheckKey(); err != nil {
 			t.Errorf("once the first %s, a try gets %v", ending, err)
 		}
 	}
