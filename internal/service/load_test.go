@@ -139,3 +139,35 @@ func TestAFileThatIsNoServiceSaysNothingOfTheOthersInItsRelease(t *testing.T) {
 		}
 	})
 }
+
+// A releases is a library with one name, whose newest version is a release's.
+type releases struct {
+	library
+	newest object.Version
+}
+
+func (r *releases) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	answer, err := r.library.Open(ctx, q)
+	answer.Record.Version = r.newest
+	answer.Record.Stored = r.newest
+	answer.Record.Previous = r.newest - 1
+	return answer, err
+}
+
+func (rosterOnly) At(object.Name, object.Version) (object.Record, bool) {
+	return object.Record{}, false
+}
+
+func TestACallThatAReleasesRuleHasLedToWaitsForThatReleasesModule(t *testing.T) {
+	name := nameInLibrary(1)
+	s := loneBox(t, &releases{library: library{module: greeterWith(t, "", ""), slow: true}, newest: 2}, nil)
+	old := &version{record: object.Record{Name: name, Version: 1}}
+	for release, want := range map[object.Version]*version{0: old, 2: nil} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*quickLoad)
+		got, _, _ := s.versionFor(ctx, &hosted{name: name, alive: t.Context(), current: old}, call{Name: name, Release: release}, api.Query{Name: name})
+		cancel()
+		if got != want {
+			t.Errorf("led by release %d, a call runs %v", release, got)
+		}
+	}
+}

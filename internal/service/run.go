@@ -228,7 +228,8 @@ func (s *Services) versionFor(ctx context.Context, h *hosted, c call, bounds api
 	old := h.current
 	s.mu.Unlock()
 	oldWillDo := old.mayStandIn(v, bounds)
-	if oldWillDo && time.Since(v.began) < handoverTime {
+	cameWithRule := c.Release != 0 && v.record.Stored != 0 // and the old module may not know its path
+	if oldWillDo && !cameWithRule && time.Since(v.began) < handoverTime {
 		brief, cancel := context.WithDeadline(ctx, v.began.Add(quickLoad))
 		defer cancel()
 		if !v.await(brief) {
