@@ -22,7 +22,7 @@ var (
 	// hostSettings matches the files in which other hosts keep a site's rules and its secrets. They are no pages.
 	hostSettings = regexp.MustCompile(`(?i)^(netlify\.toml|(staticwebapp\.config|vercel|firebase)\.json|wrangler\.(toml|jsonc?)|(.*/)?(\.htaccess|web\.config))$`)
 	// serverSettings matches those of a server that the folder is the root of. They may as well be files for download.
-	serverSettings = regexp.MustCompile(`(?i)^((nginx|httpd|lighttpd)\.conf|Caddyfile|app\.ya?ml|static\.json)$`)
+	serverSettings = regexp.MustCompile(`(?i)^((nginx|httpd|lighttpd)\.conf|Caddyfile|app\.ya?ml)$`)
 	// passwords matches the files in which Surge and Cloud Foundry keep a site's.
 	passwords = regexp.MustCompile(`^(AUTH|Staticfile\.auth)$`)
 	// ignoreList matches the files that tell other hosts what not to publish.
@@ -38,7 +38,7 @@ var (
 		`"(route|src|source)"\s*:\s*"\^?/\w[^{}]*"status(code)?"\s*:\s*4|"status(code)?"\s*:\s*4[^{}]*"(route|src|source)"\s*:\s*"\^?/\w`,
 		// IIS
 		`<(\w+:)?(deny\w*|authorization|authentication|ipSecurity|hiddenSegments)\b|\ballowed\s*=\s*["']false|\bAbortRequest\b|\bCustomResponse\b|\bHttp(Forbidden|NotFound)Handler\b`,
-		// nginx, Caddy, lighttpd, App Engine and Heroku
+		// nginx, Caddy, lighttpd and App Engine
 		`\b(auth_basic_user_file|auth_request|basic_?auth|forward_auth|auth\.require|url\.access-deny)\b|\bdeny\s+\S+;|\binternal;|\breturn\s+40[13]\b|\blogin:\s*(required|admin)\b`,
 		// Apache
 		`^[ \t]*(Require|Deny|Allow|Order|Satisfy|Auth\w+|SSLRequire|SSLVerifyClient)[ \t]+[^=:\s].*`,
@@ -50,8 +50,10 @@ var (
 	letsAllIn = regexp.MustCompile(`(?i)^\s*(Require\s+all\s+granted|Allow\s+from\s+all|Order\s+deny,\s*allow|Satisfy\s+any)\s*$`)
 	// allowsAllFirst is how an older Apache lets everyone in. That Order alone would keep everyone out.
 	allowsAllFirst = regexp.MustCompile(`(?i)Order[ \t]+allow,[ \t]*deny(\s+Allow[ \t]+from[ \t]+all)`)
-	// harmless matches the start of IIS's elements that only name the page for a status, or ask for no password.
-	harmless = regexp.MustCompile(`(?i)<(error|remove)[ \t][^>\n]*|<authentication\s+mode="None"\s*/>`)
+	// harmless matches the start of IIS's elements that only name the page for a status, or ask for no password,
+	// and nginx's blocks for hidden files or an error page.
+	harmless = regexp.MustCompile(`(?i)<(error|remove)[ \t][^>\n]*|<authentication\s+mode="None"\s*/>|` +
+		`\blocation\s+(~\*?\s*/\\\.\S*|=\s*/\w*[45]0[0-9x]\.html)\s*\{[^{}]*\}`)
 	// comment has the start of a line, up to a # that begins a word outside quotes.
 	comment = regexp.MustCompile(`(?m)^((?:[^"'#\n]|"[^"\n]*"|'[^'\n]*')*[ \t])?#.*`)
 	// serverCode matches the code that Cloudflare Pages or Netlify runs, and never serves.
@@ -60,11 +62,11 @@ var (
 	mayBeServerCode = regexp.MustCompile(`^((functions|api)/.*|middleware)\.([cm]?[jt]sx?|py|go|rb)$`)
 	// handler matches the export by which those hosts call a script.
 	handler = regexp.MustCompile(`\b(export\s+(async\s+)?(function|const|let|var)\s+|export\s*\{[^}]*\b|exports\.|https\.)(onRequest\w*|handler|middleware|GET|POST)\b|\bexport\s+default\s+(async\s+)?function\s+(handler|middleware)\b|` +
-		`\b(module\.exports\s*=|export\s+default)\s*(async\s*)?(function\s*\w*\s*)?\(\s*_?(req|request)\b|` +
+		`\b(module\.exports\s*=|export\s+default)\s*(async\s*)?(function\s*\w*\s*)?\(\s*_?(req|request)\b[^(),]*,\s*_?res|` +
 		`\bclass\s+handler\(|(?m:^)(app|Handler)\s*=\s*[A-Z]\w+[.(]|\bhttp\.ResponseWriter\b`)
 	// mayBeServerPage matches the files that Apache, IIS or Tomcat would run, and codeTag what it would run in them.
 	mayBeServerPage = regexp.MustCompile(`(?i)\.(php[0-9]?|phtml|aspx?|jsp)$`)
-	codeTag         = regexp.MustCompile(`(?i)<\?(php|=|\s)|^\x{feff}?\s*<%`)
+	codeTag         = regexp.MustCompile(`(?i)<\?(php|=|\s)|<%[^=-]`)
 )
 
 func isForeignSettings(key string) bool {
@@ -118,7 +120,8 @@ func readSettings(folder *os.Root, key, path string) (string, error) {
 }
 
 func checkAccessRules(key, text string) error {
-	text = harmless.ReplaceAllString(allowsAllFirst.ReplaceAllString(text, "$1"), "")
+	onlyLineEnds := func(found string) string { return strings.Repeat("\n", strings.Count(found, "\n")) }
+	text = harmless.ReplaceAllStringFunc(allowsAllFirst.ReplaceAllString(text, "$1"), onlyLineEnds)
 	for _, found := range accessRule.FindAllStringIndex(text, -1) {
 		if !letsAllIn.MatchString(text[found[0]:found[1]]) {
 			line := 1 + strings.Count(text[:found[0]], "\n")
