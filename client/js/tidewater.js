@@ -383,7 +383,8 @@ async function fetchWhole(url, request, patienceMs, signal) {
   };
   signal?.addEventListener("abort", abort);
   const timings = [];
-  const observer = globalThis.location && new PerformanceObserver((seen) => timings.push(...seen.getEntriesByName(String(url))));
+  const note = (entries) => timings.push(...entries.filter((timing) => timing.name === new URL(url, location.href).href));
+  const observer = globalThis.location && new PerformanceObserver((seen) => note(seen.getEntries()));
   observer?.observe({ type: "resource" });
   try {
     alive();
@@ -401,7 +402,7 @@ async function fetchWhole(url, request, patienceMs, signal) {
       chunks.push(value);
     }
     const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    timings.push(...(observer?.takeRecords() ?? []).filter((timing) => timing.name === String(url)));
+    note(observer?.takeRecords() ?? []);
     if (endsShort(response.headers, bytes.length, timings)) throw new Error("the transfer was broken off");
     return { response, bytes, sentTag };
   } finally {
@@ -416,7 +417,6 @@ function endsShort(headers, gotBytes, timings) {
   const wholeBytes = headers.get(headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
   if (wholeBytes !== null) return gotBytes !== Number(wholeBytes);
   const sentBytes = Number(headers.get("Content-Length"));
-  const longestEncodingOfNothing = 1024;
-  if (gotBytes === 0) return sentBytes > longestEncodingOfNothing; // a timing's zero may only mean that it is hidden
+  if (gotBytes === 0 && sentBytes > 0 && globalThis.location) return !timings.some((timing) => timing.encodedBodySize === sentBytes && timing.decodedBodySize === 0);
   return timings.some((timing) => timing.decodedBodySize === gotBytes && timing.encodedBodySize > 0 && timing.encodedBodySize < sentBytes);
 }
