@@ -49,7 +49,7 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 		return nil, err
 	case absent.isFailure():
 		return nil, failure(fmt.Sprintf("answered %d", absent.StatusCode), nil)
-	case hasObject(absent.StatusCode) && !answer.isMarker():
+	case hasObject(absent.StatusCode) && !answer.isMarker(index, absent):
 		return answer, nil
 	}
 	return index, nil
@@ -64,10 +64,11 @@ func (r *response) redirectsTo(key string) bool {
 	return r.redirect != nil && r.redirect.InBucket && decodesTo(r.redirect.Location, key)
 }
 
-// isMarker reports whether an empty answer is surely the object by which a store's tools make a folder.
-func (r *response) isMarker() bool {
-	kind := r.Header.Get("Content-Type")
-	return r.StatusCode == http.StatusOK && (strings.Contains(kind, "directory") || strings.Contains(kind, "octet-stream"))
+// isMarker reports whether a folder's empty answer is only the object by which a store's tools make one:
+// it has such a type, or the folder's index is not the page for any name.
+func (r *response) isMarker(index, absent *response) bool {
+	isRealIndex := index.StatusCode == http.StatusNotModified || index.ContentLength != absent.ContentLength
+	return r.StatusCode == http.StatusOK && (isRealIndex || strings.Contains(r.Header.Get("Content-Type"), "directory"))
 }
 
 func (r *response) isXML() bool {

@@ -104,7 +104,8 @@ func (p attempt) changesHeaders(answer *response, now time.Time) bool {
 		}
 	}
 	isKept := p.format >= catalog.Format5
-	return isKept && directivesToCDNs(answer.Header) != "" && unsentDirectives(answer.Header) != p.old.Origin.ToCDNs
+	toCDNs := directivesToCDNs(answer.Header) // whose lifetime takes effect with no new version, and may count down
+	return isKept && toCDNs != "" && toCDNs.staleFor() != directives(p.old.Origin.ToCDNs).staleFor()
 }
 
 // untouched lets whatever is written to the name meanwhile, by a publisher or another puller, stand.

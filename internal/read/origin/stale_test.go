@@ -98,13 +98,14 @@ func TestAFailureBringsThePullersLastConfirmation(t *testing.T) {
 func TestAtAnOriginWithAPageForEveryNameOnlyAFoldersMarkerYieldsToItsIndex(t *testing.T) {
 	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.URL.Path == "/docs/":
-			w.Header().Set("Content-Type", "application/x-directory")
+		case r.URL.Path == "/docs/" || r.URL.Path == "/ping/":
 		case r.URL.Path == "/staff/":
 			w.WriteHeader(http.StatusForbidden)
 		case r.Header.Get("If-Modified-Since") != "":
 			w.WriteHeader(http.StatusNotModified)
-		case r.URL.Path != "/ping/":
+		case r.URL.Path == "/ping/index.html" || r.URL.Path == "/ping/"+absentPage:
+			fmt.Fprint(w, "shell")
+		default:
 			fmt.Fprint(w, r.URL.Path)
 		}
 	})
@@ -133,7 +134,7 @@ func TestWhatCDNsAreFirstToldInA304IsKept(t *testing.T) {
 		}
 		fmt.Fprint(w, "soup")
 	})
-	for toCDNs, wantsNew := range map[string]bool{"": true, "must-revalidate": false} {
+	for toCDNs, wantsNew := range map[string]bool{"": true, "max-age=9, must-revalidate": false} {
 		old := fetchedAgo(700, 0)
 		old.Origin = &object.Origin{ETag: `"1"`, Server: object.OriginServer(box.Bucket("old").Origin), IsShareable: true, ToCDNs: toCDNs}
 		v, err := r.pull(t.Context(), question{name: menu, format: catalog.Format5}, old)
