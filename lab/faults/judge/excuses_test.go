@@ -275,3 +275,31 @@ func TestOnlyANewFaultExcusesACompressedAnswerThatBreaksOff(t *testing.T) {
 		"it has long been dead":    {Visible, brokenWith(at(30, 100))},
 	})
 }
+
+func TestAReleasedVersionIsOwedOnlyIfNothingOlderMayBeServed(t *testing.T) {
+	// oldAnswerAfter has s2 cut off from 60 s with only the first version. Its copy of the second, a fourth or not, went at 50 s.
+	oldAnswerAfter := func(isFourth bool, writes ...Write) func(*Record) {
+		return func(r *Record) {
+			if !isFourth {
+				r.Holdings = r.Holdings[:5]
+			}
+			r.Holdings = append(r.Holdings, Holding{Write: 2, Box: "s2-1", Possible: at(20, 50), Certain: at(20, 50)})
+			r.Writes = append(r.Writes, writes...)
+			if writes[0].Kind == Put {
+				r.Holdings = append(r.Holdings, held(3, "s0-0", 42), held(3, "s0-1", 42), held(3, "s1-0", 42))
+			}
+			r.Outages = []Outage{{What: "cut", Sites: []string{"s2"}, Span: at(60, 100)}}
+			r.Reads = append(r.Reads, Read{Client: 2, Memory: Nothing, Name: "a/b", Box: "s2-0", Span: at(80, 81), Status: 200, Version: 5, Content: 1, Stale: true})
+		}
+	}
+	third := Write{Kind: Put, Name: "a/b", Box: "s0-0", Span: at(42, 43), Status: 201, Version: 11}
+	inDoubt := Write{Kind: Release, Name: "a/b", Box: "s0-0", Span: at(45, 46), Status: 503, Target: 9}
+	ofOlder := Write{Kind: Release, Name: "a/b", Box: "s0-0", Span: at(45, 46), Status: 204, Target: 9}
+	ofNewest := Write{Kind: Release, Name: "a/b", Box: "s0-0", Span: at(45, 55), Status: 204, Target: 9, Version: 12}
+	play(t, blameless, map[string]scene{
+		"a release in doubt, and a mere move":    {"", oldAnswerAfter(true, inDoubt)},
+		"one in doubt that broke the floor":      {Visible, oldAnswerAfter(false, inDoubt)},
+		"a release of the newest":                {Visible, oldAnswerAfter(true, ofNewest)},
+		"a release of a version that's replaced": {"", oldAnswerAfter(false, third, ofOlder)},
+	})
+}

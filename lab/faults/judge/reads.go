@@ -170,10 +170,12 @@ func (j *judge) confirmed(r *Read) {
 	j.require(Confirmed, !missed, r.From, "%v was signed by a publisher, and is not current", r)
 }
 
-// copyWithin reports whether a box could reach a floor copy throughout. A release is no excuse for an older version.
+// copyWithin reports whether a box could reach a floor copy throughout. A release is no excuse for an older version,
+// unless it was of one that had been replaced, and there is a fault to hide the newer.
 func (j *judge) copyWithin(box string, w *Write, during Span) bool {
+	olderWillDo := j.releasedAt(w.Version) <= during.To && !j.calm(during) && j.mayBeReleasedAsOlder(w, during.To)
 	reachable := func(h Holding, at time.Duration) bool {
-		released := !h.Destroyed && h.Possible.To >= j.releasedAt(w.Version)
+		released := !h.Destroyed && h.Possible.To >= j.releasedAt(w.Version) && !olderWillDo && !j.mayHaveMoved(w, h)
 		return h.Possible.From <= at && (at <= h.Possible.To || released) && !(h.Destroyed && h.Possible.To <= during.To) &&
 			(released || h.Certain.To >= during.To || j.calm(during)) && j.reaches(box, h.Box, during)
 	}
@@ -184,4 +186,25 @@ func (j *judge) copyWithin(box string, w *Write, during Span) bool {
 		}
 	}
 	return slices.ContainsFunc(j.holdings[w], func(h Holding) bool { return reachable(h, during.From) })
+}
+
+// mayBeReleasedAsOlder reports whether a version may have been released by then with no deletion, since a later put had replaced it.
+func (j *judge) mayBeReleasedAsOlder(w *Write, by time.Duration) bool {
+	return slices.ContainsFunc(j.writes[w.Name], func(release *Write) bool {
+		return release.Target == w.Version && release.Kind == Release && !release.Refused() && release.From <= by && !j.mayDelete(release, 1)
+	})
+}
+
+// mayHaveMoved reports whether a copy left a whole floor behind, before any release that is known to have taken effect.
+func (j *judge) mayHaveMoved(w *Write, gone Holding) bool {
+	at := gone.Possible.To
+	var left []string
+	for _, h := range j.holdings[w] {
+		if h.Possible.has(at + time.Nanosecond) {
+			left = append(left, h.Box)
+		}
+	}
+	return Whole(left) && !slices.ContainsFunc(j.writes[w.Name], func(release *Write) bool {
+		return release.Target == w.Version && release.Acknowledged() && release.From <= at
+	})
 }
