@@ -11,7 +11,8 @@
 - A holder was out of reach after 1 s. TCP sends a dial's lost packet again after just that long, so one lost packet could hide the only holder in reach. So could the lab, which made packets up to 1.2 s late.
   This one is from reading.
 
-**Fix.** A box in another site has 2.5 s for the first question that it ignores. That replaces the rule for boxes behind NAT, which had 2 s for every question.
+**Fix.** A box in another site has 2.5 s for the first question that it ignores. One behind NAT had 2 s for every question, and now has the usual second for later ones.
+At first the 2.5 s grew in proportion with the queue. On starved links one refusal then took 7.7 s, so it is now 1.5 s more than the usual time, whatever that is.
 Before a search settles for an older version, it asks the four nearest sites that need no dial.
 
 **Test.** `TestAFewLostPacketsAreNoReasonToServeAnOldVersion` and `TestANeighboursDemandCopyIsFoundInACutThoughTheNewsOfItWasLost` in `internal/read/delivery`.

@@ -23,9 +23,9 @@ const (
 	// activePeerFactor multiplies the time allowed to a box that sends other traffic meanwhile. It may be behind with
 	// its questions, or it may be across a cut that loses only what this box sends.
 	activePeerFactor = 3
-	// firstSilencePct of the usual patience, 2.5 s, is given to a box in another site that has yet to ignore a question. That outlasts two lost
+	// lossAllowance is added for a box in another site that has yet to ignore a question. With the usual second it outlasts two lost
 	// packets of a dial, or three of a connection, or the replacing of a hidden box's homes. None of those is a cut.
-	firstSilencePct = 250
+	lossAllowance = 1500 * time.Millisecond
 	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then is busy, and not out of reach.
 	longestQuestion = 3 * version.VisibleIn
 	// recheckInterval is how often a question reads the adaptive timeout again. That estimate decays quickly, so rarer looks would miss its peak.
@@ -112,10 +112,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if active() {
 			return activePeerFactor * patience
 		}
-		if l.isFar(box) && l.Net.Link(box).Ignored.IsZero() {
-			return patience * firstSilencePct / 100
-		}
-		return patience
+		return patience + l.benefitOfTheDoubt(box, patience)
 	})
 	defer cancel()
 
@@ -139,6 +136,17 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		l.Net.Ignored(box, asked)
 	}
 	return answer{}, context.Cause(calling)
+}
+
+// benefitOfTheDoubt is the further time that a box has, unless it has already ignored a question.
+func (l *Locator) benefitOfTheDoubt(box roster.Box, patience time.Duration) time.Duration {
+	if !l.isFar(box) || !l.Net.Link(box).Ignored.IsZero() {
+		return 0
+	}
+	if member, _ := l.Catalog.Roster().Lookup(box); member.Hidden() {
+		return max(lossAllowance, patience) // its home is dialled first, through the same queue
+	}
+	return lossAllowance
 }
 
 // isFar reports whether a box is in another site.
