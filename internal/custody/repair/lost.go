@@ -276,11 +276,16 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 	}
 }
 
-// orphansOf asks a box how many of its files have yet to be adopted. Nothing shows that of a silent box, which is taken to have none.
+// orphansOf asks a box how many of its files have yet to be adopted. A silent one has as many as it last told this box of, if it ever did.
 func (rp *Repairer) orphansOf(ctx context.Context, box roster.Box) (int, error) {
 	said, err := rp.askHealth(ctx, box)
 	if refused(err) {
 		return 0, object.Refuse(object.NotNow, "%s can't yet say which last copies it has (%v); try again, or give them up with --force", box, err)
+	}
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if co := rp.coHolders[box]; err != nil && co != nil {
+		said = co.said
 	}
 	return int(said.Orphans), nil
 }

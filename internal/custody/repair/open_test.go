@@ -1,0 +1,86 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
+)
+
+// countOrphanOfSilentBox gives a box an orphan, and has its last copies counted once it has died. Nobody probes it unless it shares some versions.
+func countOrphanOfSilentBox(t *testing.T, shared int) (last int) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(shared, 2000)
+		fork := n.Fork()
+		fork.SetLeader(false)
+		n.Publish(1, 2000)
+		n.Follow(fork, n.Names()...)
+		time.Sleep(2 * deadline)
+		n.Crash("s1-0")
+		var err error
+		last, err = n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	return last
+}
+
+func TestTheOrphansThatASilentBoxLastToldOfCountAsLastCopies(t *testing.T) {
+	if last := countOrphanOfSilentBox(t, 1); last != 1 {
+		t.Errorf("it has %d last copies", last)
+	}
+}
+
+func TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies(t *testing.T) {
+	var symptom error
+	if countOrphanOfSilentBox(t, 0) == 0 {
+		symptom = errors.New("it would be revoked without --force")
+	}
+	knownbug.Expect(t, "revoking-a-silent-box-misses-its-orphans", symptom)
+}
+
+func TestAStandInThatSaysForEverThatItIsStillFetchingIsReplaced(t *testing.T) {
+	var symptom error
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 2000, "s0-0", "s1-0", "s2-0")[0]
+		n.Crash("s3-0")
+		n.Crash("s3-1")
+		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}}) // the only box in a third site
+		n.Crash("s1-0")
+		time.Sleep(10 * deadline)
+		if !slices.Contains(n.Log.Names(rec), "s1-1") && len(n.Holding(rec)) == custody.FloorBoxes {
+			t.Fatal("no box was asked to stand in")
+		}
+		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
+			symptom = fmt.Errorf("after ten minutes it is only on %v", holders)
+		}
+		if symptom != nil && belowFloor(n, "s0-0") != 1 {
+			t.Error("it is not shown as short")
+		}
+	})
+	knownbug.Expect(t, "stolen-stand-in-is-always-still-fetching", symptom)
+}
+
+func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *testing.T) {
+	var symptom error
+	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(20, 2000)
+		n.Blind("s1-0")
+		before := n.Box("s1-0").Floor.Count()
+		newer := n.Publish(20, 2000)
+		unaccounted := int64(n.Box("s1-0").Floor.Count() - before)
+		time.Sleep(5 * deadline)
+		expectFloors(n, newer, "s1-0")
+		if made := adopted(n, n.Names()...); made > unaccounted {
+			symptom = fmt.Errorf("it can't account for %d copies, and %d were made", unaccounted, made)
+		}
+	})
+	knownbug.Expect(t, "lagging-box-is-stood-in-for-wholly", symptom)
+}
