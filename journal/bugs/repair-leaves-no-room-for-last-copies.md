@@ -2,10 +2,17 @@
 
 **Found by** an audit of changed tests.
 
-**Showed.** Once the repair of one dead box has used the reserve, a version that then loses two holders may find no room for a second copy.
+**Showed.** Once the repair of one dead box has used the reserve, a version that then loses two holders may find no room for a second copy. Publishes went on meanwhile, since dead boxes counted as room.
 
-**Cause.** Only a disk that is much smaller than a copyset's holders keeps a tenth for last copies.
+**Cause.** Only a disk that is much smaller than a copyset's holders kept a tenth for last copies, and copysets moved only whole.
 
-**Open.** Nothing was tried. To keep a tenth of every disk would leave a full network short after one box's death, unless publishes also stopped that much sooner.
+**Open.** Three parts are mended. Silent boxes count as no room, so publishes get 503 before they take the next repair's. If not all third copies fit, they leave a tenth of every disk.
+Last copies go one by one into room that no whole copyset fits.
 
-**Test.** `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize`, in `internal/custody/rules`, is expected to fail.
+A repair that fits may still fill the disks. Keeping the tenth then too was tried: a full network stayed short for good after one death, which breaks the promise of repair.
+The same bytes can't serve both, and a larger reserve only moves the edge by one death, since no third copy may be deleted.
+
+**Test.** `TestADeadBoxCountsAsNoRoom`, `TestThirdCopiesLeaveRoomForLastOnesWhenNotAllOfThemFit` and `TestLastCopiesGoToASmallDiskOneByOneIfTheirCopysetIsLargerThanIt` pass.
+`TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` is expected to fail.
+
+**Cost.** A nearly full network refuses publishes while a box is down.
