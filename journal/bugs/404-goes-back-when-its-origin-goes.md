@@ -6,8 +6,9 @@
 
 **Cause.** A 404 has at least the position of the last change to how queries are kept, but only reads of a bucket with an origin applied that.
 
-**Fix.** Reads of a bucket that once had an origin apply it too.
+**Fix.** Reads of a bucket that once had an origin apply it too. With only that, the reader of such a 404 seemed to have had the query's older answer, and was given it next.
+So where the key has no answer, every reader gets the query's.
 
-**Test.** `TestA404IsNoOlderOnceItsOriginIsTakenAway` in `internal/read/origin`.
+**Test.** `TestA404IsNoOlderOnceItsOriginIsTakenAway` and `TestWhichRecordAnswersAQueryOnceTheOriginIsGone` in `internal/read/origin`.
 
 **Cost.** A read looks up its bucket's settings twice more.

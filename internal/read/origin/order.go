@@ -86,13 +86,16 @@ func (r *Reader) unbackedQuestion(q *api.Query) question {
 
 func (r *Reader) nameLastSeen(q *api.Query, bucket *object.Bucket) object.Name {
 	seen := max(q.MinVersion, q.MinPosition)
-	if seen == 0 || q.Asked.Name != q.Name || bucket.QueriesSince == 0 {
+	if q.Asked.Name != q.Name || bucket.QueriesSince == 0 {
 		return q.Name
 	}
 	name := q.Name.WithQuery(targetOf(bucket, q.Name.Key(), q.Asked.Path, q.Asked.Query))
 	own, _ := r.cfg.Ledger.Newest(name)
 	plain, _ := r.cfg.Ledger.Newest(q.Name)
-	if own.Version > seen || own.Version <= plain.Version {
+	isOverruled := plain.Version != 0 && plain.Origin == nil // even if a fetch that was under way has been recorded since
+	// The key's 404 would be dated after the query's answer, which its reader might then seem to have had.
+	keyWillDo := own.Version > seen && plain.Version != 0 && !plain.Deleted
+	if isOverruled || keyWillDo || own.Version <= plain.Version {
 		return q.Name
 	}
 	return name
