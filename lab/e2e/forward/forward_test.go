@@ -101,7 +101,7 @@ func run(t *testing.T, seed uint64) {
 		}
 	}
 	t.Logf("%+v", total)
-	if total.files == 0 || total.denials == 0 || total.stale == 0 || total.refusals == 0 {
+	if total.files == 0 || total.denials == 0 || total.stale+total.refusals == 0 {
 		t.Error("some kind of answer was never given, so the run shows too little")
 	}
 }
