@@ -73,10 +73,9 @@ func TestAPublicAnswerIsReusedAsASharedCacheWould(t *testing.T) {
 		a := n.get("north-0", call(public, "env,TIDEWATER_SITE"))
 		return a.status == http.StatusOK && a.header.Get("Tidewater-Stale") == ""
 	})
-	var atKiosk answer
 	n.eventually("the kiosk has compiled any copy of its own", func() bool {
-		atKiosk = n.get("kiosk-0", call(public, "env,TIDEWATER_SITE"))
-		return !strings.Contains(atKiosk.body, "still being compiled")
+		a := n.get("kiosk-0", "app/script.wasm")
+		return a.status == http.StatusOK && a.header.Get("Tidewater-Stale") == ""
 	})
-	n.expect(atKiosk, http.StatusOK, "kiosk")
+	n.expect(n.get("kiosk-0", call(public, "env,TIDEWATER_SITE")), http.StatusOK, "kiosk")
 }

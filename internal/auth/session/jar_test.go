@@ -25,7 +25,7 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 		"is a browser":             {isChromium: true},
 	} {
 		for seed := range uint64(6) {
-			if r := try(kind{client: c, atOnce: 1, sentBytes: 2250, keptBytes: 2250}, seed); r.fault != nil {
+			if r := try(kind{client: c, atOnce: 1, sentBytes: 2100, keptBytes: 2100}, seed); r.fault != nil {
 				t.Errorf("one that %s, with seed %d: %v", name, seed, r.fault)
 			}
 		}

@@ -7,26 +7,27 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
+func TestAClientIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
 	const newest = 989 // just before what the recovery gives up
-	burst := func(c *client, names object.Version) {
+	burst := func(c *client, names int) {
 		var flying []func()
-		for i := range names {
+		for i := range object.Version(names) {
 			flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), newest-i))
 		}
 		for _, arrive := range flying {
 			arrive()
 		}
 	}
-	for way, read := range map[string]func(*client){
-		"a first burst nearly fills its jar": func(c *client) { burst(c, 130) },
-		"the site has cookies of its own": func(c *client) {
-			for i := range 60 {
+	for way, read := range map[string]func(c *client, room int){
+		"a first burst nearly fills its jar": burst,
+		"the site has cookies of its own": func(c *client, room int) {
+			own := room * 6 / 13
+			for i := range own {
 				c.take(fmt.Sprint("own", i, "=1"))
 			}
-			burst(c, 70)
+			burst(c, room-own)
 		},
-		"it sends back only the last answer's cookies": func(c *client) {
+		"it sends back only the last answer's cookies": func(c *client, _ int) {
 			for i := range object.Version(3) {
 				arrive := c.ask(object.Name(fmt.Sprint("b/", i)), newest-i)
 				c.cookies = nil
@@ -34,16 +35,19 @@ func TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(way, func(t *testing.T) {
-			c := &client{isChromium: true, history: ledger{position: 1200}}
-			read(c)
-			if bound := c.bound("other/name"); bound != 0 {
-				t.Errorf("it is held to %d for a name that it has never read", bound)
-			}
-			c.history = recovered(0)
-			if jar := c.jar(); jar.IsFull() || c.minVersion("other/name") != 0 {
-				t.Error("a box that is cut off, or has been recovered, would refuse it")
-			}
-		})
+		// A jar with no browser's name may keep only 50, and a first burst leaves no sign of what it has dropped.
+		for isBrowser, room := range map[bool]int{true: 130, false: 40} {
+			t.Run(fmt.Sprint(way, ", of ", room), func(t *testing.T) {
+				c := &client{isChromium: isBrowser, history: ledger{position: 1200}}
+				read(c, room)
+				if bound := c.bound("other/name"); bound != 0 {
+					t.Errorf("it is held to %d for a name that it has never read", bound)
+				}
+				c.history = recovered(0)
+				if jar := c.jar(); jar.IsFull() || c.minVersion("other/name") != 0 {
+					t.Error("a box that is cut off, or has been recovered, would refuse it")
+				}
+			})
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/object"
 )
@@ -19,14 +20,19 @@ func (k *keepers) Withheld(_ context.Context, versions []object.Version) map[obj
 	return map[object.Version]bool{versions[0]: k.areDenied.Load()}
 }
 
-func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
-	trusted := new(keepers)
-	r := newRig(t, func(cfg *s3.Config) { cfg.Keepers = trusted })
+// uploadOnePart gives the request that completes the upload.
+func (r rig) uploadOnePart() *sdk.CompleteMultipartUploadInput {
 	key := new("clip")
 	id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key})).UploadId
 	part := types.CompletedPart{PartNumber: new(int32(1))}
 	part.ETag = must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: part.PartNumber, Body: strings.NewReader("upload")})).ETag
-	completion := &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
+	return &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
+}
+
+func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
+	trusted := new(keepers)
+	r := newRig(t, func(cfg *s3.Config) { cfg.Keepers = trusted })
+	completion := r.uploadOnePart()
 	first := must(r.CompleteMultipartUpload(r.ctx, completion)) // which leaves only the record, as another box would have
 
 	trusted.areDenied.Store(true)
@@ -34,5 +40,37 @@ func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
 	trusted.areDenied.Store(false)
 	if again := must(r.CompleteMultipartUpload(r.ctx, completion)); *again.VersionId != *first.VersionId {
 		t.Errorf("one upload made versions %s and %s", *first.VersionId, *again.VersionId)
+	}
+}
+
+// A withholder records each publish, and gives no keeper its bytes.
+type withholder struct {
+	api.Publisher
+	publishes atomic.Int32
+}
+
+func (w *withholder) Publish(ctx context.Context, u api.Upload) (object.Record, error) {
+	w.publishes.Add(1)
+	rec := must(w.Publisher.Publish(ctx, u))
+	return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}
+}
+
+func TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForAKeeperAndPublishesOnce(t *testing.T) {
+	trusted := new(keepers)
+	trusted.areDenied.Store(true)
+	holders := new(withholder)
+	r := newRig(t, func(cfg *s3.Config) {
+		cfg.Keepers = trusted
+		holders.Publisher = cfg.Publisher
+		cfg.Publisher = holders
+	})
+	completion := r.uploadOnePart()
+	for range 2 {
+		r.refused("ServiceUnavailable")(r.CompleteMultipartUpload(r.ctx, completion))
+	}
+	trusted.areDenied.Store(false)
+	must(r.CompleteMultipartUpload(r.ctx, completion))
+	if holders.publishes.Load() != 1 {
+		t.Errorf("one upload was published %d times", holders.publishes.Load())
 	}
 }

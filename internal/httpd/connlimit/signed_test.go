@@ -44,3 +44,28 @@ func TestStalledSignedReadsKeepHalfOfAPortAgainstStrangersAndNoMore(t *testing.T
 		})
 	}
 }
+
+func TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace(t *testing.T) {
+	const room = 10
+	const each = 1000
+	synctest.Test(t, func(t *testing.T) {
+		c := New(Limits{Connections: room, Bytes: 1 << 30})
+		read := func(signatures int) *Slot {
+			s := slot(c, each)
+			s.Begin(false)
+			s.Sign(signatures)
+			return s
+		}
+		download := read(1)
+		for range 100 * room {
+			time.Sleep(100 * time.Millisecond)
+			download.Moved(each)
+			rider := read(0)
+			read(1)
+			if rider.Kept.Err() != nil || download.Kept.Err() != nil {
+				t.Fatalf("the rider has %v, and the download %v", rider.Kept.Err(), download.Kept.Err())
+			}
+			rider.End()
+		}
+	})
+}

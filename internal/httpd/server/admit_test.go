@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/sys/cpuwait"
 )
 
 // aCrowd is a frontend that gives each connection one answer in each round of the scheduler, as a starved box does.
@@ -33,6 +35,19 @@ type aCrowd struct {
 
 // crowdPatience is long, since a crowd's own work shares the port's one thread. Fairness is judged by a count of answers.
 const crowdPatience = 5 * time.Minute
+
+// startOwnClock gives a function that fails the test if it has taken over limit, less any time in which other programs had its cores.
+func startOwnClock(t *testing.T, limit time.Duration) (check func()) {
+	began := time.Now()
+	_, waitedBefore := cpuwait.Of(os.Getpid())
+	return func() {
+		_, waited := cpuwait.Of(os.Getpid())
+		took := time.Since(began) - (waited - waitedBefore)
+		if took > limit {
+			t.Errorf("the last rider was heard only after %v", took)
+		}
+	}
+}
 
 func (c *aCrowd) Takes(string) bool { return true }
 
@@ -80,6 +95,7 @@ func TestRidersWhoKeepAskingDoNotShutNewcomersOut(t *testing.T) {
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()
 	t.Cleanup(func() { <-stopped })
 
+	defer startOwnClock(t, headerTimeout)()
 	if answers := <-crowd.allHeard; answers > fairAnswers {
 		t.Errorf("the last of %d riders was heard only after %d answers to the others", riders, answers)
 	}
@@ -114,6 +130,7 @@ func TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut(t *testing.T) {
 	go func() { stopped <- s.Serve(t.Context(), crowd) }()
 	t.Cleanup(func() { <-stopped })
 
+	defer startOwnClock(t, 2*headerTimeout)()
 	select {
 	case answers := <-crowd.allHeard:
 		if answers > fairAnswers {

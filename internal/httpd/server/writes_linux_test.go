@@ -279,15 +279,31 @@ func fill(conn net.Conn) {
 }
 
 func TestAWriteWhoseClientsLeavingLiesBehindUnreadBytesUndoesNoLaterOne(t *testing.T) {
-	b := newOneName(t, nil).serve()
-	conn := b.dial()
-	io.WriteString(conn, putOf("1?slow")+largePut)
-	<-b.slowed
-	fill(conn)
-	conn.(*net.TCPConn).CloseWrite()
-	b.confirm(b.dial(), 3)
-	close(b.letGo)
-	b.expect(2, 3)
+	sendSome := func(conn net.Conn) { io.WriteString(conn, strings.Repeat("x", 20_000)) }
+	for name, c := range map[string]struct {
+		send        func(net.Conn)
+		windowBytes int
+	}{
+		"a whole window":                  {send: fill},
+		"20 KB that have come":            {send: sendSome},
+		"20 KB that a small window stops": {send: sendSome, windowBytes: 4096},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newOneName(t, nil)
+			if c.windowBytes != 0 {
+				raw, _ := b.port.listener.SyscallConn()
+				raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, c.windowBytes) })
+			}
+			conn := b.serve().dial()
+			io.WriteString(conn, putOf("1?slow")+largePut)
+			<-b.slowed
+			c.send(conn)
+			conn.(*net.TCPConn).CloseWrite()
+			b.confirm(b.dial(), 3)
+			close(b.letGo)
+			b.expect(2, 3)
+		})
+	}
 }
 
 func TestAWriteWhoseClientHasSentItsNextAndWaitsTakesEffect(t *testing.T) {

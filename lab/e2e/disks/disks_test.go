@@ -2,7 +2,6 @@
 package disks
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -143,13 +142,29 @@ func TestABoxThatCannotRecordTheLedgerServesNothingOld(t *testing.T) {
 				disk.Fill()
 				harness.Within(t, repairedIn, "no demand copy is left", func() error { return shows(b, `disk_used_bytes{kind="demand"} 0`) })
 			}
-			harness.Within(t, repairedIn, "it is not ready", func() error {
+			squeeze := func() {
 				if !readOnly {
 					disk.Fill() // whatever the box has freed
 				}
 				outgrowBlock(n.Boxes[0])
-				unready := harness.Do(http.MethodGet, b.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable)
-				return cmp.Or(unready, b.Get(old.Name).Refuses(http.StatusServiceUnavailable)) // a voter serves until its reserve has gone
+			}
+			harness.Within(t, repairedIn, "it is not ready", func() error {
+				squeeze()
+				return harness.Do(http.MethodGet, b.AdminURL+"/readyz", nil).Has(http.StatusServiceUnavailable)
+			})
+			// A voter records the ledger until its reserve has gone. Until then it must serve each new version.
+			harness.Within(t, repairedIn, "it refuses reads", func() error {
+				next := n.Boxes[0].Publish(old.Name, []byte(time.Now().String()))
+				var answer harness.Answer
+				harness.Within(t, harness.VisibleIn, "it serves nothing old", func() error {
+					answer = b.Get(old.Name)
+					if answer.Status == http.StatusServiceUnavailable {
+						return nil
+					}
+					return answer.Is(next)
+				})
+				squeeze()
+				return answer.Refuses(http.StatusServiceUnavailable)
 			})
 			current := n.Boxes[0].Publish(old.Name, []byte("bisque"))
 			harness.Must(t, n.Boxes[0].Delete(deleted.Name).Has(http.StatusNoContent))

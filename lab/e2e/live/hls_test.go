@@ -16,6 +16,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"harborline.example/tidewater/internal/sys/cpuwait"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/lab/harness"
 )
@@ -31,6 +32,8 @@ const (
 	partedSegments = 3
 	streamTime     = 90 * time.Second
 	watchTime      = 10 * time.Second
+	// maxSpells of watchTime fit in what is left of the stream after a slow start.
+	maxSpells = 3
 )
 
 const page = `<!doctype html><video muted autoplay></video><script src="hls.js"></script>
@@ -188,6 +191,25 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 		}
 		return nil
 	})
+	// A spell in which other programs had the cores says nothing of the boxes' speed. Any other is final.
+	for range maxSpells {
+		wasStarved := watchCores(n.Boxes)
+		if watchSpell(t, look) {
+			return
+		}
+		if !wasStarved(t) {
+			t.Fatal("the stream did not play steadily under 2 s behind")
+		}
+	}
+	const reason = "the stream played, but the cores were too busy throughout for its delay to be judged"
+	if os.Getenv("CI") == "true" {
+		t.Fatal(reason)
+	}
+	t.Skip(reason)
+}
+
+// watchSpell reports whether the stream plays steadily, under 2 s behind. It must use blocking reloads in any case.
+func watchSpell(t *testing.T, look func() playback) bool {
 	first := look()
 	var behindMs []int64
 	for began := time.Now(); time.Since(began) < watchTime; time.Sleep(partTime) {
@@ -198,8 +220,27 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 	median := behindMs[len(behindMs)/2]
 	t.Logf("%d ms behind the encoder, and at worst %d; played %.1f s of %v, with %d blocking reloads",
 		median, slices.Max(behindMs), last.Played-first.Played, watchTime, last.Blocking-first.Blocking)
-	if median >= 2000 || last.Played-first.Played < 0.9*watchTime.Seconds() || last.Blocking == first.Blocking {
-		t.Error("the stream did not play steadily, by blocking reloads, under 2 s behind")
+	if last.Blocking == first.Blocking {
+		t.Fatal("the player made no blocking reload")
+	}
+	return median < 2000 && last.Played-first.Played >= 0.9*watchTime.Seconds()
+}
+
+// watchCores gives a function that reports whether the boxes have since waited for a core for longer than they have had one.
+func watchCores(boxes []*harness.Box) (wasStarved func(*testing.T) bool) {
+	sum := func() (ran, waited time.Duration) {
+		for _, b := range boxes {
+			running, ready := cpuwait.Of(b.PID)
+			ran += running
+			waited += ready
+		}
+		return ran, waited
+	}
+	ranBefore, waitedBefore := sum()
+	return func(t *testing.T) bool {
+		ran, waited := sum()
+		t.Logf("the boxes ran for %v, and waited for a core for %v", ran-ranBefore, waited-waitedBefore)
+		return waited-waitedBefore > ran-ranBefore
 	}
 }
 

@@ -45,8 +45,6 @@ type box struct {
 
 	// run is nil while the box is down.
 	run atomic.Pointer[run]
-	// overloadedAt is when a read last ended while its gate had a limit.
-	overloadedAt atomic.Pointer[time.Time]
 	// sentBefore is what its earlier runs sent. Only the scenario's goroutine uses it.
 	sentBefore sentByKind
 }

@@ -24,8 +24,6 @@ const (
 	usualPublishes = 2
 	// probesPerPublish boxes, with readers or without, are asked for each version as it falls due.
 	probesPerPublish = 2
-	// afterOverload is what a box has to answer the patient reads that it had shed. One whose time ends sooner can't be saved.
-	afterOverload = 2 * time.Second
 )
 
 var errDown = errors.New("the box is down")
@@ -95,25 +93,20 @@ func (w *world) read(first *box, o *named, clients *reader) {
 	w.tally.end(period, wait, w.promises.isLive(first, o, wait), err)
 }
 
-// askForDue is ask, and holds the box to what is due there. It may refuse that only in an overload, or in the moment after.
+// askForDue is ask, and holds the box to what is due there. It may refuse that only while it is overloaded.
 func (w *world) askForDue(ctx context.Context, b *box, o *named, q api.Query) (object.Version, error) {
 	due := w.promises.due(b, o)
 	served, err := w.ask(ctx, b, q)
-	overloaded := b.wasJustOverloaded()
-	excused := b.run.Load() == nil || err != nil && (q.MinVersion > due || overloaded)
+	excused := b.run.Load() == nil || err != nil && (q.MinVersion > due || b.isOverloaded())
 	if !excused {
 		w.promises.answered(b, o, due, served, err)
 	}
 	return served, err
 }
 
-// wasJustOverloaded reports whether the box's gate had a limit at the end of this read, or of one within afterOverload.
-func (b *box) wasJustOverloaded() bool {
-	if r := b.run.Load(); r != nil && r.delivery.Reader.Gate.Limited() {
-		b.overloadedAt.Store(new(time.Now()))
-	}
-	at := b.overloadedAt.Load()
-	return at != nil && time.Since(*at) <= afterOverload
+func (b *box) isOverloaded() bool {
+	r := b.run.Load()
+	return r != nil && r.delivery.Reader.Gate.Limited()
 }
 
 // ask reads an object from one box, and checks the answer.
