@@ -31,7 +31,7 @@ probably the CPU that handshakes take, though that was not profiled. To give the
 `TestRationedRequestsDoNotPileUpBehindTheGatesLock` in `internal/read/admission`. Each fails without its part. The fault test then passed four runs of four, in which riders gave up 1,623 to 2,192 times, as the crowd first came.
 
 **Since then** a port's room follows the box's memory, and a batch grows under TLS too, to a sixteenth of what is free (`TestRidersWhoKeepAskingDoNotShutTLSNewcomersOut`).
-A port whose riders take all its CPU [keeps newcomers out on purpose](../front-door.md#overload). That is a limit: to let them in is to serve fewer.
+A port whose riders take all its CPU [refuses the newcomers that it can't begin](full-port-leaves-newcomers-waiting.md).
 
 **Cost.** In such a crowd every rider now waits about 2 s for a refusal, where a fifth of them waited 0.4 s and the rest got nothing.
 

@@ -14,8 +14,12 @@ Sixty-four turns also ended them, but had held reads try again too often during 
 **Open.** The usual p99 is back in 30 s among 30 boxes, and **35 s** among 60. Each box is sent 18,000 reads, and a hit costs it about 2 ms, or a refusal at three boxes 3 ms.
 So the flood is at least 40 s of work, whatever the box does, and its clients wait 30 s for it. 150 boxes were not run again.
 
+Holding 16 shed reads in place of 512 was tried, to refuse sooner. Among 30 boxes the backlog ended no earlier, about 25 s after the flood, and twice as many reads ran out of time.
+It lies before the gate, in requests that have yet to be read, and a box can't refuse one without reading it. A few reads that come just after the flood still wait behind it, for up to 25 s.
+The judge now excuses a refusal only while the gate has a limit. Both of those runs broke no promise by it.
+
 **Test.** `TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded` in `internal/read/delivery` fails without the fix. `TestKnownIssueStarvedBoxesGetOverAFloodInTime` in `lab/scale` is expected to fail.
-It takes 24 GB and some minutes, so it runs only with `-large`.
+It excuses only a recovery in 35 or 40 s. It takes 9 GB and some minutes, so it runs only with `-large`.
 
 **Cost.** At most one more try for a patient read.
 

@@ -17,4 +17,5 @@ Before the fix, on a real box, 20 signed downloads ran for 15 s while strangers 
 
 **Test.** `TestAStrangerDoesNotEvictASignedDownload` in `internal/frontend/s3` is the deleted test, which now must pass. `TestStalledSignedReadsKeepHalfOfAPortAgainstStrangersAndNoMore` has the bound.
 
-**Cost.** Signed reads that stall can keep half of a port, until their minute runs out.
+**Cost.** Signed reads that stall can keep half of a port, until their minute runs out. No shorter time would end that: one link may be a whole audience's, and whoever has it can
+read slowly, or connect again. Riders have the other half, and beyond their own the stalled ones go first (`TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace`).

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +18,7 @@ import (
 )
 
 // A link joins two sites, and can be broken while both still reach all the rest, as when one tunnel is down.
-// The network's own cuts can't do that, so the sites' boxes dial through this on their way to its proxies.
+// The network's own cuts can't do that, so the sites' boxes dial through this on their way to its proxies. On packet links their machines drop the packets.
 type link struct {
 	tr    *trial
 	sites [2]string
@@ -28,6 +29,12 @@ type link struct {
 // tap restarts the boxes of two sites, so that the link between them can be broken.
 func (tr *trial) tap(one, other string) *link {
 	l := &link{tr: tr, sites: [2]string{one, other}}
+	if l.isOfPackets() {
+		if tr.Routed != nil {
+			tr.t.Skip("sites behind NAT have no link between them")
+		}
+		return l
+	}
 	for i, site := range l.sites {
 		var beyond []string
 		for _, b := range tr.Site(l.sites[1-i]) {
@@ -35,9 +42,6 @@ func (tr *trial) tap(one, other string) *link {
 		}
 		for _, b := range tr.Site(site) {
 			at := slices.Index(b.Argv, "--proxy")
-			if at < 0 {
-				tr.t.Skip("on packet links the boxes dial through no proxy")
-			}
 			tr.kill(b)
 			b.Argv[at+1] = l.listen(b.Argv[at+1], beyond)
 			tr.revive(b)
@@ -45,6 +49,20 @@ func (tr *trial) tap(one, other string) *link {
 		}
 	}
 	return l
+}
+
+func (l *link) isOfPackets() bool { return !slices.Contains(l.tr.Boxes[0].Argv, "--proxy") }
+
+// filter runs an nftables script on each box's machine, for each address beyond the link.
+func (l *link) filter(script func(beyond netip.Addr) string) {
+	for i, site := range l.sites {
+		for _, b := range l.tr.Site(site) {
+			for _, other := range l.tr.Site(l.sites[1-i]) {
+				beyond := netip.MustParseAddrPort(flagOf(other, "--peer-listen")).Addr()
+				harness.Must(l.tr.t, b.OnMachine(exec.Command("nft", script(beyond)).Run))
+			}
+		}
+	}
 }
 
 // listen stands in front of a SOCKS proxy. Connections to the addresses beyond cross the link.
@@ -121,7 +139,15 @@ func (c crossing) Close() error {
 func (l *link) sever() (mend func()) {
 	l.tr.open(judge.Outage{What: "broken-link", Sites: l.sites[:1], Beyond: l.sites[1:]}, nil)
 	l.broken.Lock()
+	if l.isOfPackets() {
+		l.filter(func(beyond netip.Addr) string {
+			return "add table ip broken; add chain ip broken in { type filter hook input priority 0; }; add rule ip broken in ip saddr " + beyond.String() + " drop"
+		})
+	}
 	mend = sync.OnceFunc(func() {
+		if l.isOfPackets() {
+			l.filter(func(netip.Addr) string { return "flush table ip broken" })
+		}
 		l.broken.Unlock()
 		l.tr.end(nil)
 	})

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"flag"
@@ -44,10 +45,6 @@ const (
 	boxFiles  = 16_000
 )
 
-// Once took a box to 335 MB, where a quiet machine showed nothing. Off, since its busy loops starve every other test. Turn it on,
-// alone, after a change to the ports: journal/bugs/h2-unread-on-a-starved-box.md.
-var starved = flag.Bool("starved", false, "also attack a box that shares its cores with twice as many busy loops")
-
 // The script "attacks" runs lanes side by side, each on cores of its own.
 var (
 	lanes = flag.Int("lanes", 1, "divide the strangers' attacks into so many lanes")
@@ -64,6 +61,8 @@ type attack struct {
 	protocol string
 	// busyLoops is how many other processes take all the CPU that they can meanwhile.
 	busyLoops int
+	// machineMB is the box's memory, if that is not maxPeakMB.
+	machineMB int
 	// invited is sent once the box has widened the window of an HTTP/2 stream. Only that is read.
 	invited string
 }
@@ -127,10 +126,8 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 	}
 }
 
+// Its busy loops take every core, so it must not run in parallel.
 func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
-	if !*starved {
-		t.Skip("it takes every core: ask for it with -starved")
-	}
 	unread := h2Streams(100, "GET", "/app/menu", 0)
 	a := attack{protocol: "h2", connections: 200, text: func(int) string { return unread }, busyLoops: 2 * runtime.NumCPU()}
 	served, small := withstand(t, a, servicetest.Probe(t))
@@ -142,7 +139,17 @@ func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
 	}
 }
 
-// withstand reports whether 99 in 100 of each kind of rider were served, and whether the box stayed within maxPeakMB.
+// A port's room grows with the machine, and so would any error in its accounts, which the small machine's fixed reserve could hide.
+func TestStrangersKeepALargerBoxWithinItsMemory(t *testing.T) {
+	unread := h2Streams(100, "GET", "/app/film", 0)
+	a := attack{protocol: "h2", connections: 320, text: func(int) string { return unread }, machineMB: 4 * maxPeakMB}
+	served, small := withstand(t, a, servicetest.Probe(t))
+	if !served || !small {
+		t.Fail()
+	}
+}
+
+// withstand reports whether 99 in 100 of each kind of rider were served, and whether the box stayed within its machine's memory.
 func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	box := harness.Start(t, 3, 1).Boxes[0]
 	menu := box.Publish("app/menu", harness.Noise("menu", 2000))
@@ -150,7 +157,8 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
 	box.Kill()
-	box.Argv = slices.Concat([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles)}, onSmallMachine(t, maxPeakMB*1_000_000), box.Argv)
+	machineMB := cmp.Or(a.machineMB, maxPeakMB)
+	box.Argv = slices.Concat([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles)}, onSmallMachine(t, machineMB*1_000_000), box.Argv)
 	if a.protocol != "" {
 		useTLS(t, box)
 	}
@@ -234,7 +242,7 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 		}
 	}
 	t.Logf("%s and the test itself stalled at %v", report, stalls)
-	return served, peakKB*1024 <= maxPeakMB*1e6
+	return served, peakKB*1024 <= machineMB*1e6
 }
 
 // occupy holds one connection until the box ends it. It looks for that without reading.

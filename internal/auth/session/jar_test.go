@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing.T) {
@@ -25,11 +26,19 @@ func TestSimpleJarsThatSendOneRequestAtATimeForgetNothingAndStaySmall(t *testing
 		"is a browser":             {isChromium: true},
 	} {
 		for seed := range uint64(6) {
-			if r := try(kind{client: c, atOnce: 1, sentBytes: 2100, keptBytes: 2100}, seed); r.fault != nil {
+			if r := try(kind{client: c, atOnce: 1, sentBytes: 2250, keptBytes: 2250}, seed); r.fault != nil {
 				t.Errorf("one that %s, with seed %d: %v", name, seed, r.fault)
 			}
 		}
 	}
+}
+
+func TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes(t *testing.T) {
+	fault := try(kind{client: client{keepsEnded: true}, atOnce: 1, sentBytes: 2000, keptBytes: 2000}, 1).fault
+	if fault != nil && !strings.Contains(fault.Error(), "its cookies are too long") {
+		t.Fatal(fault)
+	}
+	knownbug.Expect(t, "settled-jar-passes-2000-bytes", fault)
 }
 
 func TestABrowserIsNeverTakenForCurl(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/object"
 )
@@ -137,7 +138,7 @@ func (x *Exchange) Refuse(status int) (isWhole bool) {
 	x.conn.Slot.Hold(handlerBytes)
 	defer x.conn.Slot.Hold(-handlerBytes)
 	w := &x.parts.response
-	http.Error(w, http.StatusText(status), status)
+	reply.Unreadable(w, status)
 	return w.finish()
 }
 

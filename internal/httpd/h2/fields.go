@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -69,6 +70,15 @@ func isLowerCaseToken(name string) bool {
 		}
 	}
 	return name != ""
+}
+
+func hasBadEscape(target string) bool {
+	if !strings.Contains(target, "%") {
+		return false
+	}
+	path, _, _ := strings.Cut(target, "?")
+	_, err := url.PathUnescape(path)
+	return err != nil
 }
 
 // describe fills in a request from its pseudo-headers, and reports whether it is well formed.

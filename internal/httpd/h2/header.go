@@ -141,6 +141,9 @@ func (c *conn) openLocked(s *stream) error {
 	case b.listBytes > maxListBytes:
 		s.refusal = http.StatusRequestHeaderFieldsTooLarge
 		s.Request.Head = b.method == http.MethodHead
+	case !b.isMalformed && hasBadEscape(b.path): // which a browser sends as it was typed
+		s.refusal = http.StatusBadRequest
+		s.Request.Head = b.method == http.MethodHead
 	case b.isMalformed || !b.describe(s.Request):
 		s.releaseLocked()
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}

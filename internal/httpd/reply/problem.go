@@ -87,6 +87,19 @@ func (p Prepared) Send(w http.ResponseWriter) {
 	p.body.send(w, status, problemType)
 }
 
+// LastAnswer is all of a "not now" in HTTP/1.1, for a connection whose request is not even parsed. Any page may read it.
+func LastAnswer(err error) string {
+	body := Prepare(err).body
+	return "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nConnection: close\r\nCache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\n" +
+		"Content-Type: " + problemType + "\r\nContent-Length: " + body.length + "\r\n\r\n" + string(body.text)
+}
+
+// Unreadable refuses a request that no frontend can be given.
+func Unreadable(w http.ResponseWriter, status int) {
+	const detail = "the request's target or headers are malformed, too long or not supported; a % in a path must be written as %25"
+	problem(status, detail).send(w, status, problemType)
+}
+
 // WrongMethod refuses a method that the path does not have.
 func WrongMethod(w http.ResponseWriter, allowed string) {
 	w.Header().Set("Allow", allowed)

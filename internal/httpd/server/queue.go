@@ -26,6 +26,8 @@ type queue struct {
 	silent    *lobby
 	shortcut  *shortcut
 	patient   chan pendingConn
+	// isOverdue may be nil.
+	isOverdue func(pendingConn) bool
 	// patientsTurn is set when the last to be begun was from the other line.
 	patientsTurn bool
 	peeked       [peekBytes]byte
@@ -84,7 +86,7 @@ func (q *queue) giveSlot(n *pendingConn) {
 	}
 }
 
-// setAside puts a connection in the lobby or in the patient line, if it belongs there. It closes one whose client has given up.
+// setAside puts a connection in the lobby or in the patient line, if it belongs there. It closes one whose client has given up, or is overdue.
 func (q *queue) setAside(n pendingConn) bool {
 	first, isSilent := peek(n.tcp, q.peeked[:])
 	if isSilent {
@@ -92,6 +94,10 @@ func (q *queue) setAside(n pendingConn) bool {
 	}
 	if time.Since(n.accepted) > staleTime && needsItsClient(first) && hasHungUp(n.tcp) {
 		n.slot.Close()
+		return true
+	}
+	if q.isOverdue != nil && q.isOverdue(n) && needsItsClient(first) && !saysItCanWait(first) {
+		turnAway(n, first)
 		return true
 	}
 	if !saysItCanWait(first) || len(q.patient) == cap(q.patient) {
@@ -116,7 +122,6 @@ func saysItCanWait(request []byte) bool {
 
 // needsItsClient reports whether a connection begins with a read or a TLS handshake. A write may outlive its client.
 func needsItsClient(first []byte) bool {
-	const handshakeRecord = "\x16\x03"
 	return bytes.HasPrefix(first, []byte("GET ")) || bytes.HasPrefix(first, []byte(handshakeRecord))
 }
 

@@ -24,14 +24,14 @@ const (
 	// refusingTime spans the gaps between a box's gusts of refusals.
 	refusingTime = 5 * time.Second
 	// The kernel's queue for a full port has fullBacklog places. Otherwise it has as many as the system allows.
-	fullBacklog  = 4 * leastBatch
+	fullBacklog  = 16 * leastBatch
 	usualBacklog = 1<<16 - 1
 )
 
 // rounds paces a port's newcomers. In one round, every connection that has something to say is heard once.
 //
-// A port that is full has no CPU to spare even for refusing: that costs as much as a small answer. So it goes on serving
-// the riders that it has, and leaves the kernel to drop the rest of a flood, which is free.
+// A port that is full has little CPU to spare even for refusing: that costs as much as a small answer. So it goes on serving
+// the riders that it has, refuses newcomers at a bounded rate, and leaves the kernel to drop the rest of a flood, which is free.
 type rounds struct {
 	*Server
 	// A byte from pipeIn to pipeOut waits in the runtime's poller behind every socket that was ready before it.

@@ -47,6 +47,7 @@ type Server struct {
 	limiter   *connlimit.Limiter
 	timeouts  exchange.Timeouts
 	slowRound time.Duration
+	lineTime  time.Duration
 	stacks    stack.Pool
 	// rounds is made by Serve.
 	rounds *rounds
@@ -83,6 +84,7 @@ func newServer(listener *net.TCPListener, addr net.Addr, limits connlimit.Limits
 		log:       log,
 		limiter:   connlimit.New(limits),
 		slowRound: slowRound,
+		lineTime:  lineTime,
 		timeouts:  exchange.Timeouts{Header: headerTimeout, Idle: idleTimeout, Stall: reply.StallTimeout},
 	}
 }
@@ -134,6 +136,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	multiplexer := h2.NewServer(port, &s.stacks)
 	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
 	waiting := newQueue(s.limiter, newcomers, silent, passing)
+	waiting.isOverdue = s.isOverdue
 	var admitting sync.WaitGroup
 	admitting.Go(func() {
 		s.admit(waiting, func(n pendingConn) { s.begin(n, port, multiplexer) })

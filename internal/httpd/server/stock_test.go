@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -112,6 +113,27 @@ func TestAnHTTP1ClientGetsWhatAStockServerWouldGiveIt(t *testing.T) {
 		got := strings.Join(transcript(t, s.Addr().String(), request), "\n")
 		if want := strings.Join(transcript(t, stock.Listener.Addr().String(), request), "\n"); got != want {
 			t.Errorf("%q got\n%s\nand from net/http\n%s", request, got, want)
+		}
+	}
+}
+
+func TestAPathWithABarePercentSignGetsAProblemInEitherProtocol(t *testing.T) {
+	donor := httptest.NewTLSServer(nil) // only for its certificate
+	defer donor.Close()
+	addr := start(t, 10, &tls.Config{Certificates: donor.TLS.Certificates})
+	for _, major := range []int{1, 2} {
+		transport := &http.Transport{ForceAttemptHTTP2: major == 2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+		request, _ := http.NewRequest(http.MethodGet, "https://"+addr, nil)
+		request.URL.Opaque = "/sale/50%"
+		answer, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Errorf("in HTTP/%d: %v", major, err)
+			continue
+		}
+		answer.Body.Close()
+		transport.CloseIdleConnections()
+		if answer.ProtoMajor != major || answer.StatusCode != http.StatusBadRequest || answer.Header.Get("Content-Type") != "application/problem+json" {
+			t.Errorf("in HTTP/%d it gets %v", major, answer)
 		}
 	}
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on its way.
 	targetLag = 100 * time.Millisecond
+	// Below idleLag, nothing is waiting for the CPU.
+	idleLag = targetLag / 5
 	// In a lasting overload, a read that has lain for over tooLate is refused.
 	tooLate = 2 * targetLag
 	// It is a flood when requests that lay in their sockets for longer than that outnumber prompt ones by floodReads,
@@ -36,7 +38,7 @@ const (
 	// A pause leaves a backlog that looks like a flood. So after a stall of at least pause, and for that long, up to
 	// pauseRoom reads may queue. A box with CPU to spare has served them by then.
 	pause     = time.Second
-	pauseRoom = 8 * maxWaiting
+	pauseRoom = 16 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
 	calmSpell = 2 * time.Second
 	// One miss in missShare never gives way, so that what has become popular still reaches the box.
@@ -246,7 +248,7 @@ func (g *Gate) givesWayLocked() bool {
 
 // noteLocked sets a limit as soon as a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
 func (g *Gate) noteLocked(unread time.Duration) {
-	if unread < targetLag/5 {
+	if unread < idleLag {
 		g.late = max(g.late-1, 0)
 	} else if unread > targetLag {
 		g.late = min(g.late+1, floodReads)
@@ -337,6 +339,8 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	case g.lagging && again:
 		g.limit = max(leastLimit, g.limit/2)
 	case g.lagging:
+	case g.waiting.Len() > g.limit && lag < idleLag && !g.Shedding(): // as after a pause, when those inside wait for other boxes
+		g.limit *= 2
 	case g.waiting.Len() > 0 || g.inside >= g.limit/2:
 		g.limit += g.limit / 4
 	case time.Since(g.lastFull) > calmSpell:

@@ -163,9 +163,31 @@ func afterAPause(t *testing.T, work, unread time.Duration) *Gate {
 }
 
 func TestTheReadsThatAPauseLeftAreQueuedAndNotRefused(t *testing.T) {
+	for _, each := range []time.Duration{50 * time.Millisecond, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			if shed := afterAPause(t, each, 0).Shed(); shed > 0 {
+				t.Errorf("a box with CPU to spare refused %d reads of %v", shed, each)
+			}
+		})
+	}
+}
+
+func TestAPauseMayLeaveThousandsOfQuickReadsAndNoneIsRefused(t *testing.T) {
+	const backlog = 6000
 	synctest.Test(t, func(t *testing.T) {
-		if shed := afterAPause(t, 50*time.Millisecond, 0).Shed(); shed > 0 {
-			t.Errorf("a box with CPU to spare refused %d reads", shed)
+		g := full(t)
+		for range backlog {
+			go func() {
+				if g.Enter(t.Context(), clipBytes) == nil {
+					g.Leave()
+				}
+			}()
+		}
+		synctest.Wait()
+		g.Leave()
+		synctest.Wait()
+		if g.Shed() > 0 {
+			t.Errorf("%d of %d were refused", g.Shed(), backlog)
 		}
 	})
 }

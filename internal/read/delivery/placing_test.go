@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -157,6 +158,25 @@ func TestAFullDiskKeepsWhatIsReadAgainAndMakesWayForTheFloor(t *testing.T) {
 }
 
 func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
+	if ahead, wasted, _ := fetchAheadOfRiders(t, 40*kb); ahead < 50 || wasted > ahead/4 {
+		t.Errorf("of the last 100, %d arrived before their readers, and %d that nobody read were fetched", ahead, wasted)
+	}
+}
+
+func TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads(t *testing.T) {
+	ahead, wasted, onChance := fetchAheadOfRiders(t, 2*kb)
+	if ahead < 50 {
+		t.Fatalf("of the last 100, only %d arrived before their readers", ahead)
+	}
+	var symptom error
+	if wasted+onChance > ahead/4 {
+		symptom = fmt.Errorf("%d were fetched, beside %d that were read", wasted+onChance, ahead)
+	}
+	knownbug.Expect(t, "small-objects-are-fetched-unread", symptom)
+}
+
+// fetchAheadOfRiders counts the objects that came before their readers, and those with none that came on news of them, or with no news.
+func fetchAheadOfRiders(t *testing.T, size int) (ahead, wasted, onChance int) {
 	l := line(7, 1)
 	l.diskBytes = 32 * mb
 	scenario(t, l, func(r *rig) {
@@ -164,13 +184,12 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 		r.get("f0", r.publish("old/1", 17*mb, "b0").Name)
 		r.get("f0", r.publish("old/2", 17*mb, "c0").Name)
 		// Riders from e arrive at f five seconds later and read the same things. Those from g never do.
-		var ahead, wasted int
 		var riding []object.Record
 		var idle []object.Record
 		var early []bool
 		for i := range 200 {
-			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), 40*kb, "a0")
-			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), 40*kb, "a0")
+			rider := r.publish(object.Name(fmt.Sprint("b/", i, "x")), size, "a0")
+			other := r.publish(object.Name(fmt.Sprint("b/", i, "y")), size, "a0")
 			riding = append(riding, rider)
 			idle = append(idle, other)
 		}
@@ -188,11 +207,12 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 			if i >= 105 && !early[i-5] && r.held("f", idle[i-5]) > 0 {
 				wasted++
 			}
-		}
-		if ahead < 50 || wasted > ahead/4 {
-			t.Errorf("of the last 100, %d arrived before their readers, and %d that nobody read were fetched", ahead, wasted)
+			if i >= 105 && early[i-5] {
+				onChance++
+			}
 		}
 	})
+	return ahead, wasted, onChance
 }
 
 func TestANewVersionGoesWhereTheOldWasRead(t *testing.T) {

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+)
+
+func TestAFullPortServesOrRefusesEachNewcomerAndKeepsNoneWaiting(t *testing.T) {
+	const (
+		riders   = 800
+		requests = 100
+		// As at a port that is not full. With nobody refused, each rider has had about 25.
+		fairAnswers = 10 * riders
+	)
+	donor := httptest.NewTLSServer(nil) // only for its certificate
+	defer donor.Close()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: donor.TLS.Certificates}} {
+		t.Run(name, func(t *testing.T) {
+			s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 2 * riders, Bytes: 1 << 30}, secure, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			// Every round is slow, and every wait long, however fast the machine.
+			s.slowRound = 0
+			s.lineTime = 0
+			s.timeouts.Header = crowdPatience
+			var waiting sync.WaitGroup
+			var refused atomic.Int64
+			for i := range riders {
+				conn := dial(t, s.Addr().String())
+				conn.SetDeadline(time.Now().Add(crowdPatience))
+				if secure != nil {
+					conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+				}
+				waiting.Go(func() {
+					io.WriteString(conn, strings.Repeat(get("/"+strconv.Itoa(i)), requests))
+					if isRefused(t, conn) {
+						refused.Add(1)
+					}
+				})
+			}
+			crowd := &aCrowd{riders: riders, allHeard: make(chan int, 1), heard: map[string]bool{}}
+			stopped := make(chan error)
+			go func() { stopped <- s.Serve(t.Context(), crowd) }()
+			t.Cleanup(func() { <-stopped })
+			waiting.Wait()
+
+			crowd.mu.Lock()
+			defer crowd.mu.Unlock()
+			if crowd.answers > fairAnswers || refused.Load() == 0 || len(crowd.heard) < leastBatch {
+				t.Errorf("%d riders were heard and %d refused, by the time of %d answers", len(crowd.heard), refused.Load(), crowd.answers)
+			}
+		})
+	}
+}
+
+// isRefused reads a connection's first answer, which must be a success or a well-formed refusal.
+func isRefused(t *testing.T, conn net.Conn) bool {
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		if !strings.Contains(err.Error(), "tls: internal error") {
+			t.Error(err)
+		}
+		return true
+	}
+	if answer.StatusCode == http.StatusOK {
+		return false
+	}
+	_, err = io.ReadAll(answer.Body)
+	if err != nil || answer.StatusCode != http.StatusServiceUnavailable || answer.Header.Get("Retry-After") == "" || answer.Header.Get("Content-Type") != "application/problem+json" {
+		t.Errorf("a refusal is %v, %v", answer, err)
+	}
+	return true
+}

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/read/admission"
+)
+
+const (
+	// lineTime is how long a newcomer waits at a full port before it is told to go elsewhere.
+	lineTime = 2 * time.Second
+	// fullLine newcomers may wait there. So it refuses at most a thousand a second, which takes a few hundredths of a core.
+	fullLine = 2048
+
+	handshakeRecord = "\x16\x03"
+	// internalErrorAlert is all that TLS can say without the work of a handshake.
+	internalErrorAlert = "\x15\x03\x03\x00\x02\x02\x50"
+)
+
+var notNow = reply.LastAnswer(admission.ErrShed)
+
+// isOverdue reports whether a full port has kept a newcomer waiting for too long.
+func (s *Server) isOverdue(n pendingConn) bool {
+	return s.rounds.isFull.Load() && time.Since(n.accepted) >= s.lineTime
+}
+
+// turnAway refuses a read or a handshake that has only been peeked at. Neither call can wait: those bytes have come, and nothing has been sent.
+func turnAway(n pendingConn, peeked []byte) {
+	answer := notNow
+	if bytes.HasPrefix(peeked, []byte(handshakeRecord)) {
+		answer = internalErrorAlert
+	}
+	_, _ = n.tcp.Read(peeked) // or closing would reset the connection
+	_, _ = n.tcp.Write([]byte(answer))
+	n.slot.Close()
+}
