@@ -9,4 +9,4 @@ It took a first burst of 130, or 70 beside 60 cookies of the site's own, or 190 
 
 **A limit.** That fix was undone, and the wrong answer came back. Now [a request with 140 cookies is held to the leader's position](../bounded-cookie.md), and no smaller one is. A jar that has dropped cookies is the jar of a browser that never had them, so no box can tell the two apart.
 
-**Test.** `TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, below 140 cookies.
+**Test.** `TestAClientIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, below 140 cookies.

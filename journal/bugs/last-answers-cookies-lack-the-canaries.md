@@ -8,4 +8,4 @@
 
 **Fix.** That fix was undone, for [a worse bug](ceiling-refuses-a-browser-that-saw-nothing-new.md), which has the cost.
 
-**Test.** `TestABrowserIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, which fails with that fix. On real boxes the script is served.
+**Test.** `TestAClientIsNotHeldBackOnNamesThatItHasNeverRead` in `internal/auth/session`, which fails with that fix. On real boxes the script is served.

@@ -67,12 +67,14 @@ type attack struct {
 	invited string
 }
 
+func sameText(text string) func(int) string { return func(int) string { return text } }
+
+func postText(service string, promised, sent int) func(int) string {
+	return sameText(fmt.Sprintf("POST /-/run/app/%s HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n%s", service, promised, strings.Repeat("x", sent)))
+}
+
 // Strangers have no token, and share their address with the riders.
 func TestStrangersDoNotStopTheRiders(t *testing.T) {
-	same := func(text string) func(int) string { return func(int) string { return text } }
-	post := func(service string, promised, sent int) func(int) string {
-		return same(fmt.Sprintf("POST /-/run/app/%s HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n%s", service, promised, strings.Repeat("x", sent)))
-	}
 	const future = " HTTP/1.1\r\nHost: box\r\nTidewater-Min-Version: 99999999999\r\nPrefer: wait=60\r\n"
 	var lines strings.Builder
 	for i := range 3500 {
@@ -87,31 +89,31 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 	const window = exchange.UnaskedBytes
 	rest := h2Body(1, 1<<20-window)
 	attacks := map[string]attack{
-		"waiting reads":                  {connections: 12_200, text: same("GET /app/menu" + future + "\r\n")},
-		"waiting reads outside the lane": {connections: 12_200, text: same("GET /app/menu" + future + "Connection: close\r\n\r\n")},
-		"waiting calls":                  {connections: 12_200, text: same("GET /-/run/app/probe.wasm" + future + "Connection: close\r\n\r\n")},
-		"connections that say nothing":   {connections: 12_200, text: same("")},
-		"32 idle posts":                  {connections: 32, text: post("none.wasm", 1<<20, 0)},
-		"4096 idle posts":                {connections: 4096, text: post("none.wasm", 100, 0)},
-		"large posts that trickle":       {connections: 100, text: post("probe.wasm", 8<<20, 7<<20), trickle: true},
-		"long headers that never end":    {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
-		"long lines that never end":      {connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + strings.Repeat("h: "+strings.Repeat("x", 120)+"\r\n", 250))},
-		"callers who do not read":        {connections: 60, text: same("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n")},
+		"waiting reads":                  {connections: 12_200, text: sameText("GET /app/menu" + future + "\r\n")},
+		"waiting reads outside the lane": {connections: 12_200, text: sameText("GET /app/menu" + future + "Connection: close\r\n\r\n")},
+		"waiting calls":                  {connections: 12_200, text: sameText("GET /-/run/app/probe.wasm" + future + "Connection: close\r\n\r\n")},
+		"connections that say nothing":   {connections: 12_200, text: sameText("")},
+		"32 idle posts":                  {connections: 32, text: postText("none.wasm", 1<<20, 0)},
+		"4096 idle posts":                {connections: 4096, text: postText("none.wasm", 100, 0)},
+		"large posts that trickle":       {connections: 100, text: postText("probe.wasm", 8<<20, 7<<20), trickle: true},
+		"long headers that never end":    {connections: 2000, text: sameText("GET /app/menu HTTP/1.1\r\n" + lines.String())},
+		"long lines that never end":      {connections: 2000, text: sameText("GET /app/menu HTTP/1.1\r\n" + strings.Repeat("h: "+strings.Repeat("x", 120)+"\r\n", 250))},
+		"callers who do not read":        {connections: 60, text: sameText("GET /-/run/app/probe.wasm/lump?4000000 HTTP/1.1\r\nHost: box\r\n\r\n")},
 		"readers who do not read":        {connections: 8000, text: film},
 
-		"TLS reads that wait":            {protocol: "http/1.1", connections: 4000, text: same("GET /app/menu" + future + "\r\n")},
+		"TLS reads that wait":            {protocol: "http/1.1", connections: 4000, text: sameText("GET /app/menu" + future + "\r\n")},
 		"TLS unread answers":             {protocol: "http/1.1", connections: 2000, text: film},
-		"TLS headers that never end":     {protocol: "http/1.1", connections: 2000, text: same("GET /app/menu HTTP/1.1\r\n" + lines.String())},
-		"HTTP2 headers that never end":   {protocol: "h2", connections: 2000, text: same(h2EndlessHeader())},
-		"HTTP2 reads that wait":          {protocol: "h2", connections: 122, text: same(waits)},
-		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: same(h2Streams(100, "GET", "/app/film", 0))},
-		"HTTP2 short unread answers":     {protocol: "h2", connections: 200, text: same(h2Streams(100, "GET", "/app/menu", 0))},
-		"HTTP2 unread refusals":          {protocol: "h2", connections: 200, text: same(h2Streams(250, "GET", "/app/menu", 0, "te", "x"))},
-		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window)), invited: rest},
-		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: same(h2Streams(1, "POST", "/-/run/app/probe.wasm", window, "tidewater-min-version", "99999999999", "prefer", "wait=60")), invited: rest},
-		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: same(h2Streams(1<<20/window, "HEAD", "/app/menu", window, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
-		"HTTP2 resets":                   {protocol: "h2", connections: 200, text: same(h2Resets(2500))},
-		"HTTP2 pings and settings":       {protocol: "h2", connections: 100, text: same(h2Preface() + strings.Repeat(h2Frame(h2Ping, 0, 0, make([]byte, 8))+h2Frame(h2Settings, 0, 0, nil), 50_000))},
+		"TLS headers that never end":     {protocol: "http/1.1", connections: 2000, text: sameText("GET /app/menu HTTP/1.1\r\n" + lines.String())},
+		"HTTP2 headers that never end":   {protocol: "h2", connections: 2000, text: sameText(h2EndlessHeader())},
+		"HTTP2 reads that wait":          {protocol: "h2", connections: 122, text: sameText(waits)},
+		"HTTP2 unread answers":           {protocol: "h2", connections: 80, text: sameText(h2Streams(100, "GET", "/app/film", 0))},
+		"HTTP2 short unread answers":     {protocol: "h2", connections: 200, text: sameText(h2Streams(100, "GET", "/app/menu", 0))},
+		"HTTP2 unread refusals":          {protocol: "h2", connections: 200, text: sameText(h2Streams(250, "GET", "/app/menu", 0, "te", "x"))},
+		"HTTP2 bodies that stop":         {protocol: "h2", connections: 400, text: sameText(h2Streams(1, "POST", "/-/run/app/probe.wasm", window)), invited: rest},
+		"HTTP2 bodies that wait":         {protocol: "h2", connections: 400, text: sameText(h2Streams(1, "POST", "/-/run/app/probe.wasm", window, "tidewater-min-version", "99999999999", "prefer", "wait=60")), invited: rest},
+		"HTTP2 bodies that nobody reads": {protocol: "h2", connections: 400, text: sameText(h2Streams(1<<20/window, "HEAD", "/app/menu", window, "tidewater-min-version", "99999999999", "prefer", "wait=60"))},
+		"HTTP2 resets":                   {protocol: "h2", connections: 200, text: sameText(h2Resets(2500))},
+		"HTTP2 pings and settings":       {protocol: "h2", connections: 100, text: sameText(h2Preface() + strings.Repeat(h2Frame(h2Ping, 0, 0, make([]byte, 8))+h2Frame(h2Settings, 0, 0, nil), 50_000))},
 	}
 	for i, name := range slices.Sorted(maps.Keys(attacks)) {
 		if i%*lanes != *lane {
@@ -141,8 +143,7 @@ func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
 
 // A port's room grows with the machine, and so would any error in its accounts, which the small machine's fixed reserve could hide.
 func TestStrangersKeepALargerBoxWithinItsMemory(t *testing.T) {
-	unread := h2Streams(100, "GET", "/app/film", 0)
-	a := attack{protocol: "h2", connections: 320, text: func(int) string { return unread }, machineMB: 4 * maxPeakMB}
+	a := attack{connections: 200, text: postText("probe.wasm", 8<<20, 7<<20), trickle: true, machineMB: 4 * maxPeakMB}
 	served, small := withstand(t, a, servicetest.Probe(t))
 	if !served || !small {
 		t.Fail()
@@ -229,6 +230,9 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	}
 	workers.Wait()
 
+	if a.machineMB != 0 && opened.Load() == int64(a.connections) {
+		t.Error("no stranger was evicted, so the port was never full")
+	}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", box.PID))
 	harness.Must(t, err)
 	peakKB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
