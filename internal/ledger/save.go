@@ -91,13 +91,13 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		answered := s.answered.Next()
 		saved, awaited := s.review(ctx, position, asked, roundBegan)
 		saved = append(saved, leader, s.net.Self().Box)
-		members := s.catalog.Roster()
-		if isFloor(members, saved) {
+		if s.suffice(saved) {
 			return s.checkOwn()
 		}
-		if !isFloor(members, append(saved, awaited...)) && askMore() {
+		if !s.suffice(append(saved, awaited...)) && askMore() {
 			continue
 		}
+		members := s.catalog.Roster()
 		if len(members.Members()) < floorBoxes || len(members.Sites()) < floorSites {
 			return ErrUnsaved
 		}

@@ -16,8 +16,8 @@ const (
 	floorSites = 2
 	// maxSavers is as many boxes as are asked about one write.
 	maxSavers = 3 * moreSavers
-	// saversPerSite is as many as a floor may need of one site.
-	saversPerSite = 2
+	// saversPerSite is as many as a floor may need of one site, and one that may lie.
+	saversPerSite = 3
 	// saverSites are looked at for them, which finds some in reach unless nearly all of the network is not.
 	saverSites = 32
 )
@@ -39,23 +39,39 @@ func isFloor(members *roster.Roster, boxes []roster.Box) bool {
 	return count >= floorBoxes && len(sites) >= floorSites
 }
 
+// suffice reports whether the word of some boxes, which may repeat, is enough to acknowledge an entry. Nothing proves a sync, and any
+// ordinary box may be stolen. So they must make a floor without any one of those, and as many must be trusted as make a majority of the voters.
+func (s *savers) suffice(boxes []roster.Box) bool {
+	members := s.catalog.Roster()
+	boxes = slices.Compact(slices.Sorted(slices.Values(boxes)))
+	trusted := 0
+	for i, box := range boxes {
+		m, _ := members.Lookup(box)
+		if m.Trusted {
+			trusted++
+		} else if box != s.net.Self().Box && !isFloor(members, slices.Concat(boxes[:i], boxes[i+1:])) {
+			return false
+		}
+	}
+	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && isFloor(members, boxes)
+}
+
 // first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one
 // to spare. If the voters are too few, the holders follow, which have just answered.
 func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
-	members := s.catalog.Roster()
 	have := []roster.Box{s.net.Self().Box, leader}
 	known := len(have)
 	for _, box := range s.nearestVoters() {
 		if slices.Contains(have, box) {
 			continue
 		}
-		wasEnough := isFloor(members, have)
+		wasEnough := s.suffice(have)
 		have = append(have, box)
 		if wasEnough {
 			break
 		}
 	}
-	if !isFloor(members, have) {
+	if !s.suffice(have) {
 		have = append(have, slices.DeleteFunc(slices.Clone(holders), func(box roster.Box) bool { return slices.Contains(have, box) })...)
 	}
 	return have[known:]
