@@ -85,6 +85,8 @@ type Config struct {
 	Seeds []roster.Member
 	// Wall reads the box's wall clock, which may be wrong. Nil means the machine's.
 	Wall func() time.Time
+	// Lag, if set, is how long work that is ready has lately waited to run.
+	Lag func() time.Duration
 	// Cramped, if set, reports whether the file system has less than Headroom left.
 	Cramped func() bool
 	// ShutOutOlderBuilds, if set, is called before any other box can learn from this one that the newest format has begun.
@@ -192,6 +194,7 @@ func Open(c Config) (*Ledger, error) {
 		Seeds:      c.Seeds,
 		Voting:     l.voter.Role,
 		RenewLease: l.voter.RenewLease,
+		Lag:        c.Lag,
 		Date:       l.date,
 		OnParting:  l.court.Summon,
 		Log:        c.Log,

@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 func TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle(t *testing.T) {
@@ -12,6 +15,7 @@ func TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle(t *tes
 		const span = 4 * time.Second
 		all := func(peer.Message) bool { return true }
 		time.Sleep(5 * time.Second)
+		n.growBudgets()
 		usual := n.pollsOfVoters(span, all)
 		for range 4 {
 			n.at(n.status().Leader).NoteLateness(time.Second) // simulated timers are never late
@@ -22,6 +26,49 @@ func TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle(t *tes
 		}
 		for _, box := range n.all[:8] {
 			n.require(n.at(box).confirm(1500 * time.Millisecond))
+		}
+	})
+}
+
+func TestAFloodOfConfirmationsCostsTheVotersLittleUntilTheyHaveShownThatTheyHaveTime(t *testing.T) {
+	simulate(t, shape{sites: 39, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+		all := func(peer.Message) bool { return true }
+		time.Sleep(5 * time.Second)
+		atFirst := n.pollsOfVoters(time.Second, all)
+		n.growBudgets()
+		if later := n.pollsOfVoters(time.Second, all); atFirst > later/2 {
+			n.Errorf("the voters were polled %d times in a flood's first second, and %d times in a later one", atFirst, later)
+		}
+	})
+}
+
+func TestAStolenParentCannotTellTheBoxesBelowItToRest(t *testing.T) {
+	const (
+		strainedKey = 50
+		restKey     = 51
+	)
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+		thief, victim := n.thiefAndVictim()
+		leader := n.status().Leader
+		n.kill(thief)
+		stolen := n.Add(n.members[thief])
+		defer n.Kill(thief)
+		wire.Handle(stolen, peer.KindLedgerPoll, func(ctx context.Context, _ roster.Member, poll fields) (fields, error) {
+			delete(poll, wantRenewalKey)
+			answer, err := wire.Ask[fields](ctx, stolen, leader, peer.KindLedgerPoll, peer.Urgent, poll)
+			if err == nil {
+				answer[strainedKey] = wire.Encode(true)
+				answer[restKey] = wire.Encode(10_000)
+			}
+			return answer, err
+		})
+		time.Sleep(10 * time.Second)
+		for range 10 {
+			if parent := n.at(victim).Status().Following; parent != thief {
+				n.Fatalf("%s follows %s", victim, parent)
+			}
+			n.require(n.at(victim).confirm(600 * time.Millisecond)) // which is time to ask a backup parent
+			time.Sleep(170 * time.Millisecond)
 		}
 	})
 }

@@ -174,6 +174,9 @@ func (f *Follower) notifySubscribers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if f.budget.isStrained(time.Now()) {
+			continue // a box whose parent has stopped finds out from its lease
+		}
 		f.mu.Lock()
 		f.forgetSubscribersLocked()
 		subscribers := maps.Clone(f.subscribers)

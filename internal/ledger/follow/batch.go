@@ -62,6 +62,9 @@ func (f *Follower) batchDelay() time.Duration {
 }
 
 func (f *Follower) batchDelayLocked() time.Duration {
+	if f.waiters == 0 && f.isParentStrainedLocked() {
+		return holdTime // so entries come with the lease's renewals, and cost no answer of their own
+	}
 	if f.waiters > 0 || !f.replica.Lease.Within(overdueAge) {
 		return 0
 	}
@@ -109,7 +112,7 @@ func (f *Follower) holdPoll(ctx context.Context, p poll, arrived time.Time) {
 	}
 	// Having no news is an answer too, so neither wait can fail.
 	_ = f.replica.Moved.Until(ctx, func() bool { return hasEntries() || renewed() })
-	due := arrived.Add(min(time.Duration(p.BatchMs)*time.Millisecond, maxBatchTime))
+	due := arrived.Add(min(time.Duration(p.BatchMs)*time.Millisecond, holdTime))
 	if time.Now().Before(due) && !renewed() {
 		gathering, cancel := context.WithDeadline(ctx, due)
 		defer cancel()

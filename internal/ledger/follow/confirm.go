@@ -20,20 +20,22 @@ const (
 )
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough
-// holds, or with ctx's error. It takes no ordinary box's word for that, and asks for a lease renewal to come early, unless the voters are strained.
+// holds, or with ctx's error. It takes no ordinary box's word for that, and asks for a lease renewal to come early, if the voters have time for that.
 func (f *Follower) Confirm(ctx context.Context, enough func() bool) error {
-	return f.confirm(ctx, f.replica.Moved, true, enough)
+	return f.confirm(ctx, f.replica.Moved, enough)
 }
 
 // confirm is Confirm for a caller that need only be woken by some signal.
-func (f *Follower) confirm(ctx context.Context, changes *replica.Signal, mayRest bool, enough func() bool) error {
+func (f *Follower) confirm(ctx context.Context, changes *replica.Signal, enough func() bool) error {
 	since := time.Now()
 	confirmed := func() bool { return !f.replica.Lease.Proven().Before(since) || enough() }
 	for {
-		if !mayRest || !f.strain.isResting() {
+		wait := f.restLeft()
+		if wait <= 0 {
 			f.joinRound("", poll{WantRenewal: true})
+			wait = roundRetry
 		}
-		attempt, cancel := context.WithTimeout(ctx, roundRetry)
+		attempt, cancel := context.WithTimeout(ctx, wait)
 		err := changes.Until(attempt, confirmed)
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -67,9 +69,12 @@ func (f *Follower) joinRound(asker roster.Box, p poll) *round {
 func (f *Follower) answerChallenge(ctx context.Context, asker roster.Box, p poll, arrived time.Time) proof.Proof {
 	if f.notary.trusted {
 		if p.WantRenewal {
-			_ = f.confirm(ctx, &f.replica.Lease.Renewed, false, func() bool { return false }) // the statement says how it went
+			_ = f.confirm(ctx, &f.replica.Lease.Renewed, func() bool { return false }) // the statement says how it went
 		}
 		return f.notary.sign(p.Challenge, arrived)
+	}
+	if p.WantRenewal && !sleep.For(ctx, f.restLeft()) {
+		return proof.Proof{} // the regular renewal has reached the asker by now
 	}
 	joined := f.joinRound(asker, p)
 	if joined == nil {

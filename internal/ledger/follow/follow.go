@@ -49,6 +49,8 @@ type Config struct {
 	Voting func() (fed, leading bool)
 	// RenewLease has the leader, if this box is it, confirm its lease now.
 	RenewLease func(context.Context)
+	// Lag, if set, is how long work that is ready has lately waited to run.
+	Lag func() time.Duration
 	// Date is the best that this box has, which may have been kept through a restart.
 	Date func() replica.Date
 	// OnParting is told of a box whose entries do not continue this one's. It must not block.
@@ -64,6 +66,7 @@ type Follower struct {
 	seeds      []roster.Member
 	voting     func() (fed, leading bool)
 	renewLease func(context.Context)
+	lag        func() time.Duration
 	date       func() replica.Date
 	onParting  func(roster.Box)
 	log        *slog.Logger
@@ -81,13 +84,18 @@ type Follower struct {
 	adverts     adverts
 	window      window
 	waits       roundWaits
-	strain      strain
+	budget      roundBudget
+	lagSampled  atomic.Int64 // when, by the notary's clock
 	wanted      wantedSeries
 
 	mu       sync.Mutex
 	upstream []roster.Box
 	// nextRound is nil until somebody joins it.
 	nextRound *round
+	// restUntil is when the trusted boxes next have time for this one's rounds.
+	restUntil time.Time
+	// strainedParent is the parent, if that is trusted and has said that it is strained.
+	strainedParent roster.Box
 	// unproven are the boxes whose word has outrun their proof, since the last challenge.
 	unproven []roster.Box
 	// challenged are those that have yet to answer one.
@@ -124,6 +132,7 @@ func New(c Config) *Follower {
 		seeds:       c.Seeds,
 		voting:      c.Voting,
 		renewLease:  c.RenewLease,
+		lag:         c.Lag,
 		date:        c.Date,
 		onParting:   c.OnParting,
 		log:         c.Log,
@@ -132,6 +141,7 @@ func New(c Config) *Follower {
 		roundWanted: make(chan struct{}, 1),
 		proofWanted: make(chan struct{}, 1),
 		notary:      newNotary(c.Replica, c.Net.Self().Trusted),
+		budget:      roundBudget{rate: firstRoundRate},
 		hurry:       make(chan struct{}, 1),
 		challenged:  map[roster.Box]bool{},
 		excluded:    map[roster.Box]time.Time{},

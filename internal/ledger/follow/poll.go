@@ -81,8 +81,9 @@ type answer struct {
 	Fetching bool `cbor:"20,keyasint,omitempty"`
 	// Crowded means that the box has children enough, and the asker should follow another if it can.
 	Crowded bool `cbor:"21,keyasint,omitempty"`
-	// Strained means that the box, or one above it, is short of time for rounds.
-	Strained bool `cbor:"50,keyasint,omitempty"`
+	// Strained means that the box is short of time for rounds, and RestMs is how long the asker must not ask for a renewal. Only a trusted box is believed.
+	Strained bool  `cbor:"50,keyasint,omitempty"`
+	RestMs   int64 `cbor:"51,keyasint,omitempty"`
 	// Furthest is a signed head beyond Run, for an asker that is late. It is this box's own, or one that it was shown and is catching
 	// up with. That goes only with entries, so that it can't be passed round for ever. Number 22 was the same with no signature.
 	Furthest signedHead `cbor:"30,keyasint,omitzero"`
@@ -110,12 +111,19 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	hold, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
 	a := answer{Crowded: crowded}
+	f.sampleLag()
+	if p.WantRenewal && f.notary.trusted && !from.Trusted { // a trusted box's writes wait for its rounds
+		rest, isGranted := f.budget.spend(arrived)
+		a.RestMs = rest.Milliseconds()
+		p.WantRenewal = isGranted
+	}
 	if p.challenges() {
 		a.Proof = f.answerChallenge(hold, from.Box, p, arrived)
 	} else if p.Hold {
 		f.holdPoll(hold, p, arrived)
 	}
 	f.vouch(&a, arrived)
+	a.Strained = f.budget.isStrained(time.Now())
 	a.Board = f.board.Digest()
 	if p.WantDate {
 		a.Date = f.tellDate()
@@ -141,7 +149,6 @@ func (f *Follower) vouch(a *answer, arrived time.Time) {
 	asOf := f.replica.Lease.AsOf()
 	if !proven.IsZero() && time.Since(asOf) < replica.LeaseTime {
 		a.Confirmed = true
-		a.Strained = f.strain.isSaid()
 		a.AfterMs = millisecondsAfter(arrived, asOf)
 		a.ProvenAfterMs = millisecondsAfter(arrived, proven)
 		if a.Proof.Seal == nil {
@@ -205,11 +212,11 @@ func (f *Follower) ask(ctx context.Context, box roster.Box, p poll, timeout time
 	f.board.Compare(box, a.Board)
 	r.position = a.Position
 	r.crowded = a.Crowded
-	if a.Strained && box == f.Parent() {
-		f.hearStrain()
-	}
 	member, _ := f.replica.Catalog.Roster().Lookup(box)
 	member.Box = box // a box with an empty disk has no roster
+	if member.Trusted {
+		f.heedBudget(box, a)
+	}
 	ahead := a.Confirmed || a.Position > p.Position
 	if ahead || a.Furthest.Mark.Position > p.Position {
 		f.noteNews(ahead)

@@ -74,7 +74,7 @@ func (f *Follower) probePeers(ctx context.Context) {
 }
 
 func (p *prober) untilNextRound() time.Duration {
-	if untilOverdue := overdueAge - time.Since(p.replica.Lease.AsOf()); untilOverdue > 0 {
+	if untilOverdue := p.patience() - time.Since(p.replica.Lease.AsOf()); untilOverdue > 0 {
 		return untilOverdue
 	}
 	if p.replica.Lease.Silence() < replica.RenewEvery {
@@ -85,7 +85,7 @@ func (p *prober) untilNextRound() time.Duration {
 
 // round visits the boxes that are worth asking now. It does not wait for their answers.
 func (p *prober) round(ctx context.Context, hurried bool) {
-	overdue := !p.replica.Lease.Within(overdueAge)
+	overdue := !p.replica.Lease.Within(p.patience())
 	if _, leading := p.voting(); leading && !overdue {
 		return
 	}

@@ -48,7 +48,6 @@ func (f *Follower) sendRounds(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		var gap time.Duration
 		parent := f.Parent()
 		if _, leading := f.voting(); leading {
 			f.renewLease(ctx)
@@ -60,12 +59,10 @@ func (f *Follower) sendRounds(ctx context.Context) {
 			case s.unhedged <- next:
 			default:
 			}
-			gap = s.waits.estimate(next.drawn) / roundsPerWait
-			sleep.OrWake(ctx, gap, next.answered)
+			sleep.OrWake(ctx, s.waits.estimate(next.drawn)/roundsPerWait, next.answered)
 		}
-		due := began.Add(max(roundGap, gap))
-		sleep.For(ctx, roundGap-time.Since(began))
-		f.NoteLateness(time.Since(due))
+		f.sampleLag()
+		sleep.For(ctx, f.budget.gap()-time.Since(began))
 	}
 }
 
@@ -97,7 +94,7 @@ func (s *roundSender) hedgeLateRounds(ctx context.Context) {
 			return
 		}
 		sleep.OrWake(ctx, roundRetry-time.Since(oldest.drawn), oldest.answered)
-		if oldest.isAnswered() || s.strain.isResting() {
+		if oldest.isAnswered() || s.restLeft() > 0 {
 			continue
 		}
 		rounds := []*round{oldest}
