@@ -29,7 +29,12 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64, fir
 		commands = append(commands, catalog.BeginFormat(catalog.NewestFormat, summary.Tick))
 	}
 	commands = append(commands, first...)
-	commands = append(commands, catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick, Member: self})
+	enrolment := catalog.Command{Op: catalog.OpEnrol, ID: catalog.NewRequestID(), Until: summary.Tick, Member: self}
+	listed, _ := r.Catalog.Roster().Lookup(self.Box)
+	if epoch > 0 && !listed.Draining && !r.Catalog.Removed(self.Box) {
+		enrolment.Op = catalog.OpAnnounce // which keeps the join token that a revocation must end
+	}
+	commands = append(commands, enrolment)
 	term := chain.FirstTerm(summary.Mark)
 	var entries []chain.Entry
 	for i, command := range commands {
