@@ -26,6 +26,11 @@ const (
 	handoverTime = leastInOffice + handoverEvery
 	// An heir has been heard within heirSilence, in which it should have answered twice.
 	heirSilence = 3 * replica.RenewEvery / 2
+	// A voter that was too slow to lead finds no fault with its heirs for forbearance. If they are slow too, the load goes with the lead.
+	forbearance = 2 * time.Minute
+	// A tick behind the others' disks counts for lagPerTick prompt ones. From slowDiskLag, which takes a second, a leader's disk is the slow one.
+	lagPerTick  = 8
+	slowDiskLag = 4 * lagPerTick
 )
 
 // A followerReport goes with each answer to a heartbeat, in two fields that Raft doesn't use there.
@@ -45,8 +50,13 @@ func (n *node) addReport(answer *raftpb.Message) {
 		}
 		remoteness += rtt
 	}
-	answer.Reject = n.voter.Net.Link(n.boxOf(answer.To)).Slow
+	answer.Reject = n.voter.Net.Link(n.boxOf(answer.To)).Slow && !n.voter.wasLatelyUnfit()
 	answer.RejectHint = uint64(remoteness)
+}
+
+func (v *Voter) wasLatelyUnfit() bool {
+	found := v.foundUnfit.Load()
+	return found != nil && time.Since(*found) < forbearance
 }
 
 func (n *node) noteReport(m raftpb.Message) {
@@ -63,6 +73,20 @@ func (n *node) timeLeader(leader uint64) {
 	}
 }
 
+// noteDiskLag runs at each of a leader's ticks. Every confirmation waits for its disk, so one that is slow alone must not lead.
+func (n *node) noteDiskLag() {
+	lead := n.leaderState
+	if n.isOutpaced() && n.awaitsDisk() {
+		lead.diskLag = min(lead.diskLag+lagPerTick, 2*slowDiskLag)
+	} else {
+		lead.diskLag = max(lead.diskLag-1, 0)
+	}
+}
+
+func (n *node) awaitsDisk() bool {
+	return n.saving.hasTaken(tickEvery) || n.applying.hasTaken(tickEvery)
+}
+
 // isUnfitToLead goes by this box's own word, or by that of most of the other voters. One of them alone may be the slow one.
 func (n *node) isUnfitToLead() bool {
 	others := 0
@@ -76,7 +100,8 @@ func (n *node) isUnfitToLead() bool {
 			complaints++
 		}
 	}
-	return 2*complaints > others || n.voter.Net.Link(n.voter.Net.Self().Box).Slow
+	hasSlowDisk := n.leaderState.diskLag >= slowDiskLag && !n.awaitsDisk() // one that has hung is for waitOutStall
+	return 2*complaints > others || hasSlowDisk || n.voter.Net.Link(n.voter.Net.Self().Box).Slow
 }
 
 // fitHeirs lists the voters that could lead at once, and would do it well.

@@ -34,6 +34,8 @@ type leaderState struct {
 	accepted []*proposal    // in the log's order
 	dating   dating
 	reports  map[uint64]followerReport // each seat's latest
+	// diskLag rises at each tick that finds it waiting for its disk while most voters are ahead, and falls at any other.
+	diskLag int
 	// handovers counts its attempts to hand over, the last of them at handedOver.
 	handovers  int
 	handedOver time.Time

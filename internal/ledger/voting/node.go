@@ -202,7 +202,9 @@ func (n *node) tick() error {
 		n.ledAt = time.Now()
 		n.leaderState.ticks++
 		n.leaderTick()
+		n.noteDiskLag()
 		if n.isUnfitToLead() {
+			n.voter.foundUnfit.Store(new(time.Now()))
 			n.handOver(n.fitHeirs(), "this box is slow, or is stopping")
 		}
 	case leader != raft.None:

@@ -29,11 +29,13 @@ const (
 // A member is a seat as the leader sees it.
 type member struct {
 	catalog.Seat
-	site     roster.Site
-	health   health
-	caughtUp bool
-	leads    bool
-	order    catalog.Op // to remove or revoke its box, if one is waiting for the seat to go
+	site   roster.Site
+	health health
+	// mayReturn is set for a dead seat that has been silent no longer than a short cut lasts.
+	mayReturn bool
+	caughtUp  bool
+	leads     bool
+	order     catalog.Op // to remove or revoke its box, if one is waiting for the seat to go
 }
 
 type action uint8
@@ -79,7 +81,7 @@ func plan(members []member, candidate roster.Site) (action, member) {
 		return dismiss, worst
 	case candidate != "" && replace:
 		return recruit, member{}
-	case worst.health == dead && len(voters) > MinVoters: // so that the rest can do without one more; it gets a new seat if it returns
+	case worst.health == dead && len(voters) > MinVoters && !isWorthAwaiting(voters, worst, ""): // so that the rest can do without one more; it gets a new seat if it returns
 		return dismiss, worst
 	default:
 		return rest, member{}
@@ -133,7 +135,37 @@ func weakest(voters []member, site roster.Site) (member, bool) {
 	worst := slices.MaxFunc(voters, func(a, b member) int {
 		return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(crowd[a.site], crowd[b.site]), compareBools(b.leads, a.leads))
 	})
-	return worst, worst.health != healthy || crowd[worst.site] > crowd[site]+1
+	isBetter := worst.health != healthy || crowd[worst.site] > crowd[site]+1
+	return worst, isBetter && !isWorthAwaiting(voters, worst, site)
+}
+
+// isWorthAwaiting reports whether a silent voter should keep its seat, rather than lose it to a box in some site, or to none.
+// It should if the ledger would then stop with any one site, and if meanwhile it can lose another voter anyway.
+func isWorthAwaiting(voters []member, silent member, site roster.Site) bool {
+	crowd := crowding(voters)
+	living := 0
+	for _, count := range crowd {
+		living += count
+	}
+	if !silent.mayReturn || living-1 <= len(voters)/2 {
+		return false
+	}
+	return outlastsAnySite(crowd, silent.site) && !outlastsAnySite(crowd, site)
+}
+
+// outlastsAnySite reports whether some sites' voters, with one more in a site unless that is empty, keep a majority whichever site they lose.
+func outlastsAnySite(crowd map[roster.Site]int, oneMore roster.Site) bool {
+	total := 0
+	most := 0
+	if oneMore != "" {
+		total = 1
+		most = crowd[oneMore] + 1
+	}
+	for _, count := range crowd {
+		total += count
+		most = max(most, count)
+	}
+	return total-most > total/2
 }
 
 // crowding counts each site's healthy seats.

@@ -20,26 +20,35 @@ const (
 	reviewSeatsSoon = tickEvery / 4
 	// A seat that is silent for deadAfter is replaced. A box that only restarts is back in its seat long before.
 	deadAfter = 8 * time.Second
+	// One that the ledger needs in order to outlast a site is given shortCutTime, in which a site's router can restart.
+	shortCutTime = 2 * time.Minute
 	// A learner that has not caught up in learnTime makes way for another.
 	learnTime = 30 * time.Second
 	// nearlyCaughtUp is as many entries as one message can close the gap by.
 	nearlyCaughtUp = 512
-	// A box that did not answer, or did not work out, is passed over for passOverTime.
+	// A box that did not answer, or did not work out, is passed over for passOverTime, or until the cut that hid it has healed.
 	passOverTime = 15 * time.Second
 	// candidatesAsked is how many candidates are asked at once.
 	candidatesAsked = 8
 )
 
+// A failure is when a box last let the leader down.
+type failure struct {
+	at time.Time
+	// asLearner means that it answered, was given a seat, and never caught up.
+	asLearner bool
+}
+
 // A reconfigurer is how the leader keeps the voters right: five of them, in different sites, all alive.
 type reconfigurer struct {
 	*node
-	passedOver map[roster.Box]time.Time
-	seen       map[uint64]time.Time // when each seat first came to this leader's notice
-	term       uint64
+	failed map[roster.Box]failure
+	seen   map[uint64]time.Time // when each seat first came to this leader's notice
+	term   uint64
 }
 
 func (n *node) reconfigurer(ctx context.Context) {
-	s := reconfigurer{node: n, passedOver: map[roster.Box]time.Time{}, seen: map[uint64]time.Time{}}
+	s := reconfigurer{node: n, failed: map[roster.Box]failure{}, seen: map[uint64]time.Time{}}
 	for ctx.Err() == nil {
 		reorganised := n.voter.Replica.Reorganised.Next()
 		ordered := n.voter.leavers.added.Next()
@@ -83,6 +92,7 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		change.NodeID = seat.ID
 		command.Seat = seat
 	case promote:
+		delete(s.failed, m.Box)
 		change.Type = raftpb.ConfChangeAddNode
 	case dismiss:
 		if m.leads {
@@ -90,7 +100,7 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 			return false
 		}
 		if m.health == dead {
-			s.passedOver[m.Box] = time.Now()
+			s.failed[m.Box] = failure{at: time.Now(), asLearner: m.Learner}
 		}
 		change.Type = raftpb.ConfChangeRemoveNode
 		command.Op = catalog.OpUnseat
@@ -143,13 +153,15 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 		m := member{Seat: seat, site: box.Site, leads: seat.ID == s.disk.id, order: s.voter.leavers.orderFor(seat.Box)}
 		m.caughtUp = matched[seat.ID] > 0 && matched[seat.ID]+nearlyCaughtUp >= uint64(summary.Mark.Position)
 		known := time.Since(s.seen[seat.ID])
-		silent := !m.leads && min(known, time.Since(heard[seat.ID])) > deadAfter
+		silence := min(known, time.Since(heard[seat.ID]))
+		silent := !m.leads && silence > deadAfter
 		slowLearner := seat.Learner && !m.caughtUp && known > learnTime
 		switch {
 		case !enrolled || !box.Trusted:
 			m.health = departed
 		case silent || slowLearner:
 			m.health = dead
+			m.mayReturn = silence < shortCutTime
 		case box.Draining:
 			m.health = draining
 		}
@@ -163,15 +175,25 @@ func (s *reconfigurer) candidates(members []member) []roster.Member {
 	if len(crowding(members)) == MaxVoters {
 		return nil
 	}
-	maps.DeleteFunc(s.passedOver, func(_ roster.Box, at time.Time) bool { return time.Since(at) > passOverTime })
 	all := s.voter.Replica.Catalog.Roster()
 	boxes := slices.DeleteFunc(trusted(all.Members()), func(box roster.Member) bool {
-		_, passedOver := s.passedOver[box.Box]
 		leaving := box.Draining || s.voter.leavers.orderFor(box.Box) != 0
-		return passedOver || leaving || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
+		return s.isPassedOver(box.Box) || leaving || slices.ContainsFunc(members, func(m member) bool { return m.Box == box.Box })
 	})
+	// Boxes that can't learn would otherwise take turns for ever, ahead of one that can.
+	untried := slices.DeleteFunc(slices.Clone(boxes), func(box roster.Member) bool { return s.failed[box.Box].asLearner })
+	isShort := len(members) < MaxVoters || slices.ContainsFunc(members, func(m member) bool { return m.health != healthy })
+	if isShort && len(untried) > 0 {
+		boxes = untried
+	}
 	best := shortlist(boxes, members, all, s.voter.Net.RTT)
 	return best[:min(len(best), candidatesAsked)]
+}
+
+func (s *reconfigurer) isPassedOver(box roster.Box) bool {
+	f := s.failed[box]
+	hasHealed := !f.asLearner && s.voter.Net.Link(box).Heard.After(f.at)
+	return time.Since(f.at) <= passOverTime && !hasHealed
 }
 
 // pickCandidate finds the best candidate that answers and is wanted, and the seat that it would take.
@@ -184,7 +206,7 @@ func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, cand
 	for _, c := range candidates {
 		voterStatus, answered := statuses[c.Box]
 		if !answered {
-			s.passedOver[c.Box] = time.Now()
+			s.failed[c.Box] = failure{at: time.Now()}
 		} else if action, _ := plan(members, c.Site); action == recruit {
 			return catalog.Seat{ID: voterStatus.NextID, Box: c.Box, Learner: true}, true
 		}

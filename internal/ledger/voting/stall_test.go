@@ -265,3 +265,27 @@ func TestAHungDiskThatTheLedgerNeedsIsGivenUpInTheEnd(t *testing.T) {
 		}
 	})
 }
+
+// No sync here takes long enough to count as a stall.
+func TestALeaderWhoseDiskAloneIsSlowHandsOver(t *testing.T) {
+	for name, areAllSlow := range map[string]bool{"alone": false, "like the others": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				voters := seatVoters(t, 3)
+				first := commitAtAny(t, voters, time.Minute)
+				for _, v := range voters {
+					if v == first || areAllSlow {
+						v.slow.Store(int64(2 * time.Second))
+					}
+				}
+				for range 3 {
+					_ = first.commit(t, time.Minute) // it is refused once another leads
+				}
+				time.Sleep(time.Second)
+				if _, leading := first.Role(); leading != areAllSlow {
+					t.Errorf("it leads: %v", leading)
+				}
+			})
+		})
+	}
+}

@@ -70,8 +70,10 @@ type Voter struct {
 	// vouchedAmid is how many tokens were known to be revoked when an operator last vouched, if one has.
 	vouchedAmid atomic.Pointer[int]
 	leavers     leavers
-	sighted     atomic.Pointer[sighting]
-	sync        func(*seatDisk) error // a test's may hang
+	// foundUnfit is when it last led, and was too slow to.
+	foundUnfit atomic.Pointer[time.Time]
+	sighted    atomic.Pointer[sighting]
+	sync       func(*seatDisk) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them
 	disk       *seatDisk  // nil if it has no seat
