@@ -138,6 +138,7 @@ func (b *box) wireNetwork() error {
 		},
 		Ledger: ledger.Config{
 			Cramped:   b.diskFull.Load,
+			Lag:       b.liveness.Lag,
 			Dir:       files.Dir,
 			Progress:  files.Progress,
 			BootDate:  files.BootDate,
@@ -152,6 +153,7 @@ func (b *box) wireNetwork() error {
 	if err != nil {
 		return err
 	}
+	b.rememberPeerPort()
 	b.mesh = b.network.Mesh
 	b.ledger = b.network.Ledger
 	b.whereabouts.tracker = b.network.Address

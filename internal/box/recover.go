@@ -202,9 +202,9 @@ func (b *box) addDisk(search *recovery.Search, dataDir string) error {
 }
 
 // listenAsSelf opens the port at which other boxes dial this one. A box that has none, on this machine, listens where none can.
-func listenAsSelf(ctx context.Context, members *roster.Roster, self roster.Member) (_ net.Listener, takesDials bool, _ error) {
+func listenAsSelf(ctx context.Context, members *roster.Roster, self roster.Member, lastPort string) (_ net.Listener, takesDials bool, _ error) {
 	listed, _ := members.Lookup(self.Box)
-	addr := cmp.Or(listed.Reach.Unpack().Local, listed.Addr, self.Addr)
+	addr := cmp.Or(listed.Reach.Unpack().Local, listed.Addr, self.Addr, lastPort)
 	if _, port, err := net.SplitHostPort(addr); err == nil {
 		for _, at := range []string{addr, ":" + port} { // its address may have changed since that roster
 			listener, err := mesh.Listen(ctx, at)
@@ -223,7 +223,7 @@ func (b *box) consultOthers(ctx context.Context, search *recovery.Search, order 
 	if err != nil {
 		return Recovery{}, fmt.Errorf("--proxy: %w", err)
 	}
-	listener, takesDials, err := listenAsSelf(ctx, search.Catalog().Roster(), self)
+	listener, takesDials, err := listenAsSelf(ctx, search.Catalog().Roster(), self, b.cfg.lastPeerPort())
 	if err != nil {
 		return Recovery{}, err
 	}

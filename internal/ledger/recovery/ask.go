@@ -72,6 +72,7 @@ func (s *Search) Met(box roster.Box) { s.met.Store(box, true) }
 
 // Ask puts the question to every box that any history so far has named, or that dials this one, and takes what the furthest of them have.
 func (s *Search) Ask(ctx context.Context, net peer.Network, takesDials bool) error {
+	s.self = net.Self().Box
 	for began := time.Now(); ctx.Err() == nil; {
 		boxes := s.toAsk(net)
 		if len(boxes) > 0 {
@@ -105,13 +106,23 @@ func (s *Search) toAsk(net peer.Network) []roster.Box {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(box roster.Box) bool { return box == net.Self().Box || s.Catalog().Revoked(box) })
 }
 
-// expectsDials reports whether a box behind NAT may have yet to dial. A backup's roster, which no box has brought up to date, may not show one.
+// expectsDials reports whether a box may have yet to dial: one that is behind NAT, or that joined after the best history so far had ended.
 func (s *Search) expectsDials() bool {
-	isRosterOld := s.best.Load() == s.backup
-	for _, r := range s.replies {
-		isRosterOld = isRosterOld && r.mark.Position == 0
+	report := s.Report()
+	return report.mayHaveGoneOn || len(report.Hidden) > 0
+}
+
+// areMostVotersUnheard reports whether a majority of the best history's voters have shown no ledger.
+func (s *Search) areMostVotersUnheard() bool {
+	voters := s.Catalog().Summary().VoterSet.Voters()
+	heard := 0
+	for _, box := range voters {
+		r := s.replies[box]
+		if r != nil && r.mark.Position > 0 || box == s.self && s.report.Own > 0 {
+			heard++
+		}
 	}
-	return isRosterOld || len(s.Report().Hidden) > 0
+	return heard == 0 || len(voters)-heard > len(voters)/2
 }
 
 // askAndTake takes what some boxes have, and lists those that were silent.

@@ -63,6 +63,8 @@ type Report struct {
 	// emptied counts the boxes that answered with no ledger, and othersReached is how far any that answered had ever got.
 	emptied       int
 	othersReached object.Version
+	// mayHaveGoneOn says that voters who were not heard could have gone on from that history, with boxes that it doesn't name.
+	mayHaveGoneOn bool
 }
 
 // saversOfAWrite is how many boxes have an entry before it is acknowledged.
@@ -75,12 +77,13 @@ func (r Report) MayGiveUp() bool {
 		unheard++
 	}
 	isKnown := len(r.Parted)+len(r.Unobtained) > 0 || r.OwnParted || r.LacksBackup || max(r.Reached, r.othersReached) > r.Position
-	return isKnown || unheard >= saversOfAWrite
+	return isKnown || r.mayHaveGoneOn || unheard >= saversOfAWrite
 }
 
 // A Search holds the best history so far. Only Catalog and Met may be called beside its other methods.
 type Search struct {
 	cfg    Config
+	self   roster.Box
 	report Report
 	own    *candidate
 	// local is the best that the box has: its own, or one that it had set aside.
@@ -127,6 +130,7 @@ func (s *Search) Report() Report {
 	r.Records = summary.Records
 	r.LatestEpoch = max(r.LatestEpoch, object.Epoch(r.Position))
 	s.reportReplies(&r)
+	r.mayHaveGoneOn = s.areMostVotersUnheard()
 	r.OwnParted = !contains(s.best.Load(), s.local)
 	r.LacksBackup = s.backup != nil && !contains(s.best.Load(), s.backup)
 	return r

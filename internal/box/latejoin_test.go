@@ -1,0 +1,34 @@
+package box
+
+import (
+	"os"
+	"testing"
+)
+
+func TestARecoveryKeepsWhatOnlyBoxesThatJoinedWhileItsOwnWasOffHave(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.stopEach("depot-1")
+	n.join("pier-1", "quay-1", false)
+	n.join("dock-1", "quay-1", false)
+	n.publish("quay-1", "menus/today", []byte("soup"))
+	n.stopEach("quay-1", "mall-1")
+	r := must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+	if r.Records == 0 || !r.MayGiveUp() {
+		t.Errorf("it found %+v", r)
+	}
+}
+
+func TestARecoveryOnTheEmptyDiskOfABoxThatJoinedHearsABoxBehindNAT(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.joinHidden("pier-1")
+	n.publish("quay-1", "menus/today", []byte("soup"))
+	n.awaitBody("pier-1", "menus/today", "soup")
+	n.stopEach("depot-1", "quay-1", "mall-1")
+	must(0, os.RemoveAll(n.configs["quay-1"].LedgerDir()))
+	r := must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true}))
+	if r.Source != "pier-1" || r.Records == 0 {
+		t.Errorf("it found %+v", r)
+	}
+}
