@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/ledger/snapshot"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -90,6 +91,41 @@ func TestAWriteThatIsCommittedBeforeTheFirstAttestationIsAnsweredByIt(t *testing
 		time.AfterFunc(500*time.Millisecond, func() { n.SetFilter(func(_, _ roster.Box, _ peer.Message) bool { return true }) })
 		if _, err := n.at(odd).publish("clips/new", object.Condition{}); reason(err) != object.NoRoom {
 			n.Errorf("a publish past the quota got %v", err)
+		}
+	})
+}
+
+func TestAnOddBoxAcknowledgesNothingUntilItHasComparedWithTheVoters(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		odd := n.all[0]
+		n.stopWithAnOddQuota(odd)
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLedgerSnapshot })
+		n.start(without(n.all, loneHolder)...)
+		n.settle(3)
+		if _, err := n.at(odd).publish("clips/new", object.Condition{}); reason(err) != object.NotNow {
+			n.Errorf("a publish that the others refuse got %v", err)
+		}
+	})
+}
+
+func TestAnOrdinaryBoxWhoseCatalogueDifferedGivesASnapshotInACut(t *testing.T) {
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, box int) bool { return site < 3 && box == 0 }}, func(n *network) {
+		const odd = "s3-0"
+		const mate = "s3-1"
+		n.require(n.at(n.all[0]).Configure(n.Context(), "clips", object.BucketChange{QuotaBytes: new(int64(500))}))
+		n.restartAsUpgraded(odd, func(e *tables.Edit) { e.Delete('k', "clips") })
+		time.Sleep(time.Minute)
+		n.IsolateSites("s3")
+		n.kill(mate)
+		dir := n.TempDir()
+		empty, err := replica.Open(dir, replica.Progress{}, signer{}, slog.New(slog.DiscardHandler))
+		n.require(err)
+		defer empty.Close()
+		asker := n.Add(n.members[mate])
+		defer n.Kill(mate)
+		n.require(snapshot.Fetch(n.Context(), asker, odd, dir, empty))
+		if empty.Catalog.Bucket("clips").QuotaBytes != 500 {
+			n.Error("the snapshot is not the voters'")
 		}
 	})
 }

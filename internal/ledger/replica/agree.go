@@ -22,7 +22,21 @@ const (
 // IsAgreed reports whether the catalogue can be taken for the network's. While it can't, watchers are told of no release.
 func (r *Replica) IsAgreed() bool {
 	v := r.verdict.Load()
-	return v == matching || v == uncompared && !r.Catalog.Summary().AwaitsComparison()
+	summary := r.Catalog.Summary()
+	if summary.Format == catalog.Format4 && summary.Upgraded {
+		return r.hasAskedVoters.Load()
+	}
+	return v == matching || v == uncompared && !summary.AwaitsComparison()
+}
+
+// NoteVotersAsked stands for an attestation in Format4, which has none. The catalogue is that of most voters, or there is no such thing.
+func (r *Replica) NoteVotersAsked() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.hasAskedVoters.Swap(true) {
+		r.reviewLocked()
+		r.Compared.Raise()
+	}
 }
 
 // Differs reports whether the catalogue is known not to be the network's.

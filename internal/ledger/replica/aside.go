@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/ledger/frames"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
@@ -25,6 +26,8 @@ const (
 	asideName = "aside-%016x-%08x"
 	// movingDir has the files until they have all been moved.
 	movingDir = "moving-aside"
+	// ballastFile takes up the room that starting over will need, if the disk is full by then.
+	ballastFile = "ballast"
 )
 
 // SetHistoryAside leaves a replica that is closed empty, and keeps its files. reached is how far its box had got.
@@ -38,6 +41,9 @@ func moveAside(dir string, reached object.Version) (aside string, _ error) {
 	if err := os.MkdirAll(moving, 0o700); err != nil {
 		return "", err
 	}
+	if err := errors.Join(abandonIfUnlistable(tables.PacksOf(filepath.Join(dir, CatalogFile))), abandonIfUnlistable(filepath.Join(dir, logDir))); err != nil {
+		return "", err
+	}
 	for _, name := range []string{CatalogFile, tables.PacksOf(CatalogFile), logDir} {
 		err := durable.Rename(filepath.Join(dir, name), filepath.Join(moving, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -46,6 +52,32 @@ func moveAside(dir string, reached object.Version) (aside string, _ error) {
 	}
 	aside = filepath.Join(dir, fmt.Sprintf(asideName, uint64(reached), rand.Uint32()))
 	return aside, durable.Rename(moving, aside)
+}
+
+// keepBallast takes that room, if there is any, or gives it back.
+func keepBallast(dir string, keeps bool) {
+	path := filepath.Join(dir, ballastFile)
+	if !keeps {
+		_ = os.Truncate(path, 0) // there may be none
+		return
+	}
+	ballast, err := frames.Open(path, func(frames.Place, []byte) bool { return false })
+	if err == nil {
+		ballast.Reserve()
+		_ = ballast.Close() // nothing was written
+	}
+}
+
+// abandonIfUnlistable renames a folder that is itself damaged. It stays in its parent, since a move would have to rewrite its "..".
+func abandonIfUnlistable(folder string) error {
+	err := durable.Insist(filepath.Dir(folder), func() error {
+		_, err := os.ReadDir(folder)
+		return err
+	})
+	if !errors.Is(err, durable.ErrCorrupt) {
+		return nil // whoever uses the folder meets any other error
+	}
+	return durable.SetAside(folder)
 }
 
 // checkUnmoved fails if a crash has left the files half moved.
@@ -113,17 +145,17 @@ func (r *Replica) FurthestAside() (_ Aside, exists bool) {
 	return Aside{}, false
 }
 
-// Replay extends the replica by the log of a history that was set aside. It reads a copy, since opening a log may shorten it.
-func (r *Replica) Replay(a Aside) error {
-	copied := filepath.Join(a.dir, "replaying")
-	defer os.RemoveAll(copied)
-	if err := errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(filepath.Join(a.dir, logDir)))); err != nil {
-		return err
+// Replay extends the replica by whatever is sound in the log of a history that was set aside.
+// It stops at a damaged entry, and can go on once another box has given that.
+func (r *Replica) Replay(a Aside) { r.salvage(chain.SoundRuns(filepath.Join(a.dir, logDir), false)) }
+
+// ReplayCutOff is Replay for the entries that followed damage in the replica's own log.
+func (r *Replica) ReplayCutOff() { r.salvage(chain.SoundRuns(filepath.Join(r.dir, logDir), true)) }
+
+func (r *Replica) salvage(runs iter.Seq[chain.Run]) {
+	for run := range runs {
+		if _, err := run.Beyond(r.Catalog.Summary().Mark); err == nil {
+			_ = r.Extend(run) // the caller tries again
+		}
 	}
-	var refused error
-	log, err := chain.OpenLog(copied, r.Catalog.Summary().Mark, func(run chain.Run) { refused = cmp.Or(refused, r.Extend(run)) })
-	if err != nil {
-		return err
-	}
-	return errors.Join(refused, log.Close())
 }

@@ -82,3 +82,13 @@ func TestADamagedHistoryIsKeptWholeThoughALeaderHasConfirmedOneAsLong(t *testing
 	_, err := os.Stat(filepath.Join(aside, CatalogFile))
 	must(t, err)
 }
+
+func TestAReplicaWhoseOwnFolderIsDamagedOpensEmptyAndKeepsThatFolder(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "ledger")
+	must(t, os.WriteFile(dir, []byte("no folder"), 0o600))
+	r := openIn(t, dir, Progress{})
+	defer r.Close()
+	if kept, _ := filepath.Glob(dir + ".damaged-*"); len(kept) != 1 {
+		t.Errorf("it kept %v", kept)
+	}
+}

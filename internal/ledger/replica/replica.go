@@ -76,17 +76,22 @@ type Replica struct {
 	hasHiddenReleases bool
 	isProgressFailing bool
 
+	hasAskedVoters atomic.Bool
 	beforeFormat   func() error // guarded by mu
 	reportOutdated sync.Once
 }
 
 // Open opens or creates the replica in dir. One that is shown to be damaged is set aside, and opens empty. No other error changes a file.
 func Open(dir string, progress Progress, signer chain.Signer, log *slog.Logger) (r *Replica, _ error) {
+	if err := abandonIfUnlistable(dir); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	damage := durable.Insist(dir, func() (err error) {
 		r, err = open(dir, progress, signer, log)
+		keepBallast(dir, err == nil)
 		return err
 	})
 	if !errors.Is(damage, durable.ErrCorrupt) {

@@ -14,7 +14,7 @@ const takeBackEvery = 5 * time.Second
 
 // nextTakeBack fires while there may be a history to take back.
 func (s *Service) nextTakeBack() <-chan time.Time {
-	if s.hasTakenBack || s.Replica.Position() >= s.Replica.Reached() {
+	if s.Replica.Position() >= s.Replica.Reached() {
 		return nil
 	}
 	return time.After(takeBackEvery)
@@ -22,23 +22,25 @@ func (s *Service) nextTakeBack() <-chan time.Time {
 
 // takeBack mends a history that was set aside, and goes on from it. Every box may have set its own aside, each for another page, and then none has a snapshot to give.
 func (s *Service) takeBack(ctx context.Context) {
+	before := s.Replica.Position()
 	aside, exists := s.Replica.FurthestAside()
-	if !exists {
-		return
-	}
 	var err error
-	if s.Replica.Position() < catalog.CheckpointOf(aside.Manifest).Mark.Position {
+	if exists && before < catalog.CheckpointOf(aside.Manifest).Mark.Position {
 		err = s.assemble(ctx, aside)
-	}
-	if err == nil {
-		err = s.Replica.Replay(aside)
 	}
 	if err != nil {
 		s.Log.Debug("could not mend the ledger that was set aside", "err", err)
 		return
 	}
-	s.hasTakenBack = true
-	s.Log.Info("took back the ledger that was set aside", "position", s.Replica.Position())
+	if exists {
+		s.Replica.Replay(aside)
+	}
+	if !s.Replica.Lease.Within(replica.LeaseTime) {
+		s.Replica.ReplayCutOff()
+	}
+	if s.Replica.Position() > before {
+		s.Log.Info("took back the ledger that was set aside", "position", s.Replica.Position())
+	}
 }
 
 // assemble adopts one of this box's own checkpoints, with each page that it lacks from whichever box has that.

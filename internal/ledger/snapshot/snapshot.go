@@ -66,12 +66,11 @@ type Service struct {
 	progressed replica.Signal
 
 	// These are for whichever goroutine takes snapshots.
-	pace         pace
-	preferred    roster.Box // by the pace, when the source was chosen
-	failed       map[roster.Box]time.Time
-	timeouts     int
-	hasTakenBack bool
-	furthest     object.Version // of the snapshots that have been begun
+	pace      pace
+	preferred roster.Box // by the pace, when the source was chosen
+	failed    map[roster.Box]time.Time
+	timeouts  int
+	furthest  object.Version // of the snapshots that have been begun
 }
 
 // New makes a Service, and registers its handler.

@@ -11,7 +11,7 @@ import (
 )
 
 // Nothing is attested until an upgrade from Format4 is over, which may take days. Meanwhile a box whose catalogue may differ
-// asks the voters for theirs, once in each run. Catalogues that are equal stay so.
+// asks the voters for theirs, once in each run, and until then acknowledges and deletes nothing. Catalogues that are equal stay so.
 
 const (
 	firstComparisonAfter = time.Second
@@ -22,14 +22,23 @@ const (
 func (s *Service) compareWithVoters(ctx context.Context) <-chan time.Time {
 	summary := s.Replica.Catalog.Summary()
 	if summary.Format > catalog.Format4 || summary.Format == catalog.Format4 && (!summary.Upgraded || s.matchVoters(ctx)) {
+		s.Replica.NoteVotersAsked()
 		return nil
+	}
+	if !s.Replica.IsAgreed() {
+		return time.After(firstComparisonAfter)
 	}
 	return time.After(compareAgainAfter)
 }
 
 func (s *Service) matchVoters(ctx context.Context) (matches bool) {
 	voters := s.Replica.Catalog.Summary().VoterSet.Voters()
-	common, count := Commonest(s.Survey(ctx, voters, 0))
+	saved := s.Survey(ctx, voters, 0)
+	common, count := Commonest(saved)
+	silent := len(voters) - len(saved)
+	if count+silent <= len(voters)/2 {
+		s.Replica.NoteVotersAsked() // waiting would only stop every write until the upgrade is over
+	}
 	if count <= len(voters)/2 || s.store.Unsaved() > 0 {
 		return false
 	}
