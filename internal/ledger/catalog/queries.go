@@ -77,8 +77,8 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 	case s.mayEvict(bucket):
 		take(true, isOver)
 		take(false, isOver)
-	case u.Queries.Records > 0 && !s.releasesHeld(): // the origin is gone, and only readers who have had them get them
-		take(true, func() bool { return s.Format < Format5 || isOver() })
+	case s.Format < Format5 && u.Queries.Records > 0 && !s.releasesHeld(): // from Format5 they outlast the origin, or their readers would go back
+		take(true, func() bool { return true })
 	}
 	return victims
 }

@@ -51,7 +51,7 @@ func TestAListingLeavesOutTheAnswersToQueries(t *testing.T) {
 	}
 }
 
-func TestTheAnswersToQueriesOutlastTheirOriginUntilTheirRoomIsNeeded(t *testing.T) {
+func TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded(t *testing.T) {
 	s := newSite(t, "https://old.example", megabyte)
 	s.order(Command{Op: OpFormat, Format: Format5})
 	s.pull("a", leastPulledBytes)
@@ -60,8 +60,9 @@ func TestTheAnswersToQueriesOutlastTheirOriginUntilTheirRoomIsNeeded(t *testing.
 	if got := s.Usage("app").Bytes; got != 2*leastPulledBytes {
 		t.Errorf("the bucket counts %d bytes", got)
 	}
-	s.answers(s.put("rest", megabyte-leastPulledBytes), 0)
-	if got := s.Usage("app"); got.Bytes != megabyte || got.Queries.Records != 0 {
+	s.answers(s.put("rest", megabyte-leastPulledBytes), object.NoRoom)
+	s.answers(s.put("rest", megabyte-2*leastPulledBytes), 0)
+	if got := s.Usage("app"); got.Bytes != megabyte || got.Queries.Records != 1 {
 		t.Errorf("once it is full, the bucket counts %+v", got)
 	}
 }
