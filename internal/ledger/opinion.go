@@ -20,6 +20,9 @@ const loansDir = "loans"
 // maxTraced bounds the records, and the tenures, that are looked up for one loan. It is a day of a name that is published every few minutes.
 const maxTraced = 512
 
+// maxListed bounds the names that a loan lists, at 10 KB.
+const maxListed = 2048
+
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
 func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Opinion(name) }
 
@@ -27,7 +30,7 @@ func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Op
 // The frontends and the gate go by this box's own settings, so there is none while those are not the lender's.
 func (l *Ledger) Loan(name object.Name) *object.Loan {
 	loan := l.opinions.Loan(name)
-	if loan == nil || loan.Terms != l.termsOf(l.Bucket(name.Bucket())) {
+	if loan == nil || !l.isOnOwnTerms(name, loan) {
 		return nil
 	}
 	return loan
@@ -43,8 +46,7 @@ func (l *Ledger) Kept(name object.Name) ([]object.Loan, error) {
 	if len(loans) == 0 || loans[0].AsOf <= l.Position() {
 		return nil, nil
 	}
-	terms := l.termsOf(l.Bucket(name.Bucket()))
-	other := slices.IndexFunc(loans, func(loan object.Loan) bool { return loan.Terms != terms })
+	other := slices.IndexFunc(loans, func(loan object.Loan) bool { return !l.isOnOwnTerms(name, &loan) })
 	switch {
 	case other < 0:
 		return loans, nil
@@ -166,7 +168,41 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	}
 	loan.Private = bucket.IsPrivate(name)
 	loan.Terms = l.termsOf(bucket)
+	if l.Format() >= catalog.Format5 { // when every box takes these
+		loan.Terms = l.termsOf(forReaders(bucket))
+	}
+	standIns := []string{bucket.Fallback, bucket.IndexKey(), object.NotFoundPage}
+	if len(bucket.Hosts) > 0 && bucket.Origin == "" && slices.Contains(standIns, name.Key()) {
+		l.listBucket(loan, name.Bucket())
+	}
 	return loan
+}
+
+// listBucket gives a loan all of a bucket's names, unless they are too many.
+func (l *Ledger) listBucket(loan *object.Loan, bucket string) {
+	names := l.catalog.Names(object.Name(bucket+"/"), maxListed+1)
+	names = slices.DeleteFunc(names, func(name object.Name) bool { return name.Bucket() != bucket })
+	if len(names) > maxListed {
+		return
+	}
+	for _, name := range names {
+		loan.ListName(name)
+	}
+}
+
+// forReaders is a bucket without the settings that bear only on writes.
+func forReaders(bucket object.Bucket) object.Bucket {
+	bucket.QuotaBytes = 0
+	bucket.ExpireAfterMs = 0
+	bucket.ExpiryName = ""
+	bucket.AllowUnkept = false
+	return bucket
+}
+
+// isOnOwnTerms reports whether a loan was made under this box's own settings, as far as they bear on reads of its name.
+func (l *Ledger) isOnOwnTerms(name object.Name, loan *object.Loan) bool {
+	bucket := l.Bucket(name.Bucket())
+	return loan.Terms == l.termsOf(forReaders(bucket)) || loan.Terms == l.termsOf(bucket)
 }
 
 // tenuresBetween lists up to maxTraced of those that have the positions after one and up to another, the latest first.

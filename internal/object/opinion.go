@@ -1,5 +1,10 @@
 package object
 
+import (
+	"hash/crc32"
+	"slices"
+)
+
 // An Opinion is a trusted box's word, to a box that is behind, on whether the entries that it lacks bear on reads of one name.
 type Opinion int
 
@@ -29,7 +34,19 @@ type Loan struct {
 	Tenure Tenure `cbor:"8,keyasint,omitzero"`
 	// Spanned are all those after the borrower's position, as far as AsOf. They show which of a client's positions are another ledger's.
 	Spanned []Tenure `cbor:"106,keyasint,omitempty"`
+	// BucketNames, if set, has a checksum of every name in the bucket, deleted ones too. It goes with a page that stands in for missing names.
+	BucketNames []uint32 `cbor:"107,keyasint,omitempty"`
 }
+
+// ListName adds one to BucketNames.
+func (l *Loan) ListName(name Name) { l.BucketNames = append(l.BucketNames, checksum(name)) }
+
+// RulesOut reports whether a loan shows that the lender had no record of another name in its bucket.
+func (l *Loan) RulesOut(name Name) bool {
+	return len(l.BucketNames) > 0 && !slices.Contains(l.BucketNames, checksum(name))
+}
+
+func checksum(name Name) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // A Tenure is some of the positions that one leader wrote, from its first. It says which ledger they are of.
 type Tenure struct {

@@ -95,6 +95,7 @@ func (s *seeker) recall(q *api.Query, fresh bool) error {
 		switch {
 		case err != nil:
 			return err
+		case len(missing) == 0 && len(kept) > 0 && kept[0].RulesOut(name):
 		case len(missing) == 0:
 			asOf = 0 // no more is known of that name than the catalogue says
 		case exists(&missing[0].Newest):

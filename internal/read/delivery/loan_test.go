@@ -3,6 +3,7 @@ package delivery_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,8 +97,17 @@ func (l borrowingLedger) Loan(name object.Name) *object.Loan {
 	if variant, ok := l.Catalog.Lookup(loan.Newest.Encoded.Gzip); ok {
 		loan.Staged = append(loan.Staged, variant)
 	}
+	for _, other := range l.Catalog.Names("", 100) {
+		loan.ListName(other)
+	}
+	if len(loan.BucketNames) > mostListed {
+		loan.BucketNames = nil
+	}
 	return loan
 }
+
+// mostListed is as many names as a borrowingLedger's loans list.
+const mostListed = 2
 
 // behindAt plays a scenario in which every box of site c has only the first version, which is of b/map.
 func behindAt(t *testing.T, play func(r *rig, catchUp func())) {
@@ -273,11 +283,13 @@ func TestTheFirstReadOfALentVersionByItsNumberIsServed(t *testing.T) {
 	})
 }
 
-// This is expected to fail: see journal/bugs/lent-fallback-refuses-a-reload.md.
-func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) {
-	var reload error
+// reloadInACut publishes some names and then a fallback, which is lent. In a cut, it reads that at the route b/cart twice, and gives the reload's error.
+func reloadInACut(t *testing.T, others ...object.Name) (reload error) {
 	isCutOff := new(atomic.Bool)
 	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		for _, name := range others {
+			r.publish(name, kb, "a0")
+		}
 		index := r.publish("b/map", kb, "a0")
 		r.get("c0", index.Name)
 		r.cutOff("c")
@@ -287,9 +299,31 @@ func TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) 
 			t.Errorf("the first visit got version %d (%v)", o.Record.Version, o.err)
 		}
 		route.MinPosition = index.Version
-		reload = r.try("c0", route).err
+		o := r.try("c0", route)
+		reload = o.err
+		isBehind := refusedFor(o, object.NotNow) && strings.Contains(o.err.Error(), "has not yet heard of version")
+		if !isBehind && (o.err != nil || o.Record.Version != index.Version) {
+			t.Errorf("the reload got version %d (%v)", o.Record.Version, o.err)
+		}
 	})
-	knownbug.Expect(t, "lent-fallback-refuses-a-reload", reload)
+	return reload
+}
+
+func TestALentFallbackIsServedAgainToTheClientThatSawIt(t *testing.T) {
+	if err := reloadInACut(t, "b/app.js"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALentFallbackIsRefusedToAClientThatMayHaveSeenANewPageAtItsRoute(t *testing.T) {
+	if reloadInACut(t, "b/cart") == nil {
+		t.Error("it was served")
+	}
+}
+
+// This is expected to fail: see journal/bugs/lent-fallback-refuses-a-reload.md.
+func TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList(t *testing.T) {
+	knownbug.Expect(t, "lent-fallback-refuses-a-reload", reloadInACut(t, "b/app.js", "b/style.css"))
 }
 
 func TestALoanWhoseBytesNeverCameLeavesTheOldCopyServed(t *testing.T) {
