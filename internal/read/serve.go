@@ -96,7 +96,16 @@ func (r *Reader) begin(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	case q.Peek:
 		a.Source = r.peek(ctx, c)
 		return nil
-	case c.decoded:
+	}
+	err := r.fetchFirst(ctx, q, a, c)
+	if err == nil {
+		r.endOnceSaved(a, &c.needs.Record, c.needs.Span)
+	}
+	return err
+}
+
+func (r *Reader) fetchFirst(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+	if c.decoded {
 		return r.decode(ctx, a, c)
 	}
 	want := c.needs

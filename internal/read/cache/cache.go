@@ -1,7 +1,7 @@
 // Package cache keeps a box's demand copies, and reads whatever bytes the box has at hand.
 //
 // Chunks that arrive together for one piece share a file, so a copy can be partial and the budget is exact.
-// Nothing here is synced: every chunk is verified when it is read, and a bad one is simply not held.
+// Files are synced late, so every chunk is verified when it is read, and a bad one is simply not held.
 // Adding and dropping copies touch only memory, and the disk follows behind. The cache decides nothing: placement does.
 package cache
 
@@ -33,7 +33,8 @@ type Cache struct {
 	dirty   chan struct{} // signals that the disk is behind
 	urgent  chan struct{} // and that it is far behind
 	// unsynced has the paths of files that have been written.
-	unsynced chan string
+	unsynced   chan string
+	saveWanted chan struct{} // signals that there is a nextSaving
 
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
@@ -44,6 +45,9 @@ type Cache struct {
 	// freed is the budget that dropped copies had. New copies may take it at once, since files are
 	// removed before others are written. What is left goes back to the budget once they have been.
 	freed int64
+	// nextSaving is nil unless a reader waits for one that has yet to begin. wasSaveSlow says that the last took over saveWait.
+	nextSaving  *saving
+	wasSaveSlow bool
 }
 
 // copyOf is what is held of one version.
@@ -53,6 +57,9 @@ type copyOf struct {
 	hashesRoom int32
 	// root is that of the record that it was last put for. It is zero if all of it was found on the disk, and so is verified when it is read.
 	root object.Hash
+	// hasUnsaved is set from a Put until the next Save, and saving from then until that has been done.
+	hasUnsaved bool
+	saving     *saving
 }
 
 type heldPiece struct {
@@ -75,7 +82,7 @@ func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
 		disk: disk, budget: budget, floor: floor, memory: newMemory(), checksums: newChecksums(),
 		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), unsynced: make(chan string, maxUnsyncedFiles),
-		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{},
+		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{}, saveWanted: make(chan struct{}, 1),
 	}
 	c.load()
 	return c
@@ -260,6 +267,7 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes obje
 	c.freed -= reused
 	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)
 	held.root = rec.Root
+	held.hasUnsaved = true
 	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
 	if hashesRoom > 0 {
 		held.hashesRoom = int32(hashesRoom)

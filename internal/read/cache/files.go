@@ -58,10 +58,12 @@ func (c *Cache) writeLaterLocked(key chunkKey, data buffer.Bytes) {
 	}
 }
 
-// Run keeps the disk and memory up to date until ctx ends. The last second's copies are then lost, which a demand copy may be.
+// Run keeps the disk and memory up to date until ctx ends, and then writes what is left.
 func (c *Cache) Run(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
+	defer c.Flush()
+	tending.Go(func() { c.saveWhenWanted(ctx) })
 	tending.Go(func() { c.tend(ctx) })
 	tending.Go(func() { c.syncWritten(ctx) })
 	for {
@@ -176,14 +178,12 @@ func (c *Cache) write(f file) error {
 	return errors.Join(err, out.Close())
 }
 
-// syncWritten makes copies outlast a power cut, after which a box that is cut off would otherwise go back to an older version. Nothing waits for it.
+// syncWritten makes copies outlast a power cut, after which a box that is cut off still has them to serve. Nothing waits for it.
 func (c *Cache) syncWritten(ctx context.Context) {
 	for {
 		select {
 		case path := <-c.unsynced:
-			if file, err := c.disk.Open(path); err == nil { // or it has been dropped
-				_ = errors.Join(file.Sync(), file.Close()) // a copy is checked when it is read
-			}
+			c.syncFile(path)
 			if len(c.unsynced) == 0 {
 				_ = c.disk.SyncDir(folder)
 			}

@@ -10,21 +10,22 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/sys/buffer"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestADemandCopyOutlastsAPowerCutMomentsAfterItWasMade(t *testing.T) {
-	if err := losePowerAfter(t, 2*writeDelay); err != nil {
+	if err := losePowerAfter(t, func(*Cache) { time.Sleep(2 * writeDelay) }); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestADemandCopyOutlastsAPowerCutAsSoonAsItIsServed(t *testing.T) {
-	knownbug.Expect(t, "power-cut-takes-back-a-served-version", losePowerAfter(t, 0))
+func TestADemandCopyOutlastsAPowerCutAsSoonAsItIsSaved(t *testing.T) {
+	if err := losePowerAfter(t, func(c *Cache) { <-c.Save(1) }); err != nil {
+		t.Error(err)
+	}
 }
 
-// losePowerAfter makes a demand copy, and gives an error if a power cut so much later takes it.
-func losePowerAfter(t *testing.T, wait time.Duration) (loss error) {
+// losePowerAfter makes a demand copy, and gives an error if a power cut after a wait takes it.
+func losePowerAfter(t *testing.T, wait func(*Cache)) (loss error) {
 	synctest.Test(t, func(t *testing.T) {
 		medium := storetest.New(1 << 20)
 		start := func() *Cache {
@@ -43,9 +44,9 @@ func losePowerAfter(t *testing.T, wait time.Duration) (loss error) {
 		if err := c.Put(v.Record, 0, buffer.Bytes{Data: v.chunks[0]}, v.hashes); err != nil {
 			t.Error(err)
 		}
-		time.Sleep(wait)
-		stop()
+		wait(c)
 		medium.LosePower(false)
+		stop()
 		if _, isWhole := start().Chunk(v.Record, 0, false); !isWhole {
 			loss = errors.New("the copy is gone")
 		}
