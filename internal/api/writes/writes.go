@@ -4,7 +4,7 @@
 // Each write carries a fence: a position that the ledger had reached while the client was still there. The ledger turns the write
 // back if its name has anything newer. This package chooses the fence, from a look at the client (api.Peer):
 //
-//   - A client that is waiting gives the present position, as often as the ledger asks. But if a cut or a pause has held its
+//   - A client that is waiting gives the present position, as often as the ledger asks. But if a cut, a pause or a stall has held its
 //     write up, it may have left unseen, and gives the position from before that.
 //   - A client that has left gives the last position at which its connection was seen open. Its write may also replace this box's
 //     unanswered write from an earlier place.
@@ -15,6 +15,7 @@
 package writes
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -37,6 +38,9 @@ const (
 	maxLine = 256
 	// turnTime is what a write allows for each that is ahead of it. A turn takes a round trip to the leader, and one of each rival box's.
 	turnTime = 2 * time.Second
+	// A write whose bytes have all come, and are not saved stallTime later, has stalled. It is looked at every stallLookEvery.
+	stallTime      = 4 * time.Second
+	stallLookEvery = time.Second
 )
 
 // A Catalog is the box's copy of the ledger.
@@ -74,12 +78,15 @@ type Turn struct {
 	ahead int
 	// settled is closed once a playlist's earlier segments have had time to join.
 	settled chan struct{}
-	// phase, limit and movedAt are under the queue's lock.
+	// The rest are under the queue's lock.
 	phase phase
 	// limit is the peer's, at the last look.
 	limit object.Version
 	// movedAt is when the ledger last decided one of the box's writes of this name.
 	movedAt time.Time
+	// stallLook is nil once the bytes are saved. stalledAt is the position at which they had stalled, or zero.
+	stallLook *time.Timer
+	stalledAt object.Version
 }
 
 // Join begins a write for the request whose context is client. Call Done when it has ended.
@@ -94,7 +101,37 @@ func (q *Queue) Join(client context.Context, name object.Name) *Turn {
 	defer q.mu.Unlock()
 	t.ahead = len(q.open[name])
 	q.open[name] = append(q.open[name], t)
+	t.watchForStallLocked(0)
 	return t
+}
+
+// watchForStallLocked notes the position when a write has stalled. Its client may give up from then on, behind a proxy that hides its leaving.
+func (t *Turn) watchForStallLocked(wholeFor time.Duration) {
+	t.stallLook = time.AfterFunc(stallLookEvery, func() {
+		t.queue.mu.Lock()
+		defer t.queue.mu.Unlock()
+		if t.stallLook == nil {
+			return
+		}
+		_, isWhole := t.peer.Heard()
+		switch {
+		case !isWhole:
+			t.watchForStallLocked(0)
+		case wholeFor < stallTime:
+			t.watchForStallLocked(wholeFor + stallLookEvery)
+		default:
+			t.stalledAt = t.queue.catalog.Position()
+		}
+	})
+}
+
+func (t *Turn) stopWatchingForStall() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	if t.stallLook != nil {
+		t.stallLook.Stop()
+		t.stallLook = nil
+	}
 }
 
 // Patience is how much longer than usual the write's saved bytes must be kept, for it to reach the front of its line.
@@ -102,6 +139,7 @@ func (t *Turn) Patience() time.Duration { return time.Duration(min(t.ahead, maxL
 
 // Done ends the write, whatever has become of it.
 func (t *Turn) Done() {
+	t.stopWatchingForStall()
 	q := t.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -115,6 +153,7 @@ func (t *Turn) Done() {
 
 // Await is for a write whose bytes are saved. It returns when that may commit, or refuses it while it is still certain to have no effect.
 func (t *Turn) Await() error {
+	t.stopWatchingForStall()
 	if t.name.IsPlaylist() {
 		t.awaitSegments()
 	}
@@ -124,6 +163,7 @@ func (t *Turn) Await() error {
 
 // Fence implements object.Sender.
 func (t *Turn) Fence(giveUp <-chan struct{}) (object.Fence, error) {
+	t.stopWatchingForStall()
 	began := time.Now()
 	for {
 		fence, mustWait, err := t.look()
@@ -161,6 +201,7 @@ func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	fence.IsAwaited = t.isWaitingAt(fence.Position)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	fence.Position = min(fence.Position, cmp.Or(t.stalledAt, position))
 	if t.phase == notInLine && fence.IsAwaited && awaitedInLine(q.open[t.name]) >= maxLine {
 		return fence, false, object.Refuse(object.NotNow, "%d writes of %s are already in line at this box, so this one had no effect; try again", maxLine, t.name)
 	}
