@@ -122,8 +122,19 @@ func TestAThiefThatKeptHeadsOfAnotherBranchCostsOneOrder(t *testing.T) {
 				stop()
 				n.start("s1-1")
 				earlier.Position--
-				defer n.showForEver("s1-1", earlier)()
-				defer n.showForEver("s2-1", head)()
+				stop = n.showForEver("s1-1", earlier)
+				stopSecond := n.showForEver("s2-1", head)
+				n.publishesAgain(voters)
+
+				stop()
+				stopSecond()
+				n.start("s1-1", "s2-1")
+				defer n.showForEver("s1-1", head)()
+				defer n.showForEver("s2-1", earlier)()
+				if earlier.Term != head.Term { // just what an honest box of a third branch would show
+					n.alarmed(5*time.Second, voters)
+					n.must(n.at(voters[0]).DismissForks(n.Context()))
+				}
 				n.publishesAgain(voters)
 
 				n.kill(voters...) // with no leader, a head that is beyond would hold up the election

@@ -1,7 +1,7 @@
 package object
 
 import (
-	"hash/crc32"
+	"encoding/binary"
 	"slices"
 )
 
@@ -46,7 +46,10 @@ func (l *Loan) RulesOut(name Name) bool {
 	return len(l.BucketNames) > 0 && !slices.Contains(l.BucketNames, checksum(name))
 }
 
-func checksum(name Name) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
+func checksum(name Name) uint32 {
+	sum := Sum([]byte(name))
+	return binary.BigEndian.Uint32(sum[:])
+}
 
 // A Tenure is some of the positions that one leader wrote, from its first. It says which ledger they are of.
 type Tenure struct {

@@ -15,11 +15,10 @@ has been a recovery. Listings wait too, and so does every changed name once a bo
 
 That wait is now only for [what has changed](../catalogue-store.md). With no loans at all the case passes at 20 Mbit/s, and at 5 Mbit/s the new version takes 51 s.
 
-A fix for the rest is possible, but none is small, and none has been tried.
+From format 5, a quota, an expiry and `--allow-unkept` are left out of the comparison, since they bear on no read. A fix for the rest is possible, but is not small, and has not been tried.
 - To use a loan under the box's own settings would give wrong answers: a bucket's bytes after it has turned private, or to a revoked token, or a new page under old rules.
 - To lend the settings too, each request would need one view of them, from before its host name is looked up to its last header, and in services too. Host names and tokens are no one bucket's, and all of it must be kept on disk like any loan.
   That is a second catalogue, beneath every check of access, to spare a refusal that ends when the box has caught up.
-- To leave out of the comparison what bears on no read, such as a quota, changes the hash that is compared. Two builds would then lend nothing in any bucket that has one, for as long as an upgrade takes.
 
 An independent check saw two more refusals at a box that is being lent, and both are mended. A `_redirects` rule was held for 9 s, and refused to a client with a lent release's cookie:
 a loan of the redirected name now vouches for the rules, though the name doesn't exist. And the first `?version=N` of a lent version got 503, since its wait ended before the question was put:
@@ -28,7 +27,7 @@ it now waits like any other read, if a box in reach has offered that position. S
 
 **Test.** `loan_test.go` in `internal/read/delivery`, `internal/read/version` and `internal/ledger`; `TestNorDoesOneThatWasLentASecret` in `internal/auth/private`, and
 `TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback` in `internal/frontend/web`. The case passes: the new version took 4 s.
-`TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` in `internal/ledger` is expected to fail.
+`TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` in `internal/ledger` is expected to fail. `TestABoxThatIsBehindIsLentANameWhoseBucketHasNewSettingsForWrites` passes.
 
 **Cost.** A field in the question and two in its answer, which earlier builds ignore or drop; the box then waits as before. A trusted box signs twice for each question.
 Site-mates that are behind can't share a lent version, so each fetches it over the uplink.

@@ -1,11 +1,15 @@
-# k10-stolen-box-says-it-has-synced: an ordinary box is believed when it says that it has synced an entry
+# k10-stolen-box-says-it-has-synced: an ordinary box was believed when it said that it had synced an entry
 
 **Found by** reading the code.
 
 **Showed.** In a simulated network with one of three voters down, a write was acknowledged on two disks and a liar's word.
 
-**Cause.** The third disk may be an ordinary box's, when voters are too few or late.
+**Cause.** The third disk could be an ordinary box's, when voters were too few or late.
 
-**Open.** No answer can prove that a disk was synced. Counting only trusted boxes would end it, and stop all writes while one of three is down. A majority of the voters' logs has the entry in any case.
+**Fix.** No answer can prove a sync, so the three boxes in two sites must remain whichever one ordinary box is left out. And as many must be trusted as make a majority of the voters.
+With four or five voters, no number of thieves takes an entry below three disks. With three voters and one down, it takes two thieves, and they leave two trusted disks.
+Counting only trusted boxes would close that too, but then three voters could not lose one, nor be upgraded in turn.
 
-**Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` in `internal/ledger`, expected to fail.
+**Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount`, `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
+
+**Cost.** With one of three voters down, and only one ordinary box in reach, writes get 503.

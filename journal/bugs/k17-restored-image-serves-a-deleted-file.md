@@ -9,6 +9,7 @@
 **Fix.** The position is also noted in `/dev/shm`. The box refuses until it has that, or a leader confirms it.
 
 **Open.** After a reboot the machine has exactly the bytes that it would have after a power cut at the moment of the image. No rule can serve in one case and refuse in the other, and a box must serve after a power cut in a cut.
+The clock tells nothing, since a power cut may last as long. Only something outside the image can: a box in reach, whose entries are taken, or a counter in hardware, which boxes don't have.
 
 **Test.** `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot`. `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` shows what is open.
 

@@ -7,15 +7,16 @@ or `Tidewater-Min-Version`, it got 503, for as long as the cut lasted. Routes th
 
 **Cause.** The fallback comes from the loan, but of the route the box knows only what its catalogue says. What the client has seen of either name is merged into one bound, and that is beyond the catalogue.
 
-**Open.** For a site that is deployed in releases, no rule at the borrower can mend it. Take two histories, in which release V changes the index. In one it also adds a page at the route.
+**Fix.** The loan of a site's fallback, index or 404 page has a checksum of each of its names. A route that is not among them is no page.
+
+**Open.** That leaves a site of over 2,048 names, a route that once was a page, and a rule's rewrite to another page. There, no rule at the borrower can mend it. Take two histories, in which release V changes the index. In one it also adds a page at the route.
 The box was lent only the index, so it holds the same in both. In the first a client has been given the index at the route, and in the second it has been given the page, by another box.
 Both have the same cookie and `Tidewater-Min-Version`, since a release's names share one version and are noted as one. The box must answer them alike,
 and the index would take the second client back to before its page existed. So it refuses both, as the third promise says of a box that is behind its client.
 
-Two things could still be done, and neither has been tried. A loan could list the names that its bucket has gained, which has no bound and costs the lender a scan of the bucket.
-And an index that was published by itself shares its version with no page, so there the query could carry the route's bound apart from the fallback's.
-The fix that caused this stays, since it ended a wrong answer.
+A longer list only moves the limit, and the link that it crosses is thin.
 
-**Test.** `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` in `internal/read/delivery` is expected to fail.
+**Test.** `TestALentFallbackIsServedAgainToTheClientThatSawIt` in `internal/read/delivery`, and `TestTheLoanOfAFallbackSaysWhichRoutesAreNoPages` in `internal/ledger`.
+`TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` is expected to fail.
 
-**Cost.** None.
+**Cost.** Up to 10 KB in such a loan, and a scan of as many names at the lender.

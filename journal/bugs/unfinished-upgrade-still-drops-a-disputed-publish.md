@@ -6,8 +6,8 @@
 
 **Cause.** Nothing is attested in format 4.
 
-**Fix.** An upgraded box asks the voters for their checkpoints a second after it starts, and takes the one that a majority have. Holding deletions would not have done: a holder would still delete once it had compared.
+**Fix.** An upgraded box asks the voters for their checkpoints a second after it starts, and takes the one that a majority have. Until then it acknowledges and deletes nothing.
 
-**Test.** `TestAnOddBoxTakesTheVotersCatalogueBeforeTheUpgradeIsOver`.
+**Test.** `TestAnOddBoxTakesTheVotersCatalogueBeforeTheUpgradeIsOver` and `TestAnOddBoxAcknowledgesNothingUntilItHasComparedWithTheVoters`.
 
-**Cost.** One question to each voter. Boxes that still run the old build, or whose voters have no majority, differ until the upgrade is over.
+**Cost.** One question to each voter, for which a box's first writes wait. While the voters that answer differ, and a silent one would decide, writes get 503. Boxes that still run the old build, or whose voters have no majority, differ until the upgrade is over.

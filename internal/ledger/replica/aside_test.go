@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,5 +91,20 @@ func TestAReplicaWhoseOwnFolderIsDamagedOpensEmptyAndKeepsThatFolder(t *testing.
 	defer r.Close()
 	if kept, _ := filepath.Glob(dir + ".damaged-*"); len(kept) != 1 {
 		t.Errorf("it kept %v", kept)
+	}
+}
+
+func TestAReplicaKeepsRoomForStartingOver(t *testing.T) {
+	dir := t.TempDir()
+	blocksAfterAStart := func() int64 {
+		must(t, openIn(t, dir, Progress{}).Close())
+		info, err := os.Stat(filepath.Join(dir, ballastFile))
+		must(t, err)
+		return info.Sys().(*syscall.Stat_t).Blocks
+	}
+	kept := blocksAfterAStart()
+	must(t, os.WriteFile(filepath.Join(dir, CatalogFile), []byte("rot"), 0o600))
+	if left := blocksAfterAStart(); left >= kept {
+		t.Errorf("it kept %d blocks, and %d once it was damaged", kept, left)
 	}
 }

@@ -1,0 +1,13 @@
+# evicted-query-takes-its-readers-back: once an origin was gone, a query's readers went back to the key's version
+
+**Found by** reading the code.
+
+**Showed.** A publish at the quota evicted the query's answer.
+
+**Cause.** Such answers made way though they could not be fetched again.
+
+**Fix.** From format 5 they stay, like all else that was pulled.
+
+**Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` in `internal/ledger/catalog`.
+
+**Cost.** They count toward the quota, so that publish gets 507.
