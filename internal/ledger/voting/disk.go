@@ -87,7 +87,7 @@ func openSeat(dir string) (*seatDisk, error) {
 		return nil, nil
 	}
 	var err error
-	d.file, err = frames.Open(d.path, func(_ frames.Place, data []byte) bool {
+	d.file, err = frames.OpenKeepingRest(d.path, func(_ frames.Place, data []byte) bool {
 		f, err := decodeFrame(data)
 		d.id = max(d.id, f.ID)
 		d.edition = max(d.edition, f.Edition)
