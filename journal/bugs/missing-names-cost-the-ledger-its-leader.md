@@ -2,12 +2,24 @@
 
 **Found by** a run of 4,000 boxes, and then an independent tester of venues, with 39.
 
-**Showed.** In a minute the ledger lost its leader 9 times, and made 3 of 60 publishes.
+**Showed.** In a minute the ledger lost its leader 9 times, and made 3 of 60 publishes. Each voter had 1.6 times the processor time that it needed with no 404s.
 
-**Cause.** Each box sent 20 rounds a second however late the answers were, and sent late ones twice.
+**Cause.** Each box sent 20 rounds a second. That made the voters late, and lateness made more work: each ordinary box put them on trial, with 50 probes a second at
+each voter, and looked for other parents. The followers then found the leader slow, so it handed over, and so did its heir. With 1.1 times, that happened with no 404s at all.
 
-**Fix.** Rounds are paced by their waits, and late ones are hedged as one. Alone that gave 6 losses and 40 publishes: a closed loop still fills the processor. So a trusted box whose timers run late now says so, and ordinary boxes wait for the regular renewal. In four runs that gave 51 to 59 publishes, and one change of leader each. Where the logs were read, that was a handover of under 0.2 s. The voters got almost no challenges after the first seconds.
+**Fix.** Each row adds to those above it, and is one run, on a busy machine.
 
-**Test.** `TestConfirmationsThatAreLateOrFailCostTheVotersNoMoreThanPromptOnes`, `TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle`.
+| change | at 1.6: changes of leader, publishes | at 1.1 |
+| --- | --- | --- |
+| Rounds are paced by their waits. | 6, 40 | |
+| A strained voter has the boxes below it rest. | 0, 60 | 1, 46 |
+| A budget in place of that, from 20 rounds a second. | | 1, 35 |
+| A strained voter's children ask less of it, and a voter that was slow accuses no heir. | 1, 60 | 1, 53 |
+| Strain goes by the run queue, which timers jump. Ordinary boxes probe a trusted one every 5 s. | 1, 54 | 1, 34 |
+| The budget begins at 4 a second, and a strained voter grants none. | 0, 60 | 1, 58 |
 
-**Cost.** Below a strained voter a 404 takes up to a second. A stolen parent can cause the same.
+Only in the last row did the voters come off their limit at 1.1. A change of leader there is one handover. A stolen parent's word no longer makes a box rest.
+
+**Test.** `strain_test.go`, `confirm_load_test.go` and `TestTheLeadIsNotPassedRoundWhenWhoeverHasItIsSlow` in `internal/ledger`, and `TestAnOrdinaryBoxSeldomProbesATrustedOneThatIsLate` in `internal/transport/mesh`.
+
+**Cost.** A 404 at an ordinary box takes up to a second in a flood's first seconds, and below a strained voter. There a new version is seen up to a second later.

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
+func TestNamesAreDeletedHoweverLongMostVotersDisksStayFull(t *testing.T) {
 	t.Parallel()
 	disks := []*harness.FileSystem{harness.Mount(t, 96), harness.Mount(t, 96)}
 	n := harness.Start(t, 3, 1)
@@ -21,19 +21,17 @@ func TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
 		b.Start()
 		b.AwaitReady()
 	}
-	kept := n.Boxes[0].Publish("clips/a", nil)
-	for _, disk := range disks {
-		disk.Fill()
-	}
-	for i := range 600 { // these stand for a day's ticks
-		if n.Boxes[0].Delete(fmt.Sprint("clips/", i, strings.Repeat("x", 900))).Has(http.StatusNoContent) != nil {
-			break
+	var symptom error
+	for i := 0; i < 2000 && symptom == nil; i++ { // these stand for a day's ticks
+		if i%10 == 0 {
+			disks[0].Fill()
+			disks[1].Fill()
 		}
-	}
-	release := n.Boxes[0].Delete(fmt.Sprint(kept.Name, "?version=", kept.Version))
-	symptom := release.Has(http.StatusNoContent)
-	if symptom != nil {
-		harness.Must(t, release.Has(http.StatusServiceUnavailable))
+		deletion := n.Boxes[0].Delete(fmt.Sprint("clips/", i, strings.Repeat("x", 900)))
+		symptom = deletion.Has(http.StatusNoContent)
+		if symptom != nil {
+			harness.Must(t, deletion.Has(http.StatusServiceUnavailable))
+		}
 	}
 	knownbug.Expect(t, "full-voters-reserve-runs-out", symptom)
 }
