@@ -76,7 +76,12 @@ func (s *savers) askAhead(ctx context.Context) {
 }
 
 // await returns once an entry that this box and the leader have is on three boxes in two sites. A version's holders are a hint.
-func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, holders []roster.Box) error {
+func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, c *catalog.Command) error {
+	holders := c.Record.Holders
+	var drained roster.Box
+	if c.Op == catalog.OpDrain {
+		drained = c.Member.Box
+	}
 	ctx, cancel := context.WithTimeout(ctx, saveTime)
 	defer cancel()
 	asked := s.first(leader, holders)
@@ -91,10 +96,10 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		answered := s.answered.Next()
 		saved, awaited := s.review(ctx, position, asked, roundBegan)
 		saved = append(saved, leader, s.net.Self().Box)
-		if s.suffice(saved) {
+		if s.suffice(saved, drained) {
 			return s.checkOwn()
 		}
-		if !s.suffice(append(saved, awaited...)) && askMore() {
+		if !s.suffice(append(saved, awaited...), drained) && askMore() {
 			continue
 		}
 		members := s.catalog.Roster()

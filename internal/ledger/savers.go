@@ -41,7 +41,8 @@ func isFloor(members *roster.Roster, boxes []roster.Box) bool {
 
 // suffice reports whether the word of some boxes, which may repeat, is enough to acknowledge an entry. Nothing proves a sync, and any
 // ordinary box may be stolen. So they must make a floor without any one of those, and as many must be trusted as make a majority of the voters.
-func (s *savers) suffice(boxes []roster.Box) bool {
+// The box that the entry drains, if any, is believed, since it could drain itself or stay.
+func (s *savers) suffice(boxes []roster.Box, drained roster.Box) bool {
 	members := s.catalog.Roster()
 	boxes = slices.Compact(slices.Sorted(slices.Values(boxes)))
 	trusted := 0
@@ -49,7 +50,7 @@ func (s *savers) suffice(boxes []roster.Box) bool {
 		m, _ := members.Lookup(box)
 		if m.Trusted {
 			trusted++
-		} else if box != s.net.Self().Box && !isFloor(members, slices.Concat(boxes[:i], boxes[i+1:])) {
+		} else if box != s.net.Self().Box && box != drained && !isFloor(members, slices.Concat(boxes[:i], boxes[i+1:])) {
 			return false
 		}
 	}
@@ -65,13 +66,13 @@ func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
 		if slices.Contains(have, box) {
 			continue
 		}
-		wasEnough := s.suffice(have)
+		wasEnough := s.suffice(have, "")
 		have = append(have, box)
 		if wasEnough {
 			break
 		}
 	}
-	if !s.suffice(have) {
+	if !s.suffice(have, "") {
 		have = append(have, slices.DeleteFunc(slices.Clone(holders), func(box roster.Box) bool { return slices.Contains(have, box) })...)
 	}
 	return have[known:]
