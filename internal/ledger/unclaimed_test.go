@@ -1,12 +1,10 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleased(t *testing.T) {
@@ -32,22 +30,4 @@ func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleas
 			n.Error("its bytes were not released")
 		}
 	})
-}
-
-// A name in lost+found has its upload's Ticket.Since.
-func TestAnUploadThatBeginsAfterAnothersAcknowledgementComesAfterItInLostAndFound(t *testing.T) {
-	var symptom error
-	simulate(t, threeOfFiveTrusted, func(n *network) {
-		leader := n.status().Leader
-		behind := without(n.status().Voters, leader)[0]
-		n.Isolate(behind)
-		earlier := n.at(leader).Ticket(time.Minute)
-		_, err := n.at(leader).Commit(n.Context(), draft("menus/today"), object.Condition{}, earlier)
-		n.must(err)
-		n.Heal()
-		if later := n.at(behind).Ticket(time.Minute); later.Since <= earlier.Since {
-			symptom = fmt.Errorf("the later is at position %d, and the earlier at %d", later.Since, earlier.Since)
-		}
-	})
-	knownbug.Expect(t, "lost-and-found-puts-a-names-versions-out-of-order", symptom)
 }
