@@ -417,6 +417,7 @@ function endsShort(headers, gotBytes, timings) {
   const wholeBytes = headers.get(headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
   if (wholeBytes !== null) return gotBytes !== Number(wholeBytes);
   const sentBytes = Number(headers.get("Content-Length"));
-  if (gotBytes === 0 && sentBytes > 0 && globalThis.location) return !timings.some((timing) => timing.encodedBodySize === sentBytes && timing.decodedBodySize === 0);
+  const longestEncodingOfNothing = 64; // gzip's 20 bytes, and a file's name
+  if (gotBytes === 0) return sentBytes > longestEncodingOfNothing; // no timing tells of an empty body
   return timings.some((timing) => timing.decodedBodySize === gotBytes && timing.encodedBodySize > 0 && timing.encodedBodySize < sentBytes);
 }

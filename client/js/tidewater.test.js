@@ -419,9 +419,12 @@ test("a compressed body that ends short with no error is read again", async (t) 
 
 test("in a page, a publisher's own encoding that ends short with no error is read again", async (t) => {
   const packed = (text) => (response) => response.writeHead(200, { "Tidewater-Version": 1, "Content-Encoding": "gzip", "Content-Length": gzipSync(text).length }).end(gzipSync(text));
-  const only = await box(t, packed(""), packed("wh"), packed("whole"));
+  const nothing = Buffer.concat(Array(4).fill(gzipSync("")));
+  const padded = (response) => response.writeHead(200, { "Tidewater-Version": 1, "Content-Encoding": "gzip", "Content-Length": nothing.length }).end(nothing);
+  const only = await box(t, padded, packed("wh"), packed("whole"), packed(""));
   globalThis.location = new URL(only.url);
   t.after(() => delete globalThis.location);
   t.mock.method(PerformanceObserver.prototype, "takeRecords", () => [{ name: `${only.url}/b/k`, encodedBodySize: 9, decodedBodySize: 2 }]);
   assert.equal((await new Tidewater([only.url.replace("127.0.0.1", "127.1")], patient).get("b/k")).text(), "whole");
+  assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "");
 });

@@ -6,8 +6,8 @@
 
 **Cause.** Up to 1,024 bytes passed for an encoding of nothing.
 
-**Fix.** In a page, an empty body counts only if its timing shows that all of it came.
+**Fix.** Only up to 64 do. To ask the timing was tried, and refused every empty object (page-cannot-get-an-empty-compressed-object): Firefox shows a page nothing else.
 
 **Test.** "in a page, a publisher's own encoding that ends short with no error is read again" in `client/js`.
 
-**Cost.** A browser that hides timings can't read an empty precompressed object.
+**Cost.** An object of up to 64 encoded bytes can still be taken for an empty one.

@@ -65,10 +65,11 @@ func (r *response) redirectsTo(key string) bool {
 }
 
 // isMarker reports whether a folder's empty answer is only the object by which a store's tools make one:
-// it has such a type, or the folder's index is not the page for any name.
+// it has such a type, or the folder's index may not be the page for any name.
 func (r *response) isMarker(index, absent *response) bool {
-	isRealIndex := index.StatusCode == http.StatusNotModified || index.ContentLength != absent.ContentLength
-	return r.StatusCode == http.StatusOK && (isRealIndex || strings.Contains(r.Header.Get("Content-Type"), "directory"))
+	isRealIndex := index.StatusCode == http.StatusNotModified || index.ContentLength < 0 || index.ContentLength != absent.ContentLength
+	kind := r.Header.Get("Content-Type")
+	return r.StatusCode == http.StatusOK && (isRealIndex || strings.Contains(kind, "directory") || strings.Contains(kind, "octet-stream"))
 }
 
 func (r *response) isXML() bool {

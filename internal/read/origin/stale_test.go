@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,7 +99,9 @@ func TestAFailureBringsThePullersLastConfirmation(t *testing.T) {
 func TestAtAnOriginWithAPageForEveryNameOnlyAFoldersMarkerYieldsToItsIndex(t *testing.T) {
 	r, box := newPuller(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.URL.Path == "/docs/" || r.URL.Path == "/ping/":
+		case r.URL.Path == "/docs/" || r.URL.Path == "/ping/" || r.URL.Path == "/chunked/":
+		case strings.HasPrefix(r.URL.Path, "/chunked/"):
+			w.(http.Flusher).Flush()
 		case r.URL.Path == "/staff/":
 			w.WriteHeader(http.StatusForbidden)
 		case r.Header.Get("If-Modified-Since") != "":
@@ -115,6 +118,7 @@ func TestAtAnOriginWithAPageForEveryNameOnlyAFoldersMarkerYieldsToItsIndex(t *te
 	}{
 		{folder: "docs/", want: "200 16"},
 		{folder: "docs/", want: "304 0", conditions: http.Header{"If-Modified-Since": {"then"}}},
+		{folder: "chunked/", want: "200 -1"},
 		{folder: "staff/", want: "403 0"},
 		{folder: "ping/", want: "200 0"},
 	} {
