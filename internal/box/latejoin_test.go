@@ -1,7 +1,9 @@
 package box
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -29,6 +31,23 @@ func TestARecoveryOnTheEmptyDiskOfABoxThatJoinedHearsABoxBehindNAT(t *testing.T)
 	must(0, os.RemoveAll(n.configs["quay-1"].LedgerDir()))
 	r := must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true}))
 	if r.Source != "pier-1" || r.Records == 0 {
+		t.Errorf("it found %+v", r)
+	}
+}
+
+func TestARecoveryKeepsWhatFollowsARottenEntryThatAnotherBoxHas(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.join("pier-1", "depot-1", false)
+	n.publish("quay-1", "menus/early", []byte("soup"))
+	n.awaitBody("pier-1", "menus/early", "soup")
+	n.stopEach("pier-1")
+	n.publish("quay-1", "menus/late", []byte("fish"))
+	n.stopEach("depot-1", "quay-1", "mall-1")
+	path := must(filepath.Glob(filepath.Join(n.configs["quay-1"].LedgerDir(), "log", "*")))[0]
+	must(0, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("early"), []byte("burly"), 1), 0o600))
+	n.start("pier-1")
+	if r := must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true})); r.Records != 2 {
 		t.Errorf("it found %+v", r)
 	}
 }

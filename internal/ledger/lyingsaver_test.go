@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
@@ -50,5 +51,13 @@ func TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters(t *testing.T) {
 			return m.Kind != peer.KindLedgerSave || to == leader || !n.members[to].Trusted
 		})
 		n.commitUnsaved(leader, "maps/a")
+	})
+}
+
+func TestOneOrdinaryBoxIsTheSecondSiteIfNoOtherIsInReach(t *testing.T) {
+	simulate(t, shape{sites: 2, boxes: 3, trusted: func(site, box int) bool { return site+box < 2 }}, func(n *network) {
+		n.kill("s1-0", "s1-2")
+		time.Sleep(5 * time.Second)
+		n.seen(0, n.publish("s0-0", "maps/a"), n.alive())
 	})
 }

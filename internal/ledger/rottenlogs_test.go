@@ -31,3 +31,15 @@ func TestBoxesThatAllStartWithADifferentRottenEntryMendEachOther(t *testing.T) {
 		n.publish(n.all[0], "menus/new")
 	})
 }
+
+func TestBoxesThatAllStartWithARottenRootReplayTheirLogs(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1, remembers: true}, func(n *network) {
+		last := n.publish(n.all[0], "menus/today")
+		n.kill(n.all...)
+		for _, box := range n.all {
+			n.require(os.WriteFile(filepath.Join(n.config(box).Dir, "catalog.db"), []byte("rot"), 0o600))
+		}
+		n.start(n.all...)
+		n.seen(30*time.Second, last, n.all)
+	})
+}

@@ -99,8 +99,14 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		if s.suffice(saved, drained) {
 			return s.checkOwn()
 		}
-		if !s.suffice(append(saved, awaited...), drained) && askMore() {
-			continue
+		awaited = slices.DeleteFunc(awaited, func(box roster.Box) bool { return s.net.Link(box).Suspect })
+		if !s.suffice(slices.Concat(saved, awaited), drained) {
+			if askMore() {
+				continue
+			}
+			if s.sufficeIn(1, saved, drained) { // one box is all that is in reach of any second site, so there is nobody else to ask
+				return s.checkOwn()
+			}
 		}
 		members := s.catalog.Roster()
 		if len(members.Members()) < floorBoxes || len(members.Sites()) < floorSites {

@@ -22,8 +22,8 @@ const (
 	saverSites = 32
 )
 
-// isFloor reports whether some boxes, which may repeat, are three members in two sites.
-func isFloor(members *roster.Roster, boxes []roster.Box) bool {
+// areThreeIn reports whether some boxes, which may repeat, are three members in so many sites.
+func areThreeIn(leastSites int, members *roster.Roster, boxes []roster.Box) bool {
 	var sites []roster.Site
 	count := 0
 	for i, box := range boxes {
@@ -36,13 +36,18 @@ func isFloor(members *roster.Roster, boxes []roster.Box) bool {
 			sites = append(sites, m.Site)
 		}
 	}
-	return count >= floorBoxes && len(sites) >= floorSites
+	return count >= floorBoxes && len(sites) >= leastSites
 }
 
 // suffice reports whether the word of some boxes, which may repeat, is enough to acknowledge an entry. Nothing proves a sync, and any
 // ordinary box may be stolen. So they must make a floor without any one of those, and as many must be trusted as make a majority of the voters.
 // The box that the entry drains, if any, is believed, since it could drain itself or stay.
 func (s *savers) suffice(boxes []roster.Box, drained roster.Box) bool {
+	return s.sufficeIn(floorSites, boxes, drained)
+}
+
+// sufficeIn is suffice, if the boxes that are left without an ordinary one need be in only so many sites.
+func (s *savers) sufficeIn(sureSites int, boxes []roster.Box, drained roster.Box) bool {
 	members := s.catalog.Roster()
 	boxes = slices.Compact(slices.Sorted(slices.Values(boxes)))
 	trusted := 0
@@ -50,11 +55,11 @@ func (s *savers) suffice(boxes []roster.Box, drained roster.Box) bool {
 		m, _ := members.Lookup(box)
 		if m.Trusted {
 			trusted++
-		} else if box != s.net.Self().Box && box != drained && !isFloor(members, slices.Concat(boxes[:i], boxes[i+1:])) {
+		} else if box != s.net.Self().Box && box != drained && !areThreeIn(sureSites, members, slices.Concat(boxes[:i], boxes[i+1:])) {
 			return false
 		}
 	}
-	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && isFloor(members, boxes)
+	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && areThreeIn(floorSites, members, boxes)
 }
 
 // first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one

@@ -146,6 +146,9 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		e.LinkPatience = r.Locator.Patience()
 		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
+			if deletion := object.AsRefusal(step.Err); q.Version == 0 && deletion.Reason == object.NotFound && deletion.Version != 0 {
+				deletion.Stale = deletion.Stale || r.Catalog.IsUnconfirmed(deletion.Version)
+			}
 			return refusal(step, choices.finding.Silent)
 		case version.Serve:
 			if missed, err := choices.answer(ctx, q, answer, &step, &e); !missed {

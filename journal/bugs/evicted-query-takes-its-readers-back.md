@@ -6,8 +6,8 @@
 
 **Cause.** Such answers made way though they could not be fetched again.
 
-**Fix.** From format 5 they stay, like all else that was pulled.
+**Fix.** From format 5 they stay, like all else that was pulled. An independent attack showed that nothing could then free their room, or take one down. So a purge now releases them.
 
-**Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` in `internal/ledger/catalog`.
+**Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` and `TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries` in `internal/ledger/catalog`.
 
-**Cost.** They count toward the quota, so that publish gets 507.
+**Cost.** They count toward the quota, so that publish gets 507 until they are purged. Their readers then get the key's version.

@@ -9,6 +9,7 @@
 **Fix.** No answer can prove a sync, so the three boxes in two sites must remain whichever one ordinary box is left out. And as many must be trusted as make a majority of the voters.
 Only for its own drain is a box believed. With four or five voters, no number of thieves takes an entry below three disks. With three voters and one down, it takes two thieves, and they leave two trusted disks.
 Counting only trusted boxes would close that too, but then three voters could not lose one, nor be upgraded in turn.
+An independent attack showed that this stopped a network of two sites with one box left in the second. So if no other is in reach, one ordinary box may be the second site, though never the third disk.
 
 **Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount`, `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
 

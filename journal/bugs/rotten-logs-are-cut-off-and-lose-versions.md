@@ -7,7 +7,8 @@
 **Cause.** Nothing after a log's first damage was used, and one bad sector spoilt a whole log that had been set aside.
 
 **Fix.** A box that has less than it had, and no leader, replays every frame that is still intact, every 5 s. Other boxes give it the entries between.
+An independent attack found two gaps, and both are mended: a recovery did not do the same, and nor did a box whose catalogue's root had rotted.
 
-**Test.** `TestBoxesThatAllStartWithADifferentRottenEntryMendEachOther` in `internal/ledger`.
+**Test.** `TestBoxesThatAllStartWithADifferentRottenEntryMendEachOther` and `TestBoxesThatAllStartWithARottenRootReplayTheirLogs` in `internal/ledger`, and `TestARecoveryKeepsWhatFollowsARottenEntryThatAnotherBoxHas` in `internal/box`.
 
 **Cost.** None while there is a leader.

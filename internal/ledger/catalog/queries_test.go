@@ -76,3 +76,16 @@ func TestInFormat4TheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
 		t.Errorf("the bucket counts %d bytes", got)
 	}
 }
+
+func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	for _, key := range []string{"a", queryOf("a", 1), queryOf("a", 1), queryOf("a", 2), queryOf("b", 1)} {
+		s.pull(key, leastPulledBytes)
+	}
+	s.configure(object.BucketChange{Origin: new("")})
+	s.answers(s.order(Command{Op: OpPurge, Key: "app", Value: []byte("a")}), 0)
+	if got := s.Usage("app"); got.Bytes != 2*leastPulledBytes || got.Queries.Records != 1 {
+		t.Errorf("the bucket counts %+v", got)
+	}
+}

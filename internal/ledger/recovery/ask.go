@@ -79,6 +79,9 @@ func (s *Search) Ask(ctx context.Context, net peer.Network, takesDials bool) err
 			s.askAndTake(ctx, net, boxes)
 			continue
 		}
+		if s.salvage() {
+			continue
+		}
 		if !takesDials || time.Since(began) > dialInTime || !s.expectsDials() {
 			break
 		}

@@ -70,6 +70,24 @@ func (s *Search) openSetAside(dir string) (candidates []*candidate, _ error) {
 	return candidates, nil
 }
 
+// salvage extends the best history by the sound entries in damaged logs, and reports whether there were any.
+func (s *Search) salvage() bool {
+	best := s.best.Load()
+	before := best.Position()
+	for _, c := range s.opened {
+		best.ReplayCutOff(c.dir)
+		folders, _ := replica.SetAside(c.dir) // opening it has just listed it
+		for _, folder := range folders {
+			best.Replay(folder)
+		}
+	}
+	if best.Position() == before {
+		return false
+	}
+	s.report.Source = "what was sound in a damaged log"
+	return true
+}
+
 func (s *Search) closeCandidates() (err error) {
 	for _, c := range s.opened {
 		err = errors.Join(err, c.Close())

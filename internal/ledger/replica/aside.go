@@ -122,9 +122,9 @@ func reachedBy(aside string) (reached object.Version, isAside bool) {
 	return reached, err == nil
 }
 
-// An Aside is a history that was set aside, and whose checkpoint's manifest is sound.
+// An Aside is a history that was set aside. Its Remnant is zero unless its checkpoint's manifest is sound.
 type Aside struct {
-	dir string
+	Dir string
 	tables.Remnant
 }
 
@@ -138,8 +138,12 @@ func (r *Replica) FurthestAside() (_ Aside, exists bool) {
 		remnant, err := tables.RemnantAt(filepath.Join(dir, CatalogFile))
 		reached, _ := reachedBy(dir)
 		isOurs := catalog.CheckpointOf(remnant.Manifest).MayBeOf(r.Origin()) && object.Epoch(reached) == object.Epoch(r.Reached())
-		if err == nil && isOurs && reached > r.Position() {
-			return Aside{dir: dir, Remnant: remnant}, true
+		if err != nil { // its log may still continue the replica
+			remnant = tables.Remnant{}
+			isOurs = object.Epoch(reached) == object.Epoch(r.Reached())
+		}
+		if isOurs && reached > r.Position() {
+			return Aside{Dir: dir, Remnant: remnant}, true
 		}
 	}
 	return Aside{}, false
@@ -147,10 +151,14 @@ func (r *Replica) FurthestAside() (_ Aside, exists bool) {
 
 // Replay extends the replica by whatever is sound in the log of a history that was set aside.
 // It stops at a damaged entry, and can go on once another box has given that.
-func (r *Replica) Replay(a Aside) { r.salvage(chain.SoundRuns(filepath.Join(a.dir, logDir), false)) }
+func (r *Replica) Replay(folder string) {
+	r.salvage(chain.SoundRuns(filepath.Join(folder, logDir), false))
+}
 
-// ReplayCutOff is Replay for the entries that followed damage in the replica's own log.
-func (r *Replica) ReplayCutOff() { r.salvage(chain.SoundRuns(filepath.Join(r.dir, logDir), true)) }
+// ReplayCutOff is Replay for the entries that followed damage in the log of a replica's folder.
+func (r *Replica) ReplayCutOff(folder string) {
+	r.salvage(chain.SoundRuns(filepath.Join(folder, logDir), true))
+}
 
 func (r *Replica) salvage(runs iter.Seq[chain.Run]) {
 	for run := range runs {

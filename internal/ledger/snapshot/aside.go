@@ -33,10 +33,10 @@ func (s *Service) takeBack(ctx context.Context) {
 		return
 	}
 	if exists {
-		s.Replica.Replay(aside)
+		s.Replica.Replay(aside.Dir)
 	}
 	if !s.Replica.Lease.Within(replica.LeaseTime) {
-		s.Replica.ReplayCutOff()
+		s.Replica.ReplayCutOff(s.Dir)
 	}
 	if s.Replica.Position() > before {
 		s.Log.Info("took back the ledger that was set aside", "position", s.Replica.Position())
