@@ -29,7 +29,6 @@ func TestTheVotersThatARecoveryReachesAcknowledgeNothingUntilItsBoxHasStarted(t 
 	t.Parallel()
 	n := newNetwork(t)
 	n.join("pier-1", "depot-1", false)
-	n.join("dock-1", "depot-1", false) // it takes two to stand in for a voter
 	n.stopEach("depot-1")
 	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{}))
 	n.publish("quay-1", "menus/today", []byte("soup")) // since a look stops nothing
@@ -46,7 +45,7 @@ func TestTheVotersThatARecoveryReachesAcknowledgeNothingUntilItsBoxHasStarted(t 
 	n.eventually("status names the halt", func() bool {
 		return slices.ContainsFunc(n.status("quay-1").Findings, func(f diagnosis.Finding) bool { return strings.Contains(f.Title, "recovery on depot-1") })
 	})
-	others := []string{"quay-1", "mall-1", "pier-1", "dock-1"}
+	others := []string{"quay-1", "mall-1", "pier-1"}
 	n.stopEach(others...)
 	for _, box := range others {
 		n.launch(box)
@@ -124,11 +123,10 @@ func (n *network) joinHidden(name string) {
 // leaveAHiddenBoxAhead stops the trusted boxes. Then pier-1 has a publish that depot-1 lacks.
 func (n *network) leaveAHiddenBoxAhead() {
 	n.joinHidden("pier-1")
-	n.join("dock-1", "depot-1", false) // it takes two to stand in for a voter
 	n.stopEach("depot-1")
 	n.publish("quay-1", "menus/today", []byte("soup"))
 	n.awaitBody("pier-1", "menus/today", "soup")
-	n.stopEach("quay-1", "mall-1", "dock-1")
+	n.stopEach("quay-1", "mall-1")
 }
 
 func TestARecoveryKeepsWhatOnlyABoxBehindNATHas(t *testing.T) {

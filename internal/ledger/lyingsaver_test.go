@@ -2,12 +2,15 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -23,13 +26,28 @@ func (n *network) claimEverySync(thief, leader roster.Box) (stop func()) {
 }
 
 func TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount(t *testing.T) {
-	simulate(t, shape{sites: 4, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
-		const thief = "s3-0"
+	simulate(t, shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
 		leader := n.status().Leader
-		n.kill(without(n.all, leader, thief)[0])
-		defer n.claimEverySync(thief, leader)()
+		n.kill("s4-0", without(n.status().Voters, leader)[0])
+		defer n.claimEverySync("s3-0", leader)()
 		n.commitUnsaved(leader, "maps/a")
 	})
+}
+
+func TestANetworksOnlyOrdinaryBoxDoesNotCountOnItsOwnWord(t *testing.T) {
+	var symptom error
+	simulate(t, shape{sites: 4, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+		leader := n.status().Leader
+		n.kill(without(n.status().Voters, leader)[0])
+		defer n.claimEverySync("s3-0", leader)()
+		_, err := n.at(leader).publish("maps/a", object.Condition{})
+		if err == nil {
+			symptom = errors.New("a write was acknowledged on two disks")
+		} else if !errors.Is(err, ledger.ErrUnsaved) {
+			n.Fatal(err)
+		}
+	})
+	knownbug.Expect(t, "k10-stolen-box-says-it-has-synced", symptom)
 }
 
 func TestTwoOrdinaryBoxesStandInForAVoterThatIsDown(t *testing.T) {

@@ -41,7 +41,7 @@ func areThreeIn(leastSites int, members *roster.Roster, boxes []roster.Box) bool
 
 // suffice reports whether the word of some boxes, which may repeat, is enough to acknowledge an entry. Nothing proves a sync, and any
 // ordinary box may be stolen. So they must make a floor without any one of those, and as many must be trusted as make a majority of the voters.
-// The box that the entry drains, if any, is believed, since it could drain itself or stay.
+// The box that the entry drains, if any, is believed, since it could drain itself or stay. So is a network's only ordinary box, or one dead voter would stop it.
 func (s *savers) suffice(boxes []roster.Box, drained roster.Box) bool {
 	return s.sufficeIn(floorSites, boxes, drained)
 }
@@ -55,11 +55,17 @@ func (s *savers) sufficeIn(sureSites int, boxes []roster.Box, drained roster.Box
 		m, _ := members.Lookup(box)
 		if m.Trusted {
 			trusted++
-		} else if box != s.net.Self().Box && box != drained && !areThreeIn(sureSites, members, slices.Concat(boxes[:i], boxes[i+1:])) {
+		}
+		isBelieved := m.Trusted || box == s.net.Self().Box || box == drained
+		if !isBelieved && !areThreeIn(sureSites, members, slices.Concat(boxes[:i], boxes[i+1:])) && hasAnotherOrdinary(members, box) {
 			return false
 		}
 	}
 	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && areThreeIn(floorSites, members, boxes)
+}
+
+func hasAnotherOrdinary(members *roster.Roster, box roster.Box) bool {
+	return slices.ContainsFunc(members.Members(), func(m roster.Member) bool { return !m.Trusted && m.Box != box })
 }
 
 // first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one

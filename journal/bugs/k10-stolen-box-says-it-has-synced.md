@@ -11,6 +11,10 @@ Only for its own drain is a box believed. With four or five voters, no number of
 Counting only trusted boxes would close that too, but then three voters could not lose one, nor be upgraded in turn.
 An independent attack showed that this stopped a network of two sites with one box left in the second. So if no other is in reach, one ordinary box may be the second site, though never the third disk.
 
-**Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount`, `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
+**Open.** In a network of three trusted boxes and one ordinary, with a voter down, a liar's answers are just those of an honest third disk. So the write must be refused in both cases or neither.
+Refusing was built, and taken out: one dead box then stopped every publish. A fifth box of either kind ends it.
 
-**Cost.** With one of three voters down, and only one ordinary box in reach, writes get 503.
+**Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount`, `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
+`TestANetworksOnlyOrdinaryBoxDoesNotCountOnItsOwnWord` is expected to fail.
+
+**Cost.** With one of three voters down, and only one of several ordinary boxes in reach, writes get 503.
