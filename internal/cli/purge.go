@@ -15,7 +15,8 @@ func purge(in *invocation) *cobra.Command {
 		Use:   "purge BUCKET/PREFIX",
 		Short: "Have what came from the bucket's origin checked with it at its next read",
 		Long: "Have what came from the bucket's origin, under a prefix, checked with it at its next read.\n" +
-			"That includes the origin's objects that were deleted with rm. What you published yourself is left alone.",
+			"That includes the origin's objects that were deleted with rm. What you published yourself is left alone.\n" +
+			"Once the origin is gone, it releases the answers to queries under the prefix, for good.",
 		Example: "  tidewater purge assets/maps/north.png\n  tidewater purge assets/",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -34,7 +35,7 @@ func purge(in *invocation) *cobra.Command {
 			if err != nil {
 				return in.advise(err)
 			}
-			return in.say(map[string]any{"purged": target}, "what came from the origin under %s will be checked with it at its next read", target)
+			return in.say(map[string]any{"purged": target}, "what came from the origin under %s will be checked with it at its next read; if it is gone, its answers to queries were released", target)
 		},
 	}
 }

@@ -160,7 +160,7 @@ func (s *step) request(c Command, newest object.Record) Result {
 	}
 	switch c.Op {
 	case OpPublish:
-		if !c.Condition.Holds(newest) {
+		if !c.Condition.Holds(newest) && !s.takesDownQueries(c, newest) {
 			return Result{Refused: cmp.Or(c.Veto, object.ConditionFailed)}
 		}
 		refused := s.admit(c)

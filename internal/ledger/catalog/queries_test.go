@@ -89,3 +89,13 @@ func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
 		t.Errorf("the bucket counts %+v", got)
 	}
 }
+
+func TestOnceTheOriginIsGoneAKeyThatHasOnlyAnswersToQueriesCanBeDeleted(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	s.pull(queryOf("logo.png", 1), leastPulledBytes)
+	s.configure(object.BucketChange{Origin: new("")})
+	for name, want := range map[object.Name]object.Reason{"app/logo.png": 0, "app/logo": object.ConditionFailed} {
+		s.answers(s.order(Command{Op: OpPublish, Record: object.Record{Name: name, Deleted: true}, Condition: object.Condition{Present: true}}), want)
+	}
+}
