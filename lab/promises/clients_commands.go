@@ -136,14 +136,23 @@ func (t *trial) filer(d dice) {
 		var said info
 		ended := t.runTool(op, b, []string{b.URL}, &said, "put", op.Name, path)
 		op.Version = said.Version
-		if ended && !op.acked() && !strings.Contains(op.Err, "See whether it did") {
-			op.Status = 400
-			if strings.Contains(op.Err, "have room") || strings.Contains(op.Err, "have no room") {
-				op.Status = 507
-			}
+		if ended && !op.acked() {
+			op.Status = statusOfFailedPut(op.Err)
 		}
 		t.keep(op)
 	})
+}
+
+// statusOfFailedPut goes by what the command said. It is 0 if the put may have happened.
+func statusOfFailedPut(complaint string) int {
+	says := func(words string) bool { return strings.Contains(complaint, words) }
+	switch {
+	case says("See whether it did"):
+		return 0
+	case says("have room"), says("has room"), says("have no room"):
+		return 507
+	}
+	return 400
 }
 
 // A lister runs `tidewater ls --versions`, or asks the same of S3. Either must fail at a box that is out of touch.

@@ -81,3 +81,10 @@ func TestEveryAvoidableViolationGivesStatus1(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandThatFindsNoTrustedBoxWithRoomIsRecordedAs507(t *testing.T) {
+	status := statusOfFailedPut("tidewater: no trusted box has room to keep a copy of 1195 bytes")
+	if status != 507 {
+		t.Errorf("it is recorded as %d", status)
+	}
+}
