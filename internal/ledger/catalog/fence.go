@@ -124,7 +124,7 @@ func (v fenceView) lastWrittenGiven(name object.Name, newest *object.Record) obj
 		return newest.Version
 	}
 	if newest.Version == 0 {
-		forgotten, _ := get[object.Version](v.View, horizons, forgottenWriteKey(name.Bucket()))
+		forgotten, _ := get[object.Version](v.View, horizons, forgottenWriteKey(name))
 		return forgotten
 	}
 	return max(newest.Version, v.carriedBy(newest))
@@ -203,9 +203,9 @@ func (s *step) passFence(c *Command, replaced object.Record) bool {
 	return true
 }
 
-// forgottenWriteKey is the row of horizons that has the latest write of any name that a bucket has forgotten. The horizon
+// forgottenWriteKey is the row of horizons that has the latest write of any forgotten name that shares it. The horizon
 // itself won't do for a fence: each expiry brings that up to the present, which would turn back a live stream's next segment.
-func forgottenWriteKey(bucket string) string { return bucket + "\x00written" }
+func forgottenWriteKey(name object.Name) string { return sharedKey(name, "written") }
 
 // noteForgotten comes before the removal of a name's only record.
 func (s *step) noteForgotten(r *object.Record) {
@@ -213,7 +213,7 @@ func (s *step) noteForgotten(r *object.Record) {
 		return
 	}
 	s.noteForgottenSize(r)
-	key := forgottenWriteKey(r.Name.Bucket())
+	key := forgottenWriteKey(r.Name)
 	written, _ := get[object.Version](&s.View, horizons, key)
 	if r.Version > written {
 		s.Put(horizons, key, encodeRow(r.Version))

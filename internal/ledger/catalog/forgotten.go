@@ -10,9 +10,11 @@ import (
 // A name that is forgotten and published again looks new, though a download of its old bytes may be under way. To remember each
 // would grow the catalogue for ever, so a bucket's names share 4,096 rows of horizons, which have the largest size that was forgotten.
 
-func forgottenSizeKey(name object.Name) string {
+func forgottenSizeKey(name object.Name) string { return sharedKey(name, "size") }
+
+func sharedKey(name object.Name, kind string) string {
 	sum := object.Sum([]byte(name))
-	return name.Bucket() + "\x00size" + string([]byte{sum[0], sum[1] >> 4})
+	return name.Bucket() + "\x00" + kind + string([]byte{sum[0], sum[1] >> 4})
 }
 
 func (s *step) noteForgottenSize(r *object.Record) {

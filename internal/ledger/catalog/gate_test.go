@@ -159,6 +159,16 @@ func TestAnExpiryTurnsBackNoWriteThatBeganAfterTheExpiredOne(t *testing.T) {
 	s.serves(map[string]int64{"2.ts": 2})
 }
 
+func TestAnotherNamesExpiryDoesNotTurnBackAWriteThatWasHeldUp(t *testing.T) {
+	s := newSiteOf(t, Format5)
+	s.configure(object.BucketChange{ExpireAfterMs: new(int64(30_000))})
+	slow := Command{Op: OpPublish, Record: object.Record{Name: "app/clip", Size: 2}, Fence: &object.Fence{Position: s.Position()}}
+	s.write("1.ts", 1)
+	s.wait(time.Minute)
+	s.order(slow)
+	s.serves(map[string]int64{"clip": 2})
+}
+
 func TestFromFormat5AFetchIsRefusedOnceItsOriginHasBeenTakenAwayOrReplaced(t *testing.T) {
 	const asked = "https://old.example"
 	for _, format := range []Format{Format4, Format5} {

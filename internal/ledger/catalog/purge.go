@@ -67,15 +67,25 @@ func (s *step) purge(bucket, prefix string) object.Reason {
 }
 
 // releaseQueries is a purge in a bucket whose origin is gone. The answers to queries are in no listing, and no longer make way, so this is how they go.
+// One that is newer than its key's own version stays, or its readers would go back.
 // If there may be more than one entry can release, it makes a start, and gives NotNow.
 func (s *step) releaseQueries(bucket, prefix string) object.Reason {
 	if u, _ := s.usageOf(bucket); s.Format < Format5 || u.Queries.Records == 0 {
 		return object.NotFound
 	}
 	var answers []object.Record
+	var plain object.Record
 	s.AscendPrefix(names, bucket+"/"+prefix, bucket+"/"+prefix, func(key string, _ []byte) bool {
 		name, version := splitNameKey(key)
-		if name.HasQuery() && s.Get(pulled, pulledKey(name, version)) != nil {
+		if !name.HasQuery() {
+			return true
+		}
+		if plain.Name != name.WithoutQuery() {
+			plain, _ = before(&s.View, name.WithoutQuery(), anyVersion)
+			plain.Name = name.WithoutQuery()
+		}
+		hidesOlder := plain.Version != 0 && plain.Version < version
+		if !hidesOlder && s.Get(pulled, pulledKey(name, version)) != nil {
 			r, _ := get[object.Record](&s.View, records, numberKey(version))
 			answers = append(answers, r)
 		}

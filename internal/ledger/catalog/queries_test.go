@@ -80,12 +80,12 @@ func TestInFormat4TheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
 func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
 	s := newSite(t, "https://old.example", megabyte)
 	s.order(Command{Op: OpFormat, Format: Format5})
-	for _, key := range []string{"a", queryOf("a", 1), queryOf("a", 1), queryOf("a", 2), queryOf("b", 1)} {
+	for _, key := range []string{queryOf("a", 1), queryOf("a", 1), "a", queryOf("a", 2), queryOf("ab", 1), queryOf("b", 1)} {
 		s.pull(key, leastPulledBytes)
 	}
 	s.configure(object.BucketChange{Origin: new("")})
 	s.answers(s.order(Command{Op: OpPurge, Key: "app", Value: []byte("a")}), 0)
-	if got := s.Usage("app"); got.Bytes != 2*leastPulledBytes || got.Queries.Records != 1 {
+	if got := s.Usage("app"); got.Bytes != 3*leastPulledBytes || got.Queries.Records != 2 {
 		t.Errorf("the bucket counts %+v", got)
 	}
 }

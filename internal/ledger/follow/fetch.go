@@ -38,6 +38,11 @@ func Fetch(ctx context.Context, net peer.Network, box roster.Box, origin uint64,
 	return fetch(ctx, net, box, poll{Position: after, Origin: origin})
 }
 
+// FetchSalvaged is Fetch for what a box has only behind damage.
+func FetchSalvaged(ctx context.Context, net peer.Network, box roster.Box, origin uint64, after object.Version) (Offer, error) {
+	return fetch(ctx, net, box, poll{Position: after, Origin: origin, Salvage: true})
+}
+
 func fetch(ctx context.Context, net peer.Network, box roster.Box, p poll) (Offer, error) {
 	a, err := wire.Ask[answer](ctx, net, box, peer.KindLedgerPoll, peer.Urgent, p)
 	if err != nil {

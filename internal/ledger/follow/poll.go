@@ -53,6 +53,8 @@ type poll struct {
 	Series seriesSet `cbor:"23,keyasint,omitzero"`
 	// MaxBytes is about how much the asker's link can carry in time. A box that gives none is sent maxAnswerBytes.
 	MaxBytes uint `cbor:"30,keyasint,omitempty"`
+	// Salvage asks for entries that the box has only behind damage. It is for a recovery, which has those before.
+	Salvage bool `cbor:"52,keyasint,omitempty"`
 	// WantDate says that the asker has no current date.
 	WantDate bool `cbor:"40,keyasint,omitempty"`
 	// Board is the digest of the asker's announcements.
@@ -97,6 +99,9 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 	arrived := time.Now()
 	if f.replica.Meet(from.Box, p.Origin) != nil {
 		return answer{Origin: f.replica.Origin()}, nil
+	}
+	if p.Salvage && from.Trusted {
+		return answer{Run: f.replica.SalvagedSince(p.Position, maxAnswerBytes)}, nil
 	}
 	f.Hint(from.Box, p.Position) // so news also runs up the tree, when the root is gone
 	f.board.Compare(from.Box, p.Board)

@@ -88,7 +88,24 @@ func (s *Search) Ask(ctx context.Context, net peer.Network, takesDials bool) err
 		sleep.For(ctx, dialInPoll)
 	}
 	s.askStandings(ctx, net)
+	if s.takeSalvaged(ctx, net) {
+		return s.Ask(ctx, net, takesDials) // the longer history may name more boxes
+	}
 	return ctx.Err()
+}
+
+// takeSalvaged asks each box that once had more for what it has behind damage, and reports whether any gave something.
+func (s *Search) takeSalvaged(ctx context.Context, net peer.Network) bool {
+	before := s.Catalog().Position()
+	for box, r := range s.replies {
+		_ = s.extend(string(box), r.standing.Reached, func(after object.Version) (chain.Run, error) { // most have lost those entries for good
+			ctx, cancel := context.WithTimeout(ctx, runTime)
+			defer cancel()
+			offer, err := follow.FetchSalvaged(ctx, net, box, s.best.Load().Origin(), after)
+			return offer.Run, err
+		})
+	}
+	return s.Catalog().Position() > before
 }
 
 // toAsk lists the boxes that have not been asked, and the silent ones that have a connection now.

@@ -28,6 +28,8 @@ const (
 	movingDir = "moving-aside"
 	// ballastFile takes up the room that starting over will need, if the disk is full by then.
 	ballastFile = "ballast"
+	// entryOverheadBytes is about what an entry takes beside its command.
+	entryOverheadBytes = 24
 )
 
 // SetHistoryAside leaves a replica that is closed empty, and keeps its files. reached is how far its box had got.
@@ -166,4 +168,29 @@ func (r *Replica) salvage(runs iter.Seq[chain.Run]) {
 			_ = r.Extend(run) // the caller tries again
 		}
 	}
+}
+
+// SalvagedSince gives up to about so many bytes of the sound entries that follow a position in the replica's damaged logs. They are unchecked.
+func (r *Replica) SalvagedSince(after object.Version, maxBytes int) (found chain.Run) {
+	folders, _ := SetAside(r.dir) // what can't be listed is not sound
+	for _, folder := range slices.Backward(append(folders, r.dir)) {
+		for run := range chain.SoundRuns(filepath.Join(folder, logDir), folder == r.dir) {
+			entries := slices.DeleteFunc(run.Entries, func(e chain.Entry) bool { return e.Position <= after })
+			if len(entries) == 0 || entries[0].Position != after+1 {
+				continue
+			}
+			for _, e := range entries {
+				maxBytes -= len(e.Command) + entryOverheadBytes
+			}
+			found = chain.Run{Entries: append(found.Entries, entries...), Head: run.Head, Seal: run.Seal}
+			after = run.Head.Position
+			if maxBytes <= 0 {
+				return found
+			}
+		}
+		if len(found.Entries) > 0 {
+			break // another folder may have another history
+		}
+	}
+	return found
 }
