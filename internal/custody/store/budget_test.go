@@ -86,3 +86,12 @@ func TestAFileWhoseSizeCannotBeReadLeavesNoRoomThatMayNotBeThere(t *testing.T) {
 		t.Errorf("once its record is known, it is charged %d bytes", charged)
 	}
 }
+
+func TestAFileSystemThatIsSmallerThanTheLimitStillHasRoomForKeptCopies(t *testing.T) {
+	budget := store.NewBudget(2000)
+	budget.SetDemandRoom(400)
+	budget.Fit(250)
+	if room := budget.KeptRoom(); room != 200 {
+		t.Errorf("it has room for %d bytes of its 250", room)
+	}
+}

@@ -34,7 +34,11 @@ func (b *Budget) KeptRoom() int64 {
 }
 
 func (b *Budget) keptRoomLocked() int64 {
-	return max(0, b.usage.Limit-b.usage.Floor-b.kept.demandRoom) - b.usage.Kept
+	demandRoom := b.kept.demandRoom
+	if b.usage.Limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
+		demandRoom = int64(float64(demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
+	}
+	return max(0, b.usage.Limit-b.usage.Floor-demandRoom) - b.usage.Kept
 }
 
 // ReserveKept takes n bytes for a kept copy, if they are within KeptRoom. Demand copies that have more than their room make way.
