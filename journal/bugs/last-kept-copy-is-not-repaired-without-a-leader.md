@@ -6,7 +6,7 @@
 
 **Cause.** Keepers rebuilt floors only under a leader, and only a box with a floor copy finds stand-ins.
 
-**Fix.** After 90 s with no leader, a keeper renames into its floor each kept copy whose holders are all silent, 16 a second. A holder that answers with an empty disk still waits for a leader.
+**Fix.** After 90 s with no leader, a keeper renames into its floor each kept copy whose holders are all silent or report lost floors, 16 a second.
 
 **Test.** `TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn`.
 

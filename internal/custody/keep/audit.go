@@ -97,6 +97,7 @@ func (k *Keeper) ReportLost(records []object.Record) {
 }
 
 func (k *Keeper) hearOfLoss(_ context.Context, from roster.Member, versions []object.Version) (struct{}, error) {
+	k.lossReports.Store(from.Box, time.Now())
 	for _, v := range versions[:min(len(versions), sweepPage)] {
 		rec, found := k.cfg.Ledger.Lookup(v)
 		if found && k.hasBytes(rec) && !k.suspect(v, from.Box) {

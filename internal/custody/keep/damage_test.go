@@ -152,6 +152,9 @@ func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *
 		for _, box := range dead {
 			n.Crash(box)
 		}
+		n.Restart(keepers[0])
+		n.Wipe(dead[0])
+		dead = dead[1:]
 		time.Sleep(3 * time.Minute)
 		n.ExpectFloor(rec, dead...)
 

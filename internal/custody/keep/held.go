@@ -207,7 +207,7 @@ func (s *Shelf) syncNotes() {
 	_ = syncs.Wait() // the bytes are worth holding without them
 }
 
-// A heldShare is what shareWithDemand remembers: when held files were last within their share, and the bytes that it last left them.
+// A heldShare is what shareWithDemand remembers: when held files were last within their share, and the bytes that they then had.
 type heldShare struct {
 	at    time.Time
 	bytes int64
@@ -222,9 +222,8 @@ func (s *Shelf) shareWithDemand(last *heldShare) {
 		allowed = max(share, last.bytes)
 	}
 	s.dropHeld(s.heldSize() - allowed)
-	last.bytes = min(s.heldSize(), allowed)
-	if last.bytes <= share {
-		last.at = time.Now()
+	if left := min(s.heldSize(), allowed); left <= share {
+		*last = heldShare{at: time.Now(), bytes: left}
 	}
 }
 

@@ -78,9 +78,9 @@ func TestHeldFilesOutlastALimitThatIsLoweredForAWhile(t *testing.T) {
 		expectHeld(t, n, records)
 
 		before := n.Box(keepers[0]).Keeper.Status().Held
-		publish(t, n, 1000)
-		if after := n.Box(keepers[0]).Keeper.Status().Held; after < before-2 {
-			t.Errorf("one small version took the room of %d held files", before-after)
+		publishMany(t, n, 10, 1000)
+		if after := n.Box(keepers[0]).Keeper.Status().Held; after < before-1 {
+			t.Errorf("ten small versions took the room of %d held files", before-after)
 		}
 		time.Sleep(time.Hour)
 		if used := n.Box(keepers[0]).Disk.Used(); used > mistyped {

@@ -79,6 +79,8 @@ type Keeper struct {
 	rebuilt    atomic.Int64
 	// needsReholding is set when another keeper may have lost held files.
 	needsReholding atomic.Bool
+	// lossReports has the time at which each box last reported a lost floor.
+	lossReports sync.Map
 	// reassigned has, as its keys, the large copysets whose holders have changed.
 	reassigned sync.Map
 

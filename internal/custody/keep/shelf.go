@@ -297,3 +297,11 @@ func (s *Shelf) stepBack(upload object.UploadID) (made time.Time, stepForward fu
 	})
 	return made, stepForward
 }
+
+// meet notes that a copy's record is in the catalogue.
+func (s *Shelf) meet(rec object.Record) {
+	s.edit(rec.Upload, func(c *keptCopy) {
+		c.version = rec.Version
+		c.seen = time.Now()
+	})
+}

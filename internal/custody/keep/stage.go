@@ -41,16 +41,7 @@ func (s *Shelf) stage(size int64) *stage {
 }
 
 // reserve takes room, if need be from what a rule released.
-func (s *Shelf) reserve(bytes int64) bool {
-	if bytes > s.room() {
-		return false
-	}
-	if s.dropHeld(min(bytes, bytes-s.budget.KeptRoom())) >= bytes { // in exchange, however overdrawn the budget is
-		s.budget.AddKept(bytes)
-		return true
-	}
-	return s.budget.ReserveKept(bytes)
-}
+func (s *Shelf) reserve(bytes int64) bool { return bytes <= s.room() && s.budget.ReserveKept(bytes) }
 
 func (st *stage) reserve(size int64) {
 	more := st.shelf.budget.Footprint(size) - st.reserved

@@ -52,10 +52,7 @@ func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 		more = len(page) == sweepPage
 		for _, rec := range page {
 			after = rec.Version
-			k.shelf.edit(rec.Upload, func(c *keptCopy) {
-				c.version = rec.Version
-				c.seen = time.Now()
-			})
+			k.shelf.meet(rec)
 			k.auditIfDistrusted(rec)
 		}
 		k.examine(ctx, page, nil)

@@ -15,6 +15,9 @@ import (
 // faultyFor is how long a failing disk is asked last. It takes nothing, so it would otherwise be preferred as the emptiest.
 const faultyFor = 10 * time.Minute
 
+// deadAfter is how long a box may be silent before the others keep room for the next death too. Most cuts are over by then.
+const deadAfter = time.Hour
+
 // The catalogue is read again after longestRefresh, or after shortestRefresh if copysets have moved.
 const (
 	shortestRefresh = time.Second
@@ -32,6 +35,7 @@ type disks struct {
 	read    time.Time
 	// roomOfLiving is the room for publishes without the boxes that are recorded as silent, or zero if there are none.
 	roomOfLiving int64
+	silentSince  map[roster.Box]time.Time
 	faults       map[roster.Box]time.Time // of those whose last receipt told of one
 }
 
@@ -67,15 +71,32 @@ func (d *disks) refresh(l Ledger) {
 	for _, bytes := range floors {
 		total += bytes
 	}
+	silent := l.SilentBoxes()
+	dead := d.noteSilent(silent)
 	var roomOfLiving int64
-	if silent := l.SilentBoxes(); len(silent) > 0 {
-		roomOfLiving = l.Roster().RoomForPublishes(silent...)
+	if len(silent) > 0 {
+		roomOfLiving = min(l.Roster().RoomWithout(silent), l.Roster().RoomForPublishes(dead...))
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.roomOfLiving = roomOfLiving
 	d.floors = floors
 	d.total = total
+}
+
+// noteSilent gives those that have been so for deadAfter.
+func (d *disks) noteSilent(silent []roster.Box) (dead []roster.Box) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.silentSince
+	d.silentSince = map[roster.Box]time.Time{}
+	for _, box := range silent {
+		d.silentSince[box] = cmp.Or(before[box], time.Now())
+		if time.Since(d.silentSince[box]) >= deadAfter {
+			dead = append(dead, box)
+		}
+	}
+	return dead
 }
 
 // checkRoom refuses a version of so many bytes that would take the room which a repair may need.

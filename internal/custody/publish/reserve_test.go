@@ -39,6 +39,8 @@ func TestADeadBoxCountsAsNoRoom(t *testing.T) {
 		n.Publish(10, 1000)
 		n.Crash("s5-0")
 		time.Sleep(2 * time.Minute)
+		n.Publish(1, 1000)
+		time.Sleep(time.Hour)
 		var err error
 		for err == nil {
 			_, err = n.Try("s0-0", n.Upload(1000))
@@ -74,5 +76,15 @@ func TestAFetchThatTakesTheRoomOfOthersIsLeftToTheLedgerInAFullNetwork(t *testin
 				t.Errorf("with the origin %v, it ended with %v", origin, err)
 			}
 		}
+	})
+}
+
+func TestInACutPublishesStopOnlyOnceTheOtherBoxesCouldNotHoldEverything(t *testing.T) {
+	scenario(t, 3, 2, 30_000, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(33, 1000)
+		n.IsolateSites("s2")
+		time.Sleep(2 * time.Minute)
+		n.Publish(3, 1000)
+		expectRefusal(t, n, n.Upload(5000), object.NotNow)
 	})
 }

@@ -20,8 +20,9 @@ const (
 	smallDiskPrice   = 4
 	standInRatio     = 4
 	// One part in lastCopiesShare of such a disk is kept for copysets that are down to one holder. Any large box's repair could fill it.
-	// So it is of every disk, when there is no room for all third copies anyway.
 	lastCopiesShare = 10
+	// Where not all third copies fit anyway, every disk keeps as much as is lacking beyond leastShortfall, up to that part. So a repair that nearly fits is not held back.
+	leastShortfall = 1.0 / 32
 )
 
 // A Layout is what holders are chosen by. All of it but Unwilling and Reluctant comes from the catalogue, so no ordinary box has a say.
@@ -33,8 +34,8 @@ type Layout struct {
 	Silent map[roster.Box]bool
 	// Unwilling, if set, says which boxes are to be given nothing more, and Reluctant which are to stand in only if no other can.
 	Unwilling, Reluctant func(roster.Box) bool
-	// isOverfull is set by Plan if the boxes that are staying can't hold three copies of everything.
-	isOverfull bool
+	// shortfall is set by Plan: how much more room three copies of everything would take than the staying boxes have, as a share of that.
+	shortfall float64
 }
 
 // FillOf adds up, for each box, the room that the copysets take of which it is a holder.
@@ -166,7 +167,9 @@ func (l Layout) mayTake(m roster.Member, set object.Copyset, staying []roster.Me
 func (l Layout) takesRoomOfLastCopies(m roster.Member, set object.Copyset, staying []roster.Member) bool {
 	isNearlyFull := l.Fill[m.Box]+set.Bytes > capacity(m)-capacity(m)/lastCopiesShare
 	mayReturn := func(box roster.Box) bool { return l.Silent[box] && !l.isLeaving(box) }
-	return isNearlyFull && len(staying) > 1 && (l.isOverfull || isSmallBeside(staying, m) && slices.ContainsFunc(set.Holders, mayReturn))
+	keptShare := min(l.shortfall-leastShortfall, 1.0/lastCopiesShare)
+	takesKeptShare := float64(l.Fill[m.Box]+set.Bytes) > (1-keptShare)*float64(capacity(m))
+	return len(staying) > 1 && (takesKeptShare || isNearlyFull && isSmallBeside(staying, m) && slices.ContainsFunc(set.Holders, mayReturn))
 }
 
 func isSmallBeside(holders []roster.Member, m roster.Member) bool {

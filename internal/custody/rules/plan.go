@@ -18,7 +18,7 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 		set                      object.Copyset
 		left, places, crowdedOut int
 	}
-	l.isOverfull = l.lacksRoomForAll()
+	l.shortfall = l.findShortfall()
 	var needs []need
 	for _, set := range sets {
 		staying := l.staying(set.Holders)
@@ -54,17 +54,17 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 	return plan
 }
 
-func (l Layout) lacksRoomForAll() bool {
-	var lacking float64
+func (l Layout) findShortfall() float64 {
+	var needed, room float64
 	for _, bytes := range l.Fill {
-		lacking += float64(bytes)
+		needed += float64(bytes)
 	}
 	for _, m := range l.Roster.Members() {
 		if !m.Draining && !l.Silent[m.Box] {
-			lacking -= float64(capacity(m))
+			room += float64(capacity(m))
 		}
 	}
-	return lacking > 0
+	return max(0, needed/max(1, room)-1)
 }
 
 // IsLastCopy reports whether a copyset is down to one holder.

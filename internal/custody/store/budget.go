@@ -85,7 +85,7 @@ func (b *Budget) ReserveFloor(n int64) error {
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
-	if n > 0 && b.clearKeptLocked(n) >= n { // in exchange, so the disk is no fuller
+	if b.clearKeptLocked(n, min(-b.freeLocked(), -b.keptRoomLocked())) { // before any demand copy that is within its room makes way
 		return nil
 	}
 	if b.usage.Kept > 0 && b.usage.Floor+b.usage.Kept > b.usage.Limit {

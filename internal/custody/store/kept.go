@@ -8,6 +8,8 @@ import "harborline.example/tidewater/internal/object"
 // keptShare is the Budget's terms for kept copies. Budget.mu guards it.
 type keptShare struct {
 	demandRoom int64
+	// credit is what drop has freed beyond the reservations that it was called for, while kept copies stay over their room.
+	credit int64
 	// drop is nil on a box that keeps nothing.
 	drop func(needBytes int64) (freed int64)
 }
@@ -41,15 +43,15 @@ func (b *Budget) keptRoomLocked() int64 {
 	return max(0, b.usage.Limit-b.usage.Floor-demandRoom) - b.usage.Kept
 }
 
-// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom. Demand copies that have more than their room make way.
+// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom, or OnKeptPressure's hook frees them. Demand copies that have more than their room make way.
 func (b *Budget) ReserveKept(n int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n > b.keptRoomLocked() {
-		return false
-	}
 	b.usage.Kept += n
-	if !b.reclaimLocked() {
+	if b.clearKeptLocked(n, -b.keptRoomLocked()) {
+		return true
+	}
+	if b.keptRoomLocked() < 0 || !b.reclaimLocked() {
 		b.usage.Kept -= n
 		return false
 	}
@@ -63,10 +65,26 @@ func (b *Budget) AddKept(n int64) {
 	b.usage.Kept += n
 }
 
-// clearKeptLocked calls that hook for up to so many bytes of an overdrawn budget, before any demand copy that is within its room makes way.
-// It lets go of the lock meanwhile.
-func (b *Budget) clearKeptLocked(most int64) (freed int64) {
-	need := min(most, -b.freeLocked(), -b.keptRoomLocked())
+// clearKeptLocked calls that hook for a claim of n bytes, which has left so many lacking. It lets go of the lock meanwhile.
+// If some were lacking before, it frees only the claim's own, and reports whether it has: the disk is then no fuller for it.
+func (b *Budget) clearKeptLocked(n, lacking int64) (isExchanged bool) {
+	if b.keptRoomLocked()+n >= 0 {
+		b.kept.credit = 0
+	}
+	if lacking <= n {
+		b.dropKeptLocked(lacking)
+		return false
+	}
+	freed := b.dropKeptLocked(n - b.kept.credit)
+	b.kept.credit += freed
+	if n == 0 || b.kept.credit < n {
+		return false
+	}
+	b.kept.credit -= n
+	return true
+}
+
+func (b *Budget) dropKeptLocked(need int64) (freed int64) {
 	drop := b.kept.drop
 	if need <= 0 || drop == nil {
 		return 0
