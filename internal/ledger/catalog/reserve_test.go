@@ -22,3 +22,20 @@ func TestFromFormat5NoEntryTakesTheRoomThatARepairNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullOriginBucketMakesWayThoughOnlyTheRoomForARepairIsLeft(t *testing.T) {
+	s := newSite(t, "https://origin.example", 2*megabyte)
+	s.order(BeginFormat(Format5, 0))
+	for _, box := range "abcde" {
+		s.order(Command{Op: OpEnrol, Member: roster.Member{Box: roster.Box(box), Trusted: true, DiskBytes: 10 * megabyte}})
+	}
+	s.answers(s.pull("a", megabyte), 0)
+	s.answers(s.pull("b", megabyte), 0)
+	other := Command{Op: OpPublish, Record: object.Record{Name: "clips/a", Size: megabyte}}
+	for range 20 {
+		s.order(other)
+	}
+	s.answers(s.pull("c", megabyte), 0)
+	s.fetchesAgain("a", true)
+	s.answers(s.order(other), object.NoRoom)
+}
