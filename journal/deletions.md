@@ -49,7 +49,7 @@ Records leave the catalogue only by entries, which every box applies alike: a re
 | `chain.Log.drop`, in trimming | The oldest segments. | The saved catalogue has all of them. |
 | `chain.OpenLog` | Segments before a gap, a damaged one, or a log that ends short of the catalogue. | The catalogue has them. Segments beyond a gap are renamed `*.cut-*`. |
 | `chain.Log.Append` | A run whose sync failed. | It was never reported as saved. |
-| `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. The log's is first saved as `*.cut-*`, unless it is a torn write. A seat is first tested for rot, and its disk then counts as old. |
+| `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. It is first saved as `*.cut-*`, unless it is a torn write. A seat is first tested for rot, and its disk then counts as old. |
 | `voting.seatDisk.rewrite` | The seat's file. | A synced file with the same state and entries takes its place atomically. |
 | `voting.seatDisk.remove`, `forgetNote` | A seat, its spare file and its note. | The box has given that seat up. |
 | `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. Nothing removes it later. |
@@ -89,6 +89,6 @@ No command removes a snapshot or a version's bytes from a store.
 
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
-- A voter's seat is cut at its first bad frame, though later ones may be sound. It then counts as an old disk, and has no vote until it has caught up.
+- Held files go for a shortage of room that has lasted an hour, which may still be a mistake.
 
 An independent check matched an earlier form of this list against the code. It did not read the proofs for packs, `evacuate`, `takeIn`, `publish.unstage`, `Keeper.install`, snapshots, the seat's rewrite or backups.
