@@ -384,7 +384,7 @@ async function fetchWhole(url, request, patienceMs, signal) {
   signal?.addEventListener("abort", abort);
   const timings = [];
   const note = (entries) => timings.push(...entries.filter((timing) => timing.name === new URL(url, location.href).href));
-  const observer = globalThis.location && new PerformanceObserver((seen) => note(seen.getEntries()));
+  const observer = globalThis.location && globalThis.PerformanceObserver && new PerformanceObserver((seen) => note(seen.getEntries()));
   observer?.observe({ type: "resource" });
   try {
     alive();
