@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestHowLargeAForgottenNameWasOutlastsIt(t *testing.T) {
@@ -25,4 +27,22 @@ func TestHowLargeAForgottenNameWasOutlastsIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANewNameIsNotTakenForAnyOfManyThatWereForgotten(t *testing.T) {
+	s := newSiteOf(t, Format5)
+	s.configure(object.BucketChange{ExpireAfterMs: new(int64(30_000))})
+	const names = 200
+	for i := range names {
+		s.write(fmt.Sprint("old-", i), 7)
+	}
+	s.wait(time.Minute)
+	var symptom error
+	for i := range names {
+		name := object.Name(fmt.Sprint("app/new-", i))
+		if s.ForgottenSize(name) != 0 {
+			symptom = fmt.Errorf("%s counts as forgotten", name)
+		}
+	}
+	knownbug.Expect(t, "s3-range-is-refused-once-another-name-expires", symptom)
 }
