@@ -52,7 +52,11 @@ The first try was too large for three cores: `match-night --seed 1 --boxes 18 --
 --duration 50s`, run with `--links packets`. Tidewater and the lab used up the cores from the first second, and the links
 were 1.9 s late at p99. Half of the scored reads and all 848 scored publishes failed, with boxes out of reach of the
 leader, and the `visible` promise was broken. nginx carried the same load on 19 s of CPU to Tidewater's 187, and failed
-nothing. The lab called itself a bottleneck in both. The collapse was not looked into further.
+nothing. The lab called itself a bottleneck in both.
+
+It repeats with format 5: 12,292 of 24,283 reads failed. The lab carries every packet, and shares those cores with 18 boxes, so each link stalls for longer
+than an election allows. With the lab moved to a fourth core, and the boxes still on three, the links were 0.19 s late at p99. No read failed and no promise was broken,
+though 50 publishes failed, and the boxes took 91 s of CPU in place of 164. That is one run of each.
 
 ## The match night's p99 is not only live reads
 

@@ -78,3 +78,4 @@ It now also begins when most reads have been too late for 2 s, and new requests 
 
 At 24 times capacity, goodput was 0.51 in one run before, and 0.63 and 1.15 after. At 8 times, `site` gave 0.75 at a capacity of 486, `network` 1.13, and the flood after a pause 1.27.
 `TestReadsThatStayTooLateAreRationedThoughNothingLags` has the rule. The price is that such a box's refusals come later.
+`TestACrowdThatAsksAgainAtOnceStillGetsItsShareOfLargeReads` in `lab/faults` has such a crowd, of 2,000 riders. In one run it was served 371 reads a second, at a capacity of 370.

@@ -19,7 +19,7 @@ It lies before the gate, in requests that have yet to be read, and a box can't r
 The judge now excuses a refusal only while the gate has a limit. Both of those runs broke no promise by it.
 
 **Test.** `TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded` in `internal/read/delivery` fails without the fix. `TestKnownIssueStarvedBoxesGetOverAFloodInTime` in `lab/scale` is expected to fail.
-It excuses only a recovery in 35 or 40 s. It takes 9 GB and some minutes, so it runs only with `-large`.
+It excuses only a recovery in 35 or 40 s. It takes 24 GB and some minutes, so it runs only with `-large`.
 
 **Cost.** At most one more try for a patient read.
 

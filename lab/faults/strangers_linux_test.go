@@ -30,6 +30,7 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/faults/judge"
 	"harborline.example/tidewater/lab/harness"
 )
@@ -60,7 +61,8 @@ type attack struct {
 	// protocol is what strangers and riders speak over TLS. It is empty for plain HTTP.
 	protocol string
 	// busyLoops is how many other processes take all the CPU that they can meanwhile.
-	busyLoops int
+	busyLoops    int
+	hasOneThread bool
 	// machineMB is the box's memory, if that is not maxPeakMB.
 	machineMB int
 	// invited is sent once the box has widened the window of an HTTP/2 stream. Only that is read.
@@ -120,8 +122,8 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
-			served, small := withstand(t, attacks[name], module)
-			if !served || !small {
+			unserved, small := withstand(t, attacks[name], module)
+			if len(unserved) > 0 || !small {
 				t.Fail()
 			}
 		})
@@ -132,11 +134,11 @@ func TestStrangersDoNotStopTheRiders(t *testing.T) {
 func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
 	unread := h2Streams(100, "GET", "/app/menu", 0)
 	a := attack{protocol: "h2", connections: 200, text: func(int) string { return unread }, busyLoops: 2 * runtime.NumCPU()}
-	served, small := withstand(t, a, servicetest.Probe(t))
+	unserved, small := withstand(t, a, servicetest.Probe(t))
 	if !small {
 		t.Fatalf("the box took over %d MB", maxPeakMB)
 	}
-	if !served {
+	if len(unserved) > 0 {
 		t.Error("riders timed out")
 	}
 }
@@ -144,14 +146,31 @@ func TestStrangersDoNotStopTheRidersOfAStarvedBox(t *testing.T) {
 // A port's room grows with the machine, and so would any error in its accounts, which the small machine's fixed reserve could hide.
 func TestStrangersKeepALargerBoxWithinItsMemory(t *testing.T) {
 	a := attack{connections: 200, text: postText("probe.wasm", 8<<20, 7<<20), trickle: true, machineMB: 4 * maxPeakMB}
-	served, small := withstand(t, a, servicetest.Probe(t))
-	if !served || !small {
+	unserved, small := withstand(t, a, servicetest.Probe(t))
+	if len(unserved) > 0 || !small {
 		t.Fail()
 	}
 }
 
-// withstand reports whether 99 in 100 of each kind of rider were served, and whether the box stayed within its machine's memory.
-func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
+// "TLS reads that wait" fails in this way if the machine is slow. Here the burst is too long for any.
+func TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime(t *testing.T) {
+	const waits = "GET /app/menu HTTP/1.1\r\nHost: box\r\nTidewater-Min-Version: 99999999999\r\nPrefer: wait=60\r\n\r\n"
+	a := attack{protocol: "http/1.1", connections: 12_000, text: sameText(waits), hasOneThread: true}
+	unserved, small := withstand(t, a, servicetest.Probe(t))
+	if !small || slices.Contains(unserved, keptRiders) {
+		t.Fatal("the box took too much memory, or failed riders who were connected")
+	}
+	var symptom error
+	if len(unserved) > 0 {
+		symptom = fmt.Errorf("on new connections, %q failed", unserved)
+	}
+	knownbug.Expect(t, "handshake-burst-delays-newcomers", symptom)
+}
+
+const keptRiders = "reads on kept connections"
+
+// withstand names the kinds of rider of which under 99 in 100 were served, and reports whether the box stayed within its machine's memory.
+func withstand(t *testing.T, a attack, module []byte) (unserved []string, small bool) {
 	box := harness.Start(t, 3, 1).Boxes[0]
 	menu := box.Publish("app/menu", harness.Noise("menu", 2000))
 	clip := box.Publish("app/clip", harness.Noise("clip", 1<<20))
@@ -160,6 +179,9 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	box.Kill()
 	machineMB := cmp.Or(a.machineMB, maxPeakMB)
 	box.Argv = slices.Concat([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles)}, onSmallMachine(t, machineMB*1_000_000), box.Argv)
+	if a.hasOneThread {
+		box.Argv = append([]string{"env", "GOMAXPROCS=1"}, box.Argv...)
+	}
 	if a.protocol != "" {
 		useTLS(t, box)
 	}
@@ -172,6 +194,11 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 		request, _ := http.NewRequest("POST", echo, bytes.NewReader(clip.Bytes))
 		return send(&http.Client{Timeout: time.Minute, Transport: transport(true)}, request).Has(http.StatusOK)
 	})
+	kept := transport(false)
+	if a.hasOneThread { // or their first handshake would be in the burst too
+		request, _ := http.NewRequest("GET", box.URL+"/app/menu", nil)
+		harness.Must(t, send(&http.Client{Transport: kept}, request).Has(http.StatusOK))
+	}
 	_, address, _ := strings.Cut(box.URL, "://")
 
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
@@ -208,14 +235,17 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 		asked, failed     atomic.Int64
 	}{
 		{name: "small reads", method: "GET", url: box.URL + "/app/menu", want: menu.Bytes, newConnection: true},
-		{name: "reads on kept connections", method: "GET", url: box.URL + "/app/menu", want: menu.Bytes},
+		{name: keptRiders, method: "GET", url: box.URL + "/app/menu", want: menu.Bytes},
 		{name: "large reads", method: "GET", url: box.URL + "/app/clip", want: clip.Bytes, newConnection: true},
 		{name: "small calls", method: "POST", url: echo, send: menu.Bytes, want: menu.Bytes, newConnection: true},
 		{name: "large calls", method: "POST", url: echo, send: clip.Bytes[:200_000], want: clip.Bytes[:200_000], newConnection: true},
 	}
 	for i := range riders {
 		r := &riders[i]
-		client := &http.Client{Timeout: riderPatience, Transport: transport(r.newConnection)}
+		client := &http.Client{Timeout: riderPatience, Transport: kept}
+		if r.newConnection {
+			client.Transport = transport(true)
+		}
 		workers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 				workers.Go(func() {
@@ -237,16 +267,15 @@ func withstand(t *testing.T, a attack, module []byte) (served, small bool) {
 	harness.Must(t, err)
 	peakKB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	report := fmt.Sprintf("%d connections opened, a peak of %d MB; failed:", opened.Load(), peakKB*1024/1e6)
-	served = true
 	for i := range riders {
 		r := &riders[i]
 		report += fmt.Sprintf(" %d of %d %s,", r.failed.Load(), r.asked.Load(), r.name)
 		if 100*r.failed.Load() > r.asked.Load() {
-			served = false
+			unserved = append(unserved, r.name)
 		}
 	}
 	t.Logf("%s and the test itself stalled at %v", report, stalls)
-	return served, peakKB*1024 <= machineMB*1e6
+	return unserved, peakKB*1024 <= machineMB*1e6
 }
 
 // occupy holds one connection until the box ends it. It looks for that without reading.

@@ -18,14 +18,16 @@ func earlierJars(t *testing.T) map[string]*client {
 	jars := map[string]*client{}
 	for line := range strings.Lines(string(text)) {
 		kind, header, _ := strings.Cut(strings.TrimSpace(line), " ")
-		c := &client{agent: browserAgent, history: recovered(0), saw: map[object.Name]object.Version{}, position: newEpoch + 100}
-		for cookie := range strings.SplitSeq(header, "; ") {
-			c.take(cookie)
+		for _, agent := range []string{browserAgent, ""} {
+			c := &client{agent: agent, history: recovered(0), saw: map[object.Name]object.Version{}, position: newEpoch + 100}
+			for cookie := range strings.SplitSeq(header, "; ") {
+				c.take(cookie)
+			}
+			for i := range 100 {
+				c.saw[object.Name(fmt.Sprint("b/", i%7, "/", i))] = newEpoch + object.Version(1+i)
+			}
+			jars[fmt.Sprintf("%s as %q", kind, agent)] = c
 		}
-		for i := range 100 {
-			c.saw[object.Name(fmt.Sprint("b/", i%7, "/", i))] = newEpoch + object.Version(1+i)
-		}
-		jars[kind] = c
 	}
 	return jars
 }

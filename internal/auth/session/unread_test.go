@@ -1,35 +1,52 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
-func TestAClientIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
-	const newest = 989 // just before what the recovery gives up
-	burst := func(c *client, names int) {
-		var flying []func()
-		for i := range object.Version(names) {
-			flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), newest-i))
-		}
-		for _, arrive := range flying {
-			arrive()
-		}
+// lastKept is just before what the recovery gives up.
+const lastKept = 989
+
+// firstBurst reads so many names at once.
+func firstBurst(c *client, names int) {
+	var flying []func()
+	for i := range object.Version(names) {
+		flying = append(flying, c.ask(object.Name(fmt.Sprint("b/", i)), lastKept-i))
 	}
+	for _, arrive := range flying {
+		arrive()
+	}
+}
+
+// Its cookies are just those of a jar of that size which has dropped one.
+func TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst(t *testing.T) {
+	c := &client{history: ledger{position: 1200}}
+	firstBurst(c, 130)
+	var symptom error
+	if jar := c.jar(); jar.IsFull() {
+		symptom = errors.New("a box that is cut off would refuse it")
+	}
+	knownbug.Expect(t, "cookie-hides-old-version", symptom)
+}
+
+func TestAClientIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
 	for way, read := range map[string]func(c *client, room int){
-		"a first burst nearly fills its jar": burst,
+		"a first burst nearly fills its jar": firstBurst,
 		"the site has cookies of its own": func(c *client, room int) {
 			own := room * 6 / 13
 			for i := range own {
 				c.take(fmt.Sprint("own", i, "=1"))
 			}
-			burst(c, room-own)
+			firstBurst(c, room-own)
 		},
 		"it sends back only the last answer's cookies": func(c *client, _ int) {
 			for i := range object.Version(3) {
-				arrive := c.ask(object.Name(fmt.Sprint("b/", i)), newest-i)
+				arrive := c.ask(object.Name(fmt.Sprint("b/", i)), lastKept-i)
 				c.cookies = nil
 				arrive()
 			}

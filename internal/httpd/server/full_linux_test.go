@@ -87,3 +87,34 @@ func isRefused(t *testing.T, conn net.Conn) bool {
 	}
 	return true
 }
+
+func TestNoPortKeepsAReadOrAHandshakeInLineForLongerThanItWaitsForHeaders(t *testing.T) {
+	for text, wantsRefusal := range map[string]bool{get("/"): true, handshakeRecord + "hello": true, putOf(1): false} {
+		s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 10, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		s.rounds = new(rounds)
+		io.WriteString(dial(t, s.Addr().String()), text)
+		n := pendingConn{accepted: time.Now().Add(-headerTimeout)}
+		n.tcp, err = s.listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer n.tcp.Close()
+		for !hasUnread(n.tcp) {
+			time.Sleep(time.Millisecond)
+		}
+		if s.isOverdue(n) {
+			t.Error("a connection that has only just spoken is overdue")
+		}
+		s.timeouts.Header = 10 * time.Millisecond
+		time.Sleep(5 * s.timeouts.Header) // the kernel's clock is coarse
+		waiting := &queue{limiter: s.limiter, isOverdue: s.isOverdue}
+		waiting.giveSlot(&n)
+		if waiting.setAside(n) != wantsRefusal {
+			t.Errorf("is %q refused? %v", text, !wantsRefusal)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/sys/socket"
 )
 
 const (
@@ -21,9 +22,17 @@ const (
 
 var notNow = reply.LastAnswer(admission.ErrShed)
 
-// isOverdue reports whether a full port has kept a newcomer waiting for too long.
+// isOverdue reports whether a newcomer has waited for too long. A port that is not full has only a burst to get through, so it may take longer.
 func (s *Server) isOverdue(n pendingConn) bool {
-	return s.rounds.isFull.Load() && time.Since(n.accepted) >= s.lineTime
+	limit := s.timeouts.Header
+	if s.rounds.isFull.Load() {
+		limit = s.lineTime
+	}
+	if time.Since(n.accepted) < limit {
+		return false
+	}
+	conn, err := socket.New(n.tcp)
+	return err == nil && conn.SinceData() >= limit // a browser may connect long before it speaks
 }
 
 // turnAway refuses a read or a handshake that has only been peeked at. Neither call can wait: those bytes have come, and nothing has been sent.

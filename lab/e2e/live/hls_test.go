@@ -3,6 +3,7 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"harborline.example/tidewater/internal/sys/cpuwait"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/lab/harness"
 )
@@ -32,8 +34,6 @@ const (
 	partedSegments = 3
 	streamTime     = 90 * time.Second
 	watchTime      = 10 * time.Second
-	// maxSpells of watchTime fit in what is left of the stream after a slow start.
-	maxSpells = 3
 )
 
 const page = `<!doctype html><video muted autoplay></video><script src="hls.js"></script>
@@ -191,21 +191,15 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 		}
 		return nil
 	})
-	// A spell in which other programs had the cores says nothing of the boxes' speed. Any other is final.
-	for range maxSpells {
-		wasStarved := watchCores(n.Boxes)
-		if watchSpell(t, look) {
-			return
-		}
-		if !wasStarved(t) {
-			t.Fatal("the stream did not play steadily under 2 s behind")
-		}
+	wasStarved := watchCores(n.Boxes)
+	if watchSpell(t, look) {
+		return
 	}
-	const reason = "the stream played, but the cores were too busy throughout for its delay to be judged"
-	if os.Getenv("CI") == "true" {
-		t.Fatal(reason)
+	late := errors.New("the stream did not play steadily under 2 s behind")
+	if wasStarved(t) && os.Getenv("CI") != "true" {
+		knownbug.Expect(t, "hls-lags-on-busy-cores", late)
 	}
-	t.Skip(reason)
+	t.Error(late)
 }
 
 // watchSpell reports whether the stream plays steadily, under 2 s behind. It must use blocking reloads in any case.

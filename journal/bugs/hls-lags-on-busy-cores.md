@@ -1,0 +1,9 @@
+# hls-lags-on-busy-cores: the test of hls.js's delay fails when other programs have the cores
+
+**Found by** a run of `go test ./...` on a shared machine, in which the player was 3.2 s behind.
+
+**Cause.** The encoder, eight boxes and Chromium all wait for cores. Beside 60 busy loops on four, the player was 5.3 s behind, and the boxes' threads ran for 3 s and waited for 82. Without the loops it was 1.6 s behind.
+
+**Open.** No box can keep a delay with no CPU. Watching again after a starved spell was tried, and dropped as a rerun until the test passes.
+
+**Test.** `TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite` watches once. Outside CI, it files a delay under this name if the boxes waited for a core for longer than they ran. In CI nothing is excused.
