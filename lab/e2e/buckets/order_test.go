@@ -39,6 +39,19 @@ func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) 
 			}
 		})
 	}
+	t.Run("after --origin, at a site with a fallback", func(t *testing.T) {
+		n.startOrigin("shop", origin)
+		status.Store(http.StatusOK)
+		n.Boxes[0].Publish("shop/shell.html", []byte("shell"))
+		n.command("bucket", "shop", "--host", "shop.example", "--fallback", "shell.html")
+		n.settle()
+		browser := []string{"Host", "shop.example", "Accept", "text/html"}
+		before := box.Get("page?id=1", browser...)
+		n.command("bucket", "shop", "--origin", "")
+		n.settle()
+		harness.Must(t, says(box.Get("page?id=1", append(browser, "Tidewater-Min-Version", fmt.Sprint(before.Version()))...), before.Body))
+		harness.Must(t, says(box.Get("page?id=2", browser...), []byte("shell")))
+	})
 	t.Run("after a takedown and a purge", func(t *testing.T) {
 		n.startOrigin("old", origin)
 		for later, want := range map[int]int{http.StatusInternalServerError: http.StatusBadGateway, http.StatusNotFound: http.StatusNotFound} {
