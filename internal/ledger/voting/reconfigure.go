@@ -193,7 +193,11 @@ func (s *reconfigurer) candidates(members []member) []roster.Member {
 func (s *reconfigurer) isPassedOver(box roster.Box) bool {
 	f := s.failed[box]
 	hasHealed := !f.asLearner && s.voter.Net.Link(box).Heard.After(f.at)
-	return time.Since(f.at) <= passOverTime && !hasHealed
+	if time.Since(f.at) > passOverTime || hasHealed {
+		return false
+	}
+	s.voter.Net.Probe(box) // it may follow a site-mate, and send the leader nothing
+	return true
 }
 
 // pickCandidate finds the best candidate that answers and is wanted, and the seat that it would take.
