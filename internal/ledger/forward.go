@@ -84,7 +84,7 @@ func (l *Ledger) write(ctx context.Context, c catalog.Command) (catalog.Result, 
 		return result, object.Refuse(object.NotNow, "the write took too long to reach the ledger; try again")
 	}
 	if result.Refused == 0 && needsFloor(c.Op) {
-		return result, l.savers.await(ctx, result.Position, receipt.Leader, &c)
+		return result, l.savers.await(ctx, result.Position, receipt.Leader, c.Record.Holders)
 	}
 	if err := l.checkAlarm(); err != nil && result.Refused == object.NotNow {
 		return result, err

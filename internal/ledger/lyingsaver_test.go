@@ -26,15 +26,6 @@ func (n *network) claimEverySync(thief, leader roster.Box) (stop func()) {
 }
 
 func TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount(t *testing.T) {
-	simulate(t, shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
-		leader := n.status().Leader
-		n.kill("s4-0", without(n.status().Voters, leader)[0])
-		defer n.claimEverySync("s3-0", leader)()
-		n.commitUnsaved(leader, "maps/a")
-	})
-}
-
-func TestANetworksOnlyOrdinaryBoxDoesNotCountOnItsOwnWord(t *testing.T) {
 	var symptom error
 	simulate(t, shape{sites: 4, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
 		leader := n.status().Leader
@@ -55,6 +46,8 @@ func TestTwoOrdinaryBoxesStandInForAVoterThatIsDown(t *testing.T) {
 		leader := n.status().Leader
 		n.kill(without(n.status().Voters, leader)[0])
 		defer n.claimEverySync("s3-0", leader)()
+		n.Pause("s4-0")
+		time.AfterFunc(400*time.Millisecond, func() { n.Resume("s4-0") })
 		n.seen(0, n.publish(leader, "maps/a"), n.alive())
 	})
 }

@@ -28,6 +28,8 @@ const (
 	firstSaversTime = 250 * time.Millisecond
 	saveRoundTime   = time.Second
 	moreSavers      = 8
+	// spareSaverTime is how long a write waits for a box that it needs only in case another lies.
+	spareSaverTime = 2 * time.Second
 	// questionsPerSaver may be open at once. That is one for each 10 ms of the longest round trip, and all that a hung box is sent.
 	questionsPerSaver = 8
 )
@@ -76,12 +78,7 @@ func (s *savers) askAhead(ctx context.Context) {
 }
 
 // await returns once an entry that this box and the leader have is on three boxes in two sites. A version's holders are a hint.
-func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, c *catalog.Command) error {
-	holders := c.Record.Holders
-	var drained roster.Box
-	if c.Op == catalog.OpDrain {
-		drained = c.Member.Box
-	}
+func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, holders []roster.Box) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTime)
 	defer cancel()
 	asked := s.first(leader, holders)
@@ -91,20 +88,21 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		asked = append(asked, unasked[:min(moreSavers, len(unasked))]...)
 		return len(unasked) > 0
 	}
-	roundBegan := time.Now()
+	began := time.Now()
+	roundBegan := began
 	for roundOver := time.After(firstSaversTime); ; {
 		answered := s.answered.Next()
 		saved, awaited := s.review(ctx, position, asked, roundBegan)
 		saved = append(saved, leader, s.net.Self().Box)
-		if s.suffice(saved, drained) {
+		if s.outlastALiar(saved) {
 			return s.checkOwn()
 		}
 		awaited = slices.DeleteFunc(awaited, func(box roster.Box) bool { return s.net.Link(box).Suspect })
-		if !s.suffice(slices.Concat(saved, awaited), drained) {
+		if !s.outlastALiar(slices.Concat(saved, awaited)) {
 			if askMore() {
 				continue
 			}
-			if s.sufficeIn(1, saved, drained) { // one box is all that is in reach of any second site, so there is nobody else to ask
+			if s.suffice(saved) { // there is nobody else to ask
 				return s.checkOwn()
 			}
 		}
@@ -115,6 +113,9 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 		select {
 		case <-answered:
 		case <-roundOver:
+			if time.Since(began) >= spareSaverTime && s.suffice(saved) {
+				return s.checkOwn()
+			}
 			askMore()
 			roundBegan = time.Now() // those that failed are asked again
 			roundOver = time.After(saveRoundTime)

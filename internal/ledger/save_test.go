@@ -80,16 +80,8 @@ func TestWithTwoBoxesAliveEveryOrderTakesEffectAndNoneIsAcknowledged(t *testing.
 		n.start("s0-1")
 		n.within(10*time.Second, "the third has caught up", func() bool { return n.at("s0-1").Revoked("s2-1") })
 		for name, give := range orders {
-			if err := give(); !errors.Is(err, ledger.ErrUnsaved) {
-				n.Errorf("%s, on one ordinary box's word: %v", name, err)
-			}
-		}
-
-		n.start("s1-1")
-		n.within(10*time.Second, "the fourth has caught up", func() bool { return n.at("s1-1").Revoked("s2-1") })
-		for name, give := range orders {
 			if err := give(); err != nil {
-				n.Errorf("%s, with two ordinary boxes back: %v", name, err)
+				n.Errorf("%s, with an ordinary box back: %v", name, err)
 			}
 		}
 	})

@@ -22,8 +22,8 @@ const (
 	saverSites = 32
 )
 
-// areThreeIn reports whether some boxes, which may repeat, are three members in so many sites.
-func areThreeIn(leastSites int, members *roster.Roster, boxes []roster.Box) bool {
+// isFloor reports whether some boxes, which may repeat, are three members in two sites.
+func isFloor(members *roster.Roster, boxes []roster.Box) bool {
 	var sites []roster.Site
 	count := 0
 	for i, box := range boxes {
@@ -36,36 +36,33 @@ func areThreeIn(leastSites int, members *roster.Roster, boxes []roster.Box) bool
 			sites = append(sites, m.Site)
 		}
 	}
-	return count >= floorBoxes && len(sites) >= leastSites
+	return count >= floorBoxes && len(sites) >= floorSites
 }
 
-// suffice reports whether the word of some boxes, which may repeat, is enough to acknowledge an entry. Nothing proves a sync, and any
-// ordinary box may be stolen. So they must make a floor without any one of those, and as many must be trusted as make a majority of the voters.
-// The box that the entry drains, if any, is believed, since it could drain itself or stay. So is a network's only ordinary box, or one dead voter would stop it.
-func (s *savers) suffice(boxes []roster.Box, drained roster.Box) bool {
-	return s.sufficeIn(floorSites, boxes, drained)
-}
-
-// sufficeIn is suffice, if the boxes that are left without an ordinary one need be in only so many sites.
-func (s *savers) sufficeIn(sureSites int, boxes []roster.Box, drained roster.Box) bool {
+// suffice reports whether some boxes, which may repeat, are a floor, with as many trusted ones as make a majority of the voters.
+func (s *savers) suffice(boxes []roster.Box) bool {
 	members := s.catalog.Roster()
-	boxes = slices.Compact(slices.Sorted(slices.Values(boxes)))
 	trusted := 0
 	for i, box := range boxes {
-		m, _ := members.Lookup(box)
-		if m.Trusted {
+		if m, _ := members.Lookup(box); m.Trusted && !slices.Contains(boxes[:i], box) {
 			trusted++
 		}
-		isBelieved := m.Trusted || box == s.net.Self().Box || box == drained
-		if !isBelieved && !areThreeIn(sureSites, members, slices.Concat(boxes[:i], boxes[i+1:])) && hasAnotherOrdinary(members, box) {
+	}
+	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && isFloor(members, boxes)
+}
+
+// outlastALiar reports whether they suffice without any one ordinary box. Nothing proves a sync, and that box may be stolen.
+func (s *savers) outlastALiar(boxes []roster.Box) bool {
+	members := s.catalog.Roster()
+	for _, liar := range boxes {
+		if m, _ := members.Lookup(liar); m.Trusted || liar == s.net.Self().Box {
+			continue
+		}
+		if !isFloor(members, slices.DeleteFunc(slices.Clone(boxes), func(box roster.Box) bool { return box == liar })) {
 			return false
 		}
 	}
-	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && areThreeIn(floorSites, members, boxes)
-}
-
-func hasAnotherOrdinary(members *roster.Roster, box roster.Box) bool {
-	return slices.ContainsFunc(members.Members(), func(m roster.Member) bool { return !m.Trusted && m.Box != box })
+	return s.suffice(boxes)
 }
 
 // first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one
@@ -77,13 +74,13 @@ func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
 		if slices.Contains(have, box) {
 			continue
 		}
-		wasEnough := s.suffice(have, "")
+		wasEnough := s.outlastALiar(have)
 		have = append(have, box)
 		if wasEnough {
 			break
 		}
 	}
-	if !s.suffice(have, "") {
+	if !s.outlastALiar(have) {
 		have = append(have, slices.DeleteFunc(slices.Clone(holders), func(box roster.Box) bool { return slices.Contains(have, box) })...)
 	}
 	return have[known:]

@@ -28,7 +28,7 @@ func (l *Ledger) First(prefix, after string) (object.Record, bool) {
 
 // Save returns once an entry that this box has is on three boxes in two sites. Its own write may have ended before that.
 func (l *Ledger) Save(ctx context.Context, position object.Version) error {
-	return l.savers.await(ctx, position, l.config.Self.Box, new(catalog.Command))
+	return l.savers.await(ctx, position, l.config.Self.Box, nil)
 }
 
 // LastWritten is the position of a name's latest write, as a fence is tested against it.

@@ -6,15 +6,14 @@
 
 **Cause.** The third disk could be an ordinary box's, when voters were too few or late.
 
-**Fix.** No answer can prove a sync, so the three boxes in two sites must remain whichever one ordinary box is left out. And as many must be trusted as make a majority of the voters.
-Only for its own drain is a box believed. With four or five voters, no number of thieves takes an entry below three disks. With three voters and one down, it takes two thieves, and they leave two trusted disks.
-Counting only trusted boxes would close that too, but then three voters could not lose one, nor be upgraded in turn.
-An independent attack showed that this stopped a network of two sites with one box left in the second. So if no other is in reach, one ordinary box may be the second site, though never the third disk.
+**Fix.** As many trusted boxes must have the entry as make a majority of the voters. So with four or five voters, no number of thieves takes it below three disks.
+And a write waits until it has three boxes in two sites without any one ordinary box, for up to 2 s, if another is in reach.
 
-**Open.** In a network of three trusted boxes and one ordinary, with a voter down, a liar's answers are just those of an honest third disk. So the write must be refused in both cases or neither.
-Refusing was built, and taken out: one dead box then stopped every publish. A fifth box of either kind ends it.
+**Open.** With one of only three voters down, a liar still counts if it has an accomplice, or no other box answers in that time. The entry is then on two trusted disks.
+Its answers are just those of an honest third disk, so the write must be refused in both cases or in neither. Refusing was built, and taken out:
+one dead box then stopped every write in a network of four, and in some of five.
 
-**Test.** `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount`, `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
-`TestANetworksOnlyOrdinaryBoxDoesNotCountOnItsOwnWord` is expected to fail.
+**Test.** `TestTwoOrdinaryBoxesStandInForAVoterThatIsDown` and `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` in `internal/ledger`.
+`TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` is expected to fail.
 
-**Cost.** With one of three voters down, and only one of several ordinary boxes in reach, writes get 503.
+**Cost.** A write gets 503 if most voters take over 3 s to apply it. While one of three is down, it waits for the second ordinary box.
