@@ -6,8 +6,8 @@
 
 **Cause.** A path's own file was held only to what the client had seen of that file, though a dropped index also rests on the absence of its clean URL's.
 
-**Fix.** It is held to every name that was passed, as a fallback is.
+**Fix.** It is held to every name that was passed, as a fallback is. If the box catches up meanwhile, the path is resolved again.
 
-**Test.** `TestADroppedIndexIsNotServedToAClientThatHasSeenItYield` in `internal/frontend/web`.
+**Test.** `TestADroppedIndexIsNotServedToAClientThatHasSeenItYield` and `TestADroppedIndexYieldsToAPageThatItsBoxHearsOfDuringTheRead` in `internal/frontend/web`.
 
 **Cost.** None.

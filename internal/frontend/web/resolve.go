@@ -41,7 +41,7 @@ func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		at = fe.siteOf(a)
 		was := target
 		target = fe.resolve(&at, a, from, l)
-		isOwnFile := err == nil && a.target.Kind == site.Own
+		isOwnFile := err == nil && a.target.Kind == site.Own && len(a.target.Passed) == 0
 		if at == a.site && (isOwnFile || target.Equal(&was)) && !mustRepeat {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 
 	"harborline.example/tidewater/internal/api"
@@ -205,5 +206,30 @@ func TestADroppedIndexIsNotServedToAClientThatHasSeenItYield(t *testing.T) {
 	back := callAt(behind, droppedIndex{behind}, "GET", "/news/", cookiesOf(seen))
 	if seen.Code != 301 || back.Code != 503 {
 		t.Errorf("the client got %d, and then %d %s at the box that is behind", seen.Code, back.Code, back.Body)
+	}
+}
+
+// A hearingReader hears of something as it reads.
+type hearingReader struct {
+	api.Reader
+	hear func()
+}
+
+func (c hearingReader) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	c.hear()
+	return c.Reader.Open(ctx, q)
+}
+
+func TestADroppedIndexYieldsToAPageThatItsBoxHearsOfDuringTheRead(t *testing.T) {
+	r := newSite(t)
+	r.publish("/app/news/index.html", "dropped")
+	r.rewrite("/old /new")
+	got := httptest.NewRecorder()
+	frontendOf(r.box, func(cfg *web.Config) {
+		cfg.Catalog = droppedIndex{r.box}
+		cfg.Reader = hearingReader{Reader: cfg.Reader, hear: sync.OnceFunc(func() { r.publish("/app/news.html", "published") })}
+	}).ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/news/", nil))
+	if got.Code != 301 {
+		t.Errorf("the client got %d %s", got.Code, got.Body)
 	}
 }
