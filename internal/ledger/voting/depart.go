@@ -2,6 +2,7 @@ package voting
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -90,9 +91,9 @@ func (n *node) settledVoterSet() (voterSet catalog.VoterSet, settled bool) {
 	return summary.VoterSet, inOffice && lead.reseated != changed && uint64(changed) <= n.raft.BasicStatus().Applied
 }
 
-// answerRollCall reports whether a majority of these voters are in their seats, and say so now.
+// answerRollCall reports whether a majority of these voters are in their seats, and say so now. A leader, if one is given, must be among them.
 // When they were last heard is not enough: one may have been switched off just before the order came.
-func (v *Voter) answerRollCall(ctx context.Context, voters []catalog.Seat) bool {
+func (v *Voter) answerRollCall(ctx context.Context, voters []catalog.Seat, leader roster.Box) bool {
 	var boxes []roster.Box
 	for _, seat := range voters {
 		boxes = append(boxes, seat.Box)
@@ -104,7 +105,14 @@ func (v *Voter) answerRollCall(ctx context.Context, voters []catalog.Seat) bool 
 				present++
 			}
 		}
-		return present > len(voters)/2
+		return present > len(voters)/2 && (leader == "" || answers[leader].Led)
 	}
 	return isMajority(v.askStatusesUntil(ctx, boxes, isMajority))
+}
+
+// IsInTouch reports whether the leader and a majority of the voters answer now. They need no disk for that.
+func (v *Voter) IsInTouch(ctx context.Context) bool {
+	voterSet := v.Replica.Catalog.Summary().VoterSet
+	voters := slices.DeleteFunc(slices.Clone(voterSet.Seats), func(seat catalog.Seat) bool { return seat.Learner })
+	return v.answerRollCall(ctx, voters, voterSet.Leader)
 }

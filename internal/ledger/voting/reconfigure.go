@@ -105,7 +105,7 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 		change.Type = raftpb.ConfChangeRemoveNode
 		command.Op = catalog.OpUnseat
 	}
-	if action != recruit && !s.voter.answerRollCall(ctx, votersAfter(members, action, m)) {
+	if action != recruit && !s.voter.answerRollCall(ctx, votersAfter(members, action, m), "") {
 		return true
 	}
 	change.Context = wire.Encode(command)
