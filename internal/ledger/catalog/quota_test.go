@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -202,5 +203,19 @@ func TestAFetchHasVariantsOnlyIfTheyFitAndCannotShareAVersionWithADeletion(t *te
 		if got := s.MayPullVariants(c.name, quota, c.bytes, megabyte, megabyte); got != c.want {
 			t.Errorf("%s, of %d bytes, may have variants: %t", c.name, c.bytes, got)
 		}
+	}
+}
+
+func TestAFileThatEvictsItsOwnNameAndIsNeverDeployedTakesNothingDown(t *testing.T) {
+	s := newSite(t, "https://old.example", 2*megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	s.delete("a")
+	s.purge("")
+	s.answers(s.pull("a", megabyte), 0)
+	staged := s.stage("a", megabyte*3/2)
+	s.wait(25 * time.Hour)
+	s.fetchesAgain("a", true)
+	if _, isKept := s.Lookup(staged); isKept {
+		t.Error("the staged file stays")
 	}
 }

@@ -89,7 +89,9 @@ func (s *step) endGrace() {
 		s.Delete(due, key)
 		name, v := splitNameKey(key[numberKeyBytes:])
 		isServicesNow := s.Format >= Format5 && s.buckets.byName[name.Bucket()].Powers.IsWritable(name.Key())
-		if newest, _ := before(&s.View, name, anyVersion); newest.Version != v {
+		newest, _ := before(&s.View, name, anyVersion)
+		madeWayForIt := s.Format >= Format5 && newest.Deleted // in the entry that staged it, and so with its number
+		if newest.Version != v || madeWayForIt {
 			s.discard(name, v)
 		} else if !isServicesNow {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
