@@ -65,7 +65,7 @@ func (j *judge) judgeFound(givenUp span) {
 			continue
 		}
 		if !j.holds("found", slices.ContainsFunc(j.Copies, func(c *Copy) bool { return c.What == "found" && c.Content == op.Sent })) {
-			j.fail("found", broken, op, "it was given up, and lost+found lacks it")
+			j.fail("found", broken, op, "it was given up, and lost+found lacks it under its name")
 		}
 	}
 }
