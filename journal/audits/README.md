@@ -4,6 +4,7 @@ Independent checks of the promises, and of changes to the tests. Each describes 
 were designed is in [the journal](../README.md#checking-the-promises).
 
 - [outside-check](outside-check.md): the runs of [lab/promises](../../lab/promises/README.md), and what they found
+- [judges-excuses](judges-excuses.md): what both judges excused, what they still do, and runs with data format 5
 - [doors-with-real-tools](doors-with-real-tools.md): Chromium, ffmpeg and S3 tools at the HTTP and S3 ports, by HTTP/1.1 and 2
 - [closing-audit](closing-audit.md): an earlier independent check of every promise
 - [earlier-audits](earlier-audits.md): the checks before it, their failures, and what became of those bugs
