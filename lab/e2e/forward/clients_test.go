@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
+	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/lab/harness"
@@ -75,7 +77,7 @@ type client struct {
 	mu       sync.Mutex
 	seen     []*sighting
 	kept     *sighting // the one whose tag and version it sends
-	refusals int
+	refusals atomic.Int64
 }
 
 func (c *client) ask(ctx context.Context, box *harness.Box, at target) {
@@ -90,6 +92,9 @@ func (c *client) ask(ctx context.Context, box *harness.Box, at target) {
 	s := &sighting{target: at, box: box.Name, sent: time.Now()}
 	basis := c.remind(request.Header)
 	response, err := c.http.Do(request)
+	if os.IsTimeout(err) { // a box that was behind held it
+		c.refusals.Add(1)
+	}
 	if err != nil {
 		return
 	}
@@ -127,7 +132,7 @@ func (c *client) note(s, basis *sighting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.Status >= http.StatusInternalServerError {
-		c.refusals++
+		c.refusals.Add(1)
 		return
 	}
 	s.came = time.Now()
@@ -207,7 +212,7 @@ type tally struct{ files, redirects, denials, stale, refusals int }
 
 func (t *tally) add(c *crowd) {
 	for _, reader := range c.clients {
-		t.refusals += reader.refusals
+		t.refusals += int(reader.refusals.Load())
 		for _, s := range reader.seen {
 			switch {
 			case s.isStale():
