@@ -144,11 +144,12 @@ func TestDisksComeBackAfterTheLogHasForgottenThem(t *testing.T) {
 	tr.restore(old)
 	tr.wipe(empty)
 	var filling sync.WaitGroup
-	for range fillers {
+	for filler := range fillers {
+		name := fmt.Sprintf("filler/%03d%s", filler, strings.Repeat("x", 997)) // writes of one name would commit one at a time
 		b := pick(tr.random, trustedAmong(tr.running()))
 		filling.Go(func() {
 			for range deletionsEach {
-				b.Delete("filler/" + strings.Repeat("x", 1000))
+				b.Delete(name)
 			}
 		})
 	}

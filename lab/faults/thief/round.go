@@ -35,8 +35,6 @@ type round struct {
 }
 
 func (r round) tell(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTime)
-	defer cancel()
 	some := slices.Clone(r.records)
 	rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
 	some = some[:min(len(some), perRound)]
@@ -46,8 +44,12 @@ func (r round) tell(ctx context.Context) {
 	r.claimDemand()
 	r.gossip(some)
 	r.misleadAboutTheLedger()
-	r.askForCopies(ctx, some)
-	r.forgeNames(ctx, some)
+	// Each has its own time, or on a lossy link the first would leave none for the second.
+	for _, call := range []func(context.Context, []object.Record){r.askForCopies, r.forgeNames} {
+		calling, cancel := context.WithTimeout(ctx, callTime)
+		call(calling, some)
+		cancel()
+	}
 }
 
 func (r round) send(lie Lie, kind peer.Kind, body any) {
