@@ -13,7 +13,7 @@ the report was added to prevent, and it is worse than this wait. A report would 
 Signed freshness is such a thing, but it waits in the same queue. A chunk that passes its hash is not, since the thief may have had it before the cut.
 
 So for one read no fix is possible: a box whose site-mate has taken all of the link sees just what it sees in a cut beside a thief, and must wait in both or fall back in both.
-It waits 30 s. So an honest site-mate's queue of over 30 s can still give an older version, marked stale.
+It waits 30 s, and is then refused, since [an honest queue can be longer](long-burst-gives-old-versions.md).
 It could stop believing reports once it has itself heard no other site for 30 s, which would spare the later reads of a long cut. But an honest site-mate's downloads can last longer than that, and its
 neighbours would then get old versions at once, with no fault. Nor would it help in a cut that leaves any site in reach. Revoking the thief ends it.
 

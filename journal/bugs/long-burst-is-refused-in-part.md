@@ -4,7 +4,7 @@
 
 **Showed.** The reads whose first bytes have not come in 30 s get 503, with no fault.
 
-**Cause.** No read waits longer than that.
+**Cause.** No read waits much longer than that for its first bytes.
 
 **Open.** The link can't carry those bytes sooner, so each such read must wait or be refused. Waits are bounded, and for any bound there is a larger burst.
 The attempt found [a wrong answer](long-burst-gives-old-versions.md) among the refusals, which is mended.

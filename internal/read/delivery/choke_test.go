@@ -231,8 +231,8 @@ func TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull(t *testing.T) {
 	}
 }
 
-// falseQueue reads a name in a cut, while a site-mate reports a queue on the uplink. It must get the old version, and says how long that took.
-func falseQueue(t *testing.T) (wait time.Duration) {
+// falseQueue reads a name in a cut, while a site-mate reports a queue on the uplink for some time. Any answer must be the old version, or "not now".
+func falseQueue(t *testing.T, lasts time.Duration) (o outcome) {
 	l := line(4, 2)
 	nets := map[roster.Box]peer.Network{}
 	l.wrap = func(net peer.Network) peer.Network {
@@ -244,22 +244,25 @@ func falseQueue(t *testing.T) (wait time.Duration) {
 		r.publish("b/map", kb, "a0", "b0", "c0")
 		time.Sleep(time.Hour)
 		r.world.IsolateSites("d")
-		lying, stop := context.WithCancel(r.t.Context())
+		lying, stop := context.WithTimeout(r.t.Context(), lasts)
 		defer stop()
 		go reportFalseQueue(lying, nets["d1"], "d0")
-		o := r.try("d0", api.Query{Name: old.Name})
-		if o.Record.Version != old.Version || !o.Stale {
+		o = r.try("d0", api.Query{Name: old.Name})
+		if (o.Record.Version != old.Version || !o.Stale) && !refusedFor(o, object.NotNow) {
 			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
-		wait = o.wait
 	})
-	return wait
+	return o
 }
 
-func TestASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) { falseQueue(t) }
+func TestASiteMateThatReportsAQueueInACutForAWhileOnlyDelaysTheOldVersion(t *testing.T) {
+	if o := falseQueue(t, version.VisibleIn); o.err != nil {
+		t.Errorf("after %v: %v", o.wait, o.err)
+	}
+}
 
 func TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds(t *testing.T) {
-	knownbug.Expect(t, "false-queue-holds-a-read", tooLong(falseQueue(t)))
+	knownbug.Expect(t, "false-queue-holds-a-read", tooLong(falseQueue(t, time.Minute).wait))
 }
 
 func TestALostFloorCopyIsFetchedAtTheLinksSpeedAndAMoveIsNot(t *testing.T) {

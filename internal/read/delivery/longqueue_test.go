@@ -125,6 +125,10 @@ func TestASiteMatesQueueThatTakesNearlyAllOfAReadsTimeGivesNoOldVersion(t *testi
 	_ = behindAMatesBurst(t, 26)
 }
 
+func TestASiteMatesQueueThatOutlastsAReadGivesNoOldVersion(t *testing.T) {
+	_ = behindAMatesBurst(t, 45)
+}
+
 // overlongBurst needs over 35 s of the uplink. The box has the version before of each name.
 func overlongBurst(t *testing.T) (refusals error) {
 	scenario(t, behindATrickle(1), func(r *rig) {

@@ -251,7 +251,13 @@ func (v view) Starved() bool { return v.Clock.Starved() }
 
 func (v view) Contact(box roster.Box) machine.Contact {
 	link := v.Net.Link(box)
-	return machine.Contact{Suspect: link.Suspect, MayAnswer: (link.Warm || link.Shared) && link.Ignored.IsZero(), Slow: link.Slow, Service: link.Service}
+	return machine.Contact{
+		Heard:     v.machineTime(link.Heard),
+		Suspect:   link.Suspect,
+		MayAnswer: (link.Warm || link.Shared) && link.Ignored.IsZero(),
+		Slow:      link.Slow,
+		Service:   link.Service,
+	}
 }
 
 func (v view) Arriving(box roster.Box) time.Duration { return v.machineTime(v.Net.Arriving(box)) }

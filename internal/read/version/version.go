@@ -202,7 +202,7 @@ func Decide(q Query, c Catalog, e Evidence) Step {
 	}
 	// A cut may come as late as the read's last moment, and only a whole search tells it from bytes that are late. With no cut that ends at once.
 	if step.Action == Seek && !e.Stalled && e.isInTouch() {
-		step.Within = max(step.Within, searchFactor*e.LinkPatience)
+		step.Within = max(step.Within, min(searchFactor*e.LinkPatience, chokedFactor*VisibleIn-e.Waited.Listened))
 	}
 	return step
 }

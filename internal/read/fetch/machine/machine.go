@@ -83,6 +83,8 @@ func (s Source) usesUplink() bool { return !s.Mate && s.Role != Feeder }
 
 // A Contact is what the transport knows of a box.
 type Contact struct {
+	// Heard is when the box last sent anything, or zero.
+	Heard time.Duration
 	// Suspect is whether it is late with a probe or has failed, and MayAnswer whether a way to it is open and no search has given it up.
 	Suspect, MayAnswer bool
 	// Slow is whether to ask it last, and Service how long it takes to answer, beyond the round trip.

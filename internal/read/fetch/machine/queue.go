@@ -34,6 +34,9 @@ type Report struct {
 	Proven bool
 }
 
+// isJam reports whether chunks take longer than lostAfter, or have yet to come whole. Dials then fail, and a connection may rest for any time.
+func (r Report) isJam() bool { return r.Proven && (r.Took == 0 || r.Took >= lostAfter) }
+
 // A flow is what has lately come over the uplink, of all that this site has asked for.
 type flow struct {
 	// last is when any bytes came, and sharedAt when two boxes were last seen sending at once.
@@ -44,9 +47,9 @@ type flow struct {
 	promptAt, promptDue time.Duration
 	// blind counts the chunks that have been asked of a second box since then.
 	blind int
-	// told is the last Report of a site-mate's, which came at toldAt.
-	told   Report
-	toldAt time.Duration
+	// toldAt is when a site-mate last made a Report. told is the one that is gone by, which came at toldTookAt.
+	told               Report
+	toldAt, toldTookAt time.Duration
 	// lookedAt is when unfinished messages were last looked at, and reportedAt when this box last made a Report.
 	lookedAt, reportedAt time.Duration
 }
@@ -63,10 +66,15 @@ func (f *flow) arrived(a *attempt, now time.Duration) {
 // isRecent reports whether something has happened, and still says how the link is.
 func isRecent(at, now time.Duration) bool { return at != 0 && now-at < lostAfter }
 
+// lasts reports whether a queue that was seen at some time may still be there. In a long one a box's chunks come far apart.
+func lasts(took, at, now time.Duration) bool {
+	return at != 0 && now-at < max(lostAfter, min(took, longestQueue))
+}
+
 // own is what this box has seen for itself. It passes on no more, or two boxes could keep each other waiting.
 func (f *flow) own(now time.Duration) Report {
-	if isRecent(f.tookAt, now) {
-		return Report{Took: f.took, Proven: true}
+	if lasts(f.took, f.tookAt, now) {
+		return Report{Took: f.took + max(0, f.last-f.tookAt), Proven: true} // what is coming now has waited that much longer
 	}
 	return Report{Proven: isRecent(f.sharedAt, now)}
 }
@@ -74,7 +82,7 @@ func (f *flow) own(now time.Duration) Report {
 // known adds what it has been told.
 func (f *flow) known(now time.Duration) Report {
 	r := f.own(now)
-	if isRecent(f.toldAt, now) {
+	if lasts(f.told.Took, f.toldTookAt, now) {
 		r.Took = max(r.Took, min(f.told.Took, longestQueue))
 		r.Proven = r.Proven || f.told.Proven
 	}
@@ -83,8 +91,13 @@ func (f *flow) known(now time.Duration) Report {
 
 // Reported takes a site-mate's Report.
 func (m *Machine) Reported(r Report, now time.Duration) {
-	m.flow.told = r
-	m.flow.toldAt = now
+	f := &m.flow
+	f.toldAt = now
+	// A site-mate that has had no chunk yet knows less than one that has.
+	if r.Took > 0 || f.told.Took == 0 || !lasts(f.told.Took, f.toldTookAt, now) {
+		f.told = r
+		f.toldTookAt = now
+	}
 }
 
 // report has the site told if a request of this box's is in a queue, unless a site-mate has just said as much.
@@ -179,7 +192,11 @@ func (m *Machine) longestRest(now time.Duration) time.Duration {
 // Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting its turn on the uplink.
 // That can last, so the caller must bound its wait.
 func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
-	return m.queueExplains(asked, 0, now) && now-max(asked, m.senders[box]) < m.longestRest(now)
+	if !m.queueExplains(asked, 0, now) {
+		return false
+	}
+	lastSign := max(asked, m.senders[box], m.view.Contact(box).Heard)
+	return m.flow.known(now).isJam() || now-lastSign < m.longestRest(now)
 }
 
 // Backlog is about how long the uplink may keep a read: as long as it did the starts that have lately come, or as it has this one, in a proven queue.
@@ -187,7 +204,7 @@ func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
 	if now-m.backlogAt < lostAfter {
 		backlog = m.backlog
 	}
-	if m.queuedSince(began, 0, now) && m.flow.known(now).Proven {
+	if m.queueExplains(began, 0, now) && m.flow.known(now).Proven {
 		return max(backlog, now-began)
 	}
 	return backlog
