@@ -8,12 +8,12 @@
 
 **Fix.** The first bound is gone. A question that is still in the queue after 30 s ends as "busy", which gives 503 and no older version.
 
-An independent tester then showed that this was not enough on real boxes. Three that shared 0.5 Mbit/s, with a buffer of 2 s, gave old versions to 10 to 19 of 40 reads, in every run. Traces showed more causes, and each is mended:
+An independent tester then showed that this was not enough on real boxes. Three that shared 0.5 Mbit/s, with a buffer of 2 s, gave old versions to 10 to 19 of 40 reads, in 10 runs of 12. Traces showed more causes, and each is mended:
 - At 30 s, just as the read's time was up, the queue stopped counting, so the box turned to its own old copy. It now counts for as long as it moves.
 - A queue's length was forgotten after 5 s, or replaced by the report of a site-mate that knew less. It now lasts as long as that queue, and grows while bytes come and no chunk is whole.
 - A silent holder was given up after twice that length. Where chunks take over 5 s, or the holder is heard, it now waits its 30 s.
 
-With that buffer, none of 7 runs on the way to this fix, or with it, gave an old version.
+With that buffer, none of seven runs then gave an old version.
 
 **What is left.** With buffers of 5 and 10 s, one of six runs still did. Its traced questions ended after 8 s in which their holders were not heard at all. Such a link looks just like a cut, in which the old version is owed.
 
