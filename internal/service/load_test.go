@@ -16,6 +16,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/service/servicetest"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
@@ -170,4 +171,13 @@ func TestACallThatAReleasesRuleHasLedToWaitsForThatReleasesModule(t *testing.T) 
 			t.Errorf("led by release %d, a call runs %v", release, got)
 		}
 	}
+}
+
+func TestACallIsAnsweredHoweverLongItsServiceTakesToCompile(t *testing.T) {
+	s := loneBox(t, &library{module: greeterWith(t, "", ""), slow: true}, nil)
+	var symptom error
+	if r := knock(s, nameInLibrary(1), quickLoad); r.Reason == object.NotNow {
+		symptom = fmt.Errorf("it got %q", r.Detail)
+	}
+	knownbug.Expect(t, "call-is-refused-while-its-service-compiles", symptom)
 }

@@ -13,3 +13,6 @@ A stock nginx shuts it out from about 200.
 **Fix,** at a box. While it reads a long header it leaves out the notes beyond 140, as curl does. What is left is a full jar, which is confirmed, and so shrinks. It reads at most 256 KiB in that way, which is over 3,000 notes.
 
 **Test.** `TestAJarThatHasOutgrownAHeaderIsTakenForAFullOneAndNotLockedOut` in `internal/httpd/server`, and `TestAfterABurstAJarSettlesAndIsSentNothingMore` in `internal/auth/session`.
+
+**Open.** Behind a stock nginx, a jar with no limit is still locked out by about 200 new names at once. Each of those requests is the same as a lone one, and its answer
+needs a cookie of its own. `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` is expected to fail.
