@@ -94,7 +94,7 @@ func (r *Reader) nameLastSeen(q *api.Query, bucket *object.Bucket) object.Name {
 	plain, _ := r.cfg.Ledger.Newest(q.Name)
 	isOverruled := plain.Version != 0 && plain.Origin == nil // even if a fetch that was under way has been recorded since
 	// The key's 404 would be dated after the query's answer, which its reader might then seem to have had.
-	keyWillDo := own.Version > seen && plain.Version != 0 && !plain.Deleted
+	keyWillDo := seen <= plain.Version && plain.Version != 0 && !plain.Deleted
 	if isOverruled || keyWillDo || own.Version <= plain.Version {
 		return q.Name
 	}

@@ -38,6 +38,7 @@ func TestWhichRecordAnswersAQueryOnceTheOriginIsGone(t *testing.T) {
 		"a takedown overtook the fetch":  {plain: object.Record{Version: 6, Deleted: true}, seen: 9},
 		"a newcomer, with a fetched key": {plain: fetchedAgo(6, 0)},
 		"an earlier reader":              {plain: fetchedAgo(6, 0), seen: 7, wantsQuery: true},
+		"a reader of its last version":   {plain: fetchedAgo(5, 0), seen: 6, wantsQuery: true},
 		"a newcomer, with no key":        {wantsQuery: true},
 	} {
 		l, reader := newLoner(t)
