@@ -169,3 +169,20 @@ func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *
 		}
 	})
 }
+
+func TestAGivenUpVersionIsAdoptedOnlyUnderItsNameThoughItsTicketHadYetToEnd(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		fork := n.Fork()
+		fork.BeginKeeping()
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(time.Second)
+		n.Follow(fork, keepers...)
+		time.Sleep(55 * time.Second) // as long as a real ticket keeps its holders waiting
+		n.Follow(fork, ordinary(n)...)
+		time.Sleep(repairTime)
+		found := slices.DeleteFunc(fork.Records(), func(found object.Record) bool { return found.Root != rec.Root })
+		if len(found) != 1 || found[0].Upload != rec.Upload {
+			t.Errorf("it was adopted %d times", len(found))
+		}
+	})
+}

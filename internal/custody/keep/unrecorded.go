@@ -10,7 +10,8 @@ import (
 )
 
 // orphanWait is how long a given-up version's holders have to get it adopted, under its name, before a kept copy is offered without one.
-const orphanWait = 30 * time.Second
+// They can't begin until its ticket has ended, which takes up to a minute, and longer for a large one.
+const orphanWait = 90 * time.Second
 
 // settleUnrecorded sees to the copies whose records a whole sweep has not met, and reports whether that is the end of them all.
 // They went while the box was away, or in a recovery.
@@ -49,7 +50,7 @@ func (k *Keeper) offerAsOrphan(p ledger.Provenance) bool {
 	k.shelf.edit(p.Upload, func(c *keptCopy) { c.orphaned = cmp.Or(c.orphaned, time.Now()) })
 	c, found := k.shelf.look(p.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(p.Upload)
-	if !found || isOnFloor || time.Since(c.orphaned) < orphanWait {
+	if !found || isOnFloor || time.Since(c.orphaned) < orphanWait+transferTime(c.size) {
 		return false
 	}
 	hashes, err := hashFile(k.shelf.disk, c.path(p.Upload), c.size)
