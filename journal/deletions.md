@@ -1,24 +1,26 @@
 # Every deletion, and what it rests on
 
 Each place where the product removes, overwrites or sets aside a file. Paths are under `internal/`. To find them again, search for `Remove`, `Rename`, `Truncate`,
-`WriteFile`, `SetAside`, `Create` and `Edit`. Rows that rest on less than proof are listed again [at the end](#what-rests-on-less-than-proof).
+`WriteFile`, `SetAside`, `Create` and `Edit`. Removing a file also removes a folder that stands in its place. Rows that rest on less than proof are listed again [at the end](#what-rests-on-less-than-proof).
 
 ## Floor copies (`custody`)
 
 | where | what goes | what it rests on |
 | --- | --- | --- |
-| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, even if it can't be read, unless it is missing or has hashed wrong, the box has just verified a kept one, two other trusted sites were among the witnesses, or the version needs no keeper. |
+| `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, even if it is damaged, unless it is missing, the box has just verified a kept one, two other trusted sites were among the witnesses, or the version needs no keeper. |
 | `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or an origin's). |
 | `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
-| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It could not be mended in place, and has just failed its hashing. A trusted holder has just passed, or this box has just fetched and verified every chunk from others. |
+| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It has one chunk or could not be mended in place, and has just failed its hashing. A trusted holder has just passed, or this box has just fetched and verified every chunk from others. |
 | `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. A condemned one that blocks the rename is removed first, with its contents if it is a folder. | The new file has been hashed against the record. |
 | `store.Patch` | Chunks of a damaged copy. | Each fails its hash or can't be read, and the new bytes pass it. |
-| `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is going by a row above. |
+| `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is leaving the floor by a row above. `Retire` first looks for one that hashes right. |
 | `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
+| `store.ReplaceIntent`, `NoteName`, `keepHashes`, `TakeIn`, a seal | A sidecar, for a later one. | The later has the earlier's other parts, or comes with new bytes. A new intent is a trusted box's word. |
+| `store.giveUp`, `Forget` | The sidecar of a file that leaves the floor or is missing, and so its name. | The record has the name. |
 | `store.unstage`, `clearStaging` | Staged bytes. | They were never sealed, so nothing counted on them. |
-| `store.evacuate` | A segment of the sidecar log. | All of it was read, and its live sidecars were appended to the log first. |
-| `store.MakeDir`, `replaceFolder`, `ListAtStart` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later. |
+| `store.evacuate` | A segment of the sidecar log. | All of it was read, and its live sidecars that pass their checksums were appended to the log first. |
+| `store.MakeDir`, `replaceFolder`, `ListAtStart` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later, or the files that could not be moved out of it. |
 
 ## Kept and held copies (`custody/keep`)
 
@@ -29,11 +31,11 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
 | `collect`, by `dropHeldOf` | A held file. | The entry has come, and shows that a publisher released it. |
 | `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
-| `Keeper.install` | A copy that has just arrived. | The ledger has passed its version and lacks it. The box had no copy before. |
+| `releaseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
 | `tidy` | A held file. | 30 days of the ledger's time have passed. |
-| `dropHeld` | The oldest held files. | They are promised only room permitting. A live version's copy needs their room, and takes only as much as it has. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
+| `dropHeld` | The oldest held files. | They are promised only room permitting. An upload, a live version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
 | `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
 | `OpenShelf`, `loadHeld`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
 
@@ -47,11 +49,14 @@ Records leave the catalogue only by entries, which every box applies alike: a re
 | `packs.dropLocked` | A pack. | Neither the saved index nor any page in use is in it. |
 | `replica`, on a snapshot | The catalogue and its log. | A checkpoint that a trusted box signed. If the two disagree, uploads that only the old one had are noted first (`disputed.add`). |
 | `chain.Log.drop`, in trimming | The oldest segments. | The saved catalogue has all of them. |
-| `chain.OpenLog` | Segments before a gap, a damaged one, or a log that ends short of the catalogue. | The catalogue has them. Segments beyond a gap are renamed `*.cut-*`. |
+| `chain.OpenLog` | Segments before a gap, a damaged one, or a log that ends short of the catalogue. | The catalogue has them. Segments beyond both a gap and the catalogue are renamed `*.cut-*`. |
 | `chain.Log.Append` | A run whose sync failed. | It was never reported as saved. |
 | `frames.scan` | A file's end, from its first bad frame. | A checksum or, in the log, a run that can't be decoded, doesn't join the one before, or contradicts the catalogue. It is first saved as `*.cut-*`, unless it is a torn write. A seat is first tested for rot, and its disk then counts as old. |
 | `voting.seatDisk.rewrite` | The seat's file. | A synced file with the same state and entries takes its place atomically. |
-| `voting.seatDisk.remove`, `forgetNote` | A seat, its spare file and its note. | The box has given that seat up. |
+| `voting.seatDisk.remove`, `forgetNote` | A seat, its spare file and its note. | The box has given that seat up, its file has no intact frame, or the note can't be written. |
+| `frames.Create` | Whatever has the name of a new segment, or of a seat's `.new` or `.spare`. | Nothing in use has such a name. |
+| `tables.migrate` | An earlier format's catalogue. | The migrated one takes its place. |
+| `replica`'s progress and note, `voting.noteWith`, `bootdate`, `borrowed` | A small record or a name's loans, for the next. | The box has moved on, or the old one is damaged or another ledger's. |
 | `voting.openDisk`, `replica.moveAside`, `box.openLedger` | Nothing: a seat, a history or the folder is set aside. | It is shown to be corrupt, or a recovery gives it up. Nothing removes it later. |
 | `recovery.replaceLedger` | The catalogue and its log. | The operator's recovery or restore. A history that this gives up is set aside first. |
 | `voting.forgetOldDisk`, `witness.forgetSpentHalt`, `tables.check` | Marks of an old disk, a halt and a suspect store. | The seat has caught up, the halt has ended, or every page has been read. |
@@ -68,7 +73,7 @@ No command removes a snapshot or a version's bytes from a store.
 
 | where | what goes | what it rests on |
 | --- | --- | --- |
-| `Store.Put` | A blob, by writing it again. | It is named by its hash, and the new bytes are checked against that. A snapshot's name has its position, date and checksum. |
+| `Store.Put` | A blob, by writing it again. | It is named by its hash, and the new bytes are checked against that. A snapshot's name has its position, date and checksum. The network's blob and an epoch's note have fixed names. |
 | `folder.tidy`, `spool`, `Take`, `Check` | Partial and scratch files. | No snapshot names them. A partial one must be old. |
 
 ## What can be had again
@@ -82,13 +87,15 @@ No command removes a snapshot or a version's bytes from a store.
 | `auth/certificate` | The box's copy of the riders' certificate, when the network's changes or goes. |
 | `transport/identity`, `box` | Credentials, the data directory's label and notes of addresses and of the proxy, each replaced atomically. A folder in the label's place is set aside. The mark of unused credentials goes at their first use. |
 | `sys/volatile`, `sys/durable` | Notes in memory that nobody has written for long, and temporary files. |
-| `cli`, and the Go client | A spooled input. A download replaces the file that the user named, once it is whole. |
+| `cli`, and the Go client | A spooled input. A download replaces the file that the user named, once it is whole, or in place if that is no regular file. |
 | `devnet` | `cluster.json`, and claims on ports. |
 
 ## What rests on less than proof
 
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
+- A damaged copy on a full disk that can't be mended in place goes once ordinary boxes have shown every chunk. They must then send those again.
+- If a released upload has several floor files, only the one in use is held.
 - Held files go for a shortage of room that has lasted an hour, which may still be a mistake.
 
-An independent check matched an earlier form of this list against the code. It did not read the proofs for packs, `evacuate`, `takeIn`, `publish.unstage`, `Keeper.install`, snapshots, the seat's rewrite or backups.
+An independent check matched this list against the code, and its corrections were then made. It did not check the proofs in `ledger.Outcomes` and `MayLetGo`.

@@ -7,6 +7,7 @@
 **Cause.** Catches were in the keepers' memory, for an hour.
 
 **Fix.** A catch is a setting in the ledger until the box leaves. For an hour it gets no copy from a repair, and after that only if no other box can take it.
+A keeper's own full queue no longer counts against a holder.
 
 **Test.** `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout` and `TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilItIsRevoked`.
 

@@ -75,7 +75,7 @@ func (k *Keeper) challengeHolders(ctx context.Context, rec object.Record) (e evi
 				e.lack = append(e.lack, box)
 			case err != nil && (m.Trusted || !isRefusal || errors.Is(err, peer.ErrUnreachable)):
 				e.silent = append(e.silent, box)
-			case isRefusal && refusal.Detail == object.AsRefusal(peer.ErrBusy).Detail:
+			case isRefusal && (refusal.Detail == object.AsRefusal(peer.ErrBusy).Detail || refusal.Detail == object.AsRefusal(peer.ErrQueueFull).Detail):
 				e.busy = append(e.busy, box)
 			default:
 				e.failed = append(e.failed, box)

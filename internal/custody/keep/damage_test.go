@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestTwoKeptCopiesWithDifferentBadChunksRebuildALostFloor(t *testing.T) {
@@ -144,6 +145,18 @@ func TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent(t *testing.T) 
 }
 
 func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *testing.T) {
+	rebuildWithNoLeader(t, func(_ *custodytest.Network, dead []roster.Box) []roster.Box { return dead })
+}
+
+func TestAFloorIsRebuiltWithNoLeaderThoughItsKeeperHasRestartedAndAHolderIsEmpty(t *testing.T) {
+	rebuildWithNoLeader(t, func(n *custodytest.Network, dead []roster.Box) []roster.Box {
+		n.Restart(keepers[0])
+		n.Wipe(dead[0])
+		return dead[1:]
+	})
+}
+
+func rebuildWithNoLeader(t *testing.T, then func(n *custodytest.Network, dead []roster.Box) (stillDead []roster.Box)) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
@@ -152,9 +165,7 @@ func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *
 		for _, box := range dead {
 			n.Crash(box)
 		}
-		n.Restart(keepers[0])
-		n.Wipe(dead[0])
-		dead = dead[1:]
+		dead = then(n, dead)
 		time.Sleep(3 * time.Minute)
 		n.ExpectFloor(rec, dead...)
 

@@ -152,7 +152,7 @@ func (k *Keeper) install(st *stage, rec object.Record) error {
 	had := k.KeptState(rec)
 	err := st.install(rec, k.placeOf(rec))
 	if had == custody.Lacks && k.hasLeftTheCatalogue(rec) {
-		k.shelf.remove(rec.Upload) // which nothing has counted on yet
+		k.releaseLate(rec)
 	}
 	if err == nil && k.isLeaving() { // asked last, since a drain may have ended while the bytes came
 		return errNoRoom

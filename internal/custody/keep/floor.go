@@ -74,18 +74,21 @@ func (k *Keeper) Retire(rec object.Record) error {
 	if k.cfg.Floor.Stalled() {
 		return store.ErrStalled
 	}
+	if k.cfg.Floor.Touched(rec) {
+		_ = k.cfg.Floor.Verify(rec) // which picks the good file if there are several
+	}
 	k.shelf.renew(rec.Upload)
 	isKeptHere := k.KeptState(rec) != custody.Lacks
 	moveOut := func(to string) error { return k.cfg.Floor.MoveOut(rec.Upload, to) }
 	switch {
 	case isKeptHere && k.shelf.verify(rec) == nil && k.shelf.Has(rec):
 		return k.cfg.Floor.Remove(rec.Upload)
-	case k.cfg.Floor.Corrupt(rec) || isMissing(k.cfg.Floor, rec.Upload):
+	case isMissing(k.cfg.Floor, rec.Upload):
 		k.shelf.losses.add(rec.Version)
 		return k.cfg.Floor.Remove(rec.Upload)
 	case isKeptHere && k.cfg.Floor.Verify(rec) != nil: // either file may prove to be the good one
 		return object.Refuse(object.NotNow, "neither of this box's copies of version %d can be read", rec.Version)
-	case !k.cfg.Floor.Has(rec): // it counts once it has hashed right
+	case !k.cfg.Floor.Has(rec): // it counts once it has hashed right, and until then may have chunks that no other has
 		k.shelf.losses.add(rec.Version)
 		_, err := k.shelf.moveIn(rec, k.placeOf(rec), 0, moveOut)
 		return err

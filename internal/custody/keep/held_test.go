@@ -2,8 +2,10 @@ package keep_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -82,6 +84,9 @@ func TestHeldFilesOutlastALimitThatIsLoweredForAWhile(t *testing.T) {
 		if after := n.Box(keepers[0]).Keeper.Status().Held; after < before-1 {
 			t.Errorf("ten small versions took the room of %d held files", before-after)
 		}
+		for _, box := range n.Names(keepers[0]) { // which makes the hour cheap
+			n.Crash(box)
+		}
 		time.Sleep(time.Hour)
 		if used := n.Box(keepers[0]).Disk.Used(); used > mistyped {
 			t.Errorf("it still has %d bytes", used)
@@ -154,4 +159,30 @@ func TestAnIncomingCopyThatTheDiskWouldNotRemoveGoesOnceItWill(t *testing.T) {
 			t.Errorf("it has %v", disk.Paths())
 		}
 	})
+}
+
+func TestAVersionThatIsReleasedAsItsFirstCopyIsKeptIsHeldOnlyIfARuleDidThat(t *testing.T) {
+	for _, byRule := range []bool{true, false} {
+		t.Run(fmt.Sprint("by a rule ", byRule), func(t *testing.T) {
+			scenarioOf(t, tinyKeepers(5, 1), func(t *testing.T, n *custodytest.Network) {
+				n.Log.BeginKeeping()
+				var isOver atomic.Bool
+				n.BeforeStep(func(_ roster.Box, op, path string) {
+					if op != "sync" || !strings.HasPrefix(path, "kept/") || isOver.Swap(true) {
+						return
+					}
+					for len(n.Log.Records()) == 0 {
+						time.Sleep(10 * time.Millisecond)
+					}
+					n.Log.Release(n.Log.Records()[0], byRule)
+					time.Sleep(2 * time.Second)
+				})
+				rec := publishUntil(t, n, 0, 200)
+				time.Sleep(later)
+				if count := len(held(n)[rec.Name]); byRule && count != 2 || !byRule && len(held(n)) > 0 {
+					t.Errorf("%d boxes hold it", count)
+				}
+			})
+		})
+	}
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
@@ -105,6 +107,7 @@ func New(cfg Config) *Keeper {
 	k.work.init()
 	k.audits.init()
 	k.releases.onFloor = map[object.UploadID]object.Record{}
+	k.releases.recent, _ = lru.New[object.UploadID, bool](recentReleases) // fails only for a size below one
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
 	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))

@@ -239,11 +239,19 @@ func TestHonestHoldersThatRestartOrRotAreNotDistrusted(t *testing.T) {
 }
 
 func TestAHolderThatIsTooBusyForAChallengeIsNotTakenForAThief(t *testing.T) {
+	expectNoCatch(t, peer.ErrBusy)
+}
+
+func TestAHolderIsNotTakenForAThiefBecauseTheKeepersOwnQueueIsFull(t *testing.T) {
+	expectNoCatch(t, peer.ErrQueueFull)
+}
+
+func expectNoCatch(t *testing.T, refusal error) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		busy := rec.Holders[0]
 		steal(n, busy)
-		n.Box(busy).Net.Handle(peer.KindChallenge, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, peer.ErrBusy })
+		n.Box(busy).Net.Handle(peer.KindChallenge, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, refusal })
 		time.Sleep(repairTime)
 		for _, box := range keepers {
 			if s := n.Box(box).Keeper.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
@@ -291,7 +299,8 @@ func TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout(t *testing.T) {
 				steal(n, thief)
 				time.Sleep(later)
 				n.Wipe(thief) // so that it would take copies
-				time.Sleep(time.Hour + later)
+				n.Log.Skip(time.Hour)
+				time.Sleep(later)
 				records := publishMany(t, n, 30, 100)
 				time.Sleep(soon)
 

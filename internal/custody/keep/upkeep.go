@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -17,6 +19,8 @@ const (
 	leastScrubBytes = 32_000
 	// scrubRest keeps a nearly empty keeper from hashing the same few files over and over.
 	scrubRest = 30 * time.Second
+	// recentReleases is some seconds of the fastest expiry.
+	recentReleases = 4096
 )
 
 // releases are those that the ledger has told of, and whose files are still to be seen to.
@@ -25,6 +29,8 @@ type releases struct {
 	kept []release
 	// onFloor has the floor copies here that are to be held.
 	onFloor map[object.UploadID]object.Record
+	// recent says whether each of the latest is to be held, for a copy that was still on its way in.
+	recent *lru.Cache[object.UploadID, bool]
 }
 
 type release struct {
@@ -38,6 +44,9 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 		rec.PublishedUnixMs = 0 // see isByRule
 	}
 	isHeld := c.ByRule && k.isWorthHolding(rec)
+	if !c.IsCauseUnknown {
+		k.releases.recent.Add(rec.Upload, isHeld) // before the shelf is looked at, so that a copy which that misses finds this
+	}
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(rec.Upload) // even if it can't be read just now
 	k.releases.mu.Lock()
@@ -50,6 +59,18 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 	if isHeld && rec.HasFile() && isOnFloor {
 		k.releases.onFloor[rec.Upload] = rec
 	}
+}
+
+// releaseLate sees to a copy whose record went before it was on the shelf. It is held, unless it is known that no rule released it.
+func (k *Keeper) releaseLate(rec object.Record) {
+	isHeld, isKnown := k.releases.recent.Peek(rec.Upload)
+	if !isKnown {
+		isHeld = k.isWorthHolding(rec)
+		rec.PublishedUnixMs = 0 // see isByRule
+	}
+	k.releases.mu.Lock()
+	defer k.releases.mu.Unlock()
+	k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
 }
 
 // isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
