@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,7 +138,8 @@ func (n *node) run(ctx context.Context) error {
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {
 		_ = n.raft.Campaign() // it would anyway, after a timeout
 	}
-	ticker := time.NewTicker(tickEvery)
+	period := tickEvery
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	proposals := n.proposals
 	var gathered <-chan time.Time
@@ -161,6 +163,10 @@ func (n *node) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticker.C:
+			if next := n.nextTick(); next != period {
+				period = next
+				ticker.Reset(period)
+			}
 			n.waitOutStall(ctx)
 			if err := n.tick(); err != nil {
 				return err
@@ -186,6 +192,14 @@ func (n *node) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// nextTick is uneven for a candidate. Raft draws from only five timeouts, so two whose ticks are in step would split every fifth vote.
+func (n *node) nextTick() time.Duration {
+	if n.raft.BasicStatus().RaftState != raft.StateCandidate {
+		return tickEvery
+	}
+	return tickEvery*3/4 + rand.N(tickEvery/2)
 }
 
 func (n *node) tick() error {
