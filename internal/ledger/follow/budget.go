@@ -46,13 +46,16 @@ type roundBudget struct {
 	lateness time.Duration
 	// strained is when the box's own lateness last cut the rate, and cut when anything did.
 	strained, cut time.Time
+	// overdrawn is when there was last a flood.
+	overdrawn time.Time
 }
 
-// spend counts a round, and returns how long its sender must rest. For strainTime after a cut none is granted, and they wait for the regular renewal.
+// spend counts a round, and returns how long its sender must rest. For strainTime after a cut none of a flood's is granted, and they wait for the regular renewal.
 func (b *roundBudget) spend(now time.Time) (rest time.Duration, isGranted bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if now.Sub(b.cut) < strainTime {
+	if now.Sub(b.cut) < strainTime && now.Sub(b.overdrawn) < strainTime {
+		b.overdrawn = now
 		return maxRest + rand.N(maxRest), false
 	}
 	earned := b.rate * now.Sub(b.counted).Seconds()
@@ -61,6 +64,7 @@ func (b *roundBudget) spend(now time.Time) (rest time.Duration, isGranted bool) 
 	if b.tokens >= 0 {
 		return 0, true
 	}
+	b.overdrawn = now
 	growth := quickGrowth
 	if now.Sub(b.cut) < cautionTime {
 		growth = slowGrowth
@@ -89,8 +93,6 @@ func (b *roundBudget) hearStrain(now time.Time) {
 
 func (b *roundBudget) cutLocked(now time.Time) {
 	b.rate = max(b.rate/4, leastRoundRate)
-	b.tokens = min(b.tokens, 0)
-	b.counted = now
 	b.cut = now
 }
 
