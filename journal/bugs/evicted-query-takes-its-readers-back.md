@@ -10,4 +10,4 @@
 
 **Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` and `TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries` in `internal/ledger/catalog`.
 
-**Cost.** They count toward the quota, so that publish gets 507 until they are purged. A purge spares one whose key has an older version, until that is replaced.
+**Cost.** They count toward the quota, so that publish gets 507 until they are purged. A purge spares one until its key has been published or deleted since.

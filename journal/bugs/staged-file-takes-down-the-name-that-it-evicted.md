@@ -6,7 +6,7 @@
 
 **Cause.** Its entry evicted the name's fetched version, and left a deletion with the same number. At the end of the file's day, that was taken for a name which a release had dropped.
 
-**Fix.** From format 5, a deletion is never taken for one.
+**Fix.** From format 5, a deletion is never taken for one. A release by that number, as a refused deploy makes, discards the file and not the deletion: an independent attack showed that on real boxes.
 
 **Test.** `TestAFileThatEvictsItsOwnNameAndIsNeverDeployedTakesNothingDown` in `internal/ledger/catalog`.
 

@@ -261,7 +261,8 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 
 func (s *step) release(which object.Record) object.Reason {
 	r, ok := at(&s.View, which.Name, which.Version)
-	if !ok && s.discard(which.Name, which.Version) {
+	mayBeStaged := !ok || r.Deleted && s.Format >= Format5 // a deletion that made way for it has the same number
+	if mayBeStaged && s.discard(which.Name, which.Version) {
 		return 0
 	} else if !ok {
 		return object.NotFound

@@ -86,13 +86,14 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 // takesDownQueries reports whether a command deletes a key if it exists, and the key has only the answers to queries that an origin left.
 func (s *step) takesDownQueries(c Command, newest object.Record) (hasAnswers bool) {
 	isIfThere := c.Record.Deleted && c.Condition.Present && !c.Condition.Absent && len(c.Condition.OneOf) == 0
-	if s.Format < Format5 || !isIfThere || newest.Version != 0 || s.buckets.byName[c.Record.Name.Bucket()].Origin != "" {
+	if s.Format < Format5 || !isIfThere || newest.Version != 0 && !newest.Deleted || s.buckets.byName[c.Record.Name.Bucket()].Origin != "" {
 		return false
 	}
 	prefix := string(c.Record.Name) + object.QueryMark
-	s.AscendPrefix(names, prefix, prefix, func(string, []byte) bool {
-		hasAnswers = true
-		return false
+	s.AscendPrefix(names, prefix, prefix, func(key string, _ []byte) bool {
+		_, version := splitNameKey(key)
+		hasAnswers = version > newest.Version
+		return !hasAnswers
 	})
 	return hasAnswers
 }

@@ -85,7 +85,7 @@ func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
 	}
 	s.configure(object.BucketChange{Origin: new("")})
 	s.answers(s.order(Command{Op: OpPurge, Key: "app", Value: []byte("a")}), 0)
-	if got := s.Usage("app"); got.Bytes != 3*leastPulledBytes || got.Queries.Records != 2 {
+	if got := s.Usage("app"); got.Bytes != 4*leastPulledBytes || got.Queries.Records != 3 {
 		t.Errorf("the bucket counts %+v", got)
 	}
 }
@@ -94,8 +94,11 @@ func TestOnceTheOriginIsGoneAKeyThatHasOnlyAnswersToQueriesCanBeDeleted(t *testi
 	s := newSite(t, "https://old.example", megabyte)
 	s.order(Command{Op: OpFormat, Format: Format5})
 	s.pull(queryOf("logo.png", 1), leastPulledBytes)
+	s.delete("old.png")
+	s.purge("old.png")
+	s.pull(queryOf("old.png", 1), leastPulledBytes)
 	s.configure(object.BucketChange{Origin: new("")})
-	for name, want := range map[object.Name]object.Reason{"app/logo.png": 0, "app/logo": object.ConditionFailed} {
+	for name, want := range map[object.Name]object.Reason{"app/logo.png": 0, "app/old.png": 0, "app/logo": object.ConditionFailed} {
 		s.answers(s.order(Command{Op: OpPublish, Record: object.Record{Name: name, Deleted: true}, Condition: object.Condition{Present: true}}), want)
 	}
 }

@@ -207,15 +207,20 @@ func TestAFetchHasVariantsOnlyIfTheyFitAndCannotShareAVersionWithADeletion(t *te
 }
 
 func TestAFileThatEvictsItsOwnNameAndIsNeverDeployedTakesNothingDown(t *testing.T) {
-	s := newSite(t, "https://old.example", 2*megabyte)
-	s.order(Command{Op: OpFormat, Format: Format5})
-	s.delete("a")
-	s.purge("")
-	s.answers(s.pull("a", megabyte), 0)
-	staged := s.stage("a", megabyte*3/2)
-	s.wait(25 * time.Hour)
-	s.fetchesAgain("a", true)
-	if _, isKept := s.Lookup(staged); isKept {
-		t.Error("the staged file stays")
+	for how, end := range map[string]func(*site, object.Version){
+		"left for a day": func(s *site, _ object.Version) { s.wait(25 * time.Hour) },
+		"released":       func(s *site, staged object.Version) { s.release("a", staged) },
+	} {
+		s := newSite(t, "https://old.example", 2*megabyte)
+		s.order(Command{Op: OpFormat, Format: Format5})
+		s.delete("a")
+		s.purge("")
+		s.answers(s.pull("a", megabyte), 0)
+		staged := s.stage("a", megabyte*3/2)
+		end(s, staged)
+		s.fetchesAgain("a", true)
+		if _, isKept := s.Lookup(staged); isKept {
+			t.Errorf("a staged file that is %s stays", how)
+		}
 	}
 }
