@@ -6,7 +6,7 @@
 
 **Cause.** Such answers made way though they could not be fetched again.
 
-**Fix.** From format 5 they stay, like all else that was pulled. An independent attack showed that nothing could then free their room, or take one down. So a purge now releases them, and `rm` finds their key.
+**Fix.** From format 5 they stay, like all else that was pulled. An independent attack showed that nothing could then free their room, or take one down. So a purge now releases them, and `rm` finds their key. That deletion is not forgotten while it hides them.
 
 **Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` and `TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries` in `internal/ledger/catalog`.
 

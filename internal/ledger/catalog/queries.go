@@ -84,15 +84,20 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 }
 
 // takesDownQueries reports whether a command deletes a key if it exists, and the key has only the answers to queries that an origin left.
-func (s *step) takesDownQueries(c Command, newest object.Record) (hasAnswers bool) {
+func (s *step) takesDownQueries(c Command, newest object.Record) bool {
 	isIfThere := c.Record.Deleted && c.Condition.Present && !c.Condition.Absent && len(c.Condition.OneOf) == 0
 	if s.Format < Format5 || !isIfThere || newest.Version != 0 && !newest.Deleted || s.buckets.byName[c.Record.Name.Bucket()].Origin != "" {
 		return false
 	}
-	prefix := string(c.Record.Name) + object.QueryMark
+	return s.hasQueriesSince(c.Record.Name, newest.Version)
+}
+
+// hasQueriesSince reports whether a key has an answer to a query that is newer than a version.
+func (s *step) hasQueriesSince(name object.Name, since object.Version) (hasAnswers bool) {
+	prefix := string(name) + object.QueryMark
 	s.AscendPrefix(names, prefix, prefix, func(key string, _ []byte) bool {
 		_, version := splitNameKey(key)
-		hasAnswers = version > newest.Version
+		hasAnswers = version > since
 		return !hasAnswers
 	})
 	return hasAnswers

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -100,5 +101,17 @@ func TestOnceTheOriginIsGoneAKeyThatHasOnlyAnswersToQueriesCanBeDeleted(t *testi
 	s.configure(object.BucketChange{Origin: new("")})
 	for name, want := range map[object.Name]object.Reason{"app/logo.png": 0, "app/old.png": 0, "app/logo": object.ConditionFailed} {
 		s.answers(s.order(Command{Op: OpPublish, Record: object.Record{Name: name, Deleted: true}, Condition: object.Condition{Present: true}}), want)
+	}
+}
+
+func TestADeletionIsNotForgottenWhileItHidesAnswersToQueries(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	s.pull(queryOf("logo.png", 1), leastPulledBytes)
+	s.configure(object.BucketChange{Origin: new("")})
+	s.delete("logo.png")
+	s.wait(49 * time.Hour)
+	if newest, _ := s.Newest("app/logo.png"); !newest.Deleted {
+		t.Error("the takedown has ended")
 	}
 }

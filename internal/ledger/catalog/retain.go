@@ -163,6 +163,9 @@ func (w *sweep) forgetIfSpent(deletion *object.Record) {
 	} else if w.Policy == (policy{}) && isWithheld(&w.View, *deletion) {
 		isSpent = false // the bucket may be given an origin again, and nobody has asked for the takedown to end
 	}
+	if isSpent && w.Format >= Format5 && !w.Policy.HasOrigin && deletion.Origin == nil {
+		isSpent = !w.hasQueriesSince(deletion.Name, 0) // which it hides
+	}
 	if isSpent {
 		w.forget(deletion, deletion.Version)
 	}
