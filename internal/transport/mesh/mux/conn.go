@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -143,7 +142,7 @@ func (c *Conn) begin(pending *call) error {
 	c.lastID++
 	pending.request.id = c.lastID
 	if !c.queue.push(&pending.request, maxQueuedBytes) {
-		return object.Refuse(object.NotNow, "too much is already waiting to go to that box")
+		return peer.ErrQueueFull
 	}
 	c.calls[c.lastID] = pending
 	c.wakeWriterLocked()
