@@ -32,7 +32,7 @@ type Bucket struct {
 	FallbackSince Version `cbor:"22,keyasint,omitempty" json:"-"`
 	// IndexSince is the same for Index.
 	IndexSince Version `cbor:"23,keyasint,omitempty" json:"-"`
-	// QueriesSince is the position at which IgnoreQuery last changed, from the ledger's format 5 on.
+	// QueriesSince is the position at which IgnoreQuery last changed or the origin was taken away, from the ledger's format 5 on.
 	QueriesSince Version `cbor:"230,keyasint,omitempty" json:"-"`
 	// HostsSince has the position at which each of Hosts was given to the bucket, or zero if an earlier build applied that. It must not be modified.
 	HostsSince []Version `cbor:"24,keyasint,omitempty" json:"-"`

@@ -79,7 +79,8 @@ func (b *Bucket) IsPrivate(name Name) bool {
 	if name.Key() == "" || b.Powers.IsWritable(name.Key()) || isUnder(name.Key(), b.OnceWritable) {
 		return true
 	}
-	return b.Origin != "" && mayBeUnder(b.Canonical(name).Key(), b.privatePrefixes())
+	mayHaveFetched := b.Origin != "" || b.QueriesSince != 0
+	return mayHaveFetched && mayBeUnder(b.Canonical(name).Key(), b.privatePrefixes())
 }
 
 func (b *Bucket) privatePrefixes() []string {

@@ -31,3 +31,10 @@ func TestEverySpellingOfTheFolderAboveMayClimb(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAliasStaysPrivateOnceItsOriginIsGone(t *testing.T) {
+	bucket := Bucket{QueriesSince: 9, Powers: &Powers{Writable: []string{"state/"}}}
+	if !bucket.IsPrivate("app/State/x") {
+		t.Error("it is public")
+	}
+}

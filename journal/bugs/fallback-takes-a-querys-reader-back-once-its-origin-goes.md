@@ -1,13 +1,13 @@
-# fallback-takes-a-querys-reader-back-once-its-origin-goes: a query's reader got the older fallback once its origin had gone
+# fallback-takes-a-querys-reader-back-once-its-origin-goes: a query's reader gets the older fallback once its origin has gone
 
 **Found by** an independent check of the fixes.
 
-**Showed.** With cookies it got the shell, and with a least version only 503.
+**Showed.** With cookies it gets the shell, with a higher `Tidewater-Rerouted`. With a bare least version it gets 503.
 
-**Cause.** The path itself was tried before its fallback only while there was an origin.
+**Cause.** The path has no file any more, so the fallback answers.
 
-**Fix.** So it is for any query in a bucket that has had one.
+**Open.** Trying the query's answer first was built, and undone: [it hid pages that were deployed later](gone-origins-query-hides-a-deployed-page.md).
 
-**Test.** `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` in `lab/e2e/buckets`.
+**Test.** `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` in `lab/e2e/buckets` has a case that is expected to fail.
 
-**Cost.** Such a route is confirmed as absent twice.
+**Cost.** None.

@@ -195,14 +195,12 @@ func (fe *Frontend) openInPlace(ctx context.Context, a *ask, l *lookup) (api.Ans
 		return fe.openMissing(ctx, a, l, own)
 	}
 	isStale := false
-	mayHaveHadAnswer := a.rawQuery != "" && fe.cfg.Catalog.Bucket(a.site.Bucket).QueriesSince != 0 // from an origin that is gone
-	if standIn := a.target; (a.site.HasOrigin || mayHaveHadAnswer) && !standIn.Route.Force {
+	if a.site.HasOrigin && !a.target.Route.Force {
 		answer, err := fe.openMissing(ctx, a, l, own)
-		if err == nil || a.site.HasOrigin && !isNotFound(err) {
+		if !isNotFound(err) {
 			return answer, err
 		}
-		a.target = standIn
-		isStale = !isNotFound(err) || object.AsRefusal(err).Stale
+		isStale = object.AsRefusal(err).Stale
 	}
 	answer, err := fe.openStandIn(ctx, a, l, own)
 	// A box that can't make sure that a route is no object gives the fallback all the same, marked stale, or a cut would refuse every page.

@@ -67,7 +67,7 @@ func (s *step) purge(bucket, prefix string) object.Reason {
 }
 
 // releaseQueries is a purge in a bucket whose origin is gone. The answers to queries are in no listing, and no longer make way, so this is how they go.
-// One stays until its key has been published or deleted since, or its readers would go back.
+// One that is newer than its key's own fetched version stays, or its readers would go back.
 // If there may be more than one entry can release, it makes a start, and gives NotNow.
 func (s *step) releaseQueries(bucket, prefix string) object.Reason {
 	if u, _ := s.usageOf(bucket); s.Format < Format5 || u.Queries.Records == 0 {
@@ -84,7 +84,8 @@ func (s *step) releaseQueries(bucket, prefix string) object.Reason {
 			plain, _ = before(&s.View, name.WithoutQuery(), anyVersion)
 			plain.Name = name.WithoutQuery()
 		}
-		if plain.Version > version && s.Get(pulled, pulledKey(name, version)) != nil {
+		isServed := plain.Origin != nil && !plain.Deleted && plain.Version < version
+		if !isServed && s.Get(pulled, pulledKey(name, version)) != nil {
 			r, _ := get[object.Record](&s.View, records, numberKey(version))
 			answers = append(answers, r)
 		}

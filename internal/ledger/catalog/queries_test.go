@@ -86,7 +86,7 @@ func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
 	}
 	s.configure(object.BucketChange{Origin: new("")})
 	s.answers(s.order(Command{Op: OpPurge, Key: "app", Value: []byte("a")}), 0)
-	if got := s.Usage("app"); got.Bytes != 4*leastPulledBytes || got.Queries.Records != 3 {
+	if got := s.Usage("app"); got.Bytes != 3*leastPulledBytes || got.Queries.Records != 2 {
 		t.Errorf("the bucket counts %+v", got)
 	}
 }

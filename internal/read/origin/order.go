@@ -57,7 +57,7 @@ func (r *Reader) openInOrder(ctx context.Context, q api.Query, asked question) (
 	return answer, &absence
 }
 
-// openUnbacked reads without asking an origin. If the bucket once had one, a reader who may have had its answer to this query keeps that, until the key has a later.
+// openUnbacked reads without asking an origin. If the bucket once had one, a reader who may have had its answer to this query keeps that, while the key has only an older one.
 func (r *Reader) openUnbacked(ctx context.Context, q api.Query) (api.Answer, error) {
 	asked := r.unbackedQuestion(&q)
 	answer, err := r.openWithoutOrigin(ctx, q, asked)
@@ -73,7 +73,13 @@ func (r *Reader) openWithoutOrigin(ctx context.Context, q api.Query, asked quest
 	if asked.queriesSince == 0 {
 		return r.cfg.Next.Open(ctx, q)
 	}
-	return r.openInOrder(ctx, q, asked)
+	answer, err := r.openInOrder(ctx, q, asked)
+	if err == nil && asked.hiddenBy != 0 && answer.Record.Origin != nil {
+		discard(&answer)
+		asked.hiddenBy = max(asked.hiddenBy, asked.queriesSince)
+		return api.Answer{}, errHidden(q.Name, asked, &answer, err)
+	}
+	return answer, err
 }
 
 func (r *Reader) unbackedQuestion(q *api.Query) question {
@@ -81,21 +87,27 @@ func (r *Reader) unbackedQuestion(q *api.Query) question {
 		return question{name: q.Name}
 	}
 	bucket := r.cfg.Ledger.Bucket(q.Name.Bucket())
-	return question{name: r.nameLastSeen(q, &bucket), queriesSince: bucket.QueriesSince}
+	if bucket.QueriesSince == 0 {
+		return question{name: q.Name}
+	}
+	target := ""
+	if q.Asked.Name == q.Name {
+		target = targetOf(&bucket, q.Name.Key(), q.Asked.Path, "")
+	}
+	return question{name: r.nameLastSeen(q, &bucket), queriesSince: bucket.QueriesSince, hiddenBy: r.questionIn(&bucket, q.Name, target).hiddenBy}
 }
 
 func (r *Reader) nameLastSeen(q *api.Query, bucket *object.Bucket) object.Name {
 	seen := max(q.MinVersion, q.MinPosition)
-	if q.Asked.Name != q.Name || bucket.QueriesSince == 0 {
+	if q.Asked.Name != q.Name {
 		return q.Name
 	}
 	name := q.Name.WithQuery(targetOf(bucket, q.Name.Key(), q.Asked.Path, q.Asked.Query))
 	own, _ := r.cfg.Ledger.Newest(name)
 	plain, _ := r.cfg.Ledger.Newest(q.Name)
-	isOverruled := plain.Version != 0 && plain.Origin == nil // even if a fetch that was under way has been recorded since
-	// The key's 404 would be dated after the query's answer, which its reader might then seem to have had.
-	keyWillDo := seen <= plain.Version && plain.Version != 0 && !plain.Deleted
-	if isOverruled || keyWillDo || own.Version <= plain.Version {
+	// So an answer is never served without a key that is listed, and by which it can be taken down.
+	isKeyFetched := plain.Origin != nil && !plain.Deleted
+	if !isKeyFetched || min(seen, own.Version) <= plain.Version {
 		return q.Name
 	}
 	return name

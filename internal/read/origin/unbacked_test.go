@@ -39,7 +39,8 @@ func TestWhichRecordAnswersAQueryOnceTheOriginIsGone(t *testing.T) {
 		"a newcomer, with a fetched key": {plain: fetchedAgo(6, 0)},
 		"an earlier reader":              {plain: fetchedAgo(6, 0), seen: 7, wantsQuery: true},
 		"a reader of its last version":   {plain: fetchedAgo(5, 0), seen: 6, wantsQuery: true},
-		"a newcomer, with no key":        {wantsQuery: true},
+		"a newcomer, with no key":        {},
+		"an earlier reader, with no key": {seen: 7},
 	} {
 		l, reader := newLoner(t)
 		l.bucket = object.Bucket{QueriesSince: 9}

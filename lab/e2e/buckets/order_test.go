@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -39,6 +40,15 @@ func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) 
 			}
 		})
 	}
+	t.Run("an alias that was taken down, after --origin", func(t *testing.T) {
+		n.startOrigin("gone", origin)
+		status.Store(http.StatusOK)
+		harness.Must(t, box.Get("gone/docs//a").Has(http.StatusOK))
+		n.Boxes[0].Delete("gone/docs/a")
+		n.command("bucket", "gone", "--origin", "")
+		n.settle()
+		harness.Must(t, box.Get("gone/docs//a").Has(http.StatusNotFound))
+	})
 	t.Run("after --origin, at a site with a fallback", func(t *testing.T) {
 		n.startOrigin("shop", origin)
 		status.Store(http.StatusOK)
@@ -49,8 +59,12 @@ func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) 
 		before := box.Get("page?id=1", browser...)
 		n.command("bucket", "shop", "--origin", "")
 		n.settle()
-		harness.Must(t, says(box.Get("page?id=1", append(browser, "Tidewater-Min-Version", fmt.Sprint(before.Version()))...), before.Body))
-		harness.Must(t, says(box.Get("page?id=2", browser...), []byte("shell")))
+		after := box.Get("page?id=1", append(browser, "If-None-Match", before.Header.Get("Etag"))...)
+		var symptom error
+		if says(after, []byte("shell")) == nil {
+			symptom = fmt.Errorf("version %d follows %d", after.Version(), before.Version())
+		}
+		knownbug.Expect(t, "fallback-takes-a-querys-reader-back-once-its-origin-goes", symptom)
 	})
 	t.Run("after a takedown and a purge", func(t *testing.T) {
 		n.startOrigin("old", origin)
