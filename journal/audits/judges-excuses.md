@@ -64,7 +64,7 @@ Each ran once, on four cores and a disk that other tests shared. Every run of th
 | F | A signed read or a 404 gets 503, with no fault. | Publishes took 3 s then, so probably the known issue of a leader with a slow disk. Not repeated. |
 | G | `put` seems to get 400. | The check, which misread the 507 for no trusted copy. Mended. |
 | H | A sound service's call gets 504 after 9 s. | Not traced. A box had just restarted, and may have been compiling. |
-| **I** | Two boxes' catalogues differed from the voters' for up to 45 s. One acknowledged a put that the others refused, and its copies were deleted. It also gave false 404s and unmarked old answers. The other deleted a floor copy. | **Open.** It followed a forced recovery, full disks, a restart of every box, and a wipe of the first. Seen once. |
+| **I** | Two boxes' catalogues differed from the voters' for up to 45 s. One acknowledged a put that the others refused, and its copies were deleted. It also gave false 404s and unmarked old answers. The other deleted a floor copy. | `catalogues-differ-after-a-change-of-disks`, new. The rule for a repair's room went by the roster from before a batch of entries, so a box that caught up refused what the others had accepted. A script repeated it twice in two tries. |
 | J | Trusted boxes have up to 61 MB more than `--disk-mb`. | Not traced. The check sets that flag without counting kept or released files, which the boxes may rightly keep. |
 
 In the first run of the outside check two drains did not end while another voter was dead, which is a known issue. No rule covers that.
