@@ -24,8 +24,11 @@ func readVenues(v *tables.View) map[roster.Site]roster.Venue {
 	return venues
 }
 
-// membersAfter is the membership once the step's entries have been applied.
+// membersAfter is the membership after the entries that the step has applied so far.
 func (s *step) membersAfter() *membership {
+	if len(s.enrolled) == 0 && !s.venuesChanged {
+		return s.members
+	}
 	members := s.members.with(s.enrolled)
 	if s.venuesChanged {
 		members.roster = members.roster.WithVenues(readVenues(&s.View))
