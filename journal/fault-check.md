@@ -261,3 +261,49 @@ The judge takes two sites behind NAT to be in reach while any routed box reaches
 | `TestAStarvedBoxBehindACutServesTheNewestVersionInReach` | The test cut off two sites behind NAT together, and expected one to reach the other. | A trusted neighbour kept newer versions than the scene allows. It passed with a routed, ordinary one. |
 
 The floods and the strangers were not run behind NAT.
+
+## With format 5
+
+All of these ran on seven to ten cores of a busy machine. Those on later builds than `256b9208` had extra logging. No byte was wrong or lost, and no client went backwards.
+**The whole check has not passed in one run on any kind of link.**
+
+### Stream links
+
+The whole check ran at `256b9208`, with `-seed 46121 -parallel 10`. **Five tests failed, 53 passed, and one was stopped.** There were 197 violations in 3,326,073 reads. Ten at once kept the seven cores 97% busy.
+
+| failed | cause |
+| --- | --- |
+| `TestALiveStreamOutlivesItsPublisherAndEachRelay`, `TestFiftyHoldersLetGoAtOnce`, `TestKillsAtEachStepOfAPublish` | 167 connections were refused over 10 s after a restart. [Each start wasted CPU](bugs/start-looks-at-every-boxs-notes.md), which is mended. |
+| `TestADiskHangs` | Four clients got 503 for versions that they had just seen elsewhere. The box lagged by 1 to 5 s after its disk was freed, while the machine's disk was busy. Why it lagged was not traced. The test is unchanged. |
+| `TestSoak`, two networks | The judge was wrong about 26 reads. It took a copy that had moved for one in reach, after a release that never took effect. And it held a released version to be owed. Both rules are mended, and were checked by a second reader. |
+| `TestDisksComeBackAfterTheLogHasForgottenThem` | It was stopped after 66 minutes, at its last step, with no verdict. Its 33,000 deletions were of one name, and so committed one at a time. They are now of 100 names. |
+
+Ten scenarios then passed at `b8f90e70` with `-seed 53297`. They included those that had failed, but for `TestSoak` and the fifty holders.
+
+### Lossy packet links
+
+The scenarios ran at `af71be0a`, with `-seed 58969 -packets stock -loss-pct 0.5 -jitter 5ms -parallel 5`. The soaks, floods, strangers, storms of slow boxes and two tests of pauses were left out.
+**Eight failed, 35 passed, and one was ended** for those same deletions, by killing its boxes, so its record means nothing. No read in the rest got an older version than was due.
+
+| failed | how | the lab's own delay of packets at p99, in ms | and in a later run, which passed |
+| --- | --- | --: | --: |
+| `TestAClientRoamsIntoACutOffSite` | One refusal took 7.7 s, and the copies that its reader kept warm dissolved meanwhile. [That wait is now shorter](bugs/k22-lost-packets-give-an-old-version.md). Why the site lacked that first name was not traced. | 202 | 6 |
+| `TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld` | Two bodies took over 10 s. | 220 | 13 |
+| `TestReadsAtTheDeadlineAfterALongCut` | Reads of over 10 s, and needless marks of staleness. | 240 | 51 |
+| `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh` | The same, and no leader before the theft. | 312 | 60 |
+| `TestFiftyHoldersLetGoAtOnce` | Four reads of over 10 s, and elections for a minute. | 312 | 39 |
+| `TestWhatAServiceReadsForACookieNeverGoesBackwards` | One call ran out of time. | 741 | 19 |
+| `TestCopiesThatHaveMovedAreFoundInALargeNetwork` | The network didn't start. | | 85 |
+| `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder` | The thief's first calls used up each round, so it never told one lie. Each call now has its own time. | 4 | |
+
+The first seven failed on cores that other runs had filled. The later runs were for diagnosis, one or two at a time, with the same seed, and don't replace that result. The test of the forgotten disks passed among them.
+
+### Behind NAT
+
+With `-packets tuned -nat 0.5`, all 51 tests that ran passed at the first try, with no violation in 1,383,487 reads. They ran in parts. The strangers, the older floods, storms of slow boxes and two tests of pauses were left out.
+
+| build | seed | tests |
+| --- | --- | --- |
+| `9759dab4` | 59012 | The six that had once failed there, other than the live stream. Packets were up to 623 ms late at p99. |
+| `dc921609` | 75190 | 38 more scenarios. |
+| `b8f90e70` | 75190 | The three large networks, and the four soaks with `-networks 2 -storms 1`. |
