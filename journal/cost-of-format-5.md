@@ -15,4 +15,16 @@
 No read or publish failed, and no promise was broken. CPU rose by about a tenth. The fixes were not timed one by one. Every box now syncs twice for each
 batch of entries, syncs its demand copies, and tests each entry's token and room. The run has no services, origins or S3, and its buckets have `--allow-unkept`.
 
+The later fixes were timed in the same way, but on a machine whose cores were being taken by others. The lab called itself the bottleneck in all but the first run, so these settle nothing.
+The new build was worse in all three pairs. It also waited longest for cores. Its first read of a name's later version waits for a sync, which was not timed apart.
+
+| | `d7303520` | `8249b343` |
+| --- | --- | --- |
+| a read's p99, ms | 7.3, 197, 62 | 24, 427, 634 |
+| a publish's p50, ms | 91, 115, 111 | 103, 147, 139 |
+| all the boxes' CPU, s | 65, 84, 95 | 85, 127, 119 |
+| the machine's wait for cores, s | 23, 122, 257 | 111, 514, 314 |
+
+With about 1,100 s of such waiting in each run, `256b9208` had a p99 of 6,277, 2,636 and 2,408 ms, and `4e979e2f` of 2,270, 1,521 and 1,226. No read or publish failed in any.
+
 [The changelog](../CHANGELOG.md) says what is now refused, and [each bug's file](bugs/README.md) its own cost.

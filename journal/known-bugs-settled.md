@@ -3,6 +3,81 @@
 An independent reading of 0.2.0 listed limits that entered the documents after a failing run, tests that failed or had been eased,
 and places where the documents disagreed. Each has its outcome here, under that list's number.
 
+## Limits and tests
+
+| | outcome |
+| --- | --- |
+| K9: no room for last copies | Narrowed, and open: `repair-leaves-no-room-for-last-copies`. |
+| K10: a stolen box says that it has synced | Mended for any number of thieves with four or five voters, and with three for one thief if another box answers. The rest is open, with a proof. `TestNoNumberOfOrdinaryBoxesStandsInForAMajorityOfTheVoters` |
+| K17: a disk put back with its credentials | Mended within one boot. After a reboot no fix is possible. `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |
+| K18: a hidden leaving | Mended for cuts, pauses and stalls of 5 s. Otherwise the box gets just what a waiting rival sends. `TestAWriteThatHasStalledForFiveSecondsUndoesNoLaterOne` |
+| K22: older versions on starved, lossy links | Seen once more in 14 runs. Two causes are mended: `TestAFewLostPacketsAreNoReasonToServeAnOldVersion`, `TestANeighboursDemandCopyIsFoundInACutThoughTheNewsOfItWasLost`. The first run's records are gone, so it may have had others. |
+| K26, K91, K124: refused uploads in `lost+found` | Fixed: `TestAnUploadGetsNo507WhileAHolderHasMissedItsRefusalAndTheLedgerHasNoEntry`. |
+| K34: a stolen head holds restarted voters | Open. No fix is possible: restored voters get the same messages. `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
+| K35: a false queue holds a read | Open. A fix was tried, and gave old versions with no fault. [The two cases look alike](bugs/false-queue-holds-a-read.md). |
+| K36: a slow thief holds a read | Mended, unless it is the only box that answers: `TestOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`. |
+| K37: a thief spoils its site's reads | Open. [A fix was tried](bugs/stolen-lead-fails-its-sites-reads.md) for the failed reads, and costs honest thin links too much. None was for forged refusals, or the 9 s. |
+| K38: a stolen box fills disks and `lost+found`, and slows repairs | Open. Its orders make no copy (`TestAThiefsOrdersTakeAtMostATenthOfAnyDisk`, first case). What it offers to `lost+found` is a publisher's signed intent, which nothing tells from an honest holder's. It can stall a repair: `stolen-stand-in-is-always-still-fetching`. Rate limits were not tried. |
+| K39: a caught box is chosen again | Fixed: `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout`. |
+| K42, K97, K106: a burst of TLS handshakes | Open: no order can tell riders from strangers, so it depends on CPU alone. The wait is now bounded at 10 s. CI still leaves the attack out. `handshake-burst-delays-newcomers` |
+| K44: signed reads keep half of a port | Stays, as the price of never evicting them. It costs no rider or moving download its place. `TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace` |
+| K46: missing names overload the voters | Mended among 39 boxes: three runs on a busy machine made 60 of 60 publishes, with 0, 0 and 1 changes of leader (two fail the case). Not run with 4,000. `TestAFloodOfConfirmationsCostsTheVotersLittleUntilTheyHaveShownThatTheyHaveTime` |
+| K49: 35 s to get over a flood | Open: 40 s among 150 boxes. Holding fewer reads did not help. Its test now excuses only that symptom. |
+| K51: a crowd that asks again at once | Gone: 371 reads a second at a capacity of 370, in one run. `TestACrowdThatAsksAgainAtOnceStillGetsItsShareOfLargeReads` |
+| K52: a live run on three cores | It repeats. The lab's packet relay is starved, so every link stalls for 1.9 s. With a fourth core for the lab no read fails. It is the known issue of packet links on too few cores. journal/live-workloads.md |
+| K54: a voter's drain doesn't end | It ends, after 49 to 69 s, once the dead box's graces have passed. With two living voters left it gets a clear 503. `TestATrustedBoxsDrainEndsThoughAnotherIsDead` |
+| K55: no snapshot from an upgraded box | Gone with attestation. `TestAnOrdinaryBoxWhoseCatalogueDifferedGivesASnapshotInACut` |
+| K57: confirmations pile up | They have a budget. The 108 polls and the mesh's lock were not reproduced, and Raft still takes that lock. |
+| K60: a late one-way cut | Mended: `TestACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion`. That read takes about 12 s. |
+| K61: a future date | Mended: `TestABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf`. |
+| K62: a box far behind refuses | Mended for quotas and expiry. The rest is open, and untried. `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| K63: a lent fallback's reload | Mended for sites of up to 2,048 names. `TestALentFallbackIsServedAgainToTheClientThatSawIt` |
+| K64: a lone heal | Open. [No fix is possible](bugs/lone-heal-is-noticed-late.md) with probes that don't grow with the network. |
+| K71, K100: slow news with no leader | Open, for the same reason, and now [tested](bugs/news-is-slow-on-a-leaderless-side.md). |
+| K74: a leader with slow syncs | It hands over after its first slow sync. `TestALeaderWhoseDiskAloneIsSlowHandsOver` |
+| K79: a burst of over 30 s | Open: [any bound has a larger burst](bugs/long-burst-is-refused-in-part.md). The old versions that such a burst also gave are mended. |
+| K80: a pause sheds reads | Mended, and shown in unit tests. `pause-sheds-reads` |
+| K81: a full port keeps newcomers out | Mended up to about 1,000 newcomers a second: they are served or refused. `full-port-leaves-newcomers-waiting` |
+| K82: 507 though three boxes have room | Fixed: `TestTheOnlyThreeOfThousandsOfBoxesThatHaveRoomAreChosenAtOnce`. |
+| K84: thousands of buckets expire late | Does not show: `TestManyBucketsExpireAsSoonAsOne` passed with 3,000, twice, in simulation. CI runs 200. |
+| K90: two voters | Mended: fewer than three publish nothing. |
+| K92: 25 names after a recovery | [Mended](bugs/recovery-shrinks-the-cookie.md). |
+| K93: the dates of S3's 8 s | That guard and its clocks are gone. |
+| K94: a service's missing file | [Open](bugs/service-refuses-a-deleted-file.md), after two attempts. |
+| K95: three minutes before repair | [Mended](bugs/k08-many-dead-boxes-delay-repair.md). |
+| K96: old voters, a lone voter, a revoked token's `vouch` | Mended. A recovery halts the boxes that it reaches, and can do no more for others. |
+| K98: one name's writes go one at a time | Open, as a limit of speed with a quick 503. No new attempt. `TestTwoWritesOfOneNameShareATripToTheLeader` |
+| K99: nothing is owed for 8 s after a start | Open. The only other answer is a refusal, which breaks the promise that old versions are served. `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` |
+| K101: fails on packet links | Not passed. Of the scenarios, 35 passed and 8 failed: one for the test's own fault, and seven on starved cores. Each passed with room. The soaks, floods and strangers were not run. [The runs](fault-check.md#with-format-5). |
+| K102: passed only on a rerun behind NAT | All four passed at the first try on a fresh seed, with packets up to 623 ms late. The old failures were not traced. Attacks have still not been run there. |
+| K103: set-up changed for NAT | Both pass on a fresh seed. The changes stay: a box behind NAT is ordinary, and two such sites have no path of their own. |
+| K104: the outside check seldom holds | Still so: [its six runs](audits/judges-excuses.md) each met an open bug. |
+| K105: the whole fault check is not run | [It was run](fault-check.md), and did not pass. |
+| K107: `TLS_unread_answers` on crowded cores | The same cause, by the earlier trace. It passed 7 of 7 on four cores, twice at its limit. |
+| K108: `HTTP2_bodies_that_wait` | Mended by `waiting-calls-bodies-starve-riders`. It fails 2 of 2 with that fix taken out, and passed 7 of 7 with it. |
+| K109: four lost homes | The test is on main. Its 50 trials with four homes lost took 1.0 to 1.5 s, of the 2 s allowed. |
+| K110: skips for known bugs | Each now fails once its bug is gone. |
+| K111: a skip that hid a mended bug | It is an assertion. |
+| K112: skipped unless asked for | In part. The starved box's attack always runs, and one link can be broken on packet links; each passed once. The large storm (8 cores) and the simulated overload (24 GB) still need their flags, and the large refill still skips on lossy stock TCP. |
+| K113: CI reruns after the race detector crashes | Unchanged: the crash is Go's own, and was repeated with none of our code. `race-detector-crash` |
+| K114: cookie tests deleted | Both are back, expected to fail (`cookie-hides-old-version`). So is the bound of 2,000 bytes (`settled-jar-passes-2000-bytes`). |
+| K115: leaks in `intents/` | The simulation now fails on one stray byte, and found none. |
+| K115: cases lost with format 4 | Back: `TestAmongRandomPutsAndDeploysNoneThatIsAbandonedUndoesALaterOne` (at the ledger, without the box's queue) and `TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForAKeeperAndPublishesOnce`. |
+| K116: a lagging box, and four releases | One release makes room again. The other is open: `lagging-box-is-stood-in-for-wholly`. |
+| K116: the port is held to be not full | A full one has its own test, with the same bound. `TestAFullPortServesOrRefusesEachNewcomerAndKeepsNoneWaiting` |
+| K117: 1,000-fold disks | Restored, and mended for copysets larger than the small disk: `TestLastCopiesGoToASmallDiskOneByOneIfTheirCopysetIsLargerThanIt`. |
+| K118: memory only on a small machine | Also tested at 1,200 MB, with its port overfilled: a peak of 668. `TestStrangersKeepALargerBoxWithinItsMemory` |
+| K119: eased tests | The audit of disks is restored. `-packets` runs as many networks as ever, only fewer at once. CI's simulated disks never grew. Five tests under `-nat` need their set-up, since a box behind NAT is ordinary. The test of 100 writes a second went with grouped writes. |
+| K120: older and looser | The 11 s had already gone. A service's memory limit is tested with no retry (`TestAModuleThatGrowsItsTablesIsStoppedForItsMemoryEveryTime`). A miss's 22 ms stays, as an exact figure. The old check of waste is expected to fail (`small-objects-are-fetched-unread`). |
+| K121: three cases don't reach their faults | Copies that do reach them pass: a cut-off leader's orders are refused, a real loss is reported, and publishing outlasts voters' drains. |
+| K122: a service's 503 for a deleted file passed in silence | Both checks now report it by name, as `service-refuses-a-deleted-file`, and a full cookie's refusal as `cookie-hides-old-version`. Both bugs are open. `TestACookieExcusesARefusalOnlyByWhatItHasSeen` |
+| K123: a later outage starts a repair's 60 s again; no variant's floor | The clock now stops only while a fault bars that repair: `TestAFaultDelaysARepairsDeadlineOnlyWhileItBarsTheRepair`. **Open:** a variant's floor is still unseen. Only a fault of the last 10 s now excuses a broken compressed answer. |
+| K124: a 507 may end in `lost+found` | The excuse is gone (`custodyPlants`). |
+| K125: status 3, and what is only noted | Status 3 is gone, for a starved machine too: `TestEveryAvoidableViolationGivesStatus1`. A signed splice is a violation. Unsigned splices, and clients that send nothing or drop a 404's tag, stay noted, as the contract allows. |
+| K126: five excuses of the outside check | Calls, `get` and host names are owed answers in faults. The extra second is gone, and a rival that timed out is held to its connection's order (`faultPlants`). The 15 s after a change of address are the contract's. A fourth copy keeps its 150 s, since the contract gives it no deadline. |
+| K127: 2 s of refusals excused | The excuse is gone. Two runs of 30 boxes and one of 150 broke no promise without it. |
+| K138: hls.js on busy cores | Traced to CPU, and repeated with busy loops. CI excuses nothing. `hls-lags-on-busy-cores` |
+
 ## Documents that disagreed
 
 | | outcome |
@@ -12,7 +87,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | 3. An old disk | The five seconds after a power cut are mended. A whole image is [a known bug](bugs/k17-restored-image-serves-a-deleted-file.md), and the guarantee has no exception. |
 | 4. Reads with no voters | The guarantee now lists all that are refused. Each must be confirmed as current, which nobody can do without a majority. |
 | 5. What publishing needs | Three voters, of which two are up. Two alone no longer publish. |
-| 6. Last copies | [They are never paced](bugs/k01-last-copies-wait-when-most-sites-are-gone.md). |
+| 6. Last copies | [They are never paced](bugs/k01-last-copies-wait-when-most-sites-are-gone.md), and [a box that flaps gets no longer](bugs/flapping-box-is-replaced-late.md). |
 | 7. A demand copy as the last | The guarantee stands. The design no longer calls it luck. |
 | 8. Clocks | [No fix is possible](bugs/k40-slow-clock-prolongs-a-link.md) for a box that boots in a cut. A join needs most voters' clocks to agree, since a token's expiry has nothing else to go by. |
 | 9. A thief and freshness | The 9 s stand, given an uptime that runs through a pause. A guest whose clocks all stop has no sign of it. |

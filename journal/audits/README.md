@@ -18,3 +18,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [outside-check-streams](outside-check-streams.md): its runs with live streams, HTTP/2, graceful stops and slow boxes
 - [outside-check-venues](outside-check-venues.md): its runs with half of the sites behind NAT, and with lines of writes
 - [services-that-remember](services-that-remember.md): five bugs, and a check that transactions are serialisable under faults
+- [changed-tests-restored](changed-tests-restored.md): which of the tests that format 5 had weakened are restored

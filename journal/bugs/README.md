@@ -9,67 +9,99 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 | bug | what went wrong | test |
 | --- | --- | --- |
-| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` |
+| [call-is-refused-while-its-service-compiles](call-is-refused-while-its-service-compiles.md) | a first call gets 503 after 9 s | `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` |
+| [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` |
+| [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
+| [cut-from-the-leader-alone-lets-an-abandoned-write-through](cut-from-the-leader-alone-lets-an-abandoned-write-through.md) | a write that was given up after 6 s undid a later one | `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` |
+| [fallback-takes-a-querys-reader-back-once-its-origin-goes](fallback-takes-a-querys-reader-back-once-its-origin-goes.md) | a query's reader gets the older fallback once its origin has gone | `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off | `TestKnownIssueABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf` |
+| [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
+| [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | `TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite` |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
-| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box is believed when it says that it has synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
+| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
 | [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |
+| [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
-| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestKnownIssueALentFallbackIsServedAgainToTheClientThatSawIt` |
+| [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
+| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
-| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s | `TestKnownIssueOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`, `TestKnownIssueBytesThatNobodyAskedForHoldAReadForUnderTenSeconds` |
-| [lost-and-found-puts-a-names-versions-out-of-order](lost-and-found-puts-a-names-versions-out-of-order.md) | a name's later version can come before its earlier one in `lost+found` | `TestAnUploadThatBeginsAfterAnothersAcknowledgementComesAfterItInLostAndFound` |
-| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach | `TestKnownIssueACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion` |
+| [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
+| [lost-and-found-puts-a-deploy-before-the-put-that-it-replaced](lost-and-found-puts-a-deploy-before-the-put-that-it-replaced.md) | a staged file is ordered by its upload, and not by its release | `TestADeploysFileComesAfterAPutThatWasMadeWhileItWaitedForItsRelease` |
+| [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
+| [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [power-cut-takes-back-a-served-version](power-cut-takes-back-a-served-version.md) | a box went back to an older version | `TestADemandCopyOutlastsAPowerCutAsSoonAsItIsServed` |
+| [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | `TestAWriteThatIsGivenUpAtOnceBehindAProxyUndoesNoLaterOne` |
 | [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` |
+| [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas` |
+| [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of | `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` |
 | [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload | `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` |
+| [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
+| [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
+| [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
+| [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
+| [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetches ahead nearly every small object, though nobody there reads it | `TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads` |
+| [started-box-owes-no-new-version](started-box-owes-no-new-version.md) | for 8 s after a start, a box may serve a version that it knows to be old | `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
-| [origin-304s-cdn-must-revalidate-is-forgotten](origin-304s-cdn-must-revalidate-is-forgotten.md) | a `must-revalidate` for CDNs that first comes in a 304 is not kept | none yet |
-| [syncs-count-against-a-publishers-link](syncs-count-against-a-publishers-link.md) | slow disks make a burst of large uploads wait | none yet |
+| [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
+| [stolen-stand-in-is-always-still-fetching](stolen-stand-in-is-always-still-fetching.md) | a thief can keep a copyset at two copies until it is revoked | `TestAStandInThatSaysForEverThatItIsStillFetchingIsReplaced` |
 
 ## Ended with format 5
 
 | bug | what went wrong |
 | --- | --- |
+| [404-goes-back-when-its-origin-goes](404-goes-back-when-its-origin-goes.md) | a 404's version fell when its bucket's origin was taken away |
+| [507-though-three-boxes-have-room](507-though-three-boxes-have-room.md) | a large, nearly full network refused what would fit |
+| [507-turns-up-in-lost-and-found](507-turns-up-in-lost-and-found.md) | an upload that was refused for room was adopted |
 | [abandoned-drain-undoes-its-cancel](abandoned-drain-undoes-its-cancel.md) | a drain began after its cancellation |
 | [abandoned-purge-lifts-a-later-takedown](abandoned-purge-lifts-a-later-takedown.md) | an abandoned purge ended a later takedown |
 | [abandoned-put-brings-back-an-expired-name](abandoned-put-brings-back-an-expired-name.md) | an abandoned put brought a forgotten name back |
 | [abandoned-service-call-undoes-a-later-one](abandoned-service-call-undoes-a-later-one.md) | a call that was given up undid a confirmed write |
 | [abandoned-write-undoes-a-later-deploy](abandoned-write-undoes-a-later-deploy.md) | an abandoned write changed a later release's file |
+| [adopted-file-is-not-hashed](adopted-file-is-not-hashed.md) | a rotten file held up the floor of a version in `lost+found` |
 | [backup-copies-a-new-private-bucket-to-a-public-store](backup-copies-a-new-private-bucket-to-a-public-store.md) | a bucket that became private during a backup went to a public store |
 | [backup-of-a-busy-network-ends-partial](backup-of-a-busy-network-ends-partial.md) | a backup of a busy, healthy network ended partial |
 | [backup-puts-lost-and-found-in-a-public-bucket](backup-puts-lost-and-found-in-a-public-bucket.md) | a backup copied `lost+found` to a public store |
 | [backup-takes-an-s3-error-for-private](backup-takes-an-s3-error-for-private.md) | a backup took an error from S3 for proof that the bucket was private |
 | [backup-to-s3-dies-in-a-blip](backup-to-s3-dies-in-a-blip.md) | half a second of 503s ended a backup to S3 |
+| [bad-sector-in-a-ledger-folder-stops-every-start](bad-sector-in-a-ledger-folder-stops-every-start.md) | a damaged folder could not be set aside |
 | [bad-sector-in-a-spent-log-discards-the-ledger](bad-sector-in-a-spent-log-discards-the-ledger.md) | a bad sector in an unneeded file made a voter a lost disk |
 | [bad-sector-in-the-floors-folder-stops-every-start](bad-sector-in-the-floors-folder-stops-every-start.md) | a folder that could not be listed was fatal |
+| [bad-sector-in-the-released-folder-frees-nothing](bad-sector-in-the-released-folder-frees-nothing.md) | a damaged `released/`, `kept/` or `intents/` was never replaced |
 | [bad-sector-on-a-full-disk-is-never-mended](bad-sector-on-a-full-disk-is-never-mended.md) | an unreadable copy never made way |
 | [bad-sectors-in-different-places-lose-a-version](bad-sectors-in-different-places-lose-a-version.md) | only rotten copies were joined |
+| [bare-percent-gets-no-problem](bare-percent-gets-no-problem.md) | a path with a bare `%` got a reset stream, or a 400 in plain text |
 | [bare-stale-while-revalidate-gets-no-stale-copy](bare-stale-while-revalidate-gets-no-stale-copy.md) | a directive with no time allowed nothing |
 | [brief-full-disk-stops-writes-for-good](brief-full-disk-stops-writes-for-good.md) | a voter never voted again after a full disk |
 | [broken-connection-skips-the-trusted-copy](broken-connection-skips-the-trusted-copy.md) | a failed call was taken for a full keeper |
+| [catalogues-differ-after-a-change-of-disks](catalogues-differ-after-a-change-of-disks.md) | a box that caught up refused publishes that the others had accepted |
+| [caught-box-is-asked-again](caught-box-is-asked-again.md) | a box that had lied about its copies was given more |
 | [certificate-silently-drops-its-intermediate](certificate-silently-drops-its-intermediate.md) | a chain lost its intermediate, and the command succeeded |
 | [certificate-takes-a-key-that-no-handshake-can-use](certificate-takes-a-key-that-no-handshake-can-use.md) | a certificate was taken that no rider could use |
 | [clean-urls-own-rule-brings-back-the-year](clean-urls-own-rule-brings-back-the-year.md) | a rule for a clean URL undid its file's `no-store` |
 | [clients-are-locked-out-when-a-service-takes-a-files-path](clients-are-locked-out-when-a-service-takes-a-files-path.md) | a file's readers could not read the service that took its path |
 | [clients-go-back-from-an-origins-takedown](clients-go-back-from-an-origins-takedown.md) | the clients returned a file after its takedown |
 | [cookies-lock-a-browser-out-with-502-behind-nginx](cookies-lock-a-browser-out-with-502-behind-nginx.md) | an answer's cookies and a site's headers were too long for the proxy |
+| [cut-lets-a-large-abandoned-put-through](cut-lets-a-large-abandoned-put-through.md) | a large put that was abandoned in a cut undid a later one |
 | [cut-off-box-calls-a-new-token-foreign](cut-off-box-calls-a-new-token-foreign.md) | a cut-off box called a good token foreign |
 | [cut-off-keepers-delete-what-a-rule-released](cut-off-keepers-delete-what-a-rule-released.md) | a keeper that caught up by snapshot held nothing |
+| [damaged-copy-goes-on-an-ordinary-boxs-word](damaged-copy-goes-on-an-ordinary-boxs-word.md) | a thief could have the last good chunks of a version deleted |
 | [dead-box-keeps-a-venues-old-address](dead-box-keeps-a-venues-old-address.md) | a dead box kept its venue's old public address |
+| [death-in-a-drain-stops-publishes](death-in-a-drain-stops-publishes.md) | three running boxes refused publishes, because one was being drained |
 | [deep-order-mends-late](deep-order-mends-late.md) | a box deep in a tree of orders waited over 10 s for a silent parent |
 | [deploy-joins-two-builds-that-have-one-date](deploy-joins-two-builds-that-have-one-date.md) | a release had files of two builds |
 | [deploy-keeps-a-services-files-from-expiring](deploy-keeps-a-services-files-from-expiring.md) | a deploy put off the expiry of a service's files |
 | [deploy-publishes-a-denied-folder](deploy-publishes-a-denied-folder.md) | `deploy` published a folder that `.htaccess` denied |
 | [deploy-publishes-a-page-that-a-rule-hides](deploy-publishes-a-page-that-a-rule-hides.md) | a page that a rule seemed to hide was public |
+| [deploy-publishes-an-asp-page-that-begins-with-html](deploy-publishes-an-asp-page-that-begins-with-html.md) | `deploy` published an ASP page's source |
+| [deploy-publishes-other-servers-guards](deploy-publishes-other-servers-guards.md) | `deploy` published folders that nginx, Caddy or Cloud Foundry would guard |
 | [deploy-publishes-surges-passwords-and-vercels-guarded-pages](deploy-publishes-surges-passwords-and-vercels-guarded-pages.md) | `deploy` missed four more guards |
 | [deploy-refuses-an-iis-error-page](deploy-refuses-an-iis-error-page.md) | `deploy` refused a harmless `web.config` |
+| [deploy-refuses-static-sites-that-guard-nothing](deploy-refuses-static-sites-that-guard-nothing.md) | `deploy` refused four harmless folders |
 | [download-opens-a-file-with-an-acl-to-its-group](download-opens-a-file-with-an-acl-to-its-group.md) | `get` opened a file to its whole group |
 | [drain-counts-on-a-dead-box-and-stops-publishing](drain-counts-on-a-dead-box-and-stops-publishing.md) | dead boxes counted as room |
 | [drain-drops-what-a-rule-released](drain-drops-what-a-rule-released.md) | a drain left `released/` behind |
@@ -77,30 +109,45 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [drain-returns-before-its-kept-copies-are-handed-on](drain-returns-before-its-kept-copies-are-handed-on.md) | a drain gave up after 20 s, and reported success |
 | [drain-skips-a-publishs-trusted-copy](drain-skips-a-publishs-trusted-copy.md) | a name was taken for a copy |
 | [drained-box-counts-itself-as-the-trusted-copy](drained-box-counts-itself-as-the-trusted-copy.md) | an upload outlasted its box's drain |
+| [dropped-index-comes-back](dropped-index-comes-back.md) | a folder's dropped index was served to a client that had seen it yield |
 | [dropped-name-is-deleted-though-it-is-writable](dropped-name-is-deleted-though-it-is-writable.md) | a service's state was deleted a day after a deploy |
 | [error-page-loses-its-own-headers](error-page-loses-its-own-headers.md) | an error page came without its headers |
 | [error-page-takes-the-downloads-encoding](error-page-takes-the-downloads-encoding.md) | a plain error page is labelled by a rule for `/*` |
+| [evicted-query-takes-its-readers-back](evicted-query-takes-its-readers-back.md) | once an origin was gone, a query's readers went back to the key's version |
 | [expiry-deletes-the-last-copy-for-dead-holders](expiry-deletes-the-last-copy-for-dead-holders.md) | a holder left it to dead boxes to hold what had expired |
 | [expiry-deletes-unreadable-files-unheld](expiry-deletes-unreadable-files-unheld.md) | a rule deleted files that were only unreadable |
 | [expiry-stops-a-pipelined-stream](expiry-stops-a-pipelined-stream.md) | a stream's new segments were refused once its first had expired |
+| [expiry-stops-a-restarted-pipelined-stream](expiry-stops-a-restarted-pipelined-stream.md) | a restarted encoder's segments were refused once their names had expired |
 | [failed-stat-at-start-discards-the-floor](failed-stat-at-start-discards-the-floor.md) | one EIO set the floor aside |
 | [failed-sync-at-start-deletes-the-ledger](failed-sync-at-start-deletes-the-ledger.md) | two starts with a failing fsync deleted an intact ledger |
+| [fallback-replaces-its-routes-frame-guard](fallback-replaces-its-routes-frame-guard.md) | a route gets its fallback's policy in place of that of `/*` |
 | [fallback-strips-its-routes-no-store-and-frame-guard](fallback-strips-its-routes-no-store-and-frame-guard.md) | a route lost its guards to its fallback |
 | [firefox-gets-part-of-a-compressed-object](firefox-gets-part-of-a-compressed-object.md) | the JavaScript client handed over a part |
+| [firefox-gets-part-of-an-object-by-an-unusual-url](firefox-gets-part-of-an-object-by-an-unusual-url.md) | the JavaScript client missed a cut if its box's URL had a capital |
+| [firefox-takes-a-cut-small-object-for-an-empty-one](firefox-takes-a-cut-small-object-for-an-empty-one.md) | the JavaScript client gave no bytes of a small precompressed object |
 | [first-box-goes-back-to-its-dead-address](first-box-goes-back-to-its-dead-address.md) | after a restart, the first box went back to the address that `init` was given |
+| [first-given-up-version-is-found-late-and-unnamed](first-given-up-version-is-found-late-and-unnamed.md) | a version reached `lost+found` twice, first with no name |
+| [flapping-box-is-replaced-late](flapping-box-is-replaced-late.md) | a box that had come and gone was replaced after up to eight minutes, and not 30 s |
 | [forced-rewrite-denies-a-file-just-published](forced-rewrite-denies-a-file-just-published.md) | a `200!` rule denied an acknowledged file |
 | [forced-rewrite-hides-a-deletion-from-the-clients](forced-rewrite-hides-a-deletion-from-the-clients.md) | the clients never got the 404 of a `200!` rule |
 | [forced-rewrite-takes-a-reader-back-to-404](forced-rewrite-takes-a-reader-back-to-404.md) | a `200!` rule took a client back to 404 |
+| [free-room-is-counted-in-the-wrong-unit](free-room-is-counted-in-the-wrong-unit.md) | some file systems seemed to have far more room than they had |
+| [full-box-holds-what-a-publisher-released](full-box-holds-what-a-publisher-released.md) | a release by hand stayed on a full trusted box for 30 days |
 | [full-box-never-hears-of-releases](full-box-never-hears-of-releases.md) | a full box kept released files for ever |
+| [full-case-folding-reaches-a-private-origin-path](full-case-folding-reaches-a-private-origin-path.md) | `seßions/` passed for public beside `sessions/` |
 | [full-keeper-hides-unkept-versions](full-keeper-hides-unkept-versions.md) | a keeper that heard nothing stayed in charge |
+| [full-port-leaves-newcomers-waiting](full-port-leaves-newcomers-waiting.md) | a port whose riders took all its CPU neither served nor refused a newcomer |
 | [full-voters-cannot-release](full-voters-cannot-release.md) | full voters could not free their own disks |
+| [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off |
 | [get-and-rm-stay-at-a-cut-off-box](get-and-rm-stay-at-a-cut-off-box.md) | commands stayed at a box that was out of touch |
 | [given-up-deploy-is-not-in-lost-and-found](given-up-deploy-is-not-in-lost-and-found.md) | files of a release that a restore gave up were not in `lost+found` |
 | [given-up-kept-copies-miss-lost-and-found](given-up-kept-copies-miss-lost-and-found.md) | a kept copy had no history |
 | [go-client-joins-two-answers-of-a-service](go-client-joins-two-answers-of-a-service.md) | `get` joined halves of two answers |
 | [goaway-is-lost-behind-another-send](goaway-is-lost-behind-another-send.md) | a connection ended without saying why |
 | [going-back-from-an-upgrade-loses-versions](going-back-from-an-upgrade-loses-versions.md) | calling an upgrade off lost versions |
+| [gone-origins-query-hides-a-deployed-page](gone-origins-query-hides-a-deployed-page.md) | a gone origin's answers to queries outlived pages, removals and their bucket |
 | [gzipped-playlist-is-not-held](gzipped-playlist-is-not-held.md) | a playlist that came gzipped held no read |
+| [halved-cpu-serves-old-versions](halved-cpu-serves-old-versions.md) | a site that lost half of its CPU served old versions for over a minute |
 | [hidden-key-breaks-the-go-clients-list-and-get](hidden-key-breaks-the-go-clients-list-and-get.md) | a folder's marker broke `List` or `Get` at a host name |
 | [hinted-part-is-404-at-a-host-name](hinted-part-is-404-at-a-host-name.md) | a hinted part was not held at a host name |
 | [home-lists-its-own-address-as-a-venues](home-lists-its-own-address-as-a-venues.md) | a stolen home could have its own address listed as a venue's |
@@ -126,6 +173,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [k18-abandoned-put-undoes-a-later-one](k18-abandoned-put-undoes-a-later-one.md) | a cut hid a client's leaving, and its put undid a later one |
 | [k19-small-cookie-jar-goes-backwards](k19-small-cookie-jar-goes-backwards.md) | a jar of 50 cookies went backwards after a burst |
 | [k21-browser-goes-backwards-after-a-recovery](k21-browser-goes-backwards-after-a-recovery.md) | a full jar went backwards on given-up versions |
+| [k22-lost-packets-give-an-old-version](k22-lost-packets-give-an-old-version.md) | on starved, lossy links, reads got older versions than were in reach |
 | [k23-stale-if-error-has-no-end](k23-stale-if-error-has-no-end.md) | `stale-if-error=2` lasted for ever |
 | [k24-origin-deletes-after-it-was-taken-away](k24-origin-deletes-after-it-was-taken-away.md) | a former origin's 404 deleted names |
 | [k25-recovery-brings-back-a-released-version](k25-recovery-brings-back-a-released-version.md) | a version whose release a recovery had given up was served as current |
@@ -136,11 +184,15 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [k85-origin-statuses-and-headers](k85-origin-statuses-and-headers.md) | ordinary answers of an origin became 502 |
 | [keepers-copies-with-different-bad-bytes-are-not-joined](keepers-copies-with-different-bad-bytes-are-not-joined.md) | kept copies were not salvaged |
 | [large-files-stop-repair-for-ten-minutes](large-files-stop-repair-for-ten-minutes.md) | pacing was taken for a stall |
+| [last-kept-copy-is-not-repaired-without-a-leader](last-kept-copy-is-not-repaired-without-a-leader.md) | a version whose only copy was a kept one stayed so |
 | [late-answer-hides-a-dropped-cookie](late-answer-hides-a-dropped-cookie.md) | a jar that had dropped a note could look as if it had room |
 | [leader-attests-its-own-catalogue-against-four-voters](leader-attests-its-own-catalogue-against-four-voters.md) | four voters took the odd leader's catalogue |
 | [link-climbs-out-of-its-prefix-at-a-windows-origin](link-climbs-out-of-its-prefix-at-a-windows-origin.md) | a link read another folder |
 | [link-gets-404-for-a-wasm-with-a-query](link-gets-404-for-a-wasm-with-a-query.md) | a good link got 404 |
+| [long-burst-gives-old-versions](long-burst-gives-old-versions.md) | a burst that needed over 20 s of a thin uplink got old versions, with no fault |
 | [long-ticket-outlasts-its-refusal](long-ticket-outlasts-its-refusal.md) | a refusal was forgotten before its ticket could be judged |
+| [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s |
+| [lost-and-found-puts-a-names-versions-out-of-order](lost-and-found-puts-a-names-versions-out-of-order.md) | a name's later version came before its earlier one in `lost+found` |
 | [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history |
 | [lost-variant-fails-every-later-backup](lost-variant-fails-every-later-backup.md) | one lost compressed variant failed every later backup and restore |
 | [lost-variants-stop-every-drain](lost-variants-stop-every-drain.md) | a lost variant counted as a lost version |
@@ -148,14 +200,18 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [metered-site-carries-other-venues-reads](metered-site-carries-other-venues-reads.md) | a metered site with a trusted box carried other venues' reads |
 | [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters |
 | [moved-site-mates-lose-each-other-in-a-cut](moved-site-mates-lose-each-other-in-a-cut.md) | two boxes that moved in a cut-off site never found each other |
+| [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach |
 | [nat-forgets-idle-lanes-and-reads-get-old-versions](nat-forgets-idle-lanes-and-reads-get-old-versions.md) | behind a NAT that forgets idle connections, reads were held and got old versions |
 | [new-disk-refills-spare-copies-first](new-disk-refills-spare-copies-first.md) | urgent copies queued behind paced ones |
 | [new-module-refuses-a-call-that-must-run-again](new-module-refuses-a-call-that-must-run-again.md) | a new version gave a running call 503 |
 | [new-origin-gets-the-old-ones-404](new-origin-gets-the-old-ones-404.md) | a corrected origin was not asked |
+| [new-rule-calls-the-previous-releases-module](new-rule-calls-the-previous-releases-module.md) | a new release's rule ran the old release's module |
 | [newly-private-name-takes-a-services-client-back](newly-private-name-takes-a-services-client-back.md) | a cut-off box ignored the note for private names |
 | [ninth-public-address-is-not-followed](ninth-public-address-is-not-followed.md) | a venue's ninth change of public address was not followed |
+| [old-rule-runs-a-new-module](old-rule-runs-a-new-module.md) | one release's rule ran the next release's module |
 | [one-slow-sync-makes-an-idle-publisher-refuse](one-slow-sync-makes-an-idle-publisher-refuse.md) | one slow sync had an idle box refuse publishes |
 | [origin-304-turns-seconds-into-an-hour](origin-304-turns-seconds-into-an-hour.md) | a 304 made 2 s an hour |
+| [origin-304s-cdn-must-revalidate-is-forgotten](origin-304s-cdn-must-revalidate-is-forgotten.md) | a `must-revalidate` for CDNs that first comes in a 304 is not kept |
 | [origin-app-shell-replaces-a-real-answer](origin-app-shell-replaces-a-real-answer.md) | an app's shell replaced a feed and a 404 |
 | [origin-is-unread-while-three-boxes-are-down](origin-is-unread-while-three-boxes-are-down.md) | some buckets fetched nothing |
 | [origin-key-with-brackets-breaks-the-go-client](origin-key-with-brackets-breaks-the-go-client.md) | the clients' spelling had versions of its own |
@@ -164,38 +220,62 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-redirect-with-a-latin1-byte-is-503](origin-redirect-with-a-latin1-byte-is-503.md) | a Latin-1 `Location` gave 503 |
 | [origin-removal-refuses-revalidating-readers](origin-removal-refuses-revalidating-readers.md) | readers with a tag got 503 for good |
 | [origin-removal-takes-readers-back-to-old-bytes](origin-removal-takes-readers-back-to-old-bytes.md) | ending queries took readers back |
+| [origins-304-turns-a-folders-page-into-its-marker](origins-304-turns-a-folders-page-into-its-marker.md) | a folder's page became empty at its first refresh |
 | [origins-folder-marker-replaces-its-page](origins-folder-marker-replaces-its-page.md) | a folder's empty marker hid its index |
+| [origins-marker-replaces-a-chunked-page](origins-marker-replaces-a-chunked-page.md) | a marker hid an index that came in chunks |
+| [origins-plain-text-marker-replaces-its-page](origins-plain-text-marker-replaces-its-page.md) | an empty marker with no type hid its folder's index |
 | [origins-upload-runs-with-the-buckets-secrets](origins-upload-runs-with-the-buckets-secrets.md) | a visitor's upload ran as a service |
 | [overlapping-try-passes-for-a-replay](overlapping-try-passes-for-a-replay.md) | a try that had charged was said not to have run |
 | [parallel-reader-is-locked-out-of-a-cut-off-box](parallel-reader-is-locked-out-of-a-cut-off-box.md) | a jar with room was taken for full |
 | [passing-read-error-deletes-the-ledger](passing-read-error-deletes-the-ledger.md) | one failed read cost each box its ledger |
+| [passing-shortage-deletes-held-files](passing-shortage-deletes-held-files.md) | a moment's lack of room deleted all that a rule had released |
+| [pause-sheds-reads](pause-sheds-reads.md) | one pause had a box with CPU to spare refuse up to a third of its reads |
 | [pipelined-write-is-taken-for-abandoned](pipelined-write-is-taken-for-abandoned.md) | a client that pipelined and waited got 503 |
+| [placeholder-brings-back-headers-that-a-rule-took-off](placeholder-brings-back-headers-that-a-rule-took-off.md) | a folder got headers that its rule had taken off |
 | [playlist-overtakes-its-segment](playlist-overtakes-its-segment.md) | a playlist was published before its segment |
 | [port-forward-sends-riders-to-a-dead-address](port-forward-sends-riders-to-a-dead-address.md) | a port forward sent riders to the router |
+| [post-goes-back-to-a-removed-rule](post-goes-back-to-a-removed-rule.md) | a client that was told that a path takes no POST had its next one run by the previous release's service |
 | [post-is-led-by-the-previous-releases-rule](post-is-led-by-the-previous-releases-rule.md) | a POST ran the previous release's service |
 | [power-cut-empties-what-a-rule-released](power-cut-empties-what-a-rule-released.md) | held files were not synced |
+| [power-cut-takes-back-a-served-version](power-cut-takes-back-a-served-version.md) | a box went back to an older version |
+| [private-alias-turns-public-once-the-origin-goes](private-alias-turns-public-once-the-origin-goes.md) | a private name's fetched alias became public once its origin had gone |
 | [proxys-404-locks-the-go-client-out](proxys-404-locks-the-go-client-out.md) | a proxy's own 404 was taken for the network's |
+| [public-backup-shows-fetch-urls](public-backup-shows-fetch-urls.md) | a backup to a public store showed `--allow-fetch` URLs |
 | [purge-brings-back-a-takedowns-query-answer](purge-brings-back-a-takedowns-query-answer.md) | a purge brought back a removed file |
 | [purge-takes-a-querys-404-below-its-min-version](purge-takes-a-querys-404-below-its-min-version.md) | a query's 404 was older than the deletion |
 | [purge-with-a-star-purges-nothing](purge-with-a-star-purges-nothing.md) | a purge of a pattern succeeded and did nothing |
 | [put-refuses-a-file-that-is-replaced-by-rename](put-refuses-a-file-that-is-replaced-by-rename.md) | `put` refused whole, unchanged bytes |
+| [query-goes-back-at-a-box-behind-the-setting](query-goes-back-at-a-box-behind-the-setting.md) | a URL with a query went from its key's version back to its own older one |
 | [querys-reader-goes-back-to-the-plain-key-in-a-cut](querys-reader-goes-back-to-the-plain-key-in-a-cut.md) | a query's reader got the plain key's old bytes |
+| [queued-try-writes-after-a-later-ones-409](queued-try-writes-after-a-later-ones-409.md) | an earlier try paid and wrote after a later one's 409 |
+| [quickly-replaced-version-is-held-only-once](quickly-replaced-version-is-held-only-once.md) | what a rule released was never copied again |
+| [rare-spelling-reaches-a-private-origin-path](rare-spelling-reaches-a-private-origin-path.md) | rare spellings of a writable prefix were passed to the origin |
 | [read-meets-two-lost-homes](read-meets-two-lost-homes.md) | a read that met two lost homes in turn got an older version than one in reach |
+| [recover-misses-boxes-that-joined-while-it-was-off](recover-misses-boxes-that-joined-while-it-was-off.md) | a recovery gave up what running boxes had |
+| [recover-misses-what-follows-rot-on-another-box](recover-misses-what-follows-rot-on-another-box.md) | a recovery gave up entries that a running box had behind a bad byte |
+| [recoverers-join-token-outlives-its-revocation](recoverers-join-token-outlives-its-revocation.md) | revoking the box that had recovered left its join token good |
 | [recovery-shrinks-the-cookie](recovery-shrinks-the-cookie.md) | in a cut after a forced recovery, clients with cookies were refused old versions |
 | [redirect-takes-a-writable-prefixs-link-to-another-host](redirect-takes-a-writable-prefixs-link-to-another-host.md) | a redirect passed a link on |
+| [refreshed-query-falls-back-to-its-key](refreshed-query-falls-back-to-its-key.md) | once an origin had gone, a query's reader got the key's older version |
 | [refused-backup-leaks-private-catalogue](refused-backup-leaks-private-catalogue.md) | a backup that refused a public store had already put the catalogue there |
+| [refused-recovery-leaves-the-network-halted](refused-recovery-leaves-the-network-halted.md) | a recovery that was refused left the boxes halted |
 | [refused-service-call-eats-the-quota](refused-service-call-eats-the-quota.md) | a refused call kept its room for a day |
 | [releasing-a-version-prolongs-the-one-before](releasing-a-version-prolongs-the-one-before.md) | a version outlived its rule |
+| [rendered-shell-replaces-an-origins-403](rendered-shell-replaces-an-origins-403.md) | an origin's 403 became its app's shell |
 | [repair-deletes-the-keepers-last-copies](repair-deletes-the-keepers-last-copies.md) | keepers evicted last copies like a cache |
 | [repeated-rollback-hides-what-it-left-out](repeated-rollback-hides-what-it-left-out.md) | a repeated rollback named no removed files |
+| [reserve-stops-a-full-origin-bucket](reserve-stops-a-full-origin-bucket.md) | an origin's bucket could not make way once only the room for a repair was left |
+| [restarted-box-serves-the-version-before-a-released-one](restarted-box-serves-the-version-before-a-released-one.md) | after a restart in a cut, a box served an older version than it had before |
 | [restore-calls-lost-versions-whole](restore-calls-lost-versions-whole.md) | a restore called versions whole that were on no disk |
-| [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent |
+| [restore-in-doubt-leaves-old-deletions-unmarked](restore-in-doubt-leaves-old-deletions-unmarked.md) | a deletion's 404 was not marked stale |
 | [restore-of-a-backup-from-mid-upgrade-never-ends](restore-of-a-backup-from-mid-upgrade-never-ends.md) | a backup in format 3 could not be restored onto new machines |
+| [restore-on-a-newer-box-is-deaf-to-venues](restore-on-a-newer-box-is-deaf-to-venues.md) | a restore opened no port for boxes behind NAT |
 | [restore-strands-boxes-behind-nat](restore-strands-boxes-behind-nat.md) | boxes behind NAT never found a network that was restored at new addresses |
 | [restore-takes-a-rehearsals-snapshot](restore-takes-a-rehearsals-snapshot.md) | after one rehearsal, a real restore went back to the day of the rehearsal |
 | [retry-of-a-saved-call-is-told-nothing-was-written](retry-of-a-saved-call-is-told-nothing-was-written.md) | a saved call's retry got 409 |
 | [retry-runs-again-once-nothing-is-writable](retry-runs-again-once-nothing-is-writable.md) | a retry charged again |
 | [reused-answer-hides-a-clients-first-file-in-a-folder](reused-answer-hides-a-clients-first-file-in-a-folder.md) | a kept answer hid a client's own write |
+| [revocation-takes-the-last-kept-copy](revocation-takes-the-last-kept-copy.md) | an unforced revocation took a version's last kept copy |
 | [revoke-takes-the-last-copies-of-orphans](revoke-takes-the-last-copies-of-orphans.md) | a revocation did not look at orphans |
 | [revoke-takes-the-last-kept-copies](revoke-takes-the-last-kept-copies.md) | a revocation did not look at kept copies |
 | [revoked-token-releases-versions-at-a-heal](revoked-token-releases-versions-at-a-heal.md) | a revoked token destroyed versions |
@@ -210,10 +290,15 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [rollback-undoes-a-takedown-that-has-a-notice](rollback-undoes-a-takedown-that-has-a-notice.md) | a rollback replaced a notice with the file that was taken down |
 | [rolling-restarts-stop-the-ledgers-time](rolling-restarts-stop-the-ledgers-time.md) | restarts made expiry late |
 | [rot-on-full-disks-is-never-joined](rot-on-full-disks-is-never-joined.md) | a salvage needed room for a second file |
+| [rotten-catalogue-on-a-full-disk-stops-every-start](rotten-catalogue-on-a-full-disk-stops-every-start.md) | starting over needed room |
 | [rotten-catalogue-panics](rotten-catalogue-panics.md) | a box whose catalogue rotted stopped by a panic |
+| [rotten-copy-is-never-read-again](rotten-copy-is-never-read-again.md) | a file that had been put right did not count until a restart |
 | [rotten-log-keeps-a-site-mate-from-catching-up](rotten-log-keeps-a-site-mate-from-catching-up.md) | one bad byte in a log kept another box behind |
+| [rotten-logs-are-cut-off-and-lose-versions](rotten-logs-are-cut-off-and-lose-versions.md) | one bad byte in each box's log lost versions |
+| [routes-line-strips-both-policies](routes-line-strips-both-policies.md) | a route that added to its file's policy lost the rest of it |
 | [s3-aborted-upload-is-published-afterwards](s3-aborted-upload-is-published-afterwards.md) | an upload was published after its abort had succeeded |
 | [s3-bulk-delete-ignores-an-empty-condition](s3-bulk-delete-ignores-an-empty-condition.md) | an empty ETag deleted the live object |
+| [s3-copy-in-parts-is-still-backdated](s3-copy-in-parts-is-still-backdated.md) | a copy in parts kept its source's date |
 | [s3-copy-is-backdated-so-a-poller-misses-it](s3-copy-is-backdated-so-a-poller-misses-it.md) | a poller never saw a file that was copied into place |
 | [s3-deletes-a-bucket-that-has-an-object](s3-deletes-a-bucket-that-has-an-object.md) | a put and the deletion of its bucket both succeeded |
 | [s3-lists-another-bucket-at-a-sites-host](s3-lists-another-bucket-at-a-sites-host.md) | a site's host name gave another bucket's listing |
@@ -224,10 +309,12 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-self-copy-drops-tags-set-meanwhile](s3-self-copy-drops-tags-set-meanwhile.md) | a copy onto itself undid a tagging |
 | [s3-versions-listing-has-no-latest](s3-versions-listing-has-no-latest.md) | a live key was listed with no latest version |
 | [second-fetch-is-sent-on-an-untested-read](second-fetch-is-sent-on-an-untested-read.md) | a charge was sent for a sold seat |
+| [second-recovery-is-undone-when-the-first-box-returns](second-recovery-is-undone-when-the-first-box-returns.md) | a first recovery's box undid a second, and 20 acknowledged names got 404 |
 | [second-watch-misses-a-version](second-watch-misses-a-version.md) | a watch passed over a version that stood for seconds |
 | [service-call-gets-403-after-it-has-written](service-call-gets-403-after-it-has-written.md) | a saved call was refused |
 | [service-call-locks-its-client-out-of-a-cut-off-box](service-call-locks-its-client-out-of-a-cut-off-box.md) | another bucket's publish locked a caller out |
 | [service-cannot-remove-a-folder](service-cannot-remove-a-folder.md) | a removed folder stayed |
+| [service-cannot-remove-from-an-open-root](service-cannot-remove-from-an-open-root.md) | a service could not move or remove a file through an open `/` |
 | [service-client-goes-back-from-a-queued-write](service-client-goes-back-from-a-queued-write.md) | a client went back from a queued write |
 | [service-cookies-tell-which-private-names-exist](service-cookies-tell-which-private-names-exist.md) | the box's cookies told who has an account |
 | [service-fetch-sends-a-cut-body](service-fetch-sends-a-cut-body.md) | a request lost its last byte |
@@ -240,41 +327,59 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [service-te-header-breaks-its-http2-answer](service-te-header-breaks-its-http2-answer.md) | a `TE` header broke an HTTP/2 answer |
 | [service-that-only-reads-strips-a-files-headers](service-that-only-reads-strips-a-files-headers.md) | opening a file published it again |
 | [services-own-etag-locks-the-clients-out](services-own-etag-locks-the-clients-out.md) | a service's `ETag` was taken for a position |
+| [set-aside-ledger-goes-by-its-position](set-aside-ledger-goes-by-its-position.md) | a damaged history, and a log's entries after damage, were deleted without proof |
+| [shared-line-joins-a-files-year-to-its-paths-life](shared-line-joins-a-files-year-to-its-paths-life.md) | a rewritten path with `max-age=0` was kept for a year |
+| [short-cuts-leave-voters-in-two-sites](short-cuts-leave-voters-in-two-sites.md) | after a short cut of one site, the loss of another stopped publishing |
 | [short-pause-lets-an-abandoned-put-through](short-pause-lets-an-abandoned-put-through.md) | a put behind a proxy that stayed undid a deletion |
+| [sick-disk-leaves-files-behind](sick-disk-leaves-files-behind.md) | two kinds of file took room until a restart, or for good |
 | [sigterm-breaks-off-forwarded-calls](sigterm-breaks-off-forwarded-calls.md) | a clean stop killed forwarded calls |
 | [sigterm-cuts-an-http2-download-behind-a-tcp-proxy](sigterm-cuts-an-http2-download-behind-a-tcp-proxy.md) | a stop cut a download that a proxy was holding |
 | [site-home-page-loses-its-no-cache](site-home-page-loses-its-no-cache.md) | the home page was cached for a year |
 | [site-wrapped-policy-drops-the-headers-below](site-wrapped-policy-drops-the-headers-below.md) | a wrapped line took the headers below it |
 | [sites-cookie-is-taken-for-a-note](sites-cookie-is-taken-for-a-note.md) | a service never saw a cookie named like `tw2025_session` |
+| [slash-in-a-parameter-reaches-a-private-origin-path](slash-in-a-parameter-reaches-a-private-origin-path.md) | a stranger read a private file from a Tomcat origin |
+| [slow-disk-keeps-the-lead](slow-disk-keeps-the-lead.md) | under a leader with a slow disk, 404s and signed reads got 503 |
+| [slow-disk-makes-an-idle-publisher-refuse](slow-disk-makes-an-idle-publisher-refuse.md) | one holder's slow disk had an idle box refuse publishes |
 | [slow-disk-stops-a-drain](slow-disk-stops-a-drain.md) | a vouch had 15 s, whatever its size |
+| [slow-disks-refuse-a-waiting-rival](slow-disks-refuse-a-waiting-rival.md) | slow syncs passed for a cut |
+| [slow-put-is-refused-for-another-names-expiry](slow-put-is-refused-for-another-names-expiry.md) | a put with no rival was told that another came first |
 | [slow-sync-refuses-unchanged-names](slow-sync-refuses-unchanged-names.md) | a slow sync had every read refused |
+| [small-file-system-keeps-nothing](small-file-system-keeps-nothing.md) | an empty trusted box had no room for kept or held copies |
+| [small-side-finds-stand-ins-one-by-one](small-side-finds-stand-ins-one-by-one.md) | repair behind a cut began over half a minute after its grace |
 | [snapshot-meets-old-rot-and-loses-the-ledger](snapshot-meets-old-rot-and-loses-the-ledger.md) | rot in different pages at each box lost the ledger |
+| [staged-file-takes-down-the-name-that-it-evicted](staged-file-takes-down-the-name-that-it-evicted.md) | a deploy that never ended made an origin's name 404 a day later |
 | [stale-if-error-counts-from-the-first-fetch](stale-if-error-counts-from-the-first-fetch.md) | an unchanged file lost its fallback |
+| [start-looks-at-every-boxs-notes](start-looks-at-every-boxs-notes.md) | on a machine that had run many boxes, a start took over 10 s |
 | [starting-box-resets-a-client](starting-box-resets-a-client.md) | a starting box reset a connection |
 | [status-hides-short-versions-during-an-upgrade](status-hides-short-versions-during-an-upgrade.md) | status said that nothing was wrong |
 | [stuck-http2-publisher-blocks-a-names-writes](stuck-http2-publisher-blocks-a-names-writes.md) | one stuck publisher stopped a name's writes |
+| [syncs-count-against-a-publishers-link](syncs-count-against-a-publishers-link.md) | slow disks made a burst of large uploads wait |
+| [takedown-ends-with-its-origin](takedown-ends-with-its-origin.md) | a file that was taken down was served again, with a query, once its origin had gone |
+| [taken-down-aliases-return-once-the-origin-goes](taken-down-aliases-return-once-the-origin-goes.md) | a removed file came back by its aliases once its origin had gone |
 | [thin-publisher-acknowledges-nothing](thin-publisher-acknowledges-nothing.md) | all uploads shared the link until none ended in time |
 | [thin-site-becomes-a-home-and-holds-publishes](thin-site-becomes-a-home-and-holds-publishes.md) | publishers waited for a thin line that was a home |
+| [third-holder-leaves-a-release-to-others](third-holder-leaves-a-release-to-others.md) | a trusted holder deleted what a rule released, for two that it had not asked |
+| [tries-with-one-key-race](tries-with-one-key-race.md) | a retry got 409 and its first try then wrote, or both sent their POST |
 | [unfinished-upgrade-still-drops-a-disputed-publish](unfinished-upgrade-still-drops-a-disputed-publish.md) | boxes disagreed until the upgrade was over |
+| [unlabelled-kept-copy-misses-lost-and-found](unlabelled-kept-copy-misses-lost-and-found.md) | a given-up version from before format 5 was deleted after 30 days |
+| [unreadable-floor-file-is-deleted-as-it-moves](unreadable-floor-file-is-deleted-as-it-moves.md) | a trusted box deleted a copy that it could not read just then |
 | [upgrade-ends-though-a-box-has-gone-back](upgrade-ends-though-a-box-has-gone-back.md) | an upgrade ended while a box ran the old build |
 | [upgrade-stops-publishes-where-keepers-are-full](upgrade-stops-publishes-where-keepers-are-full.md) | the 507 came before its way out |
+| [upgraded-box-cannot-give-a-snapshot](upgraded-box-cannot-give-a-snapshot.md) | a box from format 3 had no signed checkpoint to give |
 | [upgraded-boxes-disagree-on-a-quota-and-lose-a-publish](upgraded-boxes-disagree-on-a-quota-and-lose-a-publish.md) | boxes applied one entry differently |
 | [upgraded-boxes-expire-a-site-at-different-times](upgraded-boxes-expire-a-site-at-different-times.md) | boxes expired a site at different entries |
 | [upgraded-boxes-tag-a-file-differently](upgraded-boxes-tag-a-file-differently.md) | a download began again at a box that tagged its file differently |
 | [variants-take-the-room-of-their-own-version](variants-take-the-room-of-their-own-version.md) | a file that fitted got 507 |
 | [verify-skips-files-that-only-the-backup-has](verify-skips-files-that-only-the-backup-has.md) | `--verify` and `--check` passed a backup whose only copies of released versions had rotted |
+| [version-released-as-it-is-kept-is-held-nowhere](version-released-as-it-is-kept-is-held-nowhere.md) | a rule's release could outrun the first kept copy |
 | [voter-killed-while-starting-stops-writes](voter-killed-while-starting-stops-writes.md) | a kill was taken for a reboot |
+| [voters-drain-waits-for-a-dead-one](voters-drain-waits-for-a-dead-one.md) | with another voter dead, a drain had not ended after a minute |
+| [voters-in-step-split-their-votes](voters-in-step-split-their-votes.md) | an election now and then took over 10 s |
 | [waiting-calls-bodies-starve-riders](waiting-calls-bodies-starve-riders.md) | strangers' calls for a version that never comes took a small box's time |
 | [watch-hides-the-old-version-in-a-cut](watch-hides-the-old-version-in-a-cut.md) | a JavaScript watch gave nothing in a cut |
+| [wiped-stand-in-refills-at-a-trickle](wiped-stand-in-refills-at-a-trickle.md) | a stand-in's new disk was filled at 1.5 MB/s |
 | [writable-prefix-leaks-by-a-doubled-slash](writable-prefix-leaks-by-a-doubled-slash.md) | another spelling got round a prefix's privacy |
 | [wrong-permission-deletes-what-keepers-hold](wrong-permission-deletes-what-keepers-hold.md) | presumed sizes pushed out held files |
-| [expiry-stops-a-restarted-pipelined-stream](expiry-stops-a-restarted-pipelined-stream.md) | a restarted encoder's segments were refused once their names had expired |
-| [s3-copy-in-parts-is-still-backdated](s3-copy-in-parts-is-still-backdated.md) | a copy in parts kept its source's date |
-| [second-recovery-is-undone-when-the-first-box-returns](second-recovery-is-undone-when-the-first-box-returns.md) | a first recovery's box undid a second, and 20 acknowledged names got 404 |
-| [refused-recovery-leaves-the-network-halted](refused-recovery-leaves-the-network-halted.md) | a recovery that was refused left the boxes halted |
-| [revocation-takes-the-last-kept-copy](revocation-takes-the-last-kept-copy.md) | an unforced revocation took a version's last kept copy |
-| [slow-disk-makes-an-idle-publisher-refuse](slow-disk-makes-an-idle-publisher-refuse.md) | one holder's slow disk had an idle box refuse publishes |
-| [cut-lets-a-large-abandoned-put-through](cut-lets-a-large-abandoned-put-through.md) | a large put that was abandoned in a cut undid a later one |
 
 ## Ended with the new door, copysets and catalogue
 
@@ -319,7 +424,6 @@ These went with the mechanisms that caused them, or are left as a limit that no 
 | [backup-takes-a-publish-for-failed](backup-takes-a-publish-for-failed.md) | a publish that was under way at a backup of the voters was judged never to have committed |
 | [browser-drops-cookies](browser-drops-cookies.md) | after a burst of over 150 new names, a browser may go backwards on some |
 | [browser-is-locked-out-behind-nginx](browser-is-locked-out-behind-nginx.md) | after a burst, a browser's cookies were too long for the proxy, for good |
-| [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry |
 | [copied-log-elects-by-old-seats](copied-log-elects-by-old-seats.md) | voters that had copied a log elected a second leader, by seats that were gone |
 | [keepers-hand-a-copy-back-to-a-thief](keepers-hand-a-copy-back-to-a-thief.md) | one keeper took a liar off a floor, and another put it back, for good |
 | [paused-keeper-rests-too-long](paused-keeper-rests-too-long.md) | a keeper that was paused in a sweep left a lost kept copy unreplaced for ten times as long |
@@ -737,7 +841,6 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [service-lists-what-it-cannot-open](service-lists-what-it-cannot-open.md) | a service was shown folders that it could not open, and took two files of a release for one |
 | [service-log-flake](service-log-flake.md) | a test of a service's log failed on a starved machine |
 | [service-loses-what-made-way](service-loses-what-made-way.md) | to a service, a fetched file that had made way was missing |
-| [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name |
 | [service-shares-release-number](service-shares-release-number.md) | one call of a browser's .wasm file made every service of its deploy answer 404 |
 | [set-aside-charged-wrongly](set-aside-charged-wrongly.md) | a file that was set aside kept the charge that a sick disk gave it at the start |
 | [settled-misses-a-late-moves-loss](settled-misses-a-late-moves-loss.md) | the outside check's new rule was less strict than the one that it replaced |
