@@ -14,7 +14,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
 | [cut-from-the-leader-alone-lets-an-abandoned-write-through](cut-from-the-leader-alone-lets-an-abandoned-write-through.md) | a write that was given up after 6 s undid a later one | `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` |
 | [fallback-takes-a-querys-reader-back-once-its-origin-goes](fallback-takes-a-querys-reader-back-once-its-origin-goes.md) | a query's reader gets the older fallback once its origin has gone | `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` |
-| [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |

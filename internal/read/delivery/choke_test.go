@@ -261,6 +261,10 @@ func TestASiteMateThatReportsAQueueInACutForAWhileOnlyDelaysTheOldVersion(t *tes
 	}
 }
 
+func TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion(t *testing.T) {
+	knownbug.Expect(t, "false-queue-holds-a-read", falseQueue(t, time.Hour).err)
+}
+
 func TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds(t *testing.T) {
 	knownbug.Expect(t, "false-queue-holds-a-read", tooLong(falseQueue(t, time.Minute).wait))
 }
