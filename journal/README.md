@@ -149,6 +149,7 @@ The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first comm
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
 - [cost-of-format-5](cost-of-format-5.md): what its fixes cost together
+- [150-boxes-behind-nat](150-boxes-behind-nat.md): kills, a cut, a flood of missing names and an overloaded publisher
 - [known-bugs-settled](known-bugs-settled.md): what became of the doubtful limits, tests and documents of 0.2.0
 - [large-files](large-files.md): work that was set aside, and why
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
