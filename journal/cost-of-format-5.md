@@ -15,7 +15,16 @@
 No read or publish failed, and no promise was broken. CPU rose by about a tenth. The fixes were not timed one by one. Every box now syncs twice for each
 batch of entries, syncs its demand copies, and tests each entry's token and room. The run has no services, origins or S3, and its buckets have `--allow-unkept`.
 
-The later fixes were timed in the same way, but on a machine whose cores were being taken by others. The lab called itself the bottleneck in all but the first run, so these settle nothing.
+With the later fixes, in the same way:
+
+| | `d7303520` | `400a02ff` |
+| --- | --- | --- |
+| a read's p99, ms | 7.5, 6.4, 6.5 | 6.8, 6.6, 7.0 |
+| a publish's p50, ms | 96.3, 92.1, 92.3 | 93.3, 93.0, 94.2 |
+| a publish's p99, ms | 328, 277, 285 | 289, 261, 601 |
+| all the boxes' CPU, s | 73.3, 63.1, 62.4 | 75.7, 78.1, 81.2 |
+
+So the median CPU is now about a quarter higher. Those fixes had first been timed on a machine whose cores were being taken by others. The lab called itself the bottleneck in all but the first run, so these settle nothing.
 The new build was worse in all three pairs. It also waited longest for cores. Its first read of a name's later version waits for a sync, which was not timed apart.
 
 | | `d7303520` | `8249b343` |
