@@ -21,7 +21,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K39: a caught box is chosen again | Fixed: `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout`. |
 | K42, K97, K106: a burst of TLS handshakes | Open: no order can tell riders from strangers, so it depends on CPU alone. The wait is now bounded at 10 s. CI still leaves the attack out. `handshake-burst-delays-newcomers` |
 | K44: signed reads keep half of a port | Stays, as the price of never evicting them. It costs no rider or moving download its place. `TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace` |
-| K46: missing names overload the voters | Mended among 39 boxes: three runs on a busy machine made 60 of 60 publishes, with 0, 0 and 1 changes of leader (two fail the case). Not run with 4,000. `TestAFloodOfConfirmationsCostsTheVotersLittleUntilTheyHaveShownThatTheyHaveTime` |
+| K46: missing names overload the voters | Narrowed. [It still fails on a busy machine](bugs/missing-names-cost-the-ledger-its-leader.md), and was not run with 4,000. |
 | K49: 35 s to get over a flood | Open: 40 s among 150 boxes. Holding fewer reads did not help. Its test now excuses only that symptom. |
 | K51: a crowd that asks again at once | Gone: 371 reads a second at a capacity of 370, in one run. `TestACrowdThatAsksAgainAtOnceStillGetsItsShareOfLargeReads` |
 | K52: a live run on three cores | It repeats. The lab's packet relay is starved, so every link stalls for 1.9 s. With a fourth core for the lab no read fails. It is the known issue of packet links on too few cores. journal/live-workloads.md |

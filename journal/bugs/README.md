@@ -31,6 +31,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
 | [lost-and-found-puts-a-deploy-before-the-put-that-it-replaced](lost-and-found-puts-a-deploy-before-the-put-that-it-replaced.md) | a staged file is ordered by its upload, and not by its release | `TestADeploysFileComesAfterAPutThatWasMadeWhileItWaitedForItsRelease` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
+| [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters | none yet |
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
@@ -198,7 +199,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lost-variants-stop-every-drain](lost-variants-stop-every-drain.md) | a lost variant counted as a lost version |
 | [mended-disk-refuses-all-reads-in-a-cut](mended-disk-refuses-all-reads-in-a-cut.md) | a box refused reads though its disk had recovered |
 | [metered-site-carries-other-venues-reads](metered-site-carries-other-venues-reads.md) | a metered site with a trusted box carried other venues' reads |
-| [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters |
 | [moved-site-mates-lose-each-other-in-a-cut](moved-site-mates-lose-each-other-in-a-cut.md) | two boxes that moved in a cut-off site never found each other |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach |
 | [nat-forgets-idle-lanes-and-reads-get-old-versions](nat-forgets-idle-lanes-and-reads-get-old-versions.md) | behind a NAT that forgets idle connections, reads were held and got old versions |

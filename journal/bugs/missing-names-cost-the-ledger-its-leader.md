@@ -23,3 +23,5 @@ Only in the last row did the voters come off their limit at 1.1. A change of lea
 **Test.** `strain_test.go`, `confirm_load_test.go` and `TestTheLeadIsNotPassedRoundWhenWhoeverHasItIsSlow` in `internal/ledger`, and `TestAnOrdinaryBoxSeldomProbesATrustedOneThatIsLate` in `internal/transport/mesh`.
 
 **Cost.** A 404 at an ordinary box takes up to a second in a flood's first seconds, and below a strained voter. There a new version is seen up to a second later.
+
+**Still open.** At `400a02ff`, beside eleven other cases, the case failed: the ledger lost its leader twice, and 32 of 60 publishes were made. That was not traced, and no test in the project shows it.
