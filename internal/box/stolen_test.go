@@ -268,12 +268,7 @@ func TestAStolenOrdinaryBoxCannotRewriteTheLedgerForABoxThatHearsOnlyFromIt(t *t
 		return cbor.Marshal(news)
 	})
 	n.start("pier-2")
-	var forged response
-	n.eventually("a leader confirms the answer", func() bool {
-		forged = n.get("pier-2", "menus/fraud")
-		return forged.status != http.StatusServiceUnavailable
-	})
-	if real := n.get("pier-2", "menus/today"); forgeries.Load() == 0 || forged.status != http.StatusNotFound || real.version != version {
+	if forged, real := n.get("pier-2", "menus/fraud"), n.get("pier-2", "menus/today"); forgeries.Load() == 0 || forged.status != http.StatusNotFound || real.version != version {
 		t.Errorf("after %d forgeries, the forged name gives %d, and the real one %d", forgeries.Load(), forged.status, real.status)
 	}
 }

@@ -22,10 +22,10 @@ Five are stricter than they were, and still short of d7303520.
 
 | test | how |
 | --- | --- |
-| `TestHLSJSPlaysALowLatencyStream…` | Outside CI, a late stream is an expected failure if the boxes waited for a core for longer than they ran. In CI it is as strict. |
+| `TestHLSJSPlaysALowLatencyStream…` | Outside CI, a late stream is an expected failure if the boxes waited for a core for longer than they ran. In CI it is as strict. That change has since been undone. |
 | `TestASiteMateThatReportsAQueueInACut…` | The old version is owed only if the false report ends after 10 s. Beside a longer one the read may get 503, since an honest queue looks the same. So the fault was shortened to fit a fix. The old scenario has since been put back, as an expected failure. |
 | `TestAURLThatMovesBetweenAQuerysRecordAndItsKeys…` | Its case with a fallback is now expected to fail, since that fix was undone. It no longer sends a least version, or checks that another query gets the fallback. |
-| `TestAStolenOrdinaryBoxCannotRewriteTheLedger…` | The forged name may give 503 for up to a minute, where its first answer had to be 404. Any other answer still fails. |
+| `TestAStolenOrdinaryBoxCannotRewriteTheLedger…` | The forged name may give 503 for up to a minute, where its first answer had to be 404. Any other answer still fails. That change has since been undone. |
 | `lab/e2e/forward` | A read that times out, for any reason, now counts as the sign that some box was behind. Answers are judged as before. |
 
 ## Gone with a behaviour

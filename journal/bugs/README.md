@@ -19,7 +19,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | `TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite` |
+| [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | none: it simply fails there |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
 | [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
 | [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |

@@ -6,4 +6,4 @@
 
 **Open.** No box can keep a delay with no CPU. Watching again after a starved spell was tried, and dropped as a rerun until the test passes.
 
-**Test.** `TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite` watches once. Outside CI, it files a delay under this name if the boxes waited for a core for longer than they ran. In CI nothing is excused.
+**Test.** `TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite` watches once. It fails on such cores.

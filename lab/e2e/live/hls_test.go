@@ -3,7 +3,6 @@ package live
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,8 +16,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"harborline.example/tidewater/internal/sys/cpuwait"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/lab/harness"
 )
@@ -191,19 +188,6 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 		}
 		return nil
 	})
-	wasStarved := watchCores(n.Boxes)
-	if watchSpell(t, look) {
-		return
-	}
-	late := errors.New("the stream did not play steadily under 2 s behind")
-	if wasStarved(t) && os.Getenv("CI") != "true" {
-		knownbug.Expect(t, "hls-lags-on-busy-cores", late)
-	}
-	t.Error(late)
-}
-
-// watchSpell reports whether the stream plays steadily, under 2 s behind. It must use blocking reloads in any case.
-func watchSpell(t *testing.T, look func() playback) bool {
 	first := look()
 	var behindMs []int64
 	for began := time.Now(); time.Since(began) < watchTime; time.Sleep(partTime) {
@@ -214,27 +198,8 @@ func watchSpell(t *testing.T, look func() playback) bool {
 	median := behindMs[len(behindMs)/2]
 	t.Logf("%d ms behind the encoder, and at worst %d; played %.1f s of %v, with %d blocking reloads",
 		median, slices.Max(behindMs), last.Played-first.Played, watchTime, last.Blocking-first.Blocking)
-	if last.Blocking == first.Blocking {
-		t.Fatal("the player made no blocking reload")
-	}
-	return median < 2000 && last.Played-first.Played >= 0.9*watchTime.Seconds()
-}
-
-// watchCores gives a function that reports whether the boxes have since waited for a core for longer than they have had one.
-func watchCores(boxes []*harness.Box) (wasStarved func(*testing.T) bool) {
-	sum := func() (ran, waited time.Duration) {
-		for _, b := range boxes {
-			running, ready := cpuwait.Of(b.PID)
-			ran += running
-			waited += ready
-		}
-		return ran, waited
-	}
-	ranBefore, waitedBefore := sum()
-	return func(t *testing.T) bool {
-		ran, waited := sum()
-		t.Logf("the boxes ran for %v, and waited for a core for %v", ran-ranBefore, waited-waitedBefore)
-		return waited-waitedBefore > ran-ranBefore
+	if median >= 2000 || last.Played-first.Played < 0.9*watchTime.Seconds() || last.Blocking == first.Blocking {
+		t.Error("the stream did not play steadily, by blocking reloads, under 2 s behind")
 	}
 }
 
