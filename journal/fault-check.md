@@ -276,7 +276,7 @@ The whole check ran at `256b9208`, with `-seed 46121 -parallel 10`. **Five tests
 | `TestALiveStreamOutlivesItsPublisherAndEachRelay`, `TestFiftyHoldersLetGoAtOnce`, `TestKillsAtEachStepOfAPublish` | 167 connections were refused over 10 s after a restart. [Each start wasted CPU](bugs/start-looks-at-every-boxs-notes.md), which is mended. |
 | `TestADiskHangs` | Four clients got 503 for versions that they had just seen elsewhere. The box lagged by 1 to 5 s after its disk was freed, while the machine's disk was busy. Why it lagged was not traced. The test is unchanged. |
 | `TestSoak`, two networks | The judge was wrong about 26 reads. It took a copy that had moved for one in reach, after a release that never took effect. And it held a released version to be owed. Both rules are mended, and were checked by a second reader. |
-| `TestDisksComeBackAfterTheLogHasForgottenThem` | It was stopped after 66 minutes, at its last step, with no verdict. Its 33,000 deletions were of one name, and so committed one at a time. They are now of 100 names. |
+| `TestDisksComeBackAfterTheLogHasForgottenThem` | It was stopped after 66 minutes, at its last step, with no verdict. Its 33,000 deletions were of one name, and so committed one at a time. The later runs used 100 names. That changed its workload, and has been undone, so the test as it stands has no verdict. |
 
 Ten scenarios then passed at `b8f90e70` with `-seed 53297`. They included those that had failed, but for `TestSoak` and the fifty holders.
 

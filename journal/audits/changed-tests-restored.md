@@ -42,3 +42,8 @@ The other changes are as strict as before, or stricter: the outside check exits 
 and the attack on a starved box needs no flag.
 A rebuild with no leader is tried both with three dead holders and with a wiped one. The thief's two calls each have their own time.
 Three tests set their scenes faster, and assert the same: one fills the log by 100 names, one skips an hour of the ledger's time, and one stops the other boxes for its last hour.
+
+## A second reading of the judges
+
+The log's filler had been given 100 names in place of one. That is undone. `mayKeep` is looser than the contract justifies, and the fault check
+still passes two named, open bugs. The outside check's excuse for a disk that is lost within 2 s before a deletion also covers rot, and doesn't check that the box had vouched.

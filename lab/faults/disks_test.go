@@ -144,12 +144,11 @@ func TestDisksComeBackAfterTheLogHasForgottenThem(t *testing.T) {
 	tr.restore(old)
 	tr.wipe(empty)
 	var filling sync.WaitGroup
-	for filler := range fillers {
-		name := fmt.Sprintf("filler/%03d%s", filler, strings.Repeat("x", 997)) // writes of one name would commit one at a time
+	for range fillers {
 		b := pick(tr.random, trustedAmong(tr.running()))
 		filling.Go(func() {
 			for range deletionsEach {
-				b.Delete(name)
+				b.Delete("filler/" + strings.Repeat("x", 1000))
 			}
 		})
 	}
