@@ -10,8 +10,8 @@ pages were public, and every reader was sent the password.
 | Leave the guarded files out. | A condition on a country or a cookie names no files. |
 | **Fail the deploy, and point to private buckets.** | Chosen. The message never shows the rule's value. |
 
-The command also looks in other hosts' files, such as `netlify.toml` and `.htaccess`, with one pattern and no parser. It may refuse a file
-that only looks like such a rule, and it can't know every host.
+The command also reads other servers' files, such as `netlify.toml` and `.htaccess`. A search for known guards missed new forms four times,
+so it [passes only what it knows to be harmless](bugs/deploy-publishes-what-an-unknown-guard-covers.md).
 
 A release that an earlier build stored is read without the lines that are now refused. Dropping all its rules would have lost its security headers.
 

@@ -43,6 +43,7 @@ func deploy(in *invocation) *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	immutable := cmd.Flags().StringSlice("immutable", nil, "let browsers keep the files under these prefixes for a year; their names must change with their bytes")
+	harmless := cmd.Flags().StringArray("harmless", nil, "deploy though this file or folder looks like another server's settings or code; whatever it guarded there is public here")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := in.newDeployment(args[1])
 		if err != nil {
@@ -58,7 +59,7 @@ func deploy(in *invocation) *cobra.Command {
 			return fmt.Errorf("%w; nothing was published", err)
 		}
 		time.Sleep(leastStillness) // whatever the files' dates: a copier may keep old ones, and a removal leaves none
-		ruleFiles, err := readRules(d.folder, d.listed)
+		ruleFiles, err := readRules(d.folder, d.listed, *harmless...)
 		if err != nil {
 			return fmt.Errorf("%w; nothing was published", err)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/cli/foreign"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 )
@@ -91,7 +92,7 @@ func (l listing) notes(immutable []string) (notes []string) {
 		}
 	}
 	for _, file := range l.files {
-		if isForeignSettings(file.Key) {
+		if foreign.IsStrayRules(file.Key) {
 			notes = append(notes, file.Key+" is served as a file, and has no effect: only _headers and _redirects at the folder's top are rules")
 		}
 	}
@@ -102,7 +103,7 @@ func (l listing) notes(immutable []string) (notes []string) {
 // RFC 8615's folder is meant to be served.
 func isHidden(key string) bool {
 	name := path.Base(key)
-	return strings.HasPrefix(name, ".") && name != ".well-known" || hostSettings.MatchString(key)
+	return strings.HasPrefix(name, ".") && name != ".well-known" || foreign.IsHostSettings(key)
 }
 
 func rootOf(folder *os.Root, file object.File, chunk []byte) (string, error) {

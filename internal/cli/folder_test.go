@@ -189,3 +189,52 @@ func TestADeployDoesNotPublishAnotherHostsSettings(t *testing.T) {
 		}
 	}
 }
+
+// examplesIn reads a file of examples, each of which begins with a line "-- KEY".
+func examplesIn(t *testing.T, name string) (examples [][2]string) {
+	t.Helper()
+	all, err := os.ReadFile(filepath.Join("testdata", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, example := range strings.Split(string(all), "\n-- ")[1:] {
+		key, text, _ := strings.Cut(example, "\n")
+		examples = append(examples, [2]string{key, text})
+	}
+	return examples
+}
+
+// checkSiteWith checks a small site that has one more file.
+func checkSiteWith(t *testing.T, key, text string, harmless ...string) error {
+	t.Helper()
+	folder := folderOf(t, map[string]string{key: text, "staff/pay.csv": "", "assets/app.js": "", "about.html": "", "404.html": ""})
+	listed, err := listFolder(folder, "app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = readRules(folder, listed, harmless...)
+	return err
+}
+
+func TestADeployStopsAtWhateverOfAnotherServersItDoesNotKnowToBeHarmless(t *testing.T) {
+	for _, example := range examplesIn(t, "guards.txt") {
+		key := example[0]
+		said := fmt.Sprint(checkSiteWith(t, key, example[1], key[:len(key)-1], ""))
+		if !strings.HasPrefix(said, key) || !strings.Contains(said, "--harmless") || strings.Contains(said, "hunter2") {
+			t.Errorf("%q: %s", example, said)
+		}
+		err := checkSiteWith(t, key, example[1], "./"+key)
+		if err != nil {
+			t.Errorf("%q, called harmless: %v", example, err)
+		}
+	}
+}
+
+func TestADeployTakesOtherServersUsualSettingsForAStaticSite(t *testing.T) {
+	for _, example := range examplesIn(t, "harmless.txt") {
+		err := checkSiteWith(t, example[0], example[1])
+		if err != nil {
+			t.Errorf("%q: %v", example, err)
+		}
+	}
+}

@@ -12,8 +12,8 @@ import (
 )
 
 // readRules reads the folder's _headers and _redirects, if it has them. The box will check them again, knowing the site's host names.
-func readRules(folder *os.Root, listed listing) (files object.RuleFiles, err error) {
-	err = checkForeignRules(folder, listed)
+func readRules(folder *os.Root, listed listing, harmless ...string) (files object.RuleFiles, err error) {
+	err = checkForeignRules(folder, listed, harmless)
 	if err != nil {
 		return files, err
 	}

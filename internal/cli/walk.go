@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"harborline.example/tidewater/internal/cli/foreign"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -50,7 +51,7 @@ func (l *lister) walk(prefix string, folders []string) error {
 		if isHidden(key) {
 			l.hidden = append(l.hidden, key)
 		}
-		if isHidden(key) && !isForeignSettings(key) {
+		if isHidden(key) && !foreign.MayGuard(key) {
 			continue
 		}
 		e, err := l.resolve(key, path.Join(within, child.Name()), child.Type() == fs.ModeSymlink)
@@ -58,6 +59,7 @@ func (l *lister) walk(prefix string, folders []string) error {
 		case err != nil:
 		case !e.info.IsDir():
 			err = l.add(key, e)
+		case isHidden(key): // a folder that only has the name of some settings
 		case slices.Contains(folders, e.path) || l.linkedFolders > object.MaxReleaseFiles:
 			err = fmt.Errorf("%s is a link in a loop, or one of too many links to folders", key)
 		default:

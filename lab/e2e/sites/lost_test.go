@@ -136,7 +136,7 @@ func TestADeployLeavesOutHiddenFiles(t *testing.T) {
 	hidden := []string{".env", ".git/config", "api/.env.local", ".cache/a/b", ".well-known/.htaccess", ".well-known-not/a"}
 	files := folder{}
 	for _, key := range append(shown, hidden...) {
-		files[key] = []byte(key)
+		files[key] = []byte("# " + key)
 	}
 	n.deploy(files)
 	for _, key := range shown {
