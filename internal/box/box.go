@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -61,6 +62,7 @@ type box struct {
 	volume          *store.Dir
 	census          *census.Census
 	publisher       api.Publisher
+	linker          publish.Linker
 	compressor      api.Publisher // is the publisher, with compressed variants
 	origins         *origin.Reader
 	services        *service.Services

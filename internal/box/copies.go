@@ -33,6 +33,7 @@ func (b *box) wireCopies() (err error) {
 	b.delivery = copies.Delivery
 	b.keeper = copies.Keeper
 	b.publisher = copies.Publisher
+	b.linker = copies.Linker
 	b.census = copies.Census
 	b.repairer = copies.Repairer
 	b.drainer = copies.Drainer

@@ -86,7 +86,7 @@ func (b *box) wireFrontends() error {
 		Publisher: publisher,
 		Uploads:   uploads.Door(b.ports.room.Web.Bytes),
 		Writes:    order,
-		Releaser:  b.ledger,
+		Releaser:  b.linker,
 		Purger:    b.ledger,
 		Census:    b.census,
 		Keepers:   b.keeper,

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,24 +59,33 @@ func (n *network) restartAll(meanwhile func(Config) error) {
 	}
 }
 
-// No disk shows that the ledgers went back, and none has the commit.
-func TestAnAcknowledgedVersionThatEveryLedgerHasLostIsInLostAndFoundUntilItIsReleased(t *testing.T) {
-	t.Parallel()
-	const content = "acknowledged after the backup"
-	n := newNetwork(t)
+// giveUp has every ledger lose some writes. The boxes that are named are then recovered, as in a restore.
+func (n *network) giveUp(write func(), recovered ...string) {
 	n.restartAll(func(cfg Config) error {
 		return errors.Join(
 			os.CopyFS(cfg.CredentialsDir+".image", os.DirFS(cfg.CredentialsDir)),
 			os.CopyFS(cfg.CredentialsDir+".ledger", os.DirFS(cfg.LedgerDir())))
 	})
-	n.publish("depot-1", "maps/a", []byte(content))
+	write()
 	n.restartAll(func(cfg Config) error {
-		return errors.Join(
+		err := errors.Join(
 			os.RemoveAll(cfg.CredentialsDir),
 			os.RemoveAll(cfg.LedgerDir()),
 			os.Rename(cfg.CredentialsDir+".image", cfg.CredentialsDir),
 			os.Rename(cfg.CredentialsDir+".ledger", cfg.LedgerDir()))
+		if err == nil && slices.Contains(recovered, string(cfg.Name)) {
+			_, err = Recover(n.t.Context(), cfg, RecoveryOrder{Force: true})
+		}
+		return err
 	})
+}
+
+// No disk shows that the ledgers went back, and none has the commit.
+func TestAnAcknowledgedVersionThatEveryLedgerHasLostIsInLostAndFoundUntilItIsReleased(t *testing.T) {
+	t.Parallel()
+	const content = "acknowledged after the backup"
+	n := newNetwork(t)
+	n.giveUp(func() { n.publish("depot-1", "maps/a", []byte(content)) })
 
 	found := n.awaitFound("maps/a", content)
 	url := n.configs["mall-1"].Listen + "/" + found.Name

@@ -46,6 +46,7 @@ type Copies struct {
 	Delivery  *delivery.Delivery
 	Keeper    *keep.Keeper
 	Publisher api.Publisher
+	Linker    publish.Linker
 	Census    *census.Census
 	Repairer  *repair.Repairer
 	Drainer   *drain.Drainer
@@ -113,7 +114,9 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
 		Log:         cfg.Log,
 	})
-	c.Publisher = c.Keeper.Publisher(publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.Keeper.Distrusts}))
+	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.Keeper.Distrusts})
+	c.Publisher = c.Keeper.Publisher(publisher)
+	c.Linker = publisher.Linker(cfg.Ledger)
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
 		Net:    cfg.Net,

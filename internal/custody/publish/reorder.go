@@ -24,12 +24,10 @@ func (u *upload) reorder(ctx context.Context, rec object.Record) error {
 	if previous <= u.ticket.Since || u.draft.Origin != nil || u.draft.Upload.IsEncoded() {
 		return nil
 	}
-	place := u.cfg.Ledger.PlaceOf(previous)
-	intent, err := u.cfg.Ledger.SignIntent(u.draft, ledger.Ticket{Since: place.Position, Tenure: place.Tenure, Until: u.ticket.Until})
+	message, err := u.intentAfter(previous, u.draft, u.ticket.Until)
 	if err != nil {
 		return err
 	}
-	message := peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: wire.Encode(piece{Upload: u.draft.Upload, Intent: intent})}
 	var holders errgroup.Group
 	for m, failure := range u.outcomes {
 		if failure == nil {
@@ -42,4 +40,12 @@ func (u *upload) reorder(ctx context.Context, rec object.Record) error {
 		}
 	}
 	return holders.Wait()
+}
+
+// intentAfter makes the message that has a holder order its file after a version.
+func (p *Publisher) intentAfter(previous object.Version, file object.Record, until uint64) (peer.Message, error) {
+	file.Version = 0 // or that would be its position
+	place := p.cfg.Ledger.PlaceOf(previous)
+	intent, err := p.cfg.Ledger.SignIntent(file, ledger.Ticket{Since: place.Position, Tenure: place.Tenure, Until: until})
+	return peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: wire.Encode(piece{Upload: file.Upload, Intent: intent})}, err
 }

@@ -192,17 +192,17 @@ var (
 // declined reports whether a box has answered that its disk takes nothing. That is prompt, and says nothing of its site, or of any overload.
 func declined(err error) bool { return err == errFull || errors.Is(err, errFaulty) }
 
-func (u *upload) call(ctx context.Context, to roster.Box, m peer.Message) ([]byte, error) {
+func (p *Publisher) call(ctx context.Context, to roster.Box, m peer.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	ctx, stop := peer.WhileAlive(ctx, u.cfg.Net, to)
+	ctx, stop := peer.WhileAlive(ctx, p.cfg.Net, to)
 	defer stop()
 	var reply peer.Reply
-	window := u.windowTo(to)
+	window := p.windowTo(to)
 	bytes := int64(max(len(m.Body), leastCallBytes))
 	err := window.Acquire(ctx, bytes)
 	if err == nil {
-		reply, err = u.cfg.Net.Call(ctx, to, m)
+		reply, err = p.cfg.Net.Call(ctx, to, m)
 		window.Release(bytes)
 	}
 	if err != nil && ctx.Err() != nil {
