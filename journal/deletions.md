@@ -11,10 +11,10 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or an origin's). |
 | `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
-| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It has one chunk or could not be mended in place, and has just failed its hashing. A trusted holder has just passed, or this box has just fetched and verified every chunk from others. |
+| `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It could not be mended in place, and has just failed its hashing. A trusted holder has just passed. |
 | `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. A condemned one that blocks the rename is removed first, with its contents if it is a folder. | The new file has been hashed against the record. |
 | `store.Patch` | Chunks of a damaged copy. | Each fails its hash or can't be read, and the new bytes pass it. |
-| `store.removeTwins` | Other files of one upload. | One has just hashed right, or the upload is leaving the floor by a row above. `Retire` first looks for one that hashes right. |
+| `store.removeTwins` | Other files of one upload. | One has just hashed right, or a row above is deleting the upload. A file that is moved out leaves its twins. |
 | `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
 | `store.ReplaceIntent`, `NoteName`, `keepHashes`, `TakeIn`, a seal | A sidecar, for a later one. | The later has the earlier's other parts, or comes with new bytes. A new intent is a trusted box's word. |
 | `store.giveUp`, `Forget` | The sidecar of a file that leaves the floor or is missing, and so its name. | The record has the name. |
@@ -34,6 +34,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `releaseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
+| `fetchHeld` | A held file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
 | `tidy` | A held file. | 30 days of the ledger's time have passed. |
 | `dropHeld` | The oldest held files. | They are promised only room permitting. An upload, a live version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
 | `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
@@ -94,8 +95,6 @@ No command removes a snapshot or a version's bytes from a store.
 
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
-- A damaged copy on a full disk that can't be mended in place goes once ordinary boxes have shown every chunk. They must then send those again.
-- If a released upload has several floor files, only the one in use is held.
-- Held files go for a shortage of room that has lasted an hour, which may still be a mistake.
+- Held files go for a shortage of room that has lasted an hour, which may still be a mistake. Nothing can show that it is not, and to keep them would break `--disk-mb`.
 
-An independent check matched this list against the code, and its corrections were then made. It did not check the proofs in `ledger.Outcomes` and `MayLetGo`.
+An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchHeld`, or the proofs in `ledger.Outcomes` and `MayLetGo`.

@@ -76,6 +76,8 @@ type Thief struct {
 	Verifies bool
 	// Lacks is how many copies it says, for ever, that it has yet to fetch.
 	Lacks map[object.CopysetID]int
+	// HasBefore is the first version that it admits to lacking.
+	HasBefore object.Version
 	// It takes so long over each question, and over each copy that it says that it has made.
 	Question, Copy time.Duration
 }
@@ -105,7 +107,7 @@ func (n *Network) Steal(name roster.Box, thief Thief) {
 		if thief.Says.Has() {
 			return fields{}, nil
 		}
-		return fields{1: versions}, nil
+		return fields{1: slices.DeleteFunc(versions, func(v object.Version) bool { return v < thief.HasBefore })}, nil
 	})
 	wire.Handle(net, peer.KindCustodyProbe, func(_ context.Context, _ roster.Member, asked fields) (fields, error) {
 		return fields{1: asked[1], 3: thief.Lacks, 4: net.Self().DiskBytes}, nil

@@ -98,7 +98,7 @@ func (k *Keeper) handOnHeld(ctx context.Context) error {
 	offers.SetLimit(maxFetching)
 	for _, h := range k.shelf.listHeld() {
 		offers.Go(func() error {
-			if ctx.Err() != nil || !k.offerHeld(ctx, h, nil) && k.shelf.holds(h.upload) {
+			if ctx.Err() != nil || !k.offerHeld(ctx, h, nil, nil) && k.shelf.holds(h.upload) {
 				left.Add(1)
 			}
 			return nil
@@ -113,8 +113,8 @@ func (k *Keeper) handOnHeld(ctx context.Context) error {
 }
 
 // offerHeld reports whether keepers in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
-// counted are known to hold it already.
-func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted []roster.Member) bool {
+// counted are known to hold it already, and unsound have files that it should replace.
+func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted, unsound []roster.Member) bool {
 	_, err := k.shelf.disk.Stat(h.path())
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist)
@@ -122,20 +122,21 @@ func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted []roster.Mem
 	offer := heldPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h), IsSpare: !k.isLeaving()}
 	isUnsure := false
 	key := object.Version(binary.BigEndian.Uint64(h.upload[len(h.upload)-8:]))
-	for _, m := range custody.RankKeepers(k.membership().keepers, key) {
-		if m.Box == k.self.Box || !custody.AddsASite(counted, m) || k.peers.get(m.Box).isGivenUp {
+	for place, m := range slices.Concat(unsound, custody.RankKeepers(k.membership().keepers, key)) {
+		wouldCount := len(counted) < custody.KeptSites && custody.AddsASite(counted, m)
+		if m.Box == k.self.Box || !wouldCount && place >= len(unsound) || k.peers.get(m.Box).isGivenUp {
 			continue
 		}
 		isHeld, err := call[bool](ctx, k.cfg.Net, m.Box, peer.KindHold, offer, backgroundFactor*(fetchTimeout+transferTime(h.size)))
 		isUnsure = isUnsure || err != nil
-		if isHeld {
+		if isHeld && wouldCount {
 			counted = append(counted, m)
 		}
-		if len(counted) == custody.KeptSites {
-			return true
-		}
 	}
-	return len(counted) > 0 && !isUnsure
+	if isUnsure {
+		k.verifyHeld(h) // which may be why
+	}
+	return len(counted) == custody.KeptSites || (len(counted) > 0 || offer.IsSpare) && !isUnsure
 }
 
 // readNote gives nothing if a file has none that can be read.
@@ -148,9 +149,17 @@ func (s *Shelf) readNote(h heldFile) []byte {
 	return note
 }
 
-// takeHeld reports whether this box holds an offered file, synced. False means that it has no room, or is leaving too.
+// takeHeld reports whether this box holds an offered file, synced. False means that it has no room or is leaving too,
+// or that a publisher may have released the file, which is then not spread.
 func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err error) {
-	if !k.shelf.holds(offer.Upload) {
+	ownNote, _ := k.releases.recent.Peek(offer.Upload)
+	if isByRule(ownNote) {
+		offer.Note = ownNote
+	}
+	if offer.IsSpare && !isByRule(offer.Note) {
+		return false, nil
+	}
+	if k.shelf.conditionOf(offer.Upload) < conditionBy(offer.Note) {
 		err = k.fetchHeld(ctx, offer)
 	}
 	if errors.Is(err, errNoRoom) {
@@ -180,11 +189,28 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 	if st.err != nil {
 		return st.err
 	}
-	defer k.shelf.lockFiles()()
-	if k.shelf.holds(offer.Upload) {
+	isGiven, isProved := compareRoot(offer.Note, st.root)
+	switch {
+	case isProved || !isGiven:
+	case offer.IsSpare:
+		return fmt.Errorf("fetch the held file %s from %s: its bytes don't match their hash", offer.file().name(), offer.From)
+	case k.shelf.holds(offer.Upload): // a drain's damaged file is taken only for want of any other
 		return nil
 	}
-	return k.shelf.moveToHeld(offer.file(), offer.Note, st.rename)
+	err := k.shelf.installHeld(offer.file(), offer.Note, st.rename)
+	if err == nil && isProved && k.shelf.disk.SyncDir(heldDir) == nil {
+		k.shelf.dropHeldOf(offer.Upload, conditionBy(offer.Note)-1)
+	}
+	return err
+}
+
+// installHeld is moveToHeld, unless as good a file has come meanwhile.
+func (s *Shelf) installHeld(h heldFile, note []byte, rename renamer) error {
+	defer s.lockFiles()()
+	if s.conditionOf(h.upload) >= conditionBy(note) {
+		return nil
+	}
+	return s.moveToHeld(h, note, rename)
 }
 
 func (k *Keeper) readHeld(_ context.Context, part heldPart) ([]byte, error) {

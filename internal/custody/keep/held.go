@@ -19,7 +19,7 @@ import (
 )
 
 // A rule may release what its operator meant to keep: after a restore from images of disks, nothing shows that the rule had been lifted.
-// So those bytes are held under released/, each file with a note of what it was. Nothing reads them but an operator.
+// So those bytes are held under released/, each file with a note of what it was. They are served to nobody.
 
 const (
 	heldDir    = "released"
@@ -74,24 +74,24 @@ func (s *Shelf) loadHeld() {
 	}
 	slices.SortFunc(found, func(a, b heldFile) int { return cmp.Compare(a.sinceMs, b.sinceMs) })
 	for _, h := range found {
-		s.addHeld(h)
+		if h.hasNote {
+			s.addHeld(h, sound) // until the scrub has read it
+		} else {
+			s.addHeld(h, unexplained)
+		}
 	}
 }
 
-func (s *Shelf) addHeld(h heldFile) {
+func (s *Shelf) addHeld(h heldFile, c condition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	place := sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs > h.sinceMs })
 	s.held = slices.Insert(s.held, place, h)
-	s.heldCounts[h.upload]++
+	s.findings[h.upload] = append(s.findings[h.upload], finding{sinceMs: h.sinceMs, condition: c})
 	s.heldBytes += s.chargeOf(h)
 }
 
-func (s *Shelf) holds(upload object.UploadID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.heldCounts[upload] > 0
-}
+func (s *Shelf) holds(upload object.UploadID) bool { return s.conditionOf(upload) != notHeld }
 
 // hold moves a kept copy under released/, if there is one. was has only its Upload, if the record is not known.
 func (s *Shelf) hold(was object.Record, nowMs int64) {
@@ -109,11 +109,25 @@ func (s *Shelf) hold(was object.Record, nowMs int64) {
 	}
 }
 
-// holdFloorCopy is hold for a version of which the box has a floor copy. One with no bytes to be had is removed.
+// holdFloorCopy is hold for a version of which the box has a floor copy. If that has several files, any may be the good one.
 func (s *Shelf) holdFloorCopy(floor *store.Floor, was object.Record, nowMs int64) error {
+	for {
+		_, hasFile := floor.Label(was.Upload)
+		if !hasFile {
+			return nil
+		}
+		err := s.holdFloorFile(floor, was, nowMs)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// holdFloorFile holds the file that is in use, or removes it if it has no bytes to be had.
+func (s *Shelf) holdFloorFile(floor *store.Floor, was object.Record, nowMs int64) error {
 	size, err := floor.Size(was.Upload)
 	if floor.Corrupt(was) || err == nil && size == 0 || err != nil && isMissing(floor, was.Upload) {
-		return floor.Remove(was.Upload)
+		return floor.RemoveOne(was.Upload)
 	}
 	if err != nil && was.Size == 0 {
 		return err
@@ -141,7 +155,7 @@ func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
 		s.budget.AddKept(noteBytes)
 		_ = s.writeNote(h, note) // the bytes are worth holding without it
 	}
-	s.addHeld(h)
+	s.addHeld(h, conditionBy(note))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.newlyHeld) < maxSoon {
@@ -153,8 +167,7 @@ func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
 func (s *Shelf) hasHeldName(h heldFile) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isNamedAlike := func(other heldFile) bool { return other.upload == h.upload && other.sinceMs == h.sinceMs }
-	return s.heldCounts[h.upload] > 0 && slices.ContainsFunc(s.held, isNamedAlike)
+	return slices.ContainsFunc(s.findings[h.upload], h.isSubjectOf)
 }
 
 // isByRule reports whether a note is of a version that a rule is known to have released. Only those have a date.
@@ -171,6 +184,9 @@ func noteOf(was object.Record) []byte {
 	}
 	if was.PublishedUnixMs != 0 {
 		note = fmt.Appendf(note, "published: %s\n", time.UnixMilli(was.PublishedUnixMs).UTC().Format(time.RFC3339))
+	}
+	if was.Root != (object.Hash{}) {
+		note = fmt.Appendf(note, "root: %x\n", was.Root[:])
 	}
 	return fmt.Appendf(note, "content-type: %s\n", was.ContentType)
 }
@@ -257,20 +273,24 @@ func (s *Shelf) dropOldestIf(isDue func(heldFile) bool) (freed int64) {
 	return s.dropHeldAt(0, held[0])
 }
 
-// dropHeldOf deletes one of an upload's held files, if it has any.
-func (s *Shelf) dropHeldOf(upload object.UploadID) {
+// dropHeldOf deletes those of an upload's held files that are in a condition, or a worse one.
+func (s *Shelf) dropHeldOf(upload object.UploadID, upTo condition) {
 	if !s.holds(upload) {
 		return
 	}
 	defer s.lockFiles()()
 	s.mu.Lock()
-	held := s.held
+	findings := slices.Clone(s.findings[upload])
 	s.mu.Unlock()
-	for place, h := range slices.Backward(held) {
-		if h.upload == upload {
-			s.dropHeldAt(place, h)
-			return
+	for _, f := range findings {
+		if f.condition > upTo {
+			continue
 		}
+		s.mu.Lock()
+		held := s.held
+		s.mu.Unlock()
+		place := slices.IndexFunc(held, func(h heldFile) bool { return h.upload == upload && h.isSubjectOf(f) })
+		s.dropHeldAt(place, held[place])
 	}
 }
 
@@ -288,9 +308,9 @@ func (s *Shelf) dropHeldAt(place int, h heldFile) (freed int64) {
 	} else {
 		s.held = slices.Delete(s.held, place, place+1)
 	}
-	s.heldCounts[h.upload]--
-	if s.heldCounts[h.upload] == 0 {
-		delete(s.heldCounts, h.upload)
+	s.findings[h.upload] = slices.DeleteFunc(s.findings[h.upload], h.isSubjectOf)
+	if len(s.findings[h.upload]) == 0 {
+		delete(s.findings, h.upload)
 	}
 	s.heldBytes -= freed
 	return freed

@@ -107,7 +107,7 @@ func New(cfg Config) *Keeper {
 	k.work.init()
 	k.audits.init()
 	k.releases.onFloor = map[object.UploadID]object.Record{}
-	k.releases.recent, _ = lru.New[object.UploadID, bool](recentReleases) // fails only for a size below one
+	k.releases.recent, _ = lru.New[object.UploadID, []byte](recentReleases) // fails only for a size below one
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
 	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))
@@ -136,7 +136,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
-		k.holdInTwoSites, k.followCatches, k.rebuildWithNoLeader,
+		k.holdInTwoSites, k.scrubHeld, k.followCatches, k.rebuildWithNoLeader,
 	} {
 		parts.Go(func() { part(ctx) })
 	}

@@ -47,8 +47,9 @@ type surveyReply struct {
 	Lost []object.Version `cbor:"122,keyasint,omitempty"`
 	// Number 5 is retired.
 
-	// Held is the set of those that it holds as released.
-	Held []byte `cbor:"7,keyasint,omitempty"`
+	// Held is the set of those that it holds as released, and Unsound of those whose held files don't count.
+	Held    []byte `cbor:"7,keyasint,omitempty"`
+	Unsound []byte `cbor:"8,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
 }
@@ -232,18 +233,20 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 	}
 	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
-	var floor, kept, held big.Int
+	var floor, kept, held, unsound big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
 		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
 			floor.SetBit(&floor, i, 1)
 		} else if found && !c.bad && !c.steppedBack {
 			kept.SetBit(&kept, i, 1)
-		} else if k.shelf.holds(upload) {
+		} else if k.shelf.conditionOf(upload) == sound {
 			held.SetBit(&held, i, 1)
+		} else if k.shelf.holds(upload) {
+			unsound.SetBit(&unsound, i, 1)
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Held: held.Bytes(), Room: k.room()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Held: held.Bytes(), Unsound: unsound.Bytes(), Room: k.room()}
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()
@@ -257,7 +260,7 @@ func (k *Keeper) reread(rec object.Record) bool {
 }
 
 // whereabouts are the trusted boxes that have one version, by their kind of copy.
-type whereabouts struct{ floor, kept, held []roster.Member }
+type whereabouts struct{ floor, kept, held, unsound []roster.Member }
 
 // surveyAll asks each keeper in reach about some versions, in one message. The answers are in the same order.
 func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
@@ -277,6 +280,7 @@ func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []where
 		floor := new(big.Int).SetBytes(replies[i].Floor)
 		kept := new(big.Int).SetBytes(replies[i].Kept)
 		held := new(big.Int).SetBytes(replies[i].Held)
+		unsound := new(big.Int).SetBytes(replies[i].Unsound)
 		for place := range found {
 			if floor.Bit(place) == 1 {
 				found[place].floor = append(found[place].floor, m)
@@ -284,6 +288,8 @@ func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []where
 				found[place].kept = append(found[place].kept, m)
 			} else if held.Bit(place) == 1 {
 				found[place].held = append(found[place].held, m)
+			} else if unsound.Bit(place) == 1 {
+				found[place].unsound = append(found[place].unsound, m)
 			}
 		}
 	}

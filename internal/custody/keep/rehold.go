@@ -11,6 +11,7 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -40,7 +41,7 @@ func (k *Keeper) holdInTwoSites(ctx context.Context) {
 	}
 }
 
-// rehold offers those of some files that only one site has to the keepers of others.
+// rehold offers those of some files that only one site has to the keepers of others, and any to a keeper whose own is not sound.
 func (k *Keeper) rehold(ctx context.Context, files []heldFile) {
 	records := make([]object.Record, len(files))
 	for i, h := range files {
@@ -51,11 +52,17 @@ func (k *Keeper) rehold(ctx context.Context, files []heldFile) {
 	offers.SetLimit(maxFetching)
 	for i, found := range k.surveyAll(ctx, records) {
 		counted := custody.Counted(slices.Concat(found.held, found.floor, found.kept))
-		if len(counted) == custody.KeptSites || ctx.Err() != nil || failed.Load() >= maxFetching {
+		own := k.shelf.conditionOf(files[i].upload)
+		isWanted := len(counted) < custody.KeptSites || own == sound && len(found.unsound) > 0
+		isBestToBeHad := own == sound || own == unexplained && len(counted) == 0
+		if !isWanted || !isBestToBeHad || ctx.Err() != nil || failed.Load() >= maxFetching {
 			continue
 		}
+		if own == unexplained { // whoever takes it knows why it was released, and will say
+			counted = []roster.Member{k.self}
+		}
 		offers.Go(func() error {
-			if isByRule(k.shelf.readNote(files[i])) && (k.isUnsure() || !k.offerHeld(ctx, files[i], counted)) {
+			if k.isUnsure() || !k.offerHeld(ctx, files[i], counted, found.unsound) {
 				failed.Add(1)
 				k.needsReholding.Store(true)
 			}

@@ -55,9 +55,9 @@ type Shelf struct {
 	unsynced []string
 	// newlyHeld are those that have yet to be looked for on other keepers.
 	newlyHeld []heldFile
-	// heldCounts counts them by upload, and heldBytes is what they are charged.
-	heldCounts map[object.UploadID]int
-	heldBytes  int64
+	// findings has one for each held file, by upload, and heldBytes is what those are charged.
+	findings  map[object.UploadID][]finding
+	heldBytes int64
 }
 
 // A keptCopy's fields are guarded by Shelf.mu.
@@ -81,15 +81,15 @@ type keptCopy struct {
 func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	const queued = 256 // what overflows is found again, by a sweep or by the next reader
 	s := &Shelf{
-		disk:       store.Watch(disk),
-		budget:     budget,
-		losses:     newLossLog(),
-		rotted:     make(chan object.Version, queued),
-		sought:     make(chan object.Version, queued),
-		hashers:    make(chan struct{}, maxHashing),
-		changing:   make(chan struct{}, 1),
-		heldCounts: map[object.UploadID]int{},
-		copies:     map[object.UploadID]*keptCopy{},
+		disk:     store.Watch(disk),
+		budget:   budget,
+		losses:   newLossLog(),
+		rotted:   make(chan object.Version, queued),
+		sought:   make(chan object.Version, queued),
+		hashers:  make(chan struct{}, maxHashing),
+		changing: make(chan struct{}, 1),
+		findings: map[object.UploadID][]finding{},
+		copies:   map[object.UploadID]*keptCopy{},
 	}
 	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
 	names, _ := store.ListAtStart(s.disk, keptDir)

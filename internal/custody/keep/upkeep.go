@@ -29,8 +29,8 @@ type releases struct {
 	kept []release
 	// onFloor has the floor copies here that are to be held.
 	onFloor map[object.UploadID]object.Record
-	// recent says whether each of the latest is to be held, for a copy that was still on its way in.
-	recent *lru.Cache[object.UploadID, bool]
+	// recent has the latest, for a copy that was still on its way in or whose keeper missed the entry. Only those that are to be held have a note.
+	recent *lru.Cache[object.UploadID, []byte]
 }
 
 type release struct {
@@ -44,8 +44,12 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 		rec.PublishedUnixMs = 0 // see isByRule
 	}
 	isHeld := c.ByRule && k.isWorthHolding(rec)
+	var note []byte
+	if isHeld {
+		note = noteOf(rec)
+	}
 	if !c.IsCauseUnknown {
-		k.releases.recent.Add(rec.Upload, isHeld) // before the shelf is looked at, so that a copy which that misses finds this
+		k.releases.recent.Add(rec.Upload, note) // before the shelf is looked at, so that a copy which that misses finds this
 	}
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(rec.Upload) // even if it can't be read just now
@@ -63,7 +67,8 @@ func (k *Keeper) noteRelease(c ledger.Change) {
 
 // releaseLate sees to a copy whose record went before it was on the shelf. It is held, unless it is known that no rule released it.
 func (k *Keeper) releaseLate(rec object.Record) {
-	isHeld, isKnown := k.releases.recent.Peek(rec.Upload)
+	note, isKnown := k.releases.recent.Peek(rec.Upload)
+	isHeld := note != nil
 	if !isKnown {
 		isHeld = k.isWorthHolding(rec)
 		rec.PublishedUnixMs = 0 // see isByRule
@@ -93,7 +98,7 @@ func (k *Keeper) collect() {
 			k.shelf.hold(r.rec, k.ledgerMs())
 		} else {
 			k.shelf.remove(r.rec.Upload)
-			k.shelf.dropHeldOf(r.rec.Upload)
+			k.shelf.dropHeldOf(r.rec.Upload, sound)
 		}
 		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft || !r.isHeld && k.shelf.holds(r.rec.Upload) {
 			left = append(left, r)
@@ -133,9 +138,13 @@ func (k *Keeper) scrub(ctx context.Context) {
 				_ = k.shelf.verify(rec) // the shelf reports what it finds
 				k.lookSoon(v, changed)
 			}
-			if !sleep.For(ctx, time.Duration(max(rec.Size, leastScrubBytes))*time.Second/scrubBytesPerS) {
+			if !sleep.For(ctx, scrubTime(rec.Size)) {
 				return
 			}
 		}
 	}
+}
+
+func scrubTime(bytes int64) time.Duration {
+	return time.Duration(max(bytes, leastScrubBytes)) * time.Second / scrubBytesPerS
 }

@@ -176,8 +176,8 @@ func (rp *Repairer) freeRoomOfBadCopy(ctx context.Context, rec object.Record, so
 }
 
 // mayDropBadCopy reports whether this box's copy may go before its replacement has come. It may have chunks that nobody else has,
-// or be intact and only unreadable for now. So it goes only when one of the sources has just re-read all of its own,
-// and has sent it all unless it is trusted, and never while it is out of sight.
+// or be intact and only unreadable for now. So it goes only when a trusted source has just re-read all of its own,
+// and never while it is out of sight.
 func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sources []roster.Box) bool {
 	_, err := rp.cfg.Floor.Size(rec.Upload)
 	if err != nil || !errors.Is(rp.cfg.Floor.Verify(rec), store.ErrRotten) {
@@ -185,18 +185,14 @@ func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sourc
 	}
 	question := copyReport{Version: rec.Version, CopyState: custody.Rotten, Verify: true}
 	isWholeElsewhere := slices.ContainsFunc(sources, func(box roster.Box) bool {
-		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout+custody.ReadTime(rec.Size))
 		m, _ := rp.cfg.Ledger.Roster().Lookup(box)
-		return box != rp.self.Box && err == nil && said.CopyState.Vouches() && said.Verify && (m.Trusted || rp.canPull(rec, box))
+		if box == rp.self.Box || !m.Trusted {
+			return false
+		}
+		said, err := call[copyReport](ctx, rp, box, peer.KindAsk, question, askTimeout+custody.ReadTime(rec.Size))
+		return err == nil && said.CopyState.Vouches() && said.Verify
 	})
 	return isWholeElsewhere && !rp.cfg.Floor.Has(rec) // if it counts again, another box may have gone by it
-}
-
-// canPull fetches all of a version, and keeps none of it.
-func (rp *Repairer) canPull(rec object.Record, from roster.Box) bool {
-	pulling, w, end := rp.beginTransfer(rec.Version, io.Discard)
-	defer end()
-	return rp.cfg.Pull(pulling, rec, []roster.Box{from}, true, w) == nil
 }
 
 // freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,5 +131,44 @@ func TestADamagedCopyOnAFullDiskDoesNotGoOnAnOrdinaryBoxsWord(t *testing.T) {
 		if len(n.Box("s0-0").Disk.Files(custodytest.Path(rec))) == 0 {
 			t.Error("the last of its bytes were deleted")
 		}
+	})
+}
+
+// startFullOrdinaryBoxes fills two ordinary boxes, and the trusted s0-0, with one version.
+func startFullOrdinaryBoxes(t *testing.T, size int) (*custodytest.Network, object.Record) {
+	n := custodytest.StartMembers(t, 1, []roster.Member{
+		{Box: "s0-0", Site: "s0", Trusted: true, DiskBytes: int64(size)},
+		{Box: "s1-0", Site: "s1", DiskBytes: int64(size)},
+		{Box: "s2-0", Site: "s2", DiskBytes: int64(size)},
+	})
+	return n, n.Publish(1, size)[0]
+}
+
+func TestADamagedCopyOnAFullDiskOutlastsOrdinaryBoxesThatSendItOnlyUntilItHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, rec := startFullOrdinaryBoxes(t, 32*object.ChunkBytes)
+		n.BeforeStep(func(box roster.Box, op, path string) {
+			if box == "s0-0" && op == "remove" && strings.HasPrefix(path, custodytest.Path(rec)) {
+				n.Box("s1-0").Disk.Delete("floor/")
+				n.Box("s2-0").Disk.Delete("floor/")
+			}
+			if box == "s0-0" && op == "sync" { // no write mends it
+				n.Box(box).Disk.BreakSector(custodytest.Path(rec), 100)
+			}
+		})
+		n.Box("s0-0").Disk.BreakSector(custodytest.Path(rec), 100)
+		time.Sleep(2 * deadline)
+		if len(n.Box("s0-0").Disk.Files(custodytest.Path(rec))) == 0 {
+			t.Error("the last of its bytes were deleted")
+		}
+	})
+}
+
+func TestARottenCopyOfOneChunkIsMendedOnAFullDiskFromOrdinaryBoxes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, rec := startFullOrdinaryBoxes(t, 5000)
+		n.Box("s0-0").Disk.Rot(custodytest.Path(rec), 100)
+		time.Sleep(2 * deadline)
+		expectAllToVerify(t, n, rec)
 	})
 }

@@ -3,7 +3,6 @@ package repair_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -46,28 +45,6 @@ func TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies(t *testing.T) {
 	knownbug.Expect(t, "revoking-a-silent-box-misses-its-orphans", symptom)
 }
 
-func TestAStandInThatSaysForEverThatItIsStillFetchingIsReplaced(t *testing.T) {
-	var symptom error
-	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-		rec := publishOn(t, n, 1, 2000, "s0-0", "s1-0", "s2-0")[0]
-		n.Crash("s3-0")
-		n.Crash("s3-1")
-		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}}) // the only box in a third site
-		n.Crash("s1-0")
-		time.Sleep(10 * deadline)
-		if !slices.Contains(n.Log.Names(rec), "s1-1") && len(n.Holding(rec)) == custody.FloorBoxes {
-			t.Fatal("no box was asked to stand in")
-		}
-		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
-			symptom = fmt.Errorf("after ten minutes it is only on %v", holders)
-		}
-		if symptom != nil && belowFloor(n, "s0-0") != 1 {
-			t.Error("it is not shown as short")
-		}
-	})
-	knownbug.Expect(t, "stolen-stand-in-is-always-still-fetching", symptom)
-}
-
 func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *testing.T) {
 	var symptom error
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
@@ -83,4 +60,18 @@ func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *t
 		}
 	})
 	knownbug.Expect(t, "lagging-box-is-stood-in-for-wholly", symptom)
+}
+
+func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
+	var symptom error
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 1_000_000, "s0-0", "s1-0", "s2-0")[0]
+		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}})
+		n.Crash("s1-0")
+		time.Sleep(deadline + 90*time.Second)
+		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
+			symptom = fmt.Errorf("it is still only on %v", holders)
+		}
+	})
+	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)
 }

@@ -99,7 +99,9 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	}
 	layout = layout.WithoutReluctant()
 	for _, r := range givenUp {
-		a, isChange := layout.Assign(p.copyset(r.copyset), r.box)
+		untried := layout
+		untried.Unwilling = func(box roster.Box) bool { return layout.Unwilling(box) || p.wasOusted(r.copyset, box) }
+		a, isChange := untried.Assign(p.copyset(r.copyset), r.box)
 		if isChange {
 			moves = append(moves, a)
 		}

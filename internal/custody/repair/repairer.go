@@ -96,6 +96,7 @@ type Repairer struct {
 	undecided atomic.Uint32
 	// arrived is when any transfer last brought bytes.
 	arrived arrival
+	burdens burdens
 
 	mu sync.Mutex // never held across I/O, work for each version, or a call to the ledger other than Roster
 	// unsettled are the holdings that are not at rest.
@@ -119,7 +120,7 @@ type Repairer struct {
 
 	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
 	resignations   map[part]object.Version
-	heldUpDrains   map[object.CopysetID]heldUpDrain
+	holdUps        map[object.CopysetID]holdUp
 	recordedSilent map[roster.Box]bool
 	requestsPaidAt map[roster.Box]time.Time
 	fills          fills
@@ -158,7 +159,7 @@ func New(cfg Config) *Repairer {
 		unbound:        map[object.UploadID]int64{},
 		orphans:        map[object.UploadID]*orphan{},
 		resignations:   map[part]object.Version{},
-		heldUpDrains:   map[object.CopysetID]heldUpDrain{},
+		holdUps:        map[object.CopysetID]holdUp{},
 		recordedSilent: map[roster.Box]bool{},
 		requestsPaidAt: map[roster.Box]time.Time{},
 	}

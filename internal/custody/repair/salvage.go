@@ -72,9 +72,6 @@ type salvager struct {
 
 // newSalvager also finds the version's chunk hashes. They are nil if it can't.
 func (rp *Repairer) newSalvager(rec object.Record) (*salvager, object.ChunkHashes) {
-	if rec.Chunks() < 2 {
-		return nil, nil
-	}
 	others := slices.DeleteFunc(rp.holdersAndKeepers(rec), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
 	s := &salvager{Repairer: rp, rec: rec, boxes: append([]roster.Box{rp.self.Box}, others...)}
 	hashes := s.find(chunkHashesIndex, func(part []byte) bool { return rec.Matches(part) })
@@ -111,6 +108,9 @@ func (s *salvager) findChunk(hashes object.ChunkHashes, index int) []byte {
 
 // salvage writes a version from the good chunks of its damaged copies, and reports whether it found them all.
 func (rp *Repairer) salvage(rec object.Record, w io.WriterAt) bool {
+	if rec.Chunks() < 2 {
+		return false
+	}
 	s, hashes := rp.newSalvager(rec)
 	if hashes == nil {
 		return false

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	leastProgressBytes = 4000
 	// maxStalledFormers ends that. When so many have had a copyset, the thin link is probably the source's.
 	maxStalledFormers = 6
+	// spotChecked is how many of a copyset's versions its holders are asked for at a time.
+	spotChecked = 16
 )
 
 // A progress is how many bytes this box's transfers had brought, at one time.
@@ -40,7 +43,7 @@ func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bo
 	return now.at.Sub(h.progress.at) >= stalledFor && len(h.set.Former) < maxStalledFormers
 }
 
-// A complaint names a holder that says that it lacks nothing, or is holding up a drain, and a version that it did not vouch for.
+// A complaint names a holder that says that it lacks nothing, or has had its time to fetch, and a version that it did not vouch for.
 type complaint struct {
 	_       struct{} `cbor:",toarray"`
 	Box     roster.Box
@@ -50,43 +53,28 @@ type complaint struct {
 // doubt makes a complaint of each such holder of a version, given those that have it.
 func (rp *Repairer) doubt(rec object.Record, have []roster.Box) {
 	rp.mu.Lock()
-	defer rp.mu.Unlock()
 	h := rp.holdings[rec.Copyset]
-	if h == nil {
-		return
+	var was holding
+	if h != nil {
+		was = *h
 	}
-	isOverdue := time.Since(h.changed) >= stalledFor && rp.isDrainingFrom(h.set, rp.self.Box)
-	for _, box := range h.set.Holders {
+	rp.mu.Unlock()
+	for _, box := range was.set.Holders {
+		if box == rp.self.Box || slices.Contains(have, box) {
+			continue
+		}
+		waited := time.Since(was.changed)
+		isOverdue := waited >= stalledFor && rp.isDrainingFrom(was.set, rp.self.Box) || len(have) > 0 && rp.isOverdue(was.set, box, waited)
+		rp.mu.Lock()
 		co := rp.coHolders[box]
-		if box != rp.self.Box && co != nil && !co.silent() && (co.said.Lacks[rec.Copyset] == 0 || isOverdue) && !slices.Contains(have, box) {
+		if co != nil && !co.silent() && (co.said.Lacks[rec.Copyset] == 0 || isOverdue) {
 			h.complaint = complaint{Box: box, Version: rec.Version}
 		}
+		rp.mu.Unlock()
 	}
 }
 
-// isDrainingFrom reports whether a box is waiting to leave a copyset, and other holders may yet be tried for its sake.
-func (rp *Repairer) isDrainingFrom(set object.Copyset, box roster.Box) bool {
-	m, _ := rp.cfg.Ledger.Roster().Lookup(box)
-	return m.Draining && slices.Contains(set.Former, box) && len(set.Former) < maxStalledFormers
-}
-
-// A heldUpDrain is when the leader was first told that a drain waits for the holders which a copyset was given at some position.
-type heldUpDrain struct {
-	changedAt object.Version
-	since     time.Time
-}
-
-// hasHadTimeToFetch reports whether, since the leader first heard that a drain waits for a copyset, the slowest holder could have fetched it.
-func (rp *Repairer) hasHadTimeToFetch(set object.Copyset) bool {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	if rp.heldUpDrains[set.ID].changedAt != set.ChangedAt {
-		rp.heldUpDrains[set.ID] = heldUpDrain{changedAt: set.ChangedAt, since: time.Now()}
-	}
-	return time.Since(rp.heldUpDrains[set.ID].since) >= stalledFor+time.Duration(set.Bytes/slowestBytesPerS)*time.Second
-}
-
-// checkComplaint has the leader replace a holder that does not vouch for a copy. To be still fetching is an excuse, but not for ever in a drain.
+// checkComplaint has the leader replace a holder that does not vouch for a copy. To be still fetching is an excuse until its deadline.
 func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c complaint) {
 	rec, _, _ := rp.lookup(c.Version)
 	set := rp.copyset(rec.Copyset)
@@ -94,7 +82,7 @@ func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c compl
 		return
 	}
 	accused := object.Copyset{Holders: []roster.Box{c.Box}}
-	isOverdue := rp.isDrainingFrom(set, from) && rp.hasHadTimeToFetch(set) && rp.isHeldByAny(ctx, set.Names(), rec)
+	isOverdue := rp.hasHadTimeToFetch(set, c.Box, from) && rp.isHeldByAny(ctx, set.Names(), rec)
 	for range 2 { // an honest holder may have finished fetching between the two questions
 		if len(rp.count(ctx, accused, []object.Record{rec})[rec.Version]) > 0 {
 			return
@@ -106,6 +94,7 @@ func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c compl
 		}
 	}
 	rp.cfg.Log.Warn("a holder should have a copy by now, and does not vouch for it", "holder", c.Box, "version", rec.Version)
+	rp.noteOusted(set.ID, c.Box)
 	rp.takeResignations(c.Box, map[object.CopysetID]object.Version{set.ID: set.ChangedAt}, holdersOf)
 }
 
@@ -115,19 +104,34 @@ func (rp *Repairer) isHeldByAny(ctx context.Context, boxes []roster.Box, rec obj
 
 func holdersOf(set object.Copyset) []roster.Box { return set.Holders }
 
-// spotCheck asks the holders in reach for one version of a copyset that has changed hands. It fails until all of them have it.
+// spotCheck asks the holders in reach for a few versions of a copyset that has changed hands. It fails until all of them have those,
+// and none says that it lacks others.
 func (rp *Repairer) spotCheck(ctx context.Context, set object.Copyset) error {
 	if len(set.Former) == 0 {
 		return nil
 	}
 	files := rp.contents(set.ID)
-	for _, rec := range rp.recordsOf(files[:min(len(files), 1)]) {
-		inReach := slices.DeleteFunc(slices.Clone(set.Holders), rp.isOutOfReach)
-		have := rp.survey(ctx, []object.Record{rec}, func(object.Record) []roster.Box { return inReach }, suspectTimeout)[rec.Version].have
-		if len(have) < len(inReach) {
-			rp.doubt(rec, have)
+	if len(files) == 0 {
+		return nil
+	}
+	first := rand.N(len(files)) / spotChecked * spotChecked
+	records := rp.recordsOf(files[first:min(len(files), first+spotChecked)])
+	inReach := slices.DeleteFunc(slices.Clone(set.Holders), rp.isOutOfReach)
+	found := rp.survey(ctx, records, func(object.Record) []roster.Box { return inReach }, suspectTimeout)
+	var failure error
+	for _, rec := range slices.Backward(records) { // so that the complaint is of the oldest, which every holder has heard of
+		if len(found[rec.Version].have) < len(inReach) {
+			rp.doubt(rec, found[rec.Version].have)
+			failure = errNotVouched
+		}
+	}
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for _, box := range inReach {
+		co := rp.coHolders[box]
+		if co != nil && co.said.Lacks[set.ID] > 0 {
 			return errNotVouched
 		}
 	}
-	return nil
+	return failure
 }

@@ -159,10 +159,16 @@ func (f *Floor) All() iter.Seq[Label] {
 // Labels is All as a list, which takes 48 bytes for each.
 func (f *Floor) Labels() []Label { return slices.AppendSeq(make([]Label, 0, f.Count()), f.All()) }
 
-// Remove deletes an upload's file, if there is one. It doesn't sync: a file that
+// Remove deletes an upload's files, if it has any. It doesn't sync: a file that
 // a loss of power brings back is only a surplus copy.
 func (f *Floor) Remove(upload object.UploadID) error {
-	err := f.giveUp(upload, f.unlink)
+	err := f.giveUp(upload, func(c file) error {
+		err := f.removeTwins(upload)
+		if err != nil {
+			return err
+		}
+		return f.unlink(c)
+	})
 	if errors.Is(err, ErrAbsent) {
 		return nil
 	}
@@ -178,7 +184,10 @@ func (f *Floor) RemoveForGood(upload object.UploadID) error {
 	return f.disk.SyncDir(file{upload: upload}.dir())
 }
 
-// giveUp takes an upload out of the floor, if dispose can do away with its file.
+// RemoveOne deletes only the file that is in use.
+func (f *Floor) RemoveOne(upload object.UploadID) error { return f.giveUp(upload, f.unlink) }
+
+// giveUp takes an upload's file out of the floor, if dispose can do away with it. A twin takes its place, if there is one.
 func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()
 	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
@@ -186,15 +195,16 @@ func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	if !c.exists() {
 		return ErrAbsent
 	}
-	err := f.removeTwins(upload)
-	if err == nil {
-		err = dispose(c)
-	}
+	err := dispose(c)
 	if err != nil {
 		f.swap(upload, c)
 		return err
 	}
-	f.sidecars.drop(upload)
+	if f.hasTwins(upload) {
+		f.forget(upload)
+	} else {
+		f.sidecars.drop(upload)
+	}
 	return nil
 }
 

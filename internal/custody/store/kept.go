@@ -114,7 +114,7 @@ func (f *Floor) TakeIn(path string, as Label, rec object.Record, intent []byte) 
 	return err
 }
 
-// MoveOut is Remove, but leaves the file at another path, for which the caller answers from then on.
+// MoveOut is RemoveOne, but leaves the file at another path, for which the caller answers from then on.
 func (f *Floor) MoveOut(upload object.UploadID, to string) error {
 	return f.giveUp(upload, func(c file) error {
 		err := f.disk.Rename(c.path(), to)

@@ -1,0 +1,116 @@
+package keep_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
+)
+
+func expectHeldTwice(t *testing.T, n *custodytest.Network, rec object.Record) {
+	t.Helper()
+	files := held(n)[rec.Name]
+	isWrong := func(content []byte) bool { return object.Sum(content) != rec.Root }
+	if len(files) != 2 || slices.ContainsFunc(files, isWrong) {
+		t.Errorf("%d files are held under its name, and any is wrong: %t", len(files), slices.ContainsFunc(files, isWrong))
+	}
+}
+
+func writeFile(t *testing.T, disk *storetest.Disk, path string, content []byte) {
+	t.Helper()
+	file, err := disk.Mount().Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = file.WriteAt(content, 0)
+	if err != nil || file.Sync() != nil || disk.Mount().SyncDir("floor") != nil {
+		t.Fatal("can't write", path)
+	}
+}
+
+func TestAHeldFileThatRotsIsReplacedFromTheOther(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		n.Log.Release(rec, true)
+		time.Sleep(later)
+		n.Box(keepers[0]).Disk.Rot("released/", 0) // and so its note's first byte too
+		time.Sleep(later)
+		expectHeldTwice(t, n, rec)
+		if len(held(n)) != 1 {
+			t.Errorf("the damaged file is still there to be published: %v", n.Box(keepers[0]).Disk.Paths())
+		}
+	})
+}
+
+func TestAKeeperThatMissedARulesReleaseHasItsFileCopiedAgainWhenTheOtherIsLost(t *testing.T) {
+	for _, lostAfter := range []time.Duration{0, later} {
+		t.Run(fmt.Sprint("after ", lostAfter), func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				rec := publishUntil(t, n, 0, 2000)
+				time.Sleep(soon)
+				other := without(n.Keeping(rec), keepers[0])[0]
+				before := n.Back(keepers[0])
+				n.Log.Release(rec, true)
+				n.Restore(keepers[0], before.WithSnapshot())
+				time.Sleep(time.Second + lostAfter)
+				n.Wipe(other)
+				time.Sleep(later)
+				expectHeldTwice(t, n, rec)
+			})
+		})
+	}
+}
+
+func TestEachOfAReleasedUploadsFloorFilesIsHeld(t *testing.T) {
+	for good := range 2 {
+		t.Run(fmt.Sprint("the good one is number ", good), func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				was := object.Record{Name: "maps/central", Upload: object.UploadID{2}}
+				n.Crash(keepers[0])
+				for i, label := range []string{"t3-9", "v4"} {
+					writeFile(t, n.Box(keepers[0]).Disk, fmt.Sprintf("floor/%x.%s", was.Upload, label), fmt.Append(nil, i == good))
+				}
+				n.Restart(keepers[0])
+				err := n.Box(keepers[0]).Keeper.Discard(was, false)
+				isGood := func(content []byte) bool { return bytes.Equal(content, []byte("true")) }
+				if files := held(n)[was.Name]; err != nil || !slices.ContainsFunc(files, isGood) {
+					t.Errorf("it holds %q: %v", files, err)
+				}
+			})
+		})
+	}
+}
+
+func TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease(t *testing.T) {
+	var symptom error
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		other := without(n.Keeping(rec), keepers[0])[0]
+		n.Box(other).Disk.Delete("kept/")
+		var before []custodytest.Backup
+		for _, box := range keepers {
+			before = append(before, n.Back(box))
+		}
+		n.Log.Release(rec, true)
+		for i, box := range keepers {
+			n.Restore(box, before[i].WithSnapshot())
+		}
+		time.Sleep(later)
+		switch len(held(n)[""]) + len(held(n)[rec.Name]) {
+		case 0:
+			t.Error("it is not held at all")
+		case 1:
+			symptom = errors.New("only one box holds it")
+		}
+	})
+	knownbug.Expect(t, "release-that-no-keeper-remembers-is-held-once", symptom)
+}

@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// A new holder has a deadline that goes by the catalogue alone, since it may be stolen. A co-holder waits for that before it complains,
+// so an honest repair costs the leader nothing. The leader then times it again, since the co-holder may be stolen too.
+
+// fetchTime is how long the slowest holder that would not give up takes over some bytes.
+func fetchTime(bytes int64) time.Duration {
+	return stalledFor + time.Duration(bytes/slowestBytesPerS)*time.Second
+}
+
+// burdens has, for each box, the bytes of its copysets that have changed hands. They all share its link.
+type burdens struct {
+	mu      sync.Mutex
+	bytes   map[roster.Box]int64
+	counted time.Time
+}
+
+// burdenOf is at most stalledFor old, and so covers any copyset that could be overdue.
+func (rp *Repairer) burdenOf(box roster.Box) int64 {
+	b := &rp.burdens
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.counted) < stalledFor {
+		return b.bytes[box]
+	}
+	b.counted = time.Now()
+	b.bytes = map[roster.Box]int64{}
+	for _, set := range rp.cfg.Ledger.Copysets() {
+		if len(set.Former) == 0 {
+			continue
+		}
+		for _, holder := range set.Holders {
+			b.bytes[holder] += max(set.Bytes, set.Versions*leastProgressBytes)
+		}
+	}
+	return b.bytes[box]
+}
+
+// isOverdue reports whether a holder should have fetched a copyset in some time, and others may yet be tried in its place.
+func (rp *Repairer) isOverdue(set object.Copyset, holder roster.Box, waited time.Duration) bool {
+	mayBeReplaced := len(set.Former) > 0 && len(set.Former) < maxStalledFormers
+	return mayBeReplaced && waited >= fetchTime(set.Bytes) && waited >= fetchTime(rp.burdenOf(holder))
+}
+
+// isDrainingFrom reports whether a box is waiting to leave a copyset, and other holders may yet be tried for its sake.
+func (rp *Repairer) isDrainingFrom(set object.Copyset, box roster.Box) bool {
+	m, _ := rp.cfg.Ledger.Roster().Lookup(box)
+	return m.Draining && slices.Contains(set.Former, box) && len(set.Former) < maxStalledFormers
+}
+
+// A holdUp is when the leader first had a complaint of the holders which a copyset was given at some position.
+type holdUp struct {
+	changedAt object.Version
+	since     time.Time
+	// ousted are the latest that it has replaced on complaints. As former holders they would be first in line, and two thieves could take turns.
+	ousted []roster.Box
+}
+
+// hasHadTimeToFetch is isOverdue since the leader's first complaint. A drain does not wait for the holder's other copysets.
+func (rp *Repairer) hasHadTimeToFetch(set object.Copyset, holder, complainant roster.Box) bool {
+	rp.mu.Lock()
+	h := rp.holdUps[set.ID]
+	if h.changedAt != set.ChangedAt {
+		h = holdUp{changedAt: set.ChangedAt, since: time.Now(), ousted: h.ousted[max(0, len(h.ousted)-maxStalledFormers):]}
+		rp.holdUps[set.ID] = h
+	}
+	rp.mu.Unlock()
+	waited := time.Since(h.since)
+	return rp.isDrainingFrom(set, complainant) && waited >= fetchTime(set.Bytes) || rp.isOverdue(set, holder, waited)
+}
+
+func (rp *Repairer) noteOusted(id object.CopysetID, box roster.Box) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.holdUps[id]
+	if !slices.Contains(h.ousted, box) {
+		h.ousted = append(h.ousted, box)
+		rp.holdUps[id] = h
+	}
+}
+
+func (rp *Repairer) wasOusted(id object.CopysetID, box roster.Box) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return slices.Contains(rp.holdUps[id].ousted, box)
+}
