@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api/contact"
@@ -12,19 +10,15 @@ import (
 
 // WatchContact makes a record of this box's outages, for its ports to run and consult.
 func (l *Ledger) WatchContact() *contact.Watch {
-	var answered atomic.Pointer[time.Time]
-	answered.Store(new(time.Time))
 	return contact.New(contact.Config{
-		Progress: func() (object.Version, time.Time) {
-			return l.Position(), slices.MaxFunc([]time.Time{l.replica.Lease.AsOf(), *answered.Load()}, time.Time.Compare)
-		},
-		Confirm: func(ctx context.Context) {
-			if !l.config.Self.Trusted {
-				_ = l.follower.Confirm(ctx, func() bool { return false }) // it fails only as ctx ends
-			} else if l.voter.IsInTouch(ctx) { // a confirmation would wait for disks, and a slow one would pass for a cut
-				answered.Store(new(time.Now()))
+		Progress: func() (object.Version, time.Time) { return l.Position(), l.replica.Lease.AsOf() },
+		Confirm: func(ctx context.Context) bool {
+			if l.config.Self.Trusted {
+				return l.voter.IsInTouch(ctx) // a confirmation would wait for disks, and a slow one would pass for a cut
 			}
+			return l.follower.Confirm(ctx, func() bool { return false }) == nil
 		},
+		Proposes:  l.config.Self.Trusted,
 		Changed:   l.Changed,
 		RoundTrip: l.farthestVoter,
 	})

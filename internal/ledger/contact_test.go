@@ -36,3 +36,48 @@ func TestABoxWhoseConfirmationsAreLateIsOutOfTouchOnlyIfTheVotersDoNotAnswer(t *
 		}
 	})
 }
+
+func TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		box := without(n.all, leader)[0]
+		watch := n.at(box).WatchContact()
+		go watch.Run(n.at(box).net.Context())
+		time.Sleep(time.Second)
+
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			return from != box || to != leader || m.Kind == peer.KindLedgerPoll
+		})
+		defer watch.Attend()()
+		heard := time.Now()
+		before := n.at(box).Position()
+		write := func() {
+			for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
+				n.seen(time.Second, n.publish(leader, "maps/a"), []roster.Box{box})
+			}
+		}
+		write()
+		midway := n.at(box).Position()
+		write()
+		heardLater := time.Now()
+		write()
+		if limit := watch.Limit(heardLater, n.at(box).Position()); limit < midway {
+			n.Errorf("a request that came 2 s after position %d may replace nothing after %d", midway, limit)
+		}
+		if limit := watch.Limit(heard, n.at(box).Position()); limit > before {
+			n.Errorf("in the cut, a request from position %d may replace %d", before, limit)
+		}
+
+		n.SetFilter(nil)
+		time.Sleep(2 * time.Second)
+		present := n.at(box).Position()
+		if limit := watch.Limit(heard, present); limit > before {
+			n.Errorf("after the heal, a request from position %d may replace %d", before, limit)
+		}
+		heard = time.Now()
+		time.Sleep(2 * time.Second)
+		if limit := watch.Limit(heard, present); limit != present {
+			n.Errorf("a request that came after the heal may replace nothing after %d", limit)
+		}
+	})
+}

@@ -4,10 +4,10 @@
 
 **Showed.** Only its box's link to the leader was cut, and a proxy hid its client's leaving. So it did in 0.2.0.
 
-**Cause.** Entries that come by way of other boxes count as contact, though no proposal can get through.
+**Cause.** Entries that come by way of other boxes counted as contact, though no proposal could get through.
 
-**Open.** No fix has been tried yet.
+**Fix.** While a trusted box has a request in hand, only the answer of the leader and most voters is contact. An outage limits a fence while it lasts, and not only once it has ended.
 
-**Test.** `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` in `internal/api/contact` is expected to fail.
+**Test.** `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` in `internal/ledger`. On seven real boxes the old build lost the later write, and this one kept it in four cuts of four.
 
-**Cost.** None.
+**Cost.** Such a box asks the voters ten times a second on a busy ledger too, as it did on a quiet one.

@@ -32,8 +32,11 @@ const (
 type Config struct {
 	// Progress gives the box's position, and the moment as of which that was last confirmed. A change in either is a sign of life.
 	Progress func() (object.Version, time.Time)
-	// Confirm asks for such a sign, and waits for it.
-	Confirm func(context.Context)
+	// Confirm asks for a sign of life, and reports whether it came.
+	Confirm func(context.Context) bool
+	// Proposes says that the box itself takes its requests to the leader. While it has any in hand, only Confirm is then a sign:
+	// entries and leases may come round a cut by way of other boxes, and proposals can't.
+	Proposes bool
 	// Changed is closed at the next sign.
 	Changed func() <-chan struct{}
 	// RoundTrip is the longest to any voter.
@@ -63,6 +66,8 @@ type Watch struct {
 	allowed   time.Duration
 	lastLook  time.Time
 	outages   []outage // oldest first
+	// isOut says that an outage goes on, though news comes. It is noted in stretches, so that a request which arrives in it may replace what came before.
+	isOut bool
 }
 
 // New makes a Watch, which must be run.
@@ -104,7 +109,7 @@ func (w *Watch) ask(ctx context.Context) {
 		case silence < askAfter:
 			sleep.For(ctx, askAfter-silence)
 		default:
-			w.cfg.Confirm(ctx)
+			w.note(w.cfg.Confirm(ctx))
 			sleep.For(ctx, askAfter)
 		}
 	}
@@ -132,21 +137,31 @@ func (w *Watch) Attend() (done func()) {
 // Limit gives the highest fence for a request whose client was last heard from at some time.
 // That is position, which must have been read before the call, unless an outage has held the request up.
 func (w *Watch) Limit(heard time.Time, position object.Version) object.Version {
-	w.look()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.noteLocked(false)
 	for _, o := range w.outages {
 		if o.ended.Sub(heard) >= ShortestOutage {
 			return min(position, o.position)
 		}
 	}
+	if w.isOut && time.Since(heard) >= ShortestOutage {
+		return min(position, w.position)
+	}
 	return position
 }
 
 // look notes any new sign of life. It gives how long the requests in hand have seen none.
-func (w *Watch) look() (silence time.Duration, isBusy bool) {
+func (w *Watch) look() (silence time.Duration, isBusy bool) { return w.note(false) }
+
+// note is look, given whether Confirm has just been answered.
+func (w *Watch) note(isAnswered bool) (silence time.Duration, isBusy bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.noteLocked(isAnswered)
+}
+
+func (w *Watch) noteLocked(isAnswered bool) (silence time.Duration, isBusy bool) {
 	position, confirmed := w.cfg.Progress()
 	now := time.Now()
 	if now.Sub(w.lastLook) >= ShortestOutage+pulseEvery {
@@ -155,12 +170,16 @@ func (w *Watch) look() (silence time.Duration, isBusy bool) {
 	w.lastLook = now
 	isBusy = w.requests > 0
 	silence = min(now.Sub(w.lastSign), now.Sub(w.busySince))
-	if position == w.position && !confirmed.After(w.confirmed) {
+	hasNews := position != w.position || confirmed.After(w.confirmed)
+	lacksAnswer := isBusy && w.cfg.Proposes && !isAnswered
+	isLate := isBusy && silence >= w.allowed
+	if !isAnswered && !hasNews || lacksAnswer && !isLate {
 		return silence, isBusy
 	}
-	if isBusy && silence >= w.allowed || now.Sub(w.lastSign) >= w.allowed+unaskedSilence {
+	if w.isOut || isLate || now.Sub(w.lastSign) >= w.allowed+unaskedSilence {
 		w.addLocked(outage{position: w.position, ended: now})
 	}
+	w.isOut = lacksAnswer
 	w.position = position
 	w.confirmed = confirmed
 	w.lastSign = now

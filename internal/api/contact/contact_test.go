@@ -35,9 +35,10 @@ func newLink(t *testing.T, roundTrip time.Duration) *link {
 		Progress: func() (object.Version, time.Time) {
 			return object.Version(l.position.Load()), time.Unix(0, l.renewed.Load())
 		},
-		Confirm: func(ctx context.Context) {
+		Confirm: func(ctx context.Context) bool {
 			sleep.For(ctx, 2*roundTrip)
 			l.hear()
+			return !l.isCut.Load()
 		},
 		Changed:   l.moved.Next,
 		RoundTrip: func() time.Duration { return roundTrip },
