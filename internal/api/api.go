@@ -221,3 +221,6 @@ type Upload struct {
 	// Patience is how much longer than usual the saved bytes are kept for their commit, since Permit may wait that long.
 	Patience time.Duration
 }
+
+// ErrRerouted refuses a read whose least version can only be met by the position at which its bucket's origin was taken away.
+var ErrRerouted = object.Refuse(object.NotNow, "since its origin was taken away, this URL stands for an older object than the least version asked for; ask again without that")

@@ -15,8 +15,7 @@ func purge(in *invocation) *cobra.Command {
 		Use:   "purge BUCKET/PREFIX",
 		Short: "Have what came from the bucket's origin checked with it at its next read",
 		Long: "Have what came from the bucket's origin, under a prefix, checked with it at its next read.\n" +
-			"That includes the origin's objects that were deleted with rm. What you published yourself is left alone.\n" +
-			"Once the origin is gone, it releases the answers to queries under the prefix, for good, unless their key has an older version.",
+			"That includes the origin's objects that were deleted with rm. What you published yourself is left alone.",
 		Example: "  tidewater purge assets/maps/north.png\n  tidewater purge assets/",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -35,7 +34,7 @@ func purge(in *invocation) *cobra.Command {
 			if err != nil {
 				return in.advise(err)
 			}
-			return in.say(map[string]any{"purged": target}, "what came from the origin under %s will be checked with it at its next read; if it is gone, those of its answers to queries that hide no older version were released", target)
+			return in.say(map[string]any{"purged": target}, "what came from the origin under %s will be checked with it at its next read", target)
 		},
 	}
 }

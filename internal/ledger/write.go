@@ -99,7 +99,6 @@ func (l *Ledger) Configure(ctx context.Context, bucket string, change object.Buc
 }
 
 // Purge has what a bucket has pulled from its origin, under a prefix of keys, checked with it at its next read.
-// Once the origin is gone, it releases the answers to queries there.
 func (l *Ledger) Purge(ctx context.Context, bucket, prefix string) error {
 	return l.submit(ctx, catalog.Command{Op: catalog.OpPurge, Key: bucket, Value: []byte(prefix)})
 }
@@ -181,8 +180,6 @@ func explain(c catalog.Command, reason object.Reason) error {
 		return object.Refuse(reason, "the request's token was revoked before it took effect, so nothing changed")
 	case reason == object.NotNow && c.IsFetch():
 		return object.Refuse(reason, "%s is not yet published, since its bucket's origin has changed, or many of the origin's objects must make way; try again", c.Record.Name)
-	case reason == object.NotNow && c.Op == catalog.OpPurge:
-		return object.Refuse(reason, "the purge of bucket %s is not complete; give it again", c.Key)
 	case c.Op == catalog.OpDismissForks:
 		return errNoFork
 	case c.Op == catalog.OpDeploy:

@@ -53,3 +53,9 @@ func (b Bucket) Canonical(n Name) Name {
 	}
 	return Name(name)
 }
+
+// Updates reports whether an origin's answer to a query is later than its key's newest record, and that is a file from the origin too.
+// Only such an answer outlasts the origin, so that its readers don't go back. Its key is listed, and whatever ends that file ends the answer.
+func (r *Record) Updates(own *Record) bool {
+	return own.Origin != nil && !own.Deleted && own.Version < r.Version
+}

@@ -6,8 +6,8 @@
 
 **Cause.** Such answers made way though they could not be fetched again.
 
-**Fix.** From format 5 they stay, like all else that was pulled. An independent attack showed that nothing could then free their room, or take one down. So a purge now releases them, and `rm` finds their key. That deletion is not forgotten while it hides them.
+**Fix.** From format 5, one that is later than its key's file [stays as long as that does](../gone-origins.md).
 
-**Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` and `TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries` in `internal/ledger/catalog`.
+**Test.** `TestTheAnswersToQueriesOutlastTheirOriginThoughTheirRoomIsNeeded` in `internal/ledger/catalog`.
 
-**Cost.** They count toward the quota, so that publish gets 507 until they are purged. A purge spares one until its key has been published or deleted since.
+**Cost.** It counts toward the quota until its key is published or deleted.

@@ -6,8 +6,9 @@
 
 **Cause.** The path has no file any more, so the fallback answers.
 
-**Open.** Trying the query's answer first was built, and undone: [it hid pages that were deployed later](gone-origins-query-hides-a-deployed-page.md).
+**Fix.** None changes this answer. The page ends with its origin, and [the URL is rerouted](../gone-origins.md) at that position, which is above the page's version. The fallback and the 503 both have it,
+as after a change of rules, and a box that lacks it refuses the client. Trying the query's answer first was built, and undone: [it hid pages that were deployed later](gone-origins-query-hides-a-deployed-page.md).
 
-**Test.** `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` in `lab/e2e/buckets` has a case that is expected to fail.
+**Test.** `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` in `lab/e2e/buckets`.
 
-**Cost.** None.
+**Cost.** A client with only a least version must heed `Tidewater-Rerouted`.

@@ -29,6 +29,8 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	}
 	if a.target.Kind != site.Own {
 		fe.addNumbers(add, a, rec)
+	} else if fe.hasTakenOver(a, &l.query, rec) {
+		add(reply.HeaderRerouted, reply.Decimal(a.site.queriesSince))
 	}
 
 	status, span := a.decide(rec)

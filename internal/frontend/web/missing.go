@@ -19,6 +19,8 @@ func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add 
 	refusal := object.AsRefusal(err)
 	if errors.Is(err, errOutranked) {
 		add(reply.HeaderRerouted, reply.Decimal(fe.rerouted(a)))
+	} else if errors.Is(err, api.ErrRerouted) && a.site.queriesSince != 0 {
+		add(reply.HeaderRerouted, reply.Decimal(a.site.queriesSince))
 	}
 	// Most of a site's paths are no names once it is gone.
 	isSiteGone := a.site.Bucket == "" && a.site.Since != 0 && refusal.Reason == object.Malformed

@@ -72,3 +72,12 @@ func (fe *Frontend) addNumbers(add adder, a *ask, standIn *object.Record) {
 		add(reply.HeaderRerouted, reply.Decimal(fe.rerouted(a)))
 	}
 }
+
+// hasTakenOver reports whether a record is the fetched file to which a URL was rerouted when its origin was taken away.
+func (fe *Frontend) hasTakenOver(a *ask, q *api.Query, rec *object.Record) bool {
+	if a.site.queriesSince == 0 || rec.Origin == nil || q.Version != 0 {
+		return false
+	}
+	newest, _ := fe.cfg.Catalog.Newest(q.Name)
+	return newest.Version == rec.Version && fe.cfg.Catalog.Bucket(q.Name.Bucket()).Origin == ""
+}

@@ -160,7 +160,7 @@ func (s *step) request(c Command, newest object.Record) Result {
 	}
 	switch c.Op {
 	case OpPublish:
-		if !c.Condition.Holds(newest) && !s.takesDownQueries(c, newest) {
+		if !c.Condition.Holds(newest) {
 			return Result{Refused: cmp.Or(c.Veto, object.ConditionFailed)}
 		}
 		refused := s.admit(c)
@@ -224,6 +224,7 @@ func (s *step) publish(r, previous object.Record) {
 	s.setEvents(&r, false, true)
 	s.noteWithheld(r, previous)
 	s.noteChanged(&r)
+	s.reviewQueriesOf(&previous)
 	s.newest.forget(r.Name)
 	s.changes = append(s.changes, Change{Record: r, Previous: s.variant(previous, object.Plain)})
 	s.succeed(r, previous, object.Brotli, object.Gzip)
@@ -299,6 +300,7 @@ func (s *step) raiseHorizon(bucket string, deletion object.Version) {
 
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
+	s.reviewQueriesOf(&r)
 	s.dropTags(&r)
 	s.dropReplacement(&r)
 	if isWithheld(&s.View, r) {

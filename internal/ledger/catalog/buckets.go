@@ -67,6 +67,9 @@ func (s *step) configure(name string, change object.BucketChange) object.Reason 
 	s.noteClosed(name, s.buckets.byName[name], b)
 	s.freeHosts(s.buckets.byName[name].Hosts, b.Hosts)
 	s.putBucket(name, b)
+	if b.QueriesSince == s.Mark.Position {
+		s.reviewLeftovers(name, name+"/")
+	}
 	return 0
 }
 

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -50,7 +48,7 @@ func withheldUnder(v *tables.View, prefix string) (keys []string) {
 func (s *step) purge(bucket, prefix string) object.Reason {
 	b := s.buckets.byName[bucket]
 	if b.Origin == "" {
-		return s.releaseQueries(bucket, prefix)
+		return object.NotFound
 	}
 	b.Purges = b.Purges.With(object.Purge{Prefix: prefix, At: s.Mark.Position})
 	s.putBucket(bucket, b)
@@ -62,41 +60,6 @@ func (s *step) purge(bucket, prefix string) object.Reason {
 		if newest.Version == deletion {
 			s.fetchAgain(newest)
 		}
-	}
-	return 0
-}
-
-// releaseQueries is a purge in a bucket whose origin is gone. The answers to queries are in no listing, and no longer make way, so this is how they go.
-// One that is newer than its key's own fetched version stays, or its readers would go back.
-// If there may be more than one entry can release, it makes a start, and gives NotNow.
-func (s *step) releaseQueries(bucket, prefix string) object.Reason {
-	if u, _ := s.usageOf(bucket); s.Format < Format5 || u.Queries.Records == 0 {
-		return object.NotFound
-	}
-	var answers []object.Record
-	var plain object.Record
-	s.AscendPrefix(names, bucket+"/"+prefix, bucket+"/"+prefix, func(key string, _ []byte) bool {
-		name, version := splitNameKey(key)
-		if !name.HasQuery() {
-			return true
-		}
-		if plain.Name != name.WithoutQuery() {
-			plain, _ = before(&s.View, name.WithoutQuery(), anyVersion)
-			plain.Name = name.WithoutQuery()
-		}
-		isServed := plain.Origin != nil && !plain.Deleted && plain.Version < version
-		if !isServed && s.Get(pulled, pulledKey(name, version)) != nil {
-			r, _ := get[object.Record](&s.View, records, numberKey(version))
-			answers = append(answers, r)
-		}
-		return len(answers) < MaxEvictions
-	})
-	slices.SortFunc(answers, func(a, b object.Record) int { return cmp.Or(byName(a, b), cmp.Compare(a.Version, b.Version)) })
-	for _, r := range answers {
-		s.evict(r)
-	}
-	if len(answers) == MaxEvictions {
-		return object.NotNow
 	}
 	return 0
 }

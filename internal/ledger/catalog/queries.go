@@ -77,28 +77,8 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 	case s.mayEvict(bucket):
 		take(true, isOver)
 		take(false, isOver)
-	case s.Format < Format5 && u.Queries.Records > 0 && !s.releasesHeld(): // from Format5 they outlast the origin, or their readers would go back
+	case s.Format < Format5 && u.Queries.Records > 0 && !s.releasesHeld(): // from Format5 the sweep releases them
 		take(true, func() bool { return true })
 	}
 	return victims
-}
-
-// takesDownQueries reports whether a command deletes a key if it exists, and the key has only the answers to queries that an origin left.
-func (s *step) takesDownQueries(c Command, newest object.Record) bool {
-	isIfThere := c.Record.Deleted && c.Condition.Present && !c.Condition.Absent && len(c.Condition.OneOf) == 0
-	if s.Format < Format5 || !isIfThere || newest.Version != 0 && !newest.Deleted || s.buckets.byName[c.Record.Name.Bucket()].Origin != "" {
-		return false
-	}
-	return s.hasQueriesSince(c.Record.Name, newest.Version)
-}
-
-// hasQueriesSince reports whether a key has an answer to a query that is newer than a version.
-func (s *step) hasQueriesSince(name object.Name, since object.Version) (hasAnswers bool) {
-	prefix := string(name) + object.QueryMark
-	s.AscendPrefix(names, prefix, prefix, func(key string, _ []byte) bool {
-		_, version := splitNameKey(key)
-		hasAnswers = version > since
-		return !hasAnswers
-	})
-	return hasAnswers
 }

@@ -78,40 +78,65 @@ func TestInFormat4TheAnswersToQueriesGoWithTheirOrigin(t *testing.T) {
 	}
 }
 
-func TestOnceTheOriginIsGoneAPurgeReleasesTheAnswersToQueries(t *testing.T) {
-	s := newSite(t, "https://old.example", megabyte)
+// formerMirror is a bucket whose origin gave some keys, in order, and was then taken away.
+func formerMirror(t *testing.T, keys ...string) *site {
+	s := newSite(t, "https://old.example", 64*megabyte)
 	s.order(Command{Op: OpFormat, Format: Format5})
-	for _, key := range []string{queryOf("a", 1), queryOf("a", 1), "a", queryOf("a", 2), queryOf("ab", 1), queryOf("b", 1)} {
-		s.pull(key, leastPulledBytes)
+	for _, key := range keys {
+		s.answers(s.pull(key, leastPulledBytes), 0)
 	}
 	s.configure(object.BucketChange{Origin: new("")})
-	s.answers(s.order(Command{Op: OpPurge, Key: "app", Value: []byte("a")}), 0)
-	if got := s.Usage("app"); got.Bytes != 3*leastPulledBytes || got.Queries.Records != 2 {
-		t.Errorf("the bucket counts %+v", got)
+	return s
+}
+
+func (s *site) keepsAnswers(want int64) {
+	s.t.Helper()
+	s.wait(time.Second)
+	for s.NeedsSweep() {
+		s.order(Command{Op: OpSweep})
+	}
+	got := s.Usage("app").Queries.Records
+	if got != want {
+		s.t.Errorf("the bucket keeps %d answers to queries, and not %d", got, want)
 	}
 }
 
-func TestOnceTheOriginIsGoneAKeyThatHasOnlyAnswersToQueriesCanBeDeleted(t *testing.T) {
-	s := newSite(t, "https://old.example", megabyte)
-	s.order(Command{Op: OpFormat, Format: Format5})
-	s.pull(queryOf("logo.png", 1), leastPulledBytes)
-	s.delete("old.png")
-	s.purge("old.png")
-	s.pull(queryOf("old.png", 1), leastPulledBytes)
-	s.configure(object.BucketChange{Origin: new("")})
-	for name, want := range map[object.Name]object.Reason{"app/logo.png": 0, "app/old.png": 0, "app/logo": object.ConditionFailed} {
-		s.answers(s.order(Command{Op: OpPublish, Record: object.Record{Name: name, Deleted: true}, Condition: object.Condition{Present: true}}), want)
+func TestOnlyTheAnswersThatUpdateTheirKeysOutlastTheOrigin(t *testing.T) {
+	keys := []string{queryOf("a", 1), "a", queryOf("a", 2), queryOf("ab", 1)}
+	for i := range 2 * sweepSteps {
+		keys = append(keys, queryOf("b", i), queryOf("c", 1))
 	}
+	s := formerMirror(t, append(keys, "d", queryOf("d", 1))...)
+	s.keepsAnswers(2)
+	s.fetchesAgain(queryOf("a", 2), false)
+	s.fetchesAgain(queryOf("d", 1), false)
 }
 
-func TestADeletionIsNotForgottenWhileItHidesAnswersToQueries(t *testing.T) {
-	s := newSite(t, "https://old.example", megabyte)
-	s.order(Command{Op: OpFormat, Format: Format5})
-	s.pull(queryOf("logo.png", 1), leastPulledBytes)
-	s.configure(object.BucketChange{Origin: new("")})
-	s.delete("logo.png")
+func TestAnAnswerThatOutlastsItsOriginGoesWithItsKeysFile(t *testing.T) {
+	s := formerMirror(t, "a", queryOf("a", 1), "ab", queryOf("ab", 1), "c", queryOf("c", 1))
+	s.keepsAnswers(3)
+	s.put("a", 1)
+	s.keepsAnswers(2)
+	s.delete("ab")
+	s.keepsAnswers(1)
+	last, _ := s.Newest("app/c")
+	s.answers(s.order(Command{Op: OpRelease, Record: last}), 0)
+	s.keepsAnswers(0)
+}
+
+func TestAnOriginThatIsGivenBackAtOnceKeepsItsAnswers(t *testing.T) {
+	s := formerMirror(t, queryOf("a", 1))
+	s.configure(object.BucketChange{Origin: new("https://old.example")})
+	s.keepsAnswers(1)
+}
+
+func TestADeletionIsNotForgottenWhileItMayHideWhatAnOriginLeft(t *testing.T) {
+	s := formerMirror(t, "docs//logo.png", queryOf("docs/logo.png", 1))
+	s.delete("docs/logo.png")
+	s.keepsAnswers(0)
 	s.wait(49 * time.Hour)
-	if newest, _ := s.Newest("app/logo.png"); !newest.Deleted {
+	newest, _ := s.Newest("app/docs/logo.png")
+	if !newest.Deleted {
 		t.Error("the takedown has ended")
 	}
 }

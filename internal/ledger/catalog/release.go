@@ -167,6 +167,7 @@ func (s *step) link(r, previous, predecessor object.Record) {
 	s.Put(names, nameKey(r.Name, r.Version), encodeRow(r))
 	s.setEvents(&r, true, true)
 	s.noteChanged(&r)
+	s.reviewQueriesOf(&previous)
 	s.newest.forget(r.Name)
 	if r.Stored != predecessor.Stored || r.Deleted {
 		s.succeed(r, predecessor, object.Plain, object.Brotli, object.Gzip)

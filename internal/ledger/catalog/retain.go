@@ -156,15 +156,15 @@ func (w *sweep) dropRepeats(deletion *object.Record) {
 
 // forgetIfSpent drops a name whose only record is a deletion that has served its time. A name that is forgotten is the origin's
 // again, if there is one. So there a publisher's deletion stays, unless an expiry ends it along with the publisher's own versions.
+// So it does while the bucket has files that an origin left, since it may hide one that was fetched by an alias.
 func (w *sweep) forgetIfSpent(deletion *object.Record) {
 	isSpent := w.hasExpired(deletion.ElapsedMs) || w.hasPassed(deletion.ElapsedMs, forgetAfterMs)
-	if w.Policy.HasOrigin && deletion.Origin == nil {
+	u, _ := w.usageOf(w.bucket)
+	mayHide := w.Policy.HasOrigin || w.Format >= Format5 && u.PulledRecords > 0
+	if mayHide && deletion.Origin == nil {
 		isSpent = w.hasExpired(deletion.ElapsedMs) && !isWithheld(&w.View, *deletion)
 	} else if w.Policy == (policy{}) && isWithheld(&w.View, *deletion) {
 		isSpent = false // the bucket may be given an origin again, and nobody has asked for the takedown to end
-	}
-	if isSpent && w.Format >= Format5 && !w.Policy.HasOrigin && deletion.Origin == nil {
-		isSpent = !w.hasQueriesSince(deletion.Name, 0) // which it hides
 	}
 	if isSpent {
 		w.forget(deletion, deletion.Version)

@@ -157,6 +157,7 @@ func (w *sweep) run() {
 	for i := range cursors {
 		nextMs = min(nextMs, w.advance(cursors[i], &w.From[i]))
 	}
+	nextMs = min(nextMs, w.releaseLeftovers())
 	w.saveHorizon()
 	if w.RestartMs != 0 {
 		nextMs = min(nextMs, w.RestartMs)

@@ -34,81 +34,52 @@ func (q question) absentSince() object.Version {
 	if q.covers == ([3]object.Name{}) {
 		return q.queriesSince
 	}
-	return max(q.queriesSince, q.purged)
+	return max(q.queriesSince, q.purged, q.hiddenBy)
 }
 
 // openInOrder reads the record that a question is about.
 func (r *Reader) openInOrder(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
 	least := q.MinVersion
-	if least <= asked.absentSince() && !q.SawLost {
+	if least <= asked.absentSince() && !q.SawLost && !r.isWatch(&q, asked) {
 		q.MinPosition = max(q.MinPosition, least)
 		q.MinVersion = 0
 	}
 	answer, err := r.openAs(ctx, q, asked.name)
-	if err == nil && (answer.Record.Version < least || asked.isOverruled && answer.Stale && answer.Record.Origin != nil) {
-		discard(&answer)
-		return api.Answer{}, object.Refuse(object.NotNow, "this box can't reach a version of %s that is new enough; try again, or try another box", q.Name)
-	}
-	if err == nil || object.AsRefusal(err).Reason != object.NotFound {
-		return answer, err
+	if err == nil {
+		return r.inOrder(answer, asked, least)
 	}
 	absence := *object.AsRefusal(err)
+	if absence.Reason != object.NotFound {
+		return answer, err
+	}
 	absence.Version = max(absence.Version, asked.absentSince())
 	return answer, &absence
 }
 
-// openUnbacked reads without asking an origin. If the bucket once had one, a reader who may have had its answer to this query keeps that, while the key has only an older one.
-func (r *Reader) openUnbacked(ctx context.Context, q api.Query) (api.Answer, error) {
-	asked := r.unbackedQuestion(&q)
-	answer, err := r.openWithoutOrigin(ctx, q, asked)
-	if now := r.unbackedQuestion(&q); now != asked { // a box that was behind catches up only as it reads
-		discard(&answer)
-		return r.openWithoutOrigin(ctx, q, now)
+// isWatch reports whether a read waits for the version after a file that it may be given.
+func (r *Reader) isWatch(q *api.Query, asked question) bool {
+	if q.Patience == 0 || asked.isHidden() {
+		return false
 	}
-	return answer, err
+	newest, known := r.cfg.Ledger.Newest(asked.name)
+	return known && !newest.Deleted && q.MinVersion == newest.Version+1
 }
 
-// openWithoutOrigin keeps a 404 as new as any that was given while the bucket had an origin.
-func (r *Reader) openWithoutOrigin(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
-	if asked.queriesSince == 0 {
-		return r.cfg.Next.Open(ctx, q)
+// inOrder passes an answer on, unless a publisher's record covers it or it is below a least version.
+func (r *Reader) inOrder(answer api.Answer, asked question, least object.Version) (api.Answer, error) {
+	isFetched := answer.Record.Origin != nil
+	isHidden := isFetched && asked.hiddenBy != 0
+	isOverruled := isFetched && asked.isOverruled && answer.Stale
+	if !isHidden && !isOverruled && answer.Record.Version >= least {
+		return answer, nil
 	}
-	answer, err := r.openInOrder(ctx, q, asked)
-	if err == nil && asked.hiddenBy != 0 && answer.Record.Origin != nil {
-		discard(&answer)
-		asked.hiddenBy = max(asked.hiddenBy, asked.queriesSince)
-		return api.Answer{}, errHidden(q.Name, asked, &answer, err)
+	discard(&answer)
+	name := asked.name.WithoutQuery()
+	switch {
+	case isHidden && r.publishersVersion(name) == 0:
+		return api.Answer{}, errHidden(name, asked, &answer, nil)
+	case isFetched && !answer.Stale && asked.origin == "":
+		return api.Answer{}, api.ErrRerouted
 	}
-	return answer, err
-}
-
-func (r *Reader) unbackedQuestion(q *api.Query) question {
-	if q.Version != 0 || q.OnlySettings {
-		return question{name: q.Name}
-	}
-	bucket := r.cfg.Ledger.Bucket(q.Name.Bucket())
-	if bucket.QueriesSince == 0 {
-		return question{name: q.Name}
-	}
-	target := ""
-	if q.Asked.Name == q.Name {
-		target = targetOf(&bucket, q.Name.Key(), q.Asked.Path, "")
-	}
-	return question{name: r.nameLastSeen(q, &bucket), queriesSince: bucket.QueriesSince, hiddenBy: r.questionIn(&bucket, q.Name, target).hiddenBy}
-}
-
-func (r *Reader) nameLastSeen(q *api.Query, bucket *object.Bucket) object.Name {
-	seen := max(q.MinVersion, q.MinPosition)
-	if q.Asked.Name != q.Name {
-		return q.Name
-	}
-	name := q.Name.WithQuery(targetOf(bucket, q.Name.Key(), q.Asked.Path, q.Asked.Query))
-	own, _ := r.cfg.Ledger.Newest(name)
-	plain, _ := r.cfg.Ledger.Newest(q.Name)
-	// So an answer is never served without a key that is listed, and by which it can be taken down.
-	isKeyFetched := plain.Origin != nil && !plain.Deleted
-	if !isKeyFetched || min(seen, own.Version) <= plain.Version {
-		return q.Name
-	}
-	return name
+	return api.Answer{}, object.Refuse(object.NotNow, "this box can't reach a version of %s that is new enough; try again, or try another box", name)
 }

@@ -184,7 +184,7 @@ func errHidden(name object.Name, asked question, found *api.Answer, err error) e
 	return &object.Refusal{
 		Reason:  object.NotFound,
 		Detail:  string(name) + why + ", so the origin is not asked for it",
-		Version: asked.hiddenBy,
+		Version: asked.absentSince(),
 		Stale:   found.Stale || err != nil && object.AsRefusal(err).Stale,
 	}
 }

@@ -4,13 +4,26 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/harness"
 )
+
+func leastOf(a harness.Answer) []string {
+	return []string{"Tidewater-Min-Version", fmt.Sprint(a.Version())}
+}
+
+func isReroutedSince(after, before harness.Answer) error {
+	number, err := strconv.ParseUint(after.Header.Get("Tidewater-Rerouted"), 10, 64)
+	if err != nil || number <= before.Version() {
+		return fmt.Errorf("%d with %v follows version %d", after.Status, after.Header, before.Version())
+	}
+	return nil
+}
 
 func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) {
 	t.Parallel()
@@ -47,7 +60,40 @@ func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) 
 		n.Boxes[0].Delete("gone/docs/a")
 		n.command("bucket", "gone", "--origin", "")
 		n.settle()
-		harness.Must(t, box.Get("gone/docs//a").Has(http.StatusNotFound))
+		hidden := box.Get("gone/docs//a")
+		harness.Must(t, hidden.Has(http.StatusNotFound))
+		harness.Must(t, box.Get("gone/docs//a", leastOf(hidden)...).Has(http.StatusNotFound))
+	})
+	t.Run("a key with a plus, after --origin", func(t *testing.T) {
+		n.startOrigin("plus", origin)
+		status.Store(http.StatusOK)
+		harness.Must(t, box.Get("plus/a%2Bb").Has(http.StatusOK))
+		before := box.Get("plus/a+b")
+		n.command("bucket", "plus", "--origin", "")
+		n.Boxes[0].Publish("plus/a b", []byte("another file"))
+		n.settle()
+		harness.Must(t, says(box.Get("plus/a+b"), before.Body))
+		harness.Must(t, says(box.Get("plus/a+b", leastOf(before)...), before.Body))
+	})
+	t.Run("a query that has no record, after --origin", func(t *testing.T) {
+		n.startOrigin("bare", origin)
+		status.Store(http.StatusOK)
+		own := box.Get("bare/times")
+		status.Store(http.StatusNotFound)
+		n.command("purge", "bare/times")
+		n.settle()
+		before := box.Get("bare/times?stop=0")
+		n.command("bucket", "bare", "--origin", "")
+		n.settle()
+		after := box.Get("bare/times?stop=0", "Tidewater-Seen", before.Header.Get("Etag"))
+		harness.Must(t, says(after, own.Body))
+		harness.Must(t, isReroutedSince(after, before))
+		harness.Must(t, isReroutedSince(box.Get("bare/times?stop=0", leastOf(before)...), before))
+		began := time.Now()
+		watch := box.Get("bare/times", "Prefer", "wait=2", "Tidewater-Min-Version", fmt.Sprint(own.Version()+1))
+		if time.Since(began) < time.Second {
+			t.Errorf("a watch of the key is not held: %d %s", watch.Status, watch.Body)
+		}
 	})
 	t.Run("after --origin, at a site with a fallback", func(t *testing.T) {
 		n.startOrigin("shop", origin)
@@ -60,11 +106,11 @@ func TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack(t *testing.T) 
 		n.command("bucket", "shop", "--origin", "")
 		n.settle()
 		after := box.Get("page?id=1", append(browser, "If-None-Match", before.Header.Get("Etag"))...)
-		var symptom error
-		if says(after, []byte("shell")) == nil {
-			symptom = fmt.Errorf("version %d follows %d", after.Version(), before.Version())
-		}
-		knownbug.Expect(t, "fallback-takes-a-querys-reader-back-once-its-origin-goes", symptom)
+		harness.Must(t, says(after, []byte("shell")))
+		harness.Must(t, isReroutedSince(after, before))
+		byNumber := box.Get("page?id=1", append(browser, leastOf(before)...)...)
+		harness.Must(t, byNumber.Has(http.StatusServiceUnavailable))
+		harness.Must(t, isReroutedSince(byNumber, before))
 	})
 	t.Run("after a takedown and a purge", func(t *testing.T) {
 		n.startOrigin("old", origin)

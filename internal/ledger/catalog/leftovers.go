@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"math"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// Once a bucket's origin is gone, its answer to a query is kept only while it updates its key's own fetched version.
+// The sweep releases the others. It looks at all of them when the origin goes, and at a key's whenever that version is replaced or released.
+
+// leftoverPrefix begins the rows of sweeps that say where to look: a prefix of names → the key in names to go on from.
+const leftoverPrefix = "l"
+
+// reviewLeftovers has the sweep look at the answers to queries under a prefix of a bucket's names.
+func (s *step) reviewLeftovers(bucket, prefix string) {
+	if s.Format < Format5 || s.buckets.byName[bucket].Origin != "" {
+		return
+	}
+	u, _ := s.usageOf(bucket)
+	if u.Queries.Records > 0 {
+		s.Put(sweeps, leftoverPrefix+prefix, []byte(prefix))
+		s.sweepSoon(bucket)
+	}
+}
+
+// reviewQueriesOf follows a record's replacement or release.
+func (s *step) reviewQueriesOf(r *object.Record) {
+	if r.Origin != nil && !r.Name.HasQuery() {
+		s.reviewLeftovers(r.Name.Bucket(), string(r.Name)+object.QueryMark)
+	}
+}
+
+// releaseLeftovers goes as far as the steps allow, and returns the time at which to go on, or MaxInt64.
+func (w *sweep) releaseLeftovers() (nextMs int64) {
+	rows := leftoverPrefix + w.bucket + "/"
+	for {
+		var row, from string
+		w.AscendPrefix(sweeps, rows, rows, func(key string, value []byte) bool {
+			row = key
+			from = string(value)
+			return false
+		})
+		switch {
+		case row == "":
+			return math.MaxInt64
+		case w.stepsLeft <= 0:
+			return w.Time.ElapsedMs
+		}
+		w.stepsLeft--
+		from = w.releaseSomeLeftovers(row[len(leftoverPrefix):], from)
+		w.setRow(sweeps, row, []byte(from), from != "")
+	}
+}
+
+// releaseSomeLeftovers looks at a step's worth of names. It returns the key to go on from, or "" at the end.
+func (w *sweep) releaseSomeLeftovers(prefix, from string) string {
+	if w.Policy.HasOrigin { // it has been given one again
+		return ""
+	}
+	var keys []string
+	w.AscendPrefix(names, prefix, from, func(key string, _ []byte) bool {
+		keys = append(keys, key)
+		return len(keys) <= keysPerStep
+	})
+	for i, key := range keys {
+		name, _ := splitNameKey(key)
+		if i == keysPerStep || name.HasQuery() && !w.releaseIfLeftOver(name) {
+			return key
+		}
+	}
+	return ""
+}
+
+// releaseIfLeftOver reports false if the steps ran out, and it must be called again.
+func (w *sweep) releaseIfLeftOver(name object.Name) bool {
+	w.stepsLeft--
+	answer, exists := before(&w.View, name, anyVersion)
+	own, _ := before(&w.View, name.WithoutQuery(), anyVersion)
+	if !exists || answer.Updates(&own) {
+		return true
+	}
+	if !w.releaseBefore(name, answer.Version) {
+		return false
+	}
+	w.forget(&answer, w.Mark.Position)
+	return true
+}
