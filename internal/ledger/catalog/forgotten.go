@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"math"
+	"path"
+	"strconv"
+	"strings"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -9,8 +12,23 @@ import (
 
 // A name that is forgotten and published again looks new, though a download of its old bytes may be under way. To remember each
 // would grow the catalogue for ever, so a bucket's names share 4,096 rows of horizons, which have the largest size that was forgotten.
+// A live stream would soon fill those. So 4,096 more have how far each series of numbered names has been forgotten.
 
 func forgottenSizeKey(name object.Name) string { return sharedKey(name, "size") }
+
+// placeInSeries gives the row for the names that differ from one only in their last number, and that name's place among them, from 1.
+func placeInSeries(name object.Name) (key string, place int64) {
+	const (
+		digits     = "0123456789"
+		mostDigits = 18
+	)
+	stem := strings.TrimSuffix(name.Key(), path.Ext(name.Key())) // which may have a digit too, as .m4s has
+	end := strings.LastIndexAny(stem, digits) + 1
+	start := max(len(strings.TrimRight(stem[:end], digits)), end-mostDigits)
+	number, _ := strconv.ParseInt(stem[start:end], 10, 64) // zero if there is none
+	series := name.Bucket() + "/" + stem[:start] + name.Key()[end:]
+	return sharedKey(object.Name(series), "series"), number + 1
+}
 
 func sharedKey(name object.Name, kind string) string {
 	sum := object.Sum([]byte(name))
@@ -25,10 +43,14 @@ func (s *step) noteForgottenSize(r *object.Record) {
 	if r.Previous != 0 {
 		size = math.MaxInt64 // that version has gone already
 	}
-	key := forgottenSizeKey(r.Name)
+	s.keepLargest(forgottenSizeKey(r.Name), size)
+	s.keepLargest(placeInSeries(r.Name))
+}
+
+func (s *step) keepLargest(key string, value int64) {
 	largest, _ := get[int64](&s.View, horizons, key)
-	if size > largest {
-		s.Put(horizons, key, encodeRow(size))
+	if value > largest {
+		s.Put(horizons, key, encodeRow(value))
 	}
 }
 
@@ -37,6 +59,12 @@ func (c *Catalog) ForgottenSize(name object.Name) (size int64) {
 	if c.Summary().Format < Format5 && c.Forgotten(name.Bucket()) != 0 {
 		return math.MaxInt64
 	}
-	c.store.View(func(v *tables.View) { size, _ = get[int64](v, horizons, forgottenSizeKey(name)) })
+	series, place := placeInSeries(name)
+	c.store.View(func(v *tables.View) {
+		furthest, _ := get[int64](v, horizons, series)
+		if place <= furthest {
+			size, _ = get[int64](v, horizons, forgottenSizeKey(name))
+		}
+	})
 	return size
 }

@@ -29,20 +29,36 @@ func TestHowLargeAForgottenNameWasOutlastsIt(t *testing.T) {
 	}
 }
 
-func TestANewNameIsNotTakenForAnyOfManyThatWereForgotten(t *testing.T) {
+// takenForForgotten has 200 names expire, and looks for one of the next 200 that counts as forgotten.
+func takenForForgotten(t *testing.T, keyOf func(i int) string) (symptom error) {
 	s := newSiteOf(t, Format5)
 	s.configure(object.BucketChange{ExpireAfterMs: new(int64(30_000))})
 	const names = 200
 	for i := range names {
-		s.write(fmt.Sprint("old-", i), 7)
+		s.write(keyOf(i), 7)
 	}
 	s.wait(time.Minute)
-	var symptom error
 	for i := range names {
-		name := object.Name(fmt.Sprint("app/new-", i))
-		if s.ForgottenSize(name) != 0 {
-			symptom = fmt.Errorf("%s counts as forgotten", name)
+		if s.ForgottenSize(object.Name("app/"+keyOf(i))) != 7 {
+			t.Errorf("%s doesn't count as forgotten", keyOf(i))
+		}
+		if s.ForgottenSize(object.Name("app/"+keyOf(names+i))) != 0 {
+			symptom = fmt.Errorf("%s counts as forgotten", keyOf(names+i))
 		}
 	}
-	knownbug.Expect(t, "s3-range-is-refused-once-another-name-expires", symptom)
+	return symptom
+}
+
+func TestAStreamsNextNamesAreNotTakenForThoseThatWereForgotten(t *testing.T) {
+	for _, pattern := range []string{"stream0/part%d.m4s", "720p_%05d.ts", "%d/index.m3u8", "%030d"} {
+		err := takenForForgotten(t, func(i int) string { return fmt.Sprintf(pattern, i) })
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestANewNameIsNotTakenForAnyOfManyThatWereForgotten(t *testing.T) {
+	countsDown := func(i int) string { return fmt.Sprint("part", 1000-i) }
+	knownbug.Expect(t, "s3-range-is-refused-once-another-name-expires", takenForForgotten(t, countsDown))
 }
