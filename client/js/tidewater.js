@@ -417,7 +417,6 @@ function endsShort(headers, gotBytes, timings) {
   const wholeBytes = headers.get(headers.has("Content-Encoding") ? "Tidewater-Decoded-Length" : "Content-Length");
   if (wholeBytes !== null) return gotBytes !== Number(wholeBytes);
   const sentBytes = Number(headers.get("Content-Length"));
-  const longestEncodingOfNothing = 64; // gzip's 20 bytes, and a file's name
-  if (gotBytes === 0) return sentBytes > longestEncodingOfNothing; // no timing tells of an empty body
+  if (gotBytes === 0) return sentBytes > 0; // no timing tells of an empty body, so a box gives that one's length
   return timings.some((timing) => timing.decodedBodySize === gotBytes && timing.encodedBodySize > 0 && timing.encodedBodySize < sentBytes);
 }

@@ -421,10 +421,12 @@ test("in a page, a publisher's own encoding that ends short with no error is rea
   const packed = (text) => (response) => response.writeHead(200, { "Tidewater-Version": 1, "Content-Encoding": "gzip", "Content-Length": gzipSync(text).length }).end(gzipSync(text));
   const nothing = Buffer.concat(Array(4).fill(gzipSync("")));
   const padded = (response) => response.writeHead(200, { "Tidewater-Version": 1, "Content-Encoding": "gzip", "Content-Length": nothing.length }).end(nothing);
-  const only = await box(t, padded, packed("wh"), packed("whole"), packed(""));
+  const empty = (response) => packed("")(response.setHeader("Tidewater-Decoded-Length", 0));
+  const only = await box(t, padded, packed("wh"), packed("whole"), empty, packed(""), packed("small"));
   globalThis.location = new URL(only.url);
   t.after(() => delete globalThis.location);
   t.mock.method(PerformanceObserver.prototype, "takeRecords", () => [{ name: `${only.url}/b/k`, encodedBodySize: 9, decodedBodySize: 2 }]);
   assert.equal((await new Tidewater([only.url.replace("127.0.0.1", "127.1")], patient).get("b/k")).text(), "whole");
   assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "");
+  assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "small");
 });

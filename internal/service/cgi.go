@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -217,6 +218,9 @@ func (r response) write(w http.ResponseWriter, method string) {
 	length, known := r.length(method)
 	if known {
 		h.Set("Content-Length", strconv.FormatUint(length, 10))
+	}
+	if reply.EncodesNothing(h.Get("Content-Encoding"), r.body) {
+		h.Set(reply.HeaderDecodedLength, "0")
 	}
 	w.WriteHeader(r.status)
 	w.Write(r.body)

@@ -125,12 +125,24 @@ func (a *ask) describe(answer *api.Answer, status int, span object.Span, exact b
 	if answer.Encoding != object.Plain {
 		set("Content-Encoding", string(answer.Encoding))
 		set(reply.HeaderDecodedLength, strconv.FormatInt(rec.Size, 10))
+	} else if status == http.StatusOK && rec.Size <= reply.MaxEncodingOfNothing && reply.EncodesNothing(a.ownEncoding(rec), answer.First) {
+		set(reply.HeaderDecodedLength, "0")
 	}
 	set("Content-Type", rec.Type())
 	set("Content-Length", strconv.FormatInt(span.Length, 10))
 	if status == http.StatusPartialContent {
 		set("Content-Range", byterange.ContentRange(span, rec.Size))
 	}
+}
+
+// ownEncoding is the Content-Encoding that a site's rules or its publisher have given a file.
+func (a *ask) ownEncoding(rec *object.Record) string {
+	for _, header := range a.headers {
+		if header.Name == "Content-Encoding" {
+			return header.Value
+		}
+	}
+	return rec.Meta["content-encoding"]
 }
 
 // passesOn reports whether one of a publisher's headers is sent as it is. Strict-Transport-Security binds the whole

@@ -1,0 +1,55 @@
+package reply
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// MaxEncodingOfNothing is the longest body that EncodesNothing looks at: gzip's 20 bytes, and a file's name.
+const MaxEncodingOfNothing = 512
+
+// EncodesNothing reports whether a body that came compressed is surely empty once it is unpacked. Its answer then has a HeaderDecodedLength
+// of zero, since Firefox shows a page no difference between that body and any other that is cut just after its headers.
+func EncodesNothing(contentEncoding string, body []byte) bool {
+	const (
+		leastBrotliOfAByte = 5
+		zlibOfNothing      = "\x00\x00\x00\x01" // the checksum that ends it
+		gzipOfNothing      = "\x00\x00\x00\x00" // the length that ends it
+	)
+	if len(body) == 0 || len(body) > MaxEncodingOfNothing {
+		return false
+	}
+	switch strings.ToLower(contentEncoding) {
+	case "br":
+		return len(body) < leastBrotliOfAByte
+	case "deflate":
+		return bytes.HasSuffix(body, []byte(zlibOfNothing))
+	case "gzip", "x-gzip":
+		return bytes.HasSuffix(body, []byte(gzipOfNothing)) && hasOnlyEmptyMembers(body)
+	case "zstd":
+		return isOneEmptyFrame(body)
+	}
+	return false
+}
+
+func hasOnlyEmptyMembers(gzipped []byte) bool {
+	plain, err := gzip.NewReader(bytes.NewReader(gzipped))
+	if err != nil {
+		return false
+	}
+	_, err = io.ReadFull(plain, make([]byte, 1))
+	return err == io.EOF
+}
+
+func isOneEmptyFrame(body []byte) bool {
+	const blockHeaderAndChecksumBytes = 3 + 4
+	var frame zstd.Header
+	err := frame.Decode(body)
+	block := frame.FirstBlock
+	isEmpty := block.OK && block.Last && !block.Compressed && block.DecompressedSize == 0
+	return err == nil && isEmpty && len(body) <= frame.HeaderSize+blockHeaderAndChecksumBytes
+}
