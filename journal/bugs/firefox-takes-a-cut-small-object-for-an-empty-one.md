@@ -4,10 +4,10 @@
 
 **Showed.** A relay closed just after the headers.
 
-**Cause.** Up to 1,024 bytes passed for an encoding of nothing.
+**Cause.** A short body that gave no bytes passed for an encoding of nothing. Firefox shows a page no difference, even in the timing.
 
-**Fix.** Only up to 64 do. To ask the timing was tried, and refused every empty object (page-cannot-get-an-empty-compressed-object): Firefox shows a page nothing else.
+**Fix.** A box gives an encoding of nothing `Tidewater-Decoded-Length: 0`, in a service's answer too. The client takes any other for a cut.
 
-**Test.** "in a page, a publisher's own encoding that ends short with no error is read again" in `client/js`.
+**Test.** "in a page, a publisher's own encoding that ends short with no error is read again" in `client/js`, and `TestOnlyAPublishersEncodingOfNothingIsSaidToBeEmpty` in `internal/frontend/web`.
 
-**Cost.** An object of up to 64 encoded bytes can still be taken for an empty one.
+**Cost.** The client refuses an empty precompressed object if its box runs 0.2.0, or it is padded or encoded twice.

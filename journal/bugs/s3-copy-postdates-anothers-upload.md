@@ -6,7 +6,15 @@
 
 **Cause.** [Since copies are dated when they are made](s3-copy-is-backdated-so-a-poller-misses-it.md), that upload is dated after the copy, and so after the edit.
 
-**Open,** but for an edit that follows the copy by a second, since the upload is now dated no later than it must be. No date serves the rest: it would have to be before the edit for one tool, and after the later copy for the other. The old bug needed no race, so its fix stays. `rclone sync --checksum` goes by no date.
+**Open,** but for an edit that follows the copy by a second. No fix is possible for the rest. With equal sizes, `aws s3 sync` goes only by the upload's date U, and reads it from the same listing
+whether it syncs from a disk or to a mirror. The edit at E is sent only if U < E. The mirror's copy, made at C, is replaced only if C < U. Here E < C, so no U does both.
+
+| other way | why not |
+| --- | --- |
+| Date the copy earlier, at once or afterwards. | A copy is promised the date at which it is made, since pollers and pruners act on that. |
+| Refuse the copy, or the upload that it overlaps. | One abandoned upload would stop a mirror, or a mirror would fail every slow upload, with no edit at all. |
+
+`rclone sync --checksum` goes by no date.
 
 **Test.** `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` in `internal/ledger/catalog` is expected to fail.
 
