@@ -1,4 +1,4 @@
-# started-box-owes-no-new-version: for 8 s after a start, a box may serve a version that it knows to be old
+# started-box-owes-no-new-version: for 8 s after a start, a box could serve a version that it knew to be old
 
 **Found by** an independent reading of the guarantees.
 
@@ -6,9 +6,9 @@
 
 **Cause.** It was chosen [after simulated reads were held for a stuck snapshot](../audits/closing-audit.md#reads-were-held-for-a-snapshot-that-was-stuck).
 
-**Open.** No box can serve a version whose record has not reached it, so the only other answers are to wait or to refuse. Either takes away the old version, which a box must go on serving
-after a restart. And the promise of 10 s is made for a box that has been running for those 10 s.
+**Fix.** A box that a trusted one has told of the change now does what any other does: it waits for 9 s, and then answers 503. That takes no old version from a box that is cut off, since it holds only while a box in reach offers the entries.
+One that is told nothing can't know that its version is old. It serves that, marked stale, as in a cut.
 
-**Test.** `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` in `internal/read/version`, which is expected to fail.
+**Test.** `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` in `internal/read/version`.
 
-**Cost.** None.
+**Cost.** Such a read gets 503 after 9 s, where it got the old version after 5 s.

@@ -1,24 +1,26 @@
 package version
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld(t *testing.T) {
 	e := Evidence{LagSigns: LagSigns{Advertised: 2, Awake: time.Second, Opinion: object.Changed}}
-	e.Waited = Age{Wall: EvidenceLife, Listened: EvidenceLife}
-	var symptom error
-	switch step := describe(Decide(Query{Name: "b/map"}, history("p"), e)); step {
-	case "serve 1 stale":
-		symptom = errors.New("after 5 s it serves the old one, marked stale")
-	case "wait", "not now":
-	default:
-		t.Fatalf("its step is: %s", step)
+	stepAfter := func(waited time.Duration) string {
+		e.Waited = Age{Wall: waited, Listened: waited}
+		return describe(Decide(Query{Name: "b/map"}, history("p"), e))
 	}
-	knownbug.Expect(t, "started-box-owes-no-new-version", symptom)
+	if step := stepAfter(EvidenceLife); step != "wait" {
+		t.Errorf("after 5 s its step is: %s", step)
+	}
+	if step := stepAfter(ledgerWait); step != "not now" {
+		t.Errorf("after 9 s its step is: %s", step)
+	}
+	e.Advertised = 0
+	if step := stepAfter(ledgerWait); step != "serve 1 stale" {
+		t.Errorf("once it is cut off its step is: %s", step)
+	}
 }

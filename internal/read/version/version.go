@@ -20,7 +20,7 @@ const (
 	ledgerWait = VisibleIn - time.Second
 	// EvidenceLife is how long before a read a holder may have been found silent. The rest of VisibleIn is for links to recover.
 	EvidenceLife = VisibleIn / 2
-	// justWoken is VisibleIn, less what a start takes. A box that has run for less owes nobody the newest version.
+	// justWoken is VisibleIn, less what a start takes. A box that has run for less waits only briefly for entries, unless it is told that the name has changed.
 	justWoken = 8 * time.Second
 	// RejoinGrace is how long after the end of a cut a box goes on serving what it has, while it catches up. It owes no
 	// new version until VisibleIn after the heal, and the rest of that is for the heal to be noticed.
@@ -269,7 +269,7 @@ func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
 
 // late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
-	owed := !e.JustRejoined && (e.Awake > justWoken || e.Waited.Wall < EvidenceLife)
+	owed := !e.JustRejoined && (e.Awake > justWoken || e.Opinion == object.Changed || e.Waited.Wall < EvidenceLife)
 	return e.Advertised > position && owed || e.starvedOfNews()
 }
 
