@@ -19,3 +19,4 @@ None failed in the flood or the overload. The buckets had `--allow-unkept`.
 On 15 to 25 cores that other work was also using, none of seven starts had settled when it was stopped, most within a minute. The lab's links ran about 100 ms late, and about a third of a voter's segments were sent again.
 Links of 1 Gbit/s made no difference. A voter then opened 1,272 connections in 40 s, and 264 in a build with no lanes, so lanes make it worse.
 With three first dials at once in place of 32 as well, it lost its leader once and not five times. Each is one run, and neither change was kept. With the machine to itself, the start took 10 s.
+[The fix](bugs/cold-start-collapses.md) was made with 72 boxes on three cores.

@@ -139,6 +139,7 @@ func (b *box) wireNetwork() error {
 		Ledger: ledger.Config{
 			Cramped:   b.diskFull.Load,
 			Lag:       b.liveness.Lag,
+			Lateness:  b.liveness.Lateness,
 			Dir:       files.Dir,
 			Progress:  files.Progress,
 			BootDate:  files.BootDate,

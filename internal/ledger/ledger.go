@@ -87,6 +87,8 @@ type Config struct {
 	Wall func() time.Time
 	// Lag, if set, is how long work that is ready has lately waited to run.
 	Lag func() time.Duration
+	// Lateness, if set, is the same, or how long messages have lately waited on this box's links if that is more.
+	Lateness func() time.Duration
 	// Cramped, if set, reports whether the file system has less than Headroom left.
 	Cramped func() bool
 	// ShutOutOlderBuilds, if set, is called before any other box can learn from this one that the newest format has begun.
@@ -179,6 +181,7 @@ func Open(c Config) (*Ledger, error) {
 			Barrier:       l.announceOnce,
 			OnRaftMessage: func(box roster.Box) { l.follower.Hint(box, l.Position()+1) },
 			Wall:          c.Wall,
+			Lateness:      c.Lateness,
 			Log:           c.Log,
 		})
 	}

@@ -50,7 +50,7 @@ func (n *node) addReport(answer *raftpb.Message) {
 		}
 		remoteness += rtt
 	}
-	answer.Reject = n.voter.Net.Link(n.boxOf(answer.To)).Slow && !n.voter.wasLatelyUnfit()
+	answer.Reject = n.links.latest[n.boxOf(answer.To)].Slow && !n.voter.wasLatelyUnfit()
 	answer.RejectHint = uint64(remoteness)
 }
 
@@ -62,14 +62,6 @@ func (v *Voter) wasLatelyUnfit() bool {
 func (n *node) noteReport(m raftpb.Message) {
 	if m.Type == raftpb.MsgHeartbeatResp && n.leaderState != nil {
 		n.leaderState.reports[m.From] = followerReport{findsLeaderSlow: m.Reject, remoteness: time.Duration(m.RejectHint)}
-	}
-}
-
-// timeLeader keeps a follower's measure of its leader current.
-func (n *node) timeLeader(leader uint64) {
-	if time.Since(n.leaderTimed) >= replica.RenewEvery {
-		n.leaderTimed = time.Now()
-		n.voter.Net.Probe(n.boxOf(leader))
 	}
 }
 
@@ -101,7 +93,7 @@ func (n *node) isUnfitToLead() bool {
 		}
 	}
 	hasSlowDisk := n.leaderState.diskLag >= slowDiskLag && !n.awaitsDisk() // one that has hung is for waitOutStall
-	return 2*complaints > others || hasSlowDisk || n.voter.Net.Link(n.voter.Net.Self().Box).Slow
+	return 2*complaints > others || hasSlowDisk || n.links.latest[n.voter.Net.Self().Box].Slow
 }
 
 // fitHeirs lists the voters that could lead at once, and would do it well.
@@ -112,7 +104,7 @@ func (n *node) fitHeirs() []catalog.Seat {
 	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
 		isReady := !seat.Learner && time.Since(n.heard[seat.ID]) < heirSilence && matched[seat.ID]+nearlyCaughtUp >= committed
 		member, _ := n.voter.Replica.Catalog.Roster().Lookup(seat.Box) // its site-mates don't find a metered box slow
-		if seat.ID != n.disk.id && isReady && !member.Metered && !n.voter.Net.Link(seat.Box).Unfit() {
+		if seat.ID != n.disk.id && isReady && !member.Metered && !n.links.latest[seat.Box].Unfit() {
 			heirs = append(heirs, seat)
 		}
 	}
@@ -144,6 +136,7 @@ func (v *Voter) AwaitHandover(ctx context.Context) {
 	for n != nil && v.Replica.Catalog.Summary().VoterSet.Leader == v.Net.Self().Box {
 		hasHope := false
 		n.do(ctx, func() {
+			n.refreshLinks()
 			justLed := n.vacancy.since.IsZero() || time.Since(n.vacancy.since) < handoverEvery
 			hasHope = n.leaderState == nil && justLed || n.leaderState != nil && len(n.fitHeirs()) > 0
 		})

@@ -27,7 +27,7 @@ const (
 type leaderState struct {
 	term     uint64
 	began    time.Time
-	ticks    int            // Raft's, since the election
+	ticks    int            // since the election
 	reseated object.Version // the voter set that the last change of seats was proposed to
 	probes   []probe        // oldest first
 	unplaced []*proposal    // appended, at indexes not yet known
@@ -180,10 +180,12 @@ func (v *Voter) LeadsIn(term uint64) bool {
 func (n *node) proposeOwn(c catalog.Command) { _ = n.raft.Propose(wire.Encode(c)) }
 
 // leaderTick probes on election, halfway between Raft's heartbeats, and at every tick while the lease is unconfirmed.
+// While Raft's clock is slow its heartbeats are few, so probes take their place too.
 func (n *node) leaderTick() {
 	ticks := n.leaderState.ticks
 	betweenHeartbeats := ticks%heartbeatTicks == heartbeatTicks/2
-	if ticks == 0 || betweenHeartbeats || n.voter.Replica.Lease.AsOf().IsZero() {
+	forHeartbeat := ticks%heartbeatTicks == 0 && n.clock.isSlow()
+	if ticks == 0 || betweenHeartbeats || forHeartbeat || n.voter.Replica.Lease.AsOf().IsZero() {
 		n.probe()
 	}
 }

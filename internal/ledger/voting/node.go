@@ -64,7 +64,8 @@ type node struct {
 	boxes       map[uint64]roster.Box
 	heard       map[uint64]time.Time
 	ledAt       time.Time // when it last heard from a leader
-	leaderTimed time.Time // when it last probed one
+	links       linkWatch
+	clock       electionClock
 	candidacy   candidacy
 	vacancy     vacancy
 	leaderState *leaderState // nil unless it leads
@@ -111,6 +112,7 @@ func newNode(v *Voter, disk *seatDisk) (*node, error) {
 		applies:   make(chan []raftpb.Message),
 		elected:   make(chan struct{}, 1),
 		done:      make(chan struct{}),
+		links:     newLinkWatch(),
 		boxes:     map[uint64]roster.Box{},
 		heard:     map[uint64]time.Time{},
 	}
@@ -134,6 +136,7 @@ func (n *node) run(ctx context.Context) error {
 	wg.Go(func() { n.reconfigurer(ctx) })
 	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
+	wg.Go(func() { n.watchLinks(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {
 		_ = n.raft.Campaign() // it would anyway, after a timeout
@@ -207,8 +210,11 @@ func (n *node) tick() error {
 	if err := n.heedEvidence(); err != nil {
 		return err
 	}
+	n.refreshLinks()
 	if !n.awaitsOwnDisk() && !n.awaitsSlowVotes() {
-		n.raft.Tick()
+		if n.clock.advance(n.voter.Lateness()) {
+			n.raft.Tick()
+		}
 		n.standInTurn()
 	}
 	switch leader := n.leader.Load(); {
@@ -222,9 +228,8 @@ func (n *node) tick() error {
 			n.handOver(n.fitHeirs(), "this box is slow, or is stopping")
 		}
 	case leader != raft.None:
-		n.timeLeader(leader)
 		n.ledAt = n.heard[leader]
-		if time.Since(n.ledAt) > 2*electionTicks*tickEvery {
+		if time.Since(n.ledAt) > 2*electionTicks*(tickEvery+n.clock.excess) {
 			_ = n.raft.ForgetLeader() // a learner never campaigns, so it would go on believing in a dead leader
 		}
 	case time.Since(n.ledAt) > stuckAfter && n.isOutdated():
@@ -257,8 +262,8 @@ func (n *node) do(ctx context.Context, task func()) bool {
 	}
 }
 
-// receive takes a message from a trusted box.
-func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
+// receive takes a message from a trusted box. It never waits.
+func (n *node) receive(from roster.Box, body []byte) {
 	var m raftpb.Message
 	if m.Unmarshal(body) != nil {
 		return
@@ -276,7 +281,6 @@ func (n *node) receive(ctx context.Context, from roster.Box, body []byte) {
 	}
 	select {
 	case n.inbox <- inboundMessage{from, m}:
-	case <-ctx.Done():
 	default: // Raft sends again
 	}
 }
@@ -300,6 +304,7 @@ func (n *node) step(in inboundMessage) {
 		return // the answer would leave with the vote that is being saved, and depose whoever that elects
 	}
 	if in.message.Type == raftpb.MsgPreVote {
+		n.refreshLinks()
 		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
 	}
 	n.noteLateVote(in.message)

@@ -50,7 +50,7 @@ func (n *node) hasEnded(seat uint64) bool {
 	if seat == n.disk.id || box == "" {
 		return false
 	}
-	link := n.voter.Net.Link(box)
+	link := n.links.latest[box]
 	return link.Suspect && !link.Warm
 }
 

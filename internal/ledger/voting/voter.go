@@ -54,7 +54,9 @@ type Config struct {
 	OnRaftMessage func(roster.Box)
 	// Wall reads the box's wall clock.
 	Wall func() time.Time
-	Log  *slog.Logger
+	// Lateness, if set, is how long messages have lately waited for this box's processor or its links.
+	Lateness func() time.Duration
+	Log      *slog.Logger
 }
 
 // A Voter is one box's part in ordering the ledger.
@@ -84,6 +86,9 @@ type Voter struct {
 
 // Open makes a Voter, and registers its handlers.
 func Open(c Config) (*Voter, error) {
+	if c.Lateness == nil {
+		c.Lateness = func() time.Duration { return 0 }
+	}
 	v := &Voter{Config: c, opened: time.Now(), nextID: newSeatID(), sync: (*seatDisk).sync}
 	if err := v.openDisk(); err != nil {
 		return nil, err
@@ -94,13 +99,13 @@ func Open(c Config) (*Voter, error) {
 	}
 	v.vouched.Store(c.Recovered)
 	wire.Handle(c.Net, peer.KindLedgerLend, v.lend)
-	c.Net.Handle(peer.KindRaft, func(ctx context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+	// A goroutine for each message would wait its turn behind every poll and handshake that is ready to run.
+	c.Net.HandleInline(peer.KindRaft, func(from roster.Member, m peer.Message) {
 		if n := v.node.Load(); n != nil && from.Trusted {
-			n.receive(ctx, from.Box, m.Body)
+			n.receive(from.Box, m.Body)
 		} else if from.Trusted {
 			c.OnRaftMessage(from.Box)
 		}
-		return nil, nil
 	})
 	wire.Handle(c.Net, peer.KindLedgerStanding, func(_ context.Context, from roster.Member, _ struct{}) (voterStatus, error) {
 		if !from.Trusted || !c.Net.Self().Trusted {

@@ -79,6 +79,14 @@ func (d *Detector) Patience() time.Duration {
 	return patience
 }
 
+// Lateness is how long any message may now wait at this box: for a processor, or in a long queue that is not one peer's alone.
+func (d *Detector) Lateness() time.Duration {
+	if patience := d.Patience(); patience > leastPatience {
+		return max(d.Lag(), patience/queuesPerPatience)
+	}
+	return d.Lag()
+}
+
 // PatienceWith is Patience, or more for the peer whose own answers are late.
 func (d *Detector) PatienceWith(box roster.Box) time.Duration {
 	if box == d.uplink.latest() {

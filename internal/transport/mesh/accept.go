@@ -74,12 +74,13 @@ func (in pendingConns) enter() {
 	in.handshaking <- struct{}{}
 }
 
-// handshake gives back the place that enter took. If the stranger brings a ticket in place of a handshake, it returns that.
-func (in pendingConns) handshake(ctx context.Context, stranger *rationed, conn *tls.Conn) (*splice.Ticket, error) {
+// secureInbound gives back the place that enter took. If the stranger brings a ticket in place of a handshake, it returns that.
+func (m *Mesh) secureInbound(stranger *rationed, conn *tls.Conn) (*splice.Ticket, error) {
+	in := m.pending
 	defer func() { <-in.handshaking }()
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(m.life, m.allowed(handshakeTimeout))
 	defer cancel()
-	defer time.AfterFunc(handshakeGrace, func() {
+	defer time.AfterFunc(m.allowed(handshakeGrace), func() {
 		select {
 		case <-in.giveWay:
 			cancel()
@@ -136,7 +137,7 @@ func (m *Mesh) greet(socket net.Conn, summonedTo roster.Box) error {
 	wire := mux.NewWire(socket)
 	stranger := &rationed{Wire: wire, leftBytes: maxHandshakeBytes}
 	conn := tls.Server(stranger, m.serverTLS)
-	ticket, err := m.pending.handshake(m.life, stranger, conn)
+	ticket, err := m.secureInbound(stranger, conn)
 	if err != nil {
 		return err
 	}

@@ -144,8 +144,10 @@ func (m *Mesh) handshake(ctx context.Context, box roster.Box, r route, protocols
 	if m.cfg.Revoked(box) {
 		return nil, nil, errors.New("it has been revoked")
 	}
+	began := time.Now()
 	socket, how, err := m.openRoute(ctx, box, r)
 	if err != nil {
+		m.pace.noteFailure()
 		return nil, nil, err
 	}
 	wire := mux.NewWire(socket)
@@ -156,6 +158,7 @@ func (m *Mesh) handshake(ctx context.Context, box roster.Box, r route, protocols
 		socket.Close()
 		return nil, nil, fmt.Errorf("at %s: %w", cmp.Or(r.addr, string(r.home)), explain(err))
 	}
+	m.pace.noteHandshake(time.Since(began))
 	stream.passage = how
 	return wire, stream, nil
 }

@@ -154,7 +154,7 @@ func (m *Mesh) secureOutbound(ctx context.Context, wire *mux.Wire, box roster.Bo
 		return err
 	}
 	stream.Conn = tls.Client(wire, config)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowed(handshakeTimeout))
 	defer cancel()
 	return stream, stream.HandshakeContext(ctx)
 }

@@ -78,7 +78,7 @@ func (m *Mesh) beDialledBack(ctx context.Context, box, home roster.Box) (net.Con
 	if err := m.askHome(ctx, home, introduction{To: box, Ticket: ticket}); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowed(connectTimeout))
 	defer cancel()
 	socket, err := reservation.Next(ctx)
 	if err != nil {
@@ -88,7 +88,7 @@ func (m *Mesh) beDialledBack(ctx context.Context, box, home roster.Box) (net.Con
 }
 
 func (m *Mesh) askHome(ctx context.Context, home roster.Box, request introduction) error {
-	ctx, cancel := context.WithTimeout(ctx, introductionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowed(introductionTimeout))
 	defer cancel()
 	result, err := wire.Ask[summonsResult](ctx, m, home, peer.KindIntroduce, peer.Urgent, request)
 	switch {

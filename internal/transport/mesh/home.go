@@ -93,7 +93,7 @@ func (m *Mesh) summon(ctx context.Context, box roster.Box, s summons) summonsRes
 	if !usable {
 		return absent
 	}
-	ctx, cancel := context.WithTimeout(ctx, summonsTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowed(summonsTimeout))
 	defer cancel()
 	reply, err := c.Call(ctx, peer.Message{Kind: peer.KindSummon, Body: wire.Encode(s)})
 	if err != nil {
@@ -117,7 +117,7 @@ func (m *Mesh) beginSplice(asker roster.Box, ticket splice.Ticket) (abandon func
 	}
 	h.splices++
 	h.splicesOf[asker]++
-	waiting, abandon := context.WithTimeout(m.life, handshakeTimeout)
+	waiting, abandon := context.WithTimeout(m.life, m.allowed(handshakeTimeout))
 	m.workers.Go(func() {
 		defer m.endSplice(asker)
 		first, err := reservation.Next(waiting)

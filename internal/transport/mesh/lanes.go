@@ -57,14 +57,17 @@ func (c *connection) Narrow(lossy bool) {
 	if lossy {
 		per = freePerLossyLane
 	}
-	m.mu.Lock()
+	if !m.mu.TryLock() { // the connection's writer must not wait, and will ask again
+		return
+	}
 	defer m.mu.Unlock()
 	if n.opening > 0 || time.Now().Before(n.after) || m.life.Err() != nil {
 		return
 	}
-	for more := max(n.out, maxLanes/freePerLane); more > 0 && n.out*per < maxLanes-m.lanesOut; more-- {
+	for more := min(max(n.out, maxLanes/freePerLane), m.spareDialsLocked()); more > 0 && n.out*per < maxLanes-m.lanesOut; more-- {
 		n.out++
 		n.opening++
+		m.upkeep.unawaited++
 		m.lanesOut++
 		m.workers.Go(c.runLane)
 	}
@@ -75,7 +78,7 @@ func (c *connection) runLane() {
 	wire, stream, err := m.handshake(m.life, c.peer.Box, m.directRoute(c.peer.Box), laneProtocol)
 	if err == nil {
 		// Nothing is sent by the lane until the other box has agreed to read it.
-		stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
+		stop := time.AfterFunc(m.allowed(handshakeTimeout), func() { wire.Close() })
 		_, err = io.WriteString(stream, c.id)
 		if err == nil {
 			_, err = io.ReadFull(stream, make([]byte, 1))
@@ -87,6 +90,7 @@ func (c *connection) runLane() {
 	}
 	m.mu.Lock()
 	c.lanes.opening--
+	m.unawaitedDialEndedLocked(err == nil)
 	if err != nil {
 		c.lanes.after = time.Now().Add(laneBackoff)
 	}
@@ -113,7 +117,7 @@ func (c *connection) laneIdle() time.Duration {
 
 func (m *Mesh) acceptLane(wire *mux.Wire, stream *secured) error {
 	id := make([]byte, idBytes)
-	stop := time.AfterFunc(handshakeTimeout, func() { wire.Close() })
+	stop := time.AfterFunc(m.allowed(handshakeTimeout), func() { wire.Close() })
 	_, err := io.ReadFull(stream, id)
 	stop.Stop()
 	if err != nil {

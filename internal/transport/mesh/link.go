@@ -58,6 +58,9 @@ type link struct {
 	reroutedFor  roster.PackedReach
 	reroutedAt   time.Time
 
+	// sheds counts the connections between the two boxes that either has closed for want of room.
+	sheds int
+
 	planned   bool      // kept warm, needed or not
 	dialing   *dial     // nil unless one is under way
 	nextDial  time.Time // the earliest for a dial that nobody is waiting on
@@ -146,8 +149,8 @@ func (c *connection) Measured(rtt time.Duration) {
 	path := c.path()
 	c.mesh.cfg.Liveness.Answered(path, rtt)
 	c.link.alive.Answered(rtt - path.RTT)
-	if rtt-path.RTT > path.Tolerance() {
-		c.mesh.mu.Lock()
+	// The connection's reader must not wait for the lock. A box that is slow will be late again.
+	if rtt-path.RTT > path.Tolerance() && c.mesh.mu.TryLock() {
 		defer c.mesh.mu.Unlock()
 		c.mesh.doubtLocked(c.link)
 	}
@@ -169,6 +172,7 @@ func (c *connection) Leaving(crowded bool) {
 		// Unless it was crowded, the box has a newer connection that is about to arrive.
 		c.link.nextDial = time.Now().Add(patience)
 		if crowded {
+			c.link.sheds++
 			c.link.nextDial = time.Now().Add(crowdedPause)
 		}
 	}
@@ -185,12 +189,9 @@ func (m *Mesh) linkLocked(box roster.Box) *link {
 }
 
 func (m *Mesh) current(box roster.Box) *connection {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	if l := m.links[box]; l != nil {
-		return l.current
-	}
-	return nil
+	found, _ := m.currents.Load(box)
+	c, _ := found.(*connection)
+	return c
 }
 
 // connection returns the current connection to a box, and waits for one dial if there is none.
@@ -241,6 +242,8 @@ func (l *link) unreachable() error {
 
 // adopt starts a connection whose handshake is done, and makes it current unless the one it crossed with wins.
 func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
+	m.turnstile.Lock()
+	defer m.turnstile.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	isOlderBuild := stream.ConnectionState().NegotiatedProtocol == formerProtocol
@@ -314,6 +317,7 @@ func (m *Mesh) detach(c *connection) {
 // attachLocked has c take its link's new calls.
 func (m *Mesh) attachLocked(c *connection) {
 	c.link.current = c
+	m.currents.Store(c.peer.Box, c)
 	m.open++
 	if site := c.peer.Site; site != m.cfg.Self.Site {
 		m.crossings[site] = append(m.crossings[site], c)
@@ -326,6 +330,7 @@ func (m *Mesh) detachLocked(c *connection) bool {
 		return false
 	}
 	c.link.current = nil
+	m.currents.Delete(c.peer.Box)
 	m.open--
 	site := c.peer.Site
 	m.crossings[site] = slices.DeleteFunc(m.crossings[site], func(other *connection) bool { return other == c })
@@ -333,6 +338,8 @@ func (m *Mesh) detachLocked(c *connection) bool {
 }
 
 func (m *Mesh) ended(c *connection, why error) {
+	m.turnstile.Lock()
+	defer m.turnstile.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := c.link

@@ -45,6 +45,8 @@ const (
 	// A spliced connection is pinged at each tick for spliceTimingSpan, to learn its own round trip.
 	spliceTimingSpan = 4 * tick
 	settlePoll       = 50 * time.Millisecond
+	// longestSettling keeps a box whose handshakes are slow, and so few at a time, from being out of service for minutes.
+	longestSettling = 20 * time.Second
 )
 
 var errSilent = errors.New("it has stopped answering pings")
@@ -194,9 +196,11 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 // when more boxes than there is room for keep calling one, as publishers do the leader, every call would be a handshake.
 func (m *Mesh) makeRoomLocked() {
 	for m.open > maxConnections(m.cfg.WarmBoxes)+m.hosting.wards+m.trustedRoom() {
+		isFull := m.open > inUseFactor*maxConnections(m.cfg.WarmBoxes)+m.hosting.wards
 		var oldest *link
 		for _, l := range m.links {
-			if l.current != nil && !l.planned && !l.isHome && !l.isWard() && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
+			isSpare := l.current != nil && !l.planned && !l.isHome && !l.isWard() && (isFull || !l.isInUse())
+			if isSpare && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
 				oldest = l
 			}
 		}
@@ -204,21 +208,25 @@ func (m *Mesh) makeRoomLocked() {
 			return
 		}
 		c := oldest.current
-		if time.Since(oldest.used.Load()) < inUseSpan && m.open <= inUseFactor*maxConnections(m.cfg.WarmBoxes)+m.hosting.wards {
-			return
-		}
+		oldest.sheds++
 		m.detachLocked(c)
 		c.Retire(true)
 	}
 }
 
+// isInUse allows longer pauses to a connection that keeps being shed and opened again. The first may only have been a survey's.
+func (l *link) isInUse() bool {
+	idle := time.Since(l.used.Load())
+	return idle < inUseSpan || l.sheds > 1 && idle < interestSpan
+}
+
 // Settle returns once every box that is now in the roster, and should be kept warm, either is so or
-// has been found unreachable, and the round trips to their sites are known. Run must have been called.
+// has been found unreachable, and the round trips to their sites are known, or after longestSettling. Run must have been called.
 func (m *Mesh) Settle(ctx context.Context) error {
 	members := m.cfg.Roster()
 	ticker := time.NewTicker(settlePoll)
 	defer ticker.Stop()
-	for !m.settled(members) {
+	for began := time.Now(); !m.settled(members) && time.Since(began) < longestSettling; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -80,12 +80,18 @@ type Mesh struct {
 	olderShutOut atomic.Bool   // set under mu
 	hidden       atomic.Bool   // this box takes no connection from other sites
 	pending      pendingConns
+	pace         dialPace
 	reservations splice.Reservations
 	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	jobs    stack.Pool // for handlers and writers
+
+	// currents has each link's current connection, by box, so that a message on an open connection needs no lock. It changes under mu.
+	currents sync.Map
+	// turnstile is held by a connection that is beginning or ending while it waits for mu. So others wait behind one of those, however many there are.
+	turnstile sync.Mutex
 
 	mu    sync.RWMutex // also guards every link and connection
 	links map[roster.Box]*link
@@ -141,6 +147,7 @@ func New(cfg Config) *Mesh {
 		crossings: map[roster.Site][]*connection{},
 		opening:   map[roster.Site]*link{},
 		upkeep:    upkeep{credit: maxRedials},
+		pace:      dialPace{window: firstDialWindow},
 		survey:    newSurvey(),
 		pending:   newPendingConns(),
 		hosting:   hosting{splicesOf: map[roster.Box]int{}},

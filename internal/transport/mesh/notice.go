@@ -57,9 +57,12 @@ func (m *Mesh) Send(to roster.Box, msg peer.Message) {
 
 // forward sends a notice one hop on its way. With no warm way, it is held for the dial that will open one, if there may be one.
 func (m *Mesh) forward(n notice) {
-	m.mu.RLock()
-	c := m.nextHopLocked(n)
-	m.mu.RUnlock()
+	c := m.current(n.to)
+	if c == nil {
+		m.mu.RLock()
+		c = m.nextHopLocked(n)
+		m.mu.RUnlock()
+	}
 	if c != nil && c.send(n) {
 		return
 	}

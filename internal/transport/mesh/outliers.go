@@ -24,8 +24,13 @@ const (
 	farProbeBytes = 256 << 10
 	// In a site of more than usualMates, each probes an outlier that much less often.
 	usualMates = 8
-	// An ordinary box probes a trusted one of another site only every trustedProbeGap. When such a box is busy, all who follow it doubt it at once.
-	trustedProbeGap = 5 * time.Second
+	// When a trusted box is busy, all who follow it doubt it at once. So an ordinary box of another site leaves trustedGapPerBox
+	// between its probes for each box in the network, within these bounds.
+	trustedGapPerBox = 500 * time.Millisecond
+	leastTrustedGap  = 5 * time.Second
+	mostTrustedGap   = 30 * time.Second
+	// A box that is late finds all others late. So it leaves lagsPerFarProbe times its own lag between probes of another site.
+	lagsPerFarProbe = 20
 )
 
 // Straggled implements peer.Network.
@@ -81,11 +86,7 @@ func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
 	path := c.path()
-	var leastGap time.Duration
-	if path.Far && c.peer.Trusted && !m.cfg.Self.Trusted {
-		leastGap = trustedProbeGap
-	}
-	if !m.waitAbout(max(liveness.TrialGap, leastGap)) || !m.hasCaseToAnswer(c, bytes) {
+	if !m.waitAbout(max(liveness.TrialGap, c.leastProbeGap())) || !m.hasCaseToAnswer(c, bytes) {
 		return
 	}
 	var worst time.Duration
@@ -100,10 +101,28 @@ func (m *Mesh) try(c *connection, bytes int) {
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		if !ok || !m.waitAbout(max(gap, leastGap, probe.LeastGap(worst))) {
+		if !ok || !m.waitAbout(max(gap, c.leastProbeGap(), probe.LeastGap(worst))) {
 			return
 		}
 	}
+}
+
+// leastProbeGap keeps trials from adding much to the work of a box that is late for want of a processor, at either end.
+func (c *connection) leastProbeGap() time.Duration {
+	m := c.mesh
+	switch {
+	case c.isMuchFollowed():
+		boxes := time.Duration(len(m.cfg.Roster().Members()))
+		return min(max(boxes*trustedGapPerBox, leastTrustedGap), mostTrustedGap)
+	case c.isFar():
+		return min(lagsPerFarProbe*m.cfg.Liveness.Lag(), leastTrustedGap)
+	}
+	return 0
+}
+
+// isMuchFollowed reports whether this box is one of many ordinary ones that depend on the other.
+func (c *connection) isMuchFollowed() bool {
+	return c.isFar() && c.peer.Trusted && !c.mesh.cfg.Self.Trusted
 }
 
 // waitAbout keeps probes out of step with a box that runs in snatches: just after an answer, it is running.

@@ -58,7 +58,7 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 		switch {
 		case c == nil || c == subject || !l.fit() || subject.isFar() && !c.isFar():
 		case m.isSparedLocked(l.box): // a probe may carry as many bytes as a straggler was late with
-		case (c.peer.Site != subject.peer.Site) == subject.isFar():
+		case (c.peer.Site != subject.peer.Site) == subject.isFar() && !c.isMuchFollowed():
 			best = append(best, c)
 		default:
 			rest = append(rest, c)

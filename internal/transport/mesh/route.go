@@ -183,7 +183,7 @@ func (m *Mesh) openRoute(ctx context.Context, box roster.Box, r route) (net.Conn
 	if r.home != "" {
 		return m.openByHome(ctx, box, r.home)
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowed(connectTimeout))
 	defer cancel()
 	socket, err := m.cfg.Dial(ctx, r.addr)
 	return socket, passage{}, err

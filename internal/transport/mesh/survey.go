@@ -134,10 +134,11 @@ func (m *Mesh) unmeasuredLocked() []roster.Site {
 // measureLocked dials some of the sites that are still to be measured, and returns how many.
 func (m *Mesh) measureLocked(now time.Time) (begun int) {
 	s := &m.survey
+	window, _ := m.pace.read()
 	for _, site := range m.unmeasuredLocked() {
 		last := s.tried[site]
 		again := !last.at.IsZero()
-		if begun == surveysPerTick || again && now.Sub(last.at) < resurveyAfter {
+		if begun == min(window, surveysPerTick) || again && now.Sub(last.at) < resurveyAfter {
 			continue
 		}
 		box := partner(m.cfg.Self, m.roster, site)

@@ -6,9 +6,7 @@ import (
 )
 
 const (
-	// maxFirstDials bounds the dials under way to boxes that have never failed, as after a start.
-	maxFirstDials = 32
-	// maxRedials bounds those to boxes that have, and the credit that can be saved up for them.
+	// maxRedials bounds the dials under way to boxes that have failed, and the credit that can be saved up for them.
 	maxRedials = 8
 	// creditPerSuccess is what a redial earns by working. It is more than it cost, so the rate doubles with each round.
 	creditPerSuccess = 2
@@ -21,9 +19,10 @@ const (
 type upkeep struct {
 	// first and again have the links that want a dial, longest waiting first.
 	first, again []*link
-	// firstDials and redials are under way.
-	firstDials, redials int
-	credit              int
+	// unawaited counts the first dials and the lanes' that are under way, which share the dialPace's window.
+	unawaited int
+	redials   int
+	credit    int
 }
 
 func (u *upkeep) earn(credit int) { u.credit = min(u.credit+credit, maxRedials) }
@@ -68,13 +67,14 @@ func (m *Mesh) redialNowLocked(l *link) {
 // keepUpLocked begins as many of the dials that are due as there is room and credit for.
 func (m *Mesh) keepUpLocked() {
 	u := &m.upkeep
-	for u.firstDials < maxFirstDials && len(u.first) > 0 {
+	for m.spareDialsLocked() > 0 && len(u.first) > 0 {
 		if d := m.dialNextLocked(&u.first); d != nil {
-			u.firstDials++
-			d.ended = m.firstDialEndedLocked
+			u.unawaited++
+			d.ended = m.unawaitedDialEndedLocked
 		}
 	}
-	for u.redials < maxRedials && u.credit > 0 && len(u.again) > 0 {
+	window, _ := m.pace.read()
+	for u.redials < min(window, maxRedials) && u.credit > 0 && len(u.again) > 0 {
 		if d := m.dialNextLocked(&u.again); d != nil {
 			u.redials++
 			u.credit--
@@ -93,8 +93,8 @@ func (m *Mesh) dialNextLocked(queue *[]*link) *dial {
 	return m.dialLocked(l)
 }
 
-func (m *Mesh) firstDialEndedLocked(bool) {
-	m.upkeep.firstDials--
+func (m *Mesh) unawaitedDialEndedLocked(bool) {
+	m.upkeep.unawaited--
 	m.keepUpLocked()
 }
 

@@ -25,6 +25,9 @@ const (
 	finestPartsPerTrip = 16
 	// leastPieceBytes is the smallest piece worth a system call of its own.
 	leastPieceBytes = 4 << 10
+	// laneWorthBytes is the least backlog that is worth more lanes, which is about what one's handshake sends.
+	// Otherwise each ping that met a lost packet would bring four handshakes, and they more losses.
+	laneWorthBytes = 2 << 10
 )
 
 // A backlog is how much may wait in the kernel beyond a lane's congestion window, in half windows.
@@ -101,7 +104,7 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	}
 	for class := range peer.Class(classes) {
 		if c.dealLocked(shares, class, withinWindow) {
-			narrow = narrow || class != peer.Background
+			narrow = narrow || class != peer.Background && c.queue.lists[class].bytes >= laneWorthBytes
 		}
 		if class != peer.Urgent {
 			c.dealLocked(shares, class, bulkBacklog)
