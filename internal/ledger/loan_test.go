@@ -305,3 +305,26 @@ func TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans(t *testing.
 		}
 	})
 }
+
+func TestAPageThatSharesItsURLWithAnotherIsNotLent(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const late = "s3-1"
+		leader := n.at(n.status().Leader)
+		err := leader.Configure(n.Context(), "app", object.BucketChange{Hosts: &[]string{"app.example"}})
+		if err != nil {
+			n.Fatal(err)
+		}
+		n.deploy(leader, n.stage(leader, "help/index.html", 100), n.stage(leader, "news.html", 100))
+		n.seen(5*time.Second, n.publish(n.status().Leader, "maps/a"), n.all)
+		n.stickPulls(late, true)
+		time.Sleep(2 * time.Second) // for the poll that is being held
+
+		n.deploy(leader, n.stage(leader, "fares.html", 100), n.stage(leader, "help.html", 100), n.stage(leader, "news/index.html", 100))
+		for name, isLent := range map[object.Name]bool{"app/fares.html": true, "app/help/index.html": false, "app/news.html": false} {
+			loan := n.at(late).loanOf(name)
+			if (loan != nil) != isLent {
+				n.Errorf("of %s it was lent %+v", name, loan)
+			}
+		}
+	})
+}

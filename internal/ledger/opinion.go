@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
@@ -97,10 +98,12 @@ func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
 }
 
-// coveredBy is the latest write by a publisher that overrules an origin's answer for a name, or zero.
-func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) (latest object.Version) {
+// coveredBy is the latest version of another name that may answer for this one's URLs, or zero:
+// a rival page, or a publisher's write that overrules an origin's answer.
+func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) object.Version {
+	latest := l.rivalPage(bucket, name)
 	if bucket.Origin == "" {
-		return 0
+		return latest
 	}
 	for _, other := range []object.Name{name.WithoutQuery(), bucket.Canonical(name)} {
 		rec, _ := l.Newest(other)
@@ -109,6 +112,26 @@ func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) (latest obje
 		}
 	}
 	return latest
+}
+
+// rivalPage is the version of help/index.html for help.html, or the reverse, if a site has both. Which of them answers goes by
+// its release's files, and a loan tells nothing of those.
+func (l *Ledger) rivalPage(bucket *object.Bucket, name object.Name) object.Version {
+	if len(bucket.Hosts) == 0 || bucket.Release == 0 {
+		return 0
+	}
+	index := "/" + bucket.IndexKey()
+	stem, isIndex := strings.CutSuffix(string(name), index)
+	other := stem + ".html"
+	if !isIndex {
+		other = strings.TrimSuffix(stem, ".html") + index
+	}
+	own, isKnown := l.Newest(name)
+	rival, _ := l.Newest(object.Name(other))
+	if !isKnown || own.Deleted || rival.Deleted {
+		return 0
+	}
+	return rival.Version
 }
 
 // tokensOf lists the settings that say who may read a bucket, each key before its value.
@@ -164,7 +187,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	loan.Unbroken, loan.AfterRelease = l.traceBack(loan.Newest, borrower.Position)
 	bucket := l.Bucket(name.Bucket()) // last, so that a secret never goes with the setting from before it
 	if loan.Newest.Deleted && bucket.Origin != "" || l.coveredBy(&bucket, name) != 0 {
-		return nil // whether that means 404 is for the origin to say, and the borrower would go by its own record
+		return nil // the answer is for the origin or another name to give, and the borrower would go by its own records
 	}
 	loan.Private = bucket.IsPrivate(name)
 	loan.Terms = l.termsOf(bucket)
