@@ -64,7 +64,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		f := blank()
 		f.transaction = t
 		t.BeginRun()
-		refusal := t.CheckKey()
+		refusal := t.CheckKey(ctx)
 		if t.IsRetry() {
 			return attempt{files: f}, new(s.replay(ctx, c))
 		}

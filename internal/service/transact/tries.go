@@ -34,6 +34,11 @@ func (k *Key) leaseID(step int, period int64) object.ReceiptID {
 	return ReceiptOf("", fmt.Sprintf("%x step %d period %d", k.ID, step, period))
 }
 
+// endID is the receipt by which a try says that it has an outcome for its client.
+func (k *Key) endID(client *Client) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x end %q %d %d", k.ID, client.Box, client.Process, client.ID))
+}
+
 func (m *Manager) has(id object.ReceiptID) bool {
 	_, found := m.Ledger.Receipt(id)
 	return found
@@ -56,7 +61,7 @@ func (m *Manager) isSuperseded(key *Key) bool {
 }
 
 // CheckKey refuses a run for the sake of another try with its key.
-func (c *Call) CheckKey() error {
+func (c *Call) CheckKey(ctx context.Context) error {
 	if c.bucket.isSuperseded(c.key) {
 		return errSuperseded
 	}
@@ -69,13 +74,21 @@ func (c *Call) CheckKey() error {
 			return errStillRunning
 		}
 	}
-	// A try may have lain at a paused box since before the last step.
 	last, _ := c.bucket.Ledger.Receipt(c.key.stepID(c.key.step - 1))
-	client := c.caller.Client
-	if client != nil && client.Fence < last.Position {
+	if !c.isAwaitedAfter(ctx, last.Position) {
 		return errSuperseded
 	}
 	return nil
+}
+
+// isAwaitedAfter tells a retry whose box had yet to hear of a step from a try that has lain at a paused box since before it.
+// A client that is still waiting may be about to get the outcome of another try that its box made.
+func (c *Call) isAwaitedAfter(ctx context.Context, step object.Version) bool {
+	client := c.caller.Client
+	if client == nil || client.Fence >= step {
+		return true
+	}
+	return !c.bucket.has(c.key.endID(client)) && c.caller.Look(ctx, *client, step).IsWaiting
 }
 
 // leaseKey makes this the only try that may send requests.
@@ -103,17 +116,24 @@ func (c *Call) takeStep(ctx context.Context, also ...object.ReceiptID) error {
 	return object.Refuse(object.NotNow, "this box can't tell what has become of other calls with this Idempotency-Key; try again")
 }
 
+func (c *Call) takeLastStep(ctx context.Context) error {
+	if c.caller.Client == nil {
+		return c.takeStep(ctx)
+	}
+	return c.takeStep(ctx, c.key.endID(c.caller.Client))
+}
+
 // Conclude follows a call's last run, and gives its outcome. A conflict stands only once no earlier try can take effect.
 func (c *Call) Conclude(ctx context.Context, outcome error) error {
 	switch {
 	case c.key == nil || c.IsRetry():
 	case outcome != nil && object.AsRefusal(outcome).Reason == object.Conflict:
-		err := c.takeStep(ctx)
+		err := c.takeLastStep(ctx)
 		if err != nil {
 			return err
 		}
 	case c.hasLease:
-		_ = c.takeStep(ctx) // failing that, the lease lapses
+		_ = c.takeLastStep(ctx) // failing that, the lease lapses
 	}
 	return outcome
 }

@@ -46,7 +46,7 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 	for range 10 { // the key can still be used after each
 		first := beginRun(t, ledger, &Key{})
 		g, _ := first.bucket.form([]*member{newMember(t.Context(), first, Changes{Removed: []string{"s/seat"}}, nil)})
-		if len(g.members) != 1 || first.CheckKey() != nil {
+		if len(g.members) != 1 || first.CheckKey(t.Context()) != nil {
 			t.Fatal("the first try was refused")
 		}
 		onItsWay, _ := g.contents()
@@ -56,7 +56,7 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 		if _, err := ledger.Transact(t.Context(), "app", onItsWay); err == nil {
 			t.Fatal("the first try then wrote")
 		}
-		if err := first.CheckKey(); !errors.Is(err, errSuperseded) {
+		if err := first.CheckKey(t.Context()); !errors.Is(err, errSuperseded) {
 			t.Fatalf("its next run got %v", err)
 		}
 	}
@@ -69,7 +69,7 @@ func TestATryThatBeginsAfterAConflictRunsOnlyIfItCameAfterItToo(t *testing.T) {
 		late := beginRun(t, ledger, &Key{})
 		late.caller.Client = &Client{Fence: fence}
 		late.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence { return Presence{Fence: at} }
-		if err := late.CheckKey(); !errors.Is(err, want) {
+		if err := late.CheckKey(t.Context()); !errors.Is(err, want) {
 			t.Errorf("with a fence of %d it got %v", fence, err)
 		}
 	}
@@ -90,12 +90,31 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 			t.Errorf("a try that began with it got %v", err)
 		}
 		ledger.now = ledger.now.Add(leasePeriods * leasePeriod)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(); !errors.Is(err, errStillRunning) {
+		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); !errors.Is(err, errStillRunning) {
 			t.Errorf("a try that began later got %v", err)
 		}
 		end(sender, ledger)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(); err != nil {
+		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); err != nil {
 			t.Errorf("once the first %s, a try gets %v", ending, err)
+		}
+	}
+}
+
+func TestARetryRunsThoughItsBoxHadYetToHearOfTheLastTrysEnd(t *testing.T) {
+	ledger := newReceiptLedger()
+	tryFor := func(client uint64) *Call {
+		try := beginRun(t, ledger, &Key{})
+		try.caller.Client = &Client{ID: client, Fence: ledger.Position() - 1}
+		try.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence {
+			return Presence{Fence: at, IsWaiting: true}
+		}
+		return try
+	}
+	_ = tryFor(1).Conclude(t.Context(), errConflict)
+	for client, want := range map[uint64]error{1: errSuperseded, 2: nil} {
+		err := tryFor(client).CheckKey(t.Context())
+		if !errors.Is(err, want) {
+			t.Errorf("once client 1 has an outcome, a try for client %d gets %v", client, err)
 		}
 	}
 }
