@@ -14,6 +14,8 @@ type Catalog interface {
 	CaughtUp(ctx context.Context) error
 	// Regained is the part of CaughtUp that refuses while the catalogue lacks entries that the box once had.
 	Regained(ctx context.Context) error
+	// WithCatchUpTime is context.WithTimeout for a wait for entries, but does not count the time that the box's disk takes over them.
+	WithCatchUpTime(context.Context, time.Duration) (context.Context, context.CancelFunc)
 	// Now is the date, as far as possible by the voters' clocks and not this box's. Signatures expire by it.
 	Now() time.Time
 	// Latest is the latest that the date may be, if this box's own clock is wrong. Otherwise it is Now.

@@ -18,6 +18,7 @@ type Confirmer interface {
 	Hosts
 	CaughtUp(context.Context) error
 	Position() object.Version
+	WithCatchUpTime(context.Context, time.Duration) (context.Context, context.CancelFunc)
 }
 
 // Confirm returns a position that covers every write that was acknowledged before the call, once the box has reached it.
@@ -26,7 +27,7 @@ func Confirm(ctx context.Context, catalog Confirmer) (object.Version, error) {
 	if err := catalog.CaughtUp(ctx); err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	ctx, cancel := catalog.WithCatchUpTime(ctx, confirmWait)
 	defer cancel()
 	if catalog.Confirm(ctx, func() bool { return false }) != nil {
 		return 0, errUnconfirmed

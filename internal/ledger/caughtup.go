@@ -15,7 +15,7 @@ const reviewEvery = time.Second
 // entries that this box once had or could not record, or may be a second ledger. It waits a little for entries that are on their way.
 func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if l.Unfit() != nil {
-		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
+		return l.refusalOfUnfit()
 	}
 	if l.sound.Load() {
 		return nil
@@ -28,6 +28,18 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	}
 	l.sound.Store(l.Position() > 0)
 	return nil
+}
+
+func (l *Ledger) refusalOfUnfit() error {
+	if l.replica.IsSyncHung() && l.Position() >= l.owed() && !l.MayBeSecondLedger() {
+		return object.ErrSyncHangs
+	}
+	return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
+}
+
+// WithCatchUpTime is context.WithTimeout for a wait for entries, but does not count the time in which this box's disk is syncing some.
+func (l *Ledger) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
+	return l.replica.WithCatchUpTime(ctx, allowed)
 }
 
 // Regained is the part of CaughtUp that refuses while the catalogue lacks entries that this box once had.

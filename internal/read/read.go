@@ -60,6 +60,8 @@ type Catalog interface {
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
 	Await(context.Context, object.Version) error
+	// WithCatchUpTime is context.WithTimeout, but does not count the time that the box's disk takes over entries.
+	WithCatchUpTime(context.Context, time.Duration) (context.Context, context.CancelFunc)
 	// Changed returns a channel that is closed when the position next moves, or freshness is next confirmed.
 	Changed() <-chan struct{}
 	// Expedite keeps the ledger's entries from waiting for a batch, until done is called.
@@ -129,11 +131,17 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err 
 // try takes a read's steps, once.
 func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) error {
 	began := time.Now()
-	if err := r.Catalog.CaughtUp(ctx); err != nil {
-		return &setback{error: err, lacksEntries: true, position: r.Catalog.Position()}
-	}
-	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
-	if !e.Fresh {
+	var e version.Evidence
+	unfit := r.Catalog.CaughtUp(ctx)
+	switch {
+	case unfit != nil:
+		q = r.vouchedFor(ctx, *q, unfit)
+		if q == nil {
+			return &setback{error: unfit, lacksEntries: true, position: r.Catalog.Position()}
+		}
+	case r.Catalog.Fresh(ctx):
+		e.Fresh = true
+	default:
 		e.LagSigns = r.lagSigns(q, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
@@ -171,7 +179,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
 				return err
 			}
-			r.await(ctx, step.Position, step.Within)
+			r.catchUp(ctx, step, e.TimeLeft())
 		case version.Wait:
 			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
 				return err
@@ -307,6 +315,13 @@ func (r *Reader) wait(ctx context.Context, past object.Version) error {
 	return nil
 }
 
+// catchUp takes a step to await entries. A slow disk may prolong that, by no more than the read has left.
+func (r *Reader) catchUp(ctx context.Context, step version.Step, timeLeft time.Duration) {
+	ctx, cancel := r.Catalog.WithCatchUpTime(ctx, step.Within)
+	defer cancel()
+	r.await(ctx, step.Position, max(step.Within, timeLeft))
+}
+
 func (r *Reader) await(ctx context.Context, position object.Version, within time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
@@ -317,7 +332,7 @@ func (r *Reader) await(ctx context.Context, position object.Version, within time
 
 // confirm reports whether the catalogue now has the name, or is sure that it had not been published when the read began.
 func (r *Reader) confirm(ctx context.Context, name object.Name) bool {
-	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	ctx, cancel := r.Catalog.WithCatchUpTime(ctx, confirmWait)
 	defer cancel()
 	var looked object.Version
 	return r.Catalog.Confirm(ctx, func() (found bool) {

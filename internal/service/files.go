@@ -201,7 +201,7 @@ func (f *files) reaches(ctx context.Context, position object.Version) bool {
 	if position <= f.services.Catalog.Position() {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	ctx, cancel := f.services.Catalog.WithCatchUpTime(ctx, catchUpWait)
 	defer cancel()
 	return f.refusal == nil && f.services.Catalog.Await(ctx, position) == nil
 }

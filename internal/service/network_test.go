@@ -147,6 +147,10 @@ func (view) BucketAt(host string) (string, bool) {
 
 func (view) CaughtUp(context.Context) error { return nil }
 
+func (view) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, allowed)
+}
+
 func (v view) Confirm(context.Context, func() bool) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -211,6 +211,11 @@ func (b *Box) Confirm(context.Context, func() bool) error {
 // CaughtUp implements api.Catalog.
 func (*Box) CaughtUp(context.Context) error { return nil }
 
+// WithCatchUpTime implements api.Catalog.
+func (*Box) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, allowed)
+}
+
 // Regained implements api.Catalog.
 func (b *Box) Regained(context.Context) error { return b.Lost }
 

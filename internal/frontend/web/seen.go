@@ -89,7 +89,7 @@ func (fe *Frontend) awaitHost(ctx context.Context, a *ask, jar *session.Jar) {
 	const catchUpWait = 700 * time.Millisecond // leaves time to refuse within a second
 	seen := max(jar.Host(), a.taggedRouting())
 	if catalog := fe.cfg.Catalog; seen > catalog.Position() && catalog.Fresh(ctx) {
-		ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+		ctx, cancel := catalog.WithCatchUpTime(ctx, catchUpWait)
 		defer cancel()
 		_ = catalog.Confirm(ctx, func() bool { return seen <= catalog.Position() }) // the caller looks at the position
 	}

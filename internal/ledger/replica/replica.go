@@ -53,7 +53,9 @@ type Replica struct {
 	// writingSince is when the write of entries that is under way began, if one is.
 	writingSince atomic.Pointer[time.Time]
 	writingUpTo  atomic.Uint64
-	isHung       atomic.Bool
+	// wroteFor is the nanoseconds that all earlier writes took.
+	wroteFor atomic.Int64
+	isHung   atomic.Bool
 	// furthestWaiting is the furthest run that has come to Extend since one last had its turn.
 	furthestWaiting atomic.Pointer[chain.Run]
 	// Write puts entries in the log, and syncs them. It is a field so that a test can stand a slow disk in.
@@ -250,8 +252,12 @@ func (r *Replica) appendLocked(run chain.Run) error {
 }
 
 func (r *Replica) recordLocked(run chain.Run) error {
-	r.writingSince.Store(new(time.Now()))
-	defer r.writingSince.Store(nil)
+	began := time.Now()
+	r.writingSince.Store(&began)
+	defer func() {
+		r.wroteFor.Add(int64(time.Since(began)))
+		r.writingSince.Store(nil)
+	}()
 	if err := r.Write(run); err != nil {
 		return err
 	}

@@ -271,6 +271,10 @@ func (r *rig) Kept(object.Name) ([]object.Loan, error) { return nil, nil }
 
 func (r *rig) Rejoined() time.Time { return time.Time{} }
 
+func (r *rig) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, allowed)
+}
+
 func (r *rig) Advertised() object.Version { return 0 }
 
 func (r *rig) Awake() time.Duration { return time.Hour }

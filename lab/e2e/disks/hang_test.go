@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,7 +18,10 @@ import (
 
 // holdFileCalls has strace hold every read, write and sync that a box makes of any file, until it is released.
 func holdFileCalls(t *testing.T, b *harness.Box) (release func()) {
-	const calls = "fsync,fdatasync,pread64,pwrite64"
+	return holdCalls(t, b, "fsync,fdatasync,pread64,pwrite64")
+}
+
+func holdCalls(t *testing.T, b *harness.Box, calls string) (release func()) {
 	tracer := exec.Command("strace", "-f", "-o", os.DevNull, "-p", strconv.Itoa(b.PID), "-e", "trace="+calls, "-e", "inject="+calls+":delay_enter=600s")
 	err := tracer.Start()
 	if err != nil {
@@ -53,4 +57,53 @@ func TestABoxAnswersThoughMoreCallsHangThanItHasCores(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second)
 	harness.Must(t, harness.Do(http.MethodGet, hung.AdminURL+"/healthz", nil).Has(http.StatusOK))
+}
+
+// voterAndSpare gives a box that votes, and the one of six that doesn't.
+func voterAndSpare(t *testing.T, n *harness.Network) (voter, spare *harness.Box) {
+	var status struct{ Voters []string }
+	harness.Within(t, time.Minute, "five voters", func() error {
+		err := n.Boxes[0].Admin("/v1/status", &status)
+		if err == nil && len(status.Voters) != 5 {
+			return fmt.Errorf("the voters are %v", status.Voters)
+		}
+		return err
+	})
+	return n.Box(status.Voters[0]), n.Where(func(b *harness.Box) bool { return !slices.Contains(status.Voters, b.Name) })[0]
+}
+
+func TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2)
+	publisher, hung := voterAndSpare(t, n)
+	unchanged := publisher.Publish("menus/always", []byte("bread"))
+	replaced := publisher.Publish("menus/today", []byte("chowder"))
+	deleted := publisher.Publish("menus/secret", []byte("eel"))
+	harness.AwaitVisible(t, []*harness.Box{hung}, deleted, time.Now())
+
+	defer holdCalls(t, hung, "fsync,fdatasync")()
+	harness.Within(t, time.Minute, "a publish", func() error { return publisher.Put(replaced.Name, []byte("bisque")).Has(http.StatusCreated) })
+	harness.Within(t, time.Minute, "a deletion", func() error { return publisher.Delete(deleted.Name).Has(http.StatusNoContent) })
+	harness.Within(t, time.Minute, "it takes its disk for hung", func() error {
+		return hung.Get("-/list/menus/", "Authorization", "Bearer "+hung.Token).Refuses(http.StatusServiceUnavailable)
+	})
+
+	harness.Within(t, harness.VisibleIn, "it serves the unchanged name", func() error { return hung.Get(unchanged.Name).Is(unchanged) })
+	for _, name := range []string{replaced.Name, deleted.Name, "menus/unknown"} {
+		harness.Must(t, hung.Get(name).Refuses(http.StatusServiceUnavailable))
+	}
+}
+
+func TestABoxWithASlowDiskServesAClientTheVersionThatItHasJustSeenElsewhere(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 3, 2)
+	publisher, slow := voterAndSpare(t, n)
+	harness.AwaitVisible(t, []*harness.Box{slow}, publisher.Publish("menus/today", []byte("chowder")), time.Now())
+	release := sync.OnceFunc(holdCalls(t, slow, "fsync,fdatasync"))
+	defer release()
+
+	deletion := publisher.Delete("menus/today") // unlike a put, this waits for no holder's disk
+	harness.Must(t, deletion.Has(http.StatusNoContent))
+	time.AfterFunc(2*time.Second, release)
+	harness.Must(t, slow.Get("menus/today", "Tidewater-Min-Version", fmt.Sprint(deletion.Version())).Has(http.StatusNotFound))
 }
