@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/server"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/observe/console"
 	"harborline.example/tidewater/internal/observe/metrics"
 	"harborline.example/tidewater/internal/read/hls"
@@ -37,7 +36,7 @@ func (b *box) wireAccess() error {
 	b.mark = session.NetworkOf(b.credentials.NetworkID())
 	b.mark.HTTPS = b.cfg.TLSCert != ""
 	b.mark.History = b.ledger
-	b.mark.IsUpgraded = func() bool { return b.ledger.Format() >= catalog.Format5 }
+	b.mark.IsUpgraded = b.ledger.IsUpgraded
 	b.riders = certificate.New(certificate.Config{
 		Net:    b.mesh,
 		Ledger: b.ledger,

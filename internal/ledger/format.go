@@ -22,6 +22,8 @@ const (
 	surveyWait = 3 * time.Second
 	// surveyedAtOnce bounds the dials that an upgrade costs the leader.
 	surveyedAtOnce = 16
+	// laggardsKey is set from when an operator finishes an upgrade until every box has been upgraded.
+	laggardsKey = "upgrade-has-laggards"
 )
 
 // errUpgrading refuses what the boxes of an older build would not apply.
@@ -39,12 +41,28 @@ const (
 // Format says which rules entries have, as far as this box has got.
 func (l *Ledger) Format() catalog.Format { return l.catalog.Summary().Format }
 
-// FinishUpgrade begins the newest format, without waiting for every box. Those that run an older build are shut out until they are
-// upgraded. Raft would still bring the entry to an older voter, so it refuses while one has a seat, or is running and might be given one.
+// IsUpgraded reports whether no box runs an older build. One that is shut out still serves riders.
+func (l *Ledger) IsUpgraded() bool {
+	if l.Format() < catalog.NewestFormat {
+		return false
+	}
+	_, hasLaggards := l.Setting(laggardsKey)
+	return !hasLaggards
+}
+
+// FinishUpgrade begins the newest format, without waiting for every box. Those that run an older build are shut out until they are upgraded.
 func (l *Ledger) FinishUpgrade(ctx context.Context) error {
 	if l.Format() >= catalog.NewestFormat {
 		return nil
 	}
+	if err := l.Set(ctx, laggardsKey, []byte("1")); err != nil {
+		return err
+	}
+	return l.beginNewestFormat(ctx)
+}
+
+// beginNewestFormat refuses while an older voter has a seat, or is running and might be given one. Raft would still bring it the entry.
+func (l *Ledger) beginNewestFormat(ctx context.Context) error {
 	trusted := slices.DeleteFunc(slices.Clone(l.Roster().Members()), func(m roster.Member) bool { return !m.Trusted })
 	for i, b := range l.survey(ctx, trusted) {
 		box := trusted[i].Box
@@ -79,20 +97,25 @@ func (c Config) leaveOlderBuilds() error {
 // No earlier answer counts, since a box may have gone back.
 func (l *Ledger) watchUpgrade(ctx context.Context) {
 	var laggard roster.Box
-	for l.config.Self.Trusted && l.Format() < catalog.NewestFormat && sleep.Tick(ctx, surveyEvery) {
+	for l.config.Self.Trusted && !l.IsUpgraded() && sleep.Tick(ctx, surveyEvery) {
 		if l.catalog.Summary().VoterSet.Leader != l.config.Self.Box {
 			continue
 		}
+		hasBegun := l.Format() >= catalog.NewestFormat
 		laggard = l.findLaggard(ctx, laggard)
-		if laggard == "" {
-			_ = l.FinishUpgrade(ctx) // the next survey tries again
+		switch {
+		case laggard != "":
+		case !hasBegun:
+			_ = l.beginNewestFormat(ctx) // the next survey tries again
+		case !l.IsUpgraded():
+			_ = l.Set(ctx, laggardsKey, nil) // likewise
 		}
 	}
 }
 
 // findLaggard gives a box that the upgrade must wait for, if there is any. It asks the last such box first, so waiting costs little.
 func (l *Ledger) findLaggard(ctx context.Context, last roster.Box) roster.Box {
-	lags := func(b build) bool { return b == olderBuild || b == silentBuild && l.isRolling() }
+	lags := func(b build) bool { return b == olderBuild || b == silentBuild && l.Format() >= catalog.NewestFormat-1 }
 	if _, isMember := l.Roster().Lookup(last); isMember && lags(l.askBuild(ctx, last)) {
 		return last
 	}

@@ -27,16 +27,20 @@ func (c *call) idempotencyKey() *transact.Key {
 	if key == "" {
 		return nil
 	}
-	uri, query, _ := strings.Cut(c.variable("REQUEST_URI"), "?")
+	asSent := c.variable("REQUEST_URI")
+	uri, query, _ := strings.Cut(asSent, "?")
 	if rest := private.WithoutLink(query); rest != "" {
 		uri += "?" + rest
 	}
 	body := object.Sum(c.Stdin)
-	request := body[:]
-	for _, part := range []string{c.variable("REQUEST_METHOD"), uri, c.variable("HTTP_AUTHORIZATION"), c.variable("HTTP_COOKIE")} {
-		request = append(append(request, part...), 0)
+	hashWith := func(uri string) object.Hash {
+		request := body[:]
+		for _, part := range []string{c.variable("REQUEST_METHOD"), uri, c.variable("HTTP_AUTHORIZATION"), c.variable("HTTP_COOKIE")} {
+			request = append(append(request, part...), 0)
+		}
+		return object.Sum(request)
 	}
-	return &transact.Key{ID: transact.ReceiptOf(c.Name, key), Request: object.Sum(request)}
+	return &transact.Key{ID: transact.ReceiptOf(c.Name, key), Request: hashWith(uri), WithLink: hashWith(asSent)}
 }
 
 // isRetry reports whether this box knows that a call with the same key has taken effect, whatever has become of the service and its bucket since.

@@ -18,6 +18,8 @@ type Key struct {
 	ID object.ReceiptID
 	// Request is a hash of what was asked, and by whom, so that the key is of no use for anything else.
 	Request object.Hash
+	// WithLink is Request as format 4 saved it, with the URL's signature.
+	WithLink object.Hash
 	// step is the one that this try needs.
 	step int
 }
@@ -98,7 +100,7 @@ func (m *Manager) Replay(ctx context.Context, bucket string, key *Key) (answer [
 		return nil, 0, object.Refuse(object.NotNow, "a call with this Idempotency-Key has taken effect, but its answer can't be read now: %v", err)
 	}
 	for _, kept := range answers {
-		if kept.ID == key.ID && kept.Asked == key.Request {
+		if kept.ID == key.ID && (kept.Asked == key.Request || kept.Asked == key.WithLink) {
 			return kept.Stdout, receipt.Position, b.Ledger.Save(ctx, receipt.Position)
 		}
 	}
