@@ -125,6 +125,8 @@ type read struct {
 
 	info      Info  // of the version being read
 	doneBytes int64 // once above zero, only that version will do
+	// isResumeRefused is set once a box has answered that it can't give the rest now.
+	isResumeRefused bool
 	// deletion is the last stale one that a box has told of, and deleted is its name.
 	deletion sighting
 	deleted  string
@@ -142,6 +144,13 @@ func (r *read) run(ctx context.Context) error {
 	}
 	for range rounds {
 		err := r.client.failOver(ctx, boxes, r.attempt)
+		if err != nil && !final(err) && ctx.Err() == nil && r.isResumeRefused {
+			// That box may have another version that will do.
+			if err := r.startAgain(nil); err != nil {
+				return err
+			}
+			err = r.client.failOver(ctx, boxes, r.attempt)
+		}
 		// A stale deletion has waited for the other boxes' answers, and a concurrent read may have passed it meanwhile.
 		isStaleDeletion := errors.Is(err, ErrStale) && isDenial(err)
 		if !isStaleDeletion || r.client.note(r.deleted, r.deletion) {
@@ -181,6 +190,7 @@ func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
 		r.deletion = sightingOf(resp)
 		return err
 	case err != nil:
+		r.isResumeRefused = resuming && r.opts.Version == 0
 		return err
 	case resuming && (name != r.name || !r.isRemainder(resp)):
 		return r.startAgain(errors.New("the box did not resume where it was asked to"))
@@ -292,6 +302,7 @@ func (r *read) receive(body io.Reader, alive func()) error {
 
 func (r *read) startAgain(why error) error {
 	r.doneBytes = 0
+	r.isResumeRefused = false
 	if err := r.empty(); err != nil {
 		return localError{err}
 	}

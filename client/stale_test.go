@@ -384,3 +384,24 @@ func TestAServiceThatTakesAFilesPathIsReadWhateverTagsItGives(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadThatNoBoxCanResumeTakesTheVersionInReach(t *testing.T) {
+	var requests atomic.Int32
+	rider := patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case requests.Add(1) == 1:
+			w.Header().Set("Etag", `"27-clip"`)
+			w.Header().Set(headerVersion, "27")
+			w.Header().Set("Content-Length", "4")
+			fmt.Fprint(w, "cl")
+		case r.Header.Get("Range") != "":
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			w.Header().Set(headerVersion, "20")
+			fmt.Fprint(w, "older")
+		}
+	}))
+	if got, info, err := rider.Get(t.Context(), "clip", ReadOptions{}); string(got) != "older" || info.Version != 20 {
+		t.Errorf("got %q, version %d, and %v", got, info.Version, err)
+	}
+}

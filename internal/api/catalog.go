@@ -30,6 +30,8 @@ type Catalog interface {
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.
 	AwaitFresh(ctx context.Context) bool
+	// IsUnconfirmed reports whether a recovery, which no operator has confirmed, may have given up what followed a position.
+	IsUnconfirmed(object.Version) bool
 	// Position is how far the box has got in the ledger.
 	Position() object.Version
 	// Bucket is a bucket's settings. It is cheap enough for every read.

@@ -196,6 +196,9 @@ func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion
 	return found, nil
 }
 
+// noteDoubt follows a look at the catalogue itself, which no reader has marked. Any name may lack what a recovery gave up.
+func (f *files) noteDoubt() { f.stale = f.stale || f.services.Catalog.IsUnconfirmed(1) }
+
 // reaches reports whether the box has got to a position, or does in a moment. A call that is to be refused anyway doesn't wait.
 func (f *files) reaches(ctx context.Context, position object.Version) bool {
 	if position <= f.services.Catalog.Position() {
@@ -219,6 +222,7 @@ func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAn
 		f.refusal = object.Refuse(object.NotNow, "the service lists a folder, and this box has not yet heard of all that its client has seen")
 		return guest.FileAnswer{Failed: true}
 	}
+	f.noteDoubt()
 	var entries []string
 	exists := false
 	isFile := map[string]bool{}

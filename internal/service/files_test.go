@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/transact"
 )
@@ -13,8 +14,11 @@ import (
 // A sortedCatalog has these records, in order of name.
 type sortedCatalog struct {
 	Catalog
-	records []object.Record
+	records   []object.Record
+	isInDoubt bool
 }
+
+func (c sortedCatalog) IsUnconfirmed(object.Version) bool { return c.isInDoubt }
 
 func (sortedCatalog) Position() object.Version { return 1 }
 
@@ -49,5 +53,39 @@ func TestTheNamesInSubfoldersDoNotUseUpAListing(t *testing.T) {
 	const folders = 300
 	if answer := filesOf(folders, listPage).list(t.Context(), "app/", transact.MaxListed); len(answer.Entries) != folders {
 		t.Errorf("got %d entries", len(answer.Entries))
+	}
+}
+
+// An emptyLedger has no names, and every key is writable.
+type emptyLedger struct{ transact.Ledger }
+
+func (emptyLedger) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
+func (emptyLedger) Forgotten(object.Name) object.Version     { return 0 }
+func (emptyLedger) Position() object.Version                 { return 1 }
+func (emptyLedger) Format() catalog.Format                   { return catalog.Format5 }
+
+func TestACallThatLooksAtItsStateOrAFolderIsStaleUntilARecoveryIsConfirmed(t *testing.T) {
+	looks := map[string]func(*files){
+		"a folder": func(f *files) { f.list(t.Context(), "app/", 1) },
+		"its state": func(f *files) {
+			var err error
+			f.transaction, err = transact.New(transact.Config{Ledger: emptyLedger{}}).Begin(t.Context(), "app", nil, transact.Caller{}, true)
+			if err == nil {
+				f.transaction.BeginRun()
+				_, err = f.look(t.Context(), "s/seats", 0)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		},
+	}
+	for what, look := range looks {
+		for _, isInDoubt := range []bool{false, true} {
+			f := &files{services: &Services{Config: Config{Catalog: sortedCatalog{isInDoubt: isInDoubt}}}, bucket: "app"}
+			look(f)
+			if f.stale != isInDoubt {
+				t.Errorf("after a look at %s the mark is %v, and the doubt %v", what, f.stale, isInDoubt)
+			}
+		}
 	}
 }

@@ -145,6 +145,8 @@ func (view) BucketAt(host string) (string, bool) {
 	return bucket, true
 }
 
+func (view) IsUnconfirmed(object.Version) bool { return false }
+
 func (view) CaughtUp(context.Context) error { return nil }
 
 func (view) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {

@@ -62,6 +62,8 @@ type Catalog interface {
 	// PrivateChanges gives the positions at which a bucket last made other names private, and at which any of its names last changed.
 	PrivateChanges(bucket string) (closed, changed object.Version)
 	Receipt(object.ReceiptID) (object.Receipt, bool)
+	// IsUnconfirmed reports whether a recovery, which no operator has confirmed, may have given up what followed a position.
+	IsUnconfirmed(object.Version) bool
 	// At finds one of a name's unreleased versions.
 	At(object.Name, object.Version) (object.Record, bool)
 	// List gives the newest record of each name, deletions included, in order of name.

@@ -57,6 +57,7 @@ func (f *files) look(ctx context.Context, key string, aspect object.Aspect) (tra
 		return found, transact.ErrListedTooMany
 	}
 	f.noteWritable(found.Newest)
+	f.noteDoubt()
 	return found, err
 }
 

@@ -34,6 +34,8 @@ type Box struct {
 	Lag time.Duration
 	// Horizon is what Forgotten gives for every name.
 	Horizon object.Version
+	// IsInDoubt is what IsUnconfirmed gives for every position.
+	IsInDoubt atomic.Bool
 	// ForgottenSizes are what ForgottenSize gives.
 	ForgottenSizes map[object.Name]int64
 
@@ -190,6 +192,9 @@ func (b *Box) lastLocked(match func(*object.Record) bool) (object.Record, bool) 
 
 // Forgotten implements api.Catalog.
 func (b *Box) Forgotten(object.Name) object.Version { return b.Horizon }
+
+// IsUnconfirmed implements api.Catalog.
+func (b *Box) IsUnconfirmed(object.Version) bool { return b.IsInDoubt.Load() }
 
 // ForgottenSize implements api.Catalog.
 func (b *Box) ForgottenSize(name object.Name) int64 { return b.ForgottenSizes[name] }

@@ -16,6 +16,8 @@ import (
 // applyRule is for a rule that holds whether or not its path has a file.
 func (fe *Frontend) applyRule(ctx context.Context, a *ask, l *lookup) (err error) {
 	l.answer.Stale, err = fe.awaitRules(ctx, l.query, l.jar)
+	catalog := fe.cfg.Catalog
+	l.answer.Stale = l.answer.Stale || catalog.IsUnconfirmed(catalog.Bucket(l.query.Name.Bucket()).Release)
 	if err != nil || a.target.Kind == site.Redirect {
 		return err
 	}
