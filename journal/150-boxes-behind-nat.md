@@ -12,7 +12,7 @@ one missing name 3,000 times a second. In another 30 s, a box behind 12.5 Mbit/s
 **The lab found no promise broken.** Of 265,643 reads, 2,783 failed at sites with no running box, 2 with no copy in reach, and 12 with both, which were not traced.
 None failed in the flood or the overload. The buckets had `--allow-unkept`.
 
-**The overloaded publisher did badly.** It acknowledged 13, where its link has room for 60 or more. It refused 662, and 75 had no answer in 30 s. That was not traced.
+**The overloaded publisher did badly.** It acknowledged 13, where its link has room for 60 or more. It refused 662, and 75 had no answer in 30 s. That was [traced and mended among 22 boxes](bugs/overload-waits-in-two-lines.md).
 
 ## The start collapses on shared cores
 

@@ -220,6 +220,8 @@ type Upload struct {
 	Permit func() error
 	// Patience is how much longer than usual the saved bytes are kept for their commit, since Permit may wait that long.
 	Patience time.Duration
+	// Waited is how long the upload stood in line before its body could be read.
+	Waited time.Duration
 }
 
 // ErrRerouted refuses a read whose least version can only be met by the position at which its bucket's origin was taken away.

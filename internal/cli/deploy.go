@@ -87,6 +87,8 @@ type deployment struct {
 	listed     listing // before any file was read
 	http       *http.Client
 	preferred  atomic.Int64 // the box that last answered
+	// taken counts the requests that have succeeded.
+	taken atomic.Int64
 	// inDoubt is set once a box may have had an offer, and has not said what became of it. Only a release ends that doubt.
 	inDoubt atomic.Bool
 	// stopsInDoubt is for a request that is not safe to repeat.
@@ -133,6 +135,9 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 			return d.giveUp(ctx, err)
 		}
 		missing, err := d.offer(ctx, "deploy", manifest)
+		if err != nil && !d.inDoubt.Load() && !isTransient(err) {
+			d.discard(ctx)
+		}
 		if err != nil || len(missing) == 0 {
 			return err
 		}

@@ -21,7 +21,8 @@ const (
 	// A request has requestTime, which outlasts a box's own limits, and more for a body at slowestBytesPerS.
 	requestTime      = 45 * time.Second
 	slowestBytesPerS = 50 << 10
-	// A request that is safe to repeat is repeated for retryTime, which covers an election.
+	// A request that is safe to repeat is repeated for retryTime, which covers an election. That begins again
+	// whenever another succeeds, since a box behind a thin link takes only a few at a time.
 	retryTime  = 20 * time.Second
 	retryPause = 500 * time.Millisecond
 )
@@ -31,6 +32,7 @@ const (
 func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
 	header.Set("Authorization", "Bearer "+d.token)
 	began := time.Now()
+	othersTaken := d.taken.Load()
 	refusedAll := true // so far, no box has even taken a connection
 	for {
 		var err error
@@ -44,11 +46,18 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 			if method == http.MethodPost && mayHaveActed(sends.Load(), err) {
 				d.inDoubt.Store(true)
 			}
+			if err == nil {
+				d.taken.Add(1)
+			}
 			if !isTransient(err) || d.stopsInDoubt && d.inDoubt.Load() {
 				d.preferred.Store(int64(box))
 				return err
 			}
 			refusedAll = refusedAll && unreachable(err) && sends.Load() == 0
+		}
+		if d.taken.Load() != othersTaken {
+			othersTaken = d.taken.Load()
+			began = time.Now()
 		}
 		if refusedAll || time.Since(began) > retryTime || !sleep.For(ctx, retryPause) {
 			if !refusedAll {

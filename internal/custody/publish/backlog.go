@@ -20,8 +20,12 @@ const (
 	// Unless it has been behind within behindFor, it may have burstBytes in any case, since an idle link has shown nothing.
 	behindFor  = 30 * time.Second
 	burstBytes = 2 * mostWeight
+	// Uploads that are not streams begin with probeBytes, and get more as those show the link's rate.
+	probeBytes = burstBytes / 4
 	// An upload waits for queueTime at most to begin.
 	queueTime = 20 * time.Second
+	// A line that has stood for fullAfter shows the link's rate. More under way would then only lose packets, so only that long of its work is.
+	fullAfter = 2 * time.Second
 	// An upload's weight is the bytes that it may have on their way at once. Each holder gets sealBytes besides the body.
 	sealBytes  = 1 << 10
 	mostWeight = windowChunks * object.ChunkBytes
@@ -36,22 +40,46 @@ var errBehind = object.Refuse(object.NotNow, "this box is sent publishes faster 
 type backlog struct {
 	mu      sync.Mutex
 	classes [weightClasses]weightClass
-	// carriedBytes is about what the link carried in the backlogTime before carriedAt.
-	carriedBytes        float64
-	carriedAt, behindAt time.Time
+	// carried has the bytes that have reached their holders.
+	carried  decayingSum
+	behindAt time.Time
 }
+
+// A decayingSum is about what was added to it in the last backlogTime.
+type decayingSum struct {
+	sum float64
+	at  time.Time
+}
+
+func decay(since time.Time) float64 {
+	return math.Exp(-time.Since(since).Seconds() / backlogTime.Seconds())
+}
+
+func (d *decayingSum) get() float64 { return d.sum * decay(d.at) }
+
+func (d *decayingSum) add(more float64) { *d = decayingSum{sum: d.get() + more, at: time.Now()} }
 
 // A weightClass has the uploads of like weight: those that are sending, and those that wait to, oldest first.
 type weightClass struct {
 	sending, sendingBytes int64
 	waiting               []*waiter
+	// lineSince is when the line began. It stands until nobody waits, and none has been refused for fullAfter.
+	lineSince, refusedAt time.Time
+	// carriedBefore is what the link had carried by lineSince.
+	carriedBefore decayingSum
+	// onDisk is how long the holders' disks have lately taken over a call of this class.
+	onDisk time.Duration
 	// promptAt is when a call of this size to another site last ended promptly.
 	promptAt time.Time
 }
 
 type waiter struct {
-	weight   int64
-	admitted chan struct{}
+	weight int64
+	// linkBytes is as much of that as is sure to cross the link: a chain sends a body only once.
+	linkBytes int64
+	arrived   time.Time
+	// verdict gets nil when it may begin, or its refusal.
+	verdict chan error
 }
 
 // weightOf takes a negative size for one that is not known.
@@ -64,24 +92,25 @@ func weightOf(size int64) int64 {
 
 func (b *backlog) classOf(weight int64) *weightClass { return &b.classes[bits.Len64(uint64(weight))] }
 
-// enter returns nil when an upload may begin to send. It refuses at once if that would clearly be too long.
-func (b *backlog) enter(ctx context.Context, weight int64) error {
-	w := &waiter{weight: weight, admitted: make(chan struct{})}
+// enter returns nil when an upload may begin to send. It refuses as soon as that would clearly be too long after its arrival at the box.
+func (b *backlog) enter(ctx context.Context, size int64, arrived time.Time) error {
+	weight := weightOf(size)
+	w := &waiter{weight: weight, linkBytes: weight, arrived: arrived, verdict: make(chan error, 1)}
+	if size >= chainBytes {
+		w.linkBytes = min(size, weight)
+	}
 	class := b.classOf(weight)
 	b.mu.Lock()
-	queuedBytes := int64(len(class.waiting)) * weight
-	isHopeless := b.isBehindLocked() && queuedBytes > b.allowanceLocked()*int64(queueTime/backlogTime)
-	if !isHopeless {
-		class.waiting = append(class.waiting, w)
-		b.admitLocked()
+	if len(class.waiting) == 0 && time.Since(class.refusedAt) >= fullAfter {
+		class.lineSince = time.Now()
+		class.carriedBefore = b.carried
 	}
+	class.waiting = append(class.waiting, w)
+	b.admitLocked()
 	b.mu.Unlock()
-	if isHopeless {
-		return errBehind
-	}
 	select {
-	case <-w.admitted:
-		return nil
+	case err := <-w.verdict:
+		return err
 	case <-ctx.Done():
 	case <-time.After(queueTime):
 	}
@@ -89,7 +118,7 @@ func (b *backlog) enter(ctx context.Context, weight int64) error {
 	defer b.mu.Unlock()
 	place := slices.Index(class.waiting, w)
 	if place < 0 {
-		return nil
+		return <-w.verdict
 	}
 	class.waiting = slices.Delete(class.waiting, place, place+1)
 	return errBehind
@@ -128,20 +157,24 @@ func (c *weightClass) add(uploads, weight int64) {
 	c.sendingBytes += uploads * weight
 }
 
-// noteCarried hears of each piece that has reached its holder. began leaves out the time that the holder's disk took.
+// noteCarried hears of each piece that has reached its holder, and how long that one's disk took.
 // A full link delays every call that leaves the site. So if a like one was prompt meanwhile, a slow call is its holder's fault.
-func (b *backlog) noteCarried(bytes int, began time.Time, leftSite bool) {
+func (l *load) noteCarried(bytes int, began time.Time, onDisk time.Duration, leftSite bool) {
+	const averagedCalls = 16
+	b := l.backlog
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.carriedBytes = b.latelyCarriedLocked() + float64(bytes+sealBytes)
-	b.carriedAt = time.Now()
-	took := b.carriedAt.Sub(began)
+	b.carried.add(float64(bytes + sealBytes))
+	own := b.classOf(l.weight)
+	own.onDisk += (onDisk - own.onDisk) / averagedCalls
+	began = began.Add(onDisk)
+	took := time.Since(began)
 	like := b.classOf(min(int64(bytes), mostWeight))
 	if leftSite && took < promptTime {
-		like.promptAt = b.carriedAt
+		like.promptAt = time.Now()
 	}
 	if took > backlogTime && like.promptAt.Before(began.Add(-promptTime)) {
-		b.behindAt = b.carriedAt
+		b.behindAt = time.Now()
 	}
 	b.admitLocked()
 }
@@ -151,10 +184,36 @@ func (b *backlog) admitLocked() {
 		class := &b.classes[i]
 		for len(class.waiting) > 0 && (class.sending == 0 || b.fitsLocked(class.waiting[0].weight)) {
 			class.add(1, class.waiting[0].weight)
-			close(class.waiting[0].admitted)
+			class.waiting[0].verdict <- nil
 			class.waiting = class.waiting[1:]
 		}
+		if len(class.waiting) > 0 && time.Since(class.lineSince) >= backlogTime {
+			b.refuseLateLocked(class)
+		}
 	}
+}
+
+// refuseLateLocked refuses those that the link would not come to within queueTime of their arrival.
+// That frees their memory, so the uploads that wait for it at the box's gate come here, and are answered too.
+func (b *backlog) refuseLateLocked(class *weightClass) {
+	bytesPerS := b.rateLocked(class)
+	ahead := class.sendingBytes
+	class.waiting = slices.DeleteFunc(class.waiting, func(w *waiter) bool {
+		left := queueTime - time.Since(w.arrived)
+		if float64(ahead) <= bytesPerS*left.Seconds() {
+			ahead += w.linkBytes
+			return false
+		}
+		w.verdict <- errBehind
+		class.refusedAt = time.Now()
+		return true
+	})
+}
+
+// rateLocked is the bytes a second that the link has carried while a class's line has stood.
+func (b *backlog) rateLocked(class *weightClass) float64 {
+	seconds := backlogTime.Seconds() * (1 - decay(class.lineSince))
+	return max(0, b.carried.get()-class.carriedBefore.get()) / max(seconds, time.Millisecond.Seconds())
 }
 
 // fitsLocked reports whether one more upload would end in time. They share the link, so none delays it by more than its own weight.
@@ -163,18 +222,22 @@ func (b *backlog) fitsLocked(weight int64) bool {
 	for i := range b.classes {
 		bytes += min(b.classes[i].sendingBytes, b.classes[i].sending*weight)
 	}
-	return bytes <= b.allowanceLocked()
+	return bytes <= b.allowanceLocked(weight)
 }
 
-func (b *backlog) allowanceLocked() int64 {
-	if b.isBehindLocked() {
-		return int64(b.latelyCarriedLocked())
+// allowanceLocked is not cut for streams: one may last far longer than another can wait.
+func (b *backlog) allowanceLocked(weight int64) int64 {
+	bytes := b.carried.get()
+	if time.Since(b.behindAt) >= behindFor {
+		bytes = max(bytes, burstBytes)
 	}
-	return max(burstBytes, int64(b.latelyCarriedLocked()))
-}
-
-func (b *backlog) isBehindLocked() bool { return time.Since(b.behindAt) < behindFor }
-
-func (b *backlog) latelyCarriedLocked() float64 {
-	return b.carriedBytes * math.Exp(-time.Since(b.carriedAt).Seconds()/backlogTime.Seconds())
+	if weight == mostWeight {
+		return int64(bytes)
+	}
+	class := b.classOf(weight)
+	shown := b.rateLocked(class) * (fullAfter + class.onDisk).Seconds()
+	if time.Since(class.lineSince) < fullAfter {
+		shown = max(shown, probeBytes, b.carried.get()*fullAfter.Seconds()/backlogTime.Seconds())
+	}
+	return int64(min(bytes, shown))
 }

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -212,4 +213,50 @@ func TestUploadsThatOnlyWaitForSyncsHoldNoOthersUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// overloadThroughGate sends 750 uploads in 30 s, of which the link has time for 60. As at a box, only so many are let in at once, and the rest wait.
+func overloadThroughGate(t *testing.T, places int) (saved, late int64) {
+	const size, perSecond, seconds = 80_000, 25, 30
+	var f fates
+	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
+		gate := make(chan struct{}, places)
+		for range perSecond * seconds {
+			p.clients.Go(func() {
+				began := time.Now()
+				gate <- struct{}{}
+				defer func() { <-gate }()
+				upload := api.Upload{Name: "venue/menu", Size: size, Body: bytes.NewReader(make([]byte, size)), Waited: time.Since(began)}
+				_, err := p.Publish(context.Background(), upload)
+				if time.Since(began) > 25*time.Second {
+					f.wasted.Add(1)
+				} else if err == nil {
+					f.saved.Add(1)
+				}
+			})
+			time.Sleep(time.Second / perSecond)
+		}
+		p.clients.Wait()
+	})
+	return f.saved.Load(), f.wasted.Load()
+}
+
+func TestAnOverloadedPublisherAnswersInTimeThoseWhoWaitAtItsGate(t *testing.T) {
+	t.Parallel()
+	for _, places := range []int{30, 60} {
+		saved, late := overloadThroughGate(t, places)
+		if saved < 60 || late > 0 {
+			t.Errorf("with %d places, %d were saved in time, and %d answered late", places, saved, late)
+		}
+	}
+}
+
+func TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	_, late := overloadThroughGate(t, 4)
+	if late > 0 {
+		symptom = fmt.Errorf("%d were answered late", late)
+	}
+	knownbug.Expect(t, "fast-links-overload-waits-at-the-gate", symptom)
 }

@@ -54,7 +54,7 @@ type Publisher struct {
 	backlog  backlog
 	// saving has each *upload, by its id, for as long as it may send a holder more.
 	saving  sync.Map
-	uploads atomic.Int32 // how many those are
+	uploads atomic.Int32 // how many of those are sending
 	// windows has a *semaphore.Weighted for each box that has been sent anything.
 	windows sync.Map
 	aborts  chan struct{} // a token for each that is under way

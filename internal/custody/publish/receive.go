@@ -138,7 +138,10 @@ func (r *receiver) seal(ctx context.Context, upload object.UploadID, stage *stor
 }
 
 func (r *receiver) unstage(_ context.Context, from roster.Box, u unstage) ([]byte, error) {
-	if a, err := r.arrive(u.Upload, from); err == nil {
+	a, err := r.arrive(u.Upload, from)
+	if err == nil && u.Again {
+		r.forget(u.Upload, a)
+	} else if err == nil {
 		r.end(a, errWithdrawn)
 	}
 	if u.Never {

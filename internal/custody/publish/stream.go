@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -38,6 +39,9 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 		}
 		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealPiece(nil)) })
 	}
+	if len(holders) > 0 && !custody.Whole(holders) {
+		u.recallOutrun(ctx)
+	}
 	if len(holders) > 0 {
 		return holders, nil
 	}
@@ -45,6 +49,26 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: release old versions, or add disks", u.body.read)
 	}
 	return nil, object.Refuse(object.NotNow, "all three holders failed during the upload, so nothing was published: try again")
+}
+
+// recallOutrun lets the boxes that were only too slow in the opening stand in for a holder that has failed since. There may be no others.
+func (u *upload) recallOutrun(ctx context.Context) {
+	u.mu.Lock()
+	outrun := maps.Clone(u.outcomes)
+	u.mu.Unlock()
+	maps.DeleteFunc(outrun, func(_ roster.Member, failure error) bool { return failure != errNotNeeded })
+	var calls sync.WaitGroup
+	for m := range outrun {
+		calls.Go(func() {
+			_, err := u.call(ctx, m.Box, u.unstageMessage(unstage{Again: true}))
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			if err == nil {
+				delete(u.outcomes, m)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // roomNeeded is how much room to look for. An assumed length must not rule out any disk for being too small.

@@ -45,7 +45,9 @@ type upload struct {
 	intent []byte // signed
 	// patience is as in api.Upload.
 	patience time.Duration
-	load     load
+	// waited is as in api.Upload too.
+	waited time.Duration
+	load   load
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
 	// chunksHeld is how much of the body is read before any is sent.
@@ -61,7 +63,7 @@ type upload struct {
 }
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
-	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), patience: in.Patience, outcomes: map[roster.Member]error{}}
+	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), patience: in.Patience, waited: in.Waited, outcomes: map[roster.Member]error{}}
 	u.draft = object.Record{
 		Name:        in.Name,
 		ContentType: in.ContentType,
@@ -90,22 +92,22 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 func (u *upload) save(ctx context.Context) error {
 	u.saving.Store(u.draft.Upload, u)
 	defer u.saving.Delete(u.draft.Upload)
-	u.uploads.Add(1)
-	defer u.uploads.Add(-1)
 	head, err := u.body.head(u.chunksHeld)
 	if err != nil {
 		return err
 	}
-	weight := weightOf(u.body.declared)
+	size := u.body.declared
 	if u.body.ended {
-		weight = weightOf(u.body.read)
+		size = u.body.read
 	}
-	err = u.backlog.enter(ctx, weight)
+	err = u.backlog.enter(ctx, size, time.Now().Add(-u.waited))
 	if err != nil {
 		return err
 	}
-	u.load = load{backlog: &u.backlog, weight: weight, counted: weight}
+	u.load = load{backlog: &u.backlog, weight: weightOf(size), counted: weightOf(size)}
 	defer u.load.leave()
+	u.uploads.Add(1)
+	defer u.uploads.Add(-1)
 	var holders []roster.Member
 	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
 	if u.body.ended {
@@ -174,7 +176,7 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 	u.disks.correct(to, r)
 	holder, _ := u.cfg.Ledger.Roster().Lookup(to)
 	onDisk := min(max(0, r.Took), time.Since(began))
-	u.backlog.noteCarried(len(encoded), began.Add(onDisk), holder.Site != u.cfg.Net.Self().Site)
+	u.load.noteCarried(len(encoded), began, onDisk, holder.Site != u.cfg.Net.Self().Site)
 	if r.Fault != "" {
 		return r, fmt.Errorf("%w: %.200q", errFaulty, r.Fault)
 	}

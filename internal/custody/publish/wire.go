@@ -67,6 +67,8 @@ type unstage struct {
 	// Never says that the upload is certain never to commit. Without it a sealed copy
 	// stays, since it may be a floor copy by now, and only custody may remove one of those.
 	Never bool `cbor:"2,keyasint,omitempty"`
+	// Again says that the upload may be sent afresh, so its pieces are no longer to be turned away.
+	Again bool `cbor:"3,keyasint,omitempty"`
 }
 
 // A readBack is a KindReadBack request, for a chunk of a sealed upload. The reply is the chunk.

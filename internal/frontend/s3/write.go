@@ -78,6 +78,7 @@ func (c *call) meta() (contentType string, meta map[string]string, err error) {
 // publishBody is publish for a checked body, whose failure keeps its S3 code whatever the publisher makes of it.
 func (c *call) publishBody(upload api.Upload, body *payload.Body) (object.Record, error) {
 	upload.Body = body
+	upload.Waited = c.pass.Waited()
 	rec, err := c.publish(upload)
 	if err != nil && body.Err() != nil {
 		err = body.Err()

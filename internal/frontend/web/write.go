@@ -161,6 +161,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	defer pass.Leave()
 	u.Permit = func() error { return permit(pass) }
 	u.Size = r.ContentLength
+	u.Waited = pass.Waited()
 	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
 	return fe.cfg.Publisher.Publish(ctx, u)
 }

@@ -13,6 +13,8 @@ type entry struct {
 	placeBytes int64
 	// claim is set once it stands at the gate.
 	claim *claim
+	// stood is how long it took to be let in.
+	stood time.Duration
 
 	// Under the gate's lock.
 	hasLeft bool
@@ -28,11 +30,13 @@ func (p *Pass) enter(client api.Client, r *http.Request) error {
 	if err := p.goToGate(); err != nil {
 		return err
 	}
-	moved := time.Now()
+	arrived := time.Now()
+	moved := arrived
 	for {
 		isAdmitted, hasMovedUp := p.lookAtGate()
 		switch {
 		case isAdmitted:
+			p.stood = time.Since(arrived)
 			return nil
 		case hasMovedUp:
 			moved = time.Now()
@@ -47,6 +51,14 @@ func (p *Pass) enter(client api.Client, r *http.Request) error {
 			}
 		}
 	}
+}
+
+// Waited is how long the upload stood at the gate.
+func (p *Pass) Waited() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return p.stood
 }
 
 func (p *Pass) takePlace(bytes int64) bool {
