@@ -31,3 +31,25 @@ func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleas
 		}
 	})
 }
+
+func TestACallsSavedAnswerIsNotPutInLostAndFoundByARecovery(t *testing.T) {
+	simulate(t, threeOfFiveTrusted, func(n *network) {
+		box := n.all[0]
+		answers := draft("shop/.answers")
+		answers.Staged = true
+		answers, err := n.at(box).Commit(n.Context(), answers, object.Condition{}, n.at(box).Ticket(time.Minute))
+		n.must(err)
+		_, err = n.at(box).Transact(n.Context(), "shop", object.Transaction{Receipts: []object.ReceiptID{{1}}, Answers: answers.Version})
+		n.must(err)
+		n.kill(n.all...)
+		n.recoverOn(box)
+		n.start(n.all...)
+		n.settle(3)
+
+		_, isFound := n.at(box).Newest(object.LostFoundName(string(answers.Name), answers.Version, answers.Upload))
+		_, isKept := n.at(box).Lookup(answers.Version)
+		if isFound || !isKept {
+			n.Errorf("it is in lost+found: %t, and kept: %t", isFound, isKept)
+		}
+	})
+}

@@ -6,6 +6,10 @@ import "fmt"
 // No other bucket can have its name, since a '+' is not allowed there.
 const LostFound = "lost+found"
 
+// AnswersKey is the key of the staged versions that have a bucket's saved answers to calls. Nothing can be read there.
+// Their receipts refer to them, so they wait for no release, and are never put in LostFound for that.
+const AnswersKey = ".answers"
+
 // lostFoundKeyBytes has room for any name, and for what an adoption adds to it.
 const lostFoundKeyBytes = 2 * MaxKeyBytes
 

@@ -8,8 +8,8 @@ import (
 func (s *step) linkUnclaimed() {
 	var unclaimed []object.Version
 	s.Ascend(staged, "", func(key string, references []byte) bool {
-		if decode[int](references) == 0 {
-			_, v := splitNameKey(key)
+		name, v := splitNameKey(key)
+		if decode[int](references) == 0 && name.Key() != object.AnswersKey {
 			unclaimed = append(unclaimed, v)
 		}
 		return true

@@ -165,7 +165,7 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 
 // release gives up staged files in one entry: a transaction that can't hold. If that fails, the ledger does it after a day.
 func (b *bucket) release(files []*file) {
-	never := object.Transaction{Reads: []object.Read{{Subject: object.Subject{Key: answersKey}, State: math.MaxUint64}}}
+	never := object.Transaction{Reads: []object.Read{{Subject: object.Subject{Key: object.AnswersKey}, State: math.MaxUint64}}}
 	for _, f := range files {
 		if f.version != 0 {
 			never.Files = append(never.Files, f.version)

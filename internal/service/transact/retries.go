@@ -10,9 +10,6 @@ import (
 // A call that has an Idempotency-Key leaves a receipt in the ledger, in the entry that makes its writes. A retry that finds it is given the
 // first answer. A group's answers are one staged version, which has the floor and no name.
 
-// answersKey is only what that version is called in the ledger. Nothing can be read there.
-const answersKey = ".answers"
-
 // A Key is a call's Idempotency-Key.
 type Key struct {
 	ID object.ReceiptID
@@ -80,7 +77,7 @@ func (b *bucket) answersOf(g group) ([]*file, error) {
 		return nil, nil
 	}
 	sealed, err := b.Key.Seal(b.answersPurpose(), wire.Encode(answers))
-	return []*file{{key: answersKey, bytes: sealed}}, err
+	return []*file{{key: object.AnswersKey, bytes: sealed}}, err
 }
 
 func (b *bucket) answersPurpose() string { return "answers " + b.name }
