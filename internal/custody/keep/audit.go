@@ -196,7 +196,9 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 		s.unprovedSince = time.Now()
 	}
 	unproved := time.Since(s.unprovedSince)
-	isLost := unproved >= custody.GraceWithNoneLeft || unproved >= confirmAfter && len(e.silent)+len(e.busy) == 0
+	recorded := k.cfg.Ledger.SilentBoxes() // those have had their grace
+	awaited := slices.DeleteFunc(e.silent, func(box roster.Box) bool { return slices.Contains(recorded, box) })
+	isLost := unproved >= custody.GraceWithNoneLeft || unproved >= confirmAfter && len(awaited)+len(e.busy) == 0
 	if !isLost && len(liars) == 0 {
 		return false
 	}

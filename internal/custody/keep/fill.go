@@ -118,6 +118,9 @@ func (k *Keeper) fetch(ctx context.Context, o order) outcome {
 	case k.hasLeftTheCatalogue(rec):
 		return declined
 	}
+	if k.shelf.budget.Footprint(rec.Size) <= k.room() {
+		k.shelf.dropHeldFor(k.shelf.budget.Footprint(rec.Size))
+	}
 	st := k.stage(rec.Size)
 	defer st.discard()
 	if st.err != nil {
@@ -151,6 +154,9 @@ func (k *Keeper) stage(size int64) *stage {
 func (k *Keeper) install(st *stage, rec object.Record) error {
 	had := k.KeptState(rec)
 	err := st.install(rec, k.placeOf(rec))
+	if err == nil {
+		k.NoteCopy(rec)
+	}
 	if had == custody.Lacks && k.hasLeftTheCatalogue(rec) {
 		k.releaseLate(rec)
 	}

@@ -175,6 +175,9 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 	if offer.IsSpare && k.shelf.heldSize()+k.shelf.chargeOf(offer.file())+noteBytes > k.room()/2 {
 		return errNoRoom
 	}
+	if !offer.IsSpare && offer.Size+noteBytes <= k.room() {
+		k.shelf.dropHeld(offer.Size + noteBytes - max(0, k.shelf.budget.KeptRoom()))
+	}
 	st := k.stage(offer.Size + noteBytes)
 	defer st.discard()
 	for st.err == nil && st.size < offer.Size {

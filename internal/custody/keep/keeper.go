@@ -46,6 +46,7 @@ type Ledger interface {
 	Watch(func(ledger.Change))
 	Age(object.Record) time.Duration
 	HasLeader() bool
+	SilentBoxes() []roster.Box
 	Settings(prefix string) map[string][]byte
 	Set(ctx context.Context, key string, value []byte) error
 	ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error
@@ -91,6 +92,7 @@ type Keeper struct {
 	audits   audits
 	catches  catches
 	releases releases
+	arrivals arrivals
 }
 
 // New makes a Keeper. Call it before the network and the ledger run, and before repair.New, so that it hears first of a release.
@@ -104,6 +106,7 @@ func New(cfg Config) *Keeper {
 		return k
 	}
 	k.peers.of = map[roster.Box]peerState{}
+	k.arrivals.wake = make(chan struct{}, 1)
 	k.work.init()
 	k.audits.init()
 	k.releases.onFloor = map[object.UploadID]object.Record{}
@@ -136,7 +139,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
-		k.holdInTwoSites, k.scrubHeld, k.followCatches, k.rebuildWithNoLeader,
+		k.holdInTwoSites, k.scrubHeld, k.displaceHeld, k.followCatches, k.rebuildWithNoLeader,
 	} {
 		parts.Go(func() { part(ctx) })
 	}
@@ -218,8 +221,17 @@ func (k *Keeper) observe(c ledger.Change) {
 		k.noteRelease(c)
 	case c.Renamed.Version != 0:
 		k.noteRenaming(c.Renamed)
-	case k.isNeeded() && custody.IsExposed(c.Record, k.cfg.Ledger.Roster()) && !k.namesSuffice(c.Record.Holders):
-		k.lookSoon(c.Record.Version, justPublished)
+	default:
+		k.notePublish(c.Record)
+	}
+}
+
+func (k *Keeper) notePublish(rec object.Record) {
+	if slices.Contains(rec.Holders, k.self.Box) {
+		k.NoteCopy(rec)
+	}
+	if k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster()) && !k.namesSuffice(rec.Holders) {
+		k.lookSoon(rec.Version, justPublished)
 	}
 }
 

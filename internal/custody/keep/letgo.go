@@ -69,6 +69,9 @@ func (k *Keeper) MakeWay(ctx context.Context, bytes int64) bool {
 	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
+	if k.shelf.dropHeldFor(bytes) {
+		return true
+	}
 	var freed atomic.Int64
 	for range evictionWaves {
 		records := k.lookUp(slices.Values(k.shelf.pickToEvict(bytes - freed.Load())))

@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -106,7 +107,6 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		}
 	}
 	s.loadHeld()
-	budget.OnKeptPressure(s.dropHeld)
 	return s
 }
 
@@ -245,10 +245,12 @@ func (s *Shelf) remove(upload object.UploadID) (freed int64) {
 }
 
 // removeUnlessRenewed is remove for a copy that was made at a given time, and reports whether there is now none.
+// It gives up if other removals have kept it waiting until its proof is stale.
 func (s *Shelf) removeUnlessRenewed(upload object.UploadID, made time.Time) bool {
+	proved := time.Now()
 	defer s.lockFiles()()
 	c, found := s.look(upload)
-	return !found || c.made == made && s.removeLocked(upload) > 0
+	return !found || c.made == made && time.Since(proved) <= custody.DeleteWithin && s.removeLocked(upload) > 0
 }
 
 // renew has an upload's copy count as just made. It first waits for any removal that is under way.

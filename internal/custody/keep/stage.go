@@ -40,14 +40,11 @@ func (s *Shelf) stage(size int64) *stage {
 	return st
 }
 
-// reserve takes room, if need be from what a rule released.
-func (s *Shelf) reserve(bytes int64) bool { return bytes <= s.room() && s.budget.ReserveKept(bytes) }
-
 func (st *stage) reserve(size int64) {
 	more := st.shelf.budget.Footprint(size) - st.reserved
 	switch {
 	case more <= 0 || st.err != nil:
-	case st.shelf.reserve(more):
+	case st.shelf.budget.ReserveKept(more, st.shelf.heldSize()):
 		st.reserved += more
 		st.expect(more)
 	default:

@@ -111,6 +111,7 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 		return errReleased
 	}
 	rp.counts.adopted.Add(1)
+	rp.cfg.Keepers.NoteCopy(rec)
 	rp.losses.forget(rec.Version)
 	rp.observeRecord(present, false)
 	return nil

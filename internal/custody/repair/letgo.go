@@ -106,10 +106,15 @@ func (rp *Repairer) letGo(ctx context.Context, set object.Copyset, records []obj
 		steppedBack = append(steppedBack, rec)
 	}
 	answers, began := rp.countAfresh(ctx, set, steppedBack)
-	for _, rec := range steppedBack {
+	heard := began
+	for i, rec := range steppedBack {
 		counted := func() bool { return custody.MayLetGo(rp.self.Box, answers[rec.Version], time.Since(began)) }
 		if counted() && rp.cfg.Demote != nil && rp.cfg.Floor.Has(rec) {
 			rp.cfg.Demote(rec, func(index int) ([]byte, error) { return rp.cfg.Floor.Chunk(rec, index) })
+		}
+		if counted() && time.Since(heard) > custody.DeleteWithin {
+			rp.dropLostWitnesses(ctx, answers, steppedBack[i:])
+			heard = time.Now()
 		}
 		if !counted() || ctx.Err() != nil {
 			rp.doubt(rec, witnessesOf(answers[rec.Version]))
@@ -160,8 +165,7 @@ type vouchRequest struct {
 	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
 }
 
-// countAfresh is count, and says when its answers date from. If the reading has taken much of their lifetime, it asks the witnesses
-// whether they still have their copies, which takes no reading, and drops those that don't.
+// countAfresh is count, and says when its answers date from. If the reading has taken much of their lifetime, it asks the witnesses again.
 func (rp *Repairer) countAfresh(ctx context.Context, set object.Copyset, records []object.Record) (_ map[object.Version][]custody.Report, began time.Time) {
 	began = time.Now()
 	answers := rp.count(ctx, set, records)
@@ -170,11 +174,17 @@ func (rp *Repairer) countAfresh(ctx context.Context, set object.Copyset, records
 		return answers, began
 	}
 	began = time.Now()
-	found := rp.survey(ctx, records, func(rec object.Record) []roster.Box { return witnessesOf(answers[rec.Version]) }, askTimeout)
-	for v := range answers {
-		answers[v] = slices.DeleteFunc(answers[v], func(r custody.Report) bool { return !slices.Contains(found[v].have, r.Box) })
-	}
+	rp.dropLostWitnesses(ctx, answers, records)
 	return answers, began
+}
+
+// dropLostWitnesses asks the witnesses of some versions whether they still have their copies, which takes no reading.
+func (rp *Repairer) dropLostWitnesses(ctx context.Context, answers map[object.Version][]custody.Report, records []object.Record) {
+	found := rp.survey(ctx, records, func(rec object.Record) []roster.Box { return witnessesOf(answers[rec.Version]) }, askTimeout)
+	for _, rec := range records {
+		isLost := func(r custody.Report) bool { return !slices.Contains(found[rec.Version].have, r.Box) }
+		answers[rec.Version] = slices.DeleteFunc(answers[rec.Version], isLost)
+	}
 }
 
 func countTime(records []object.Record) time.Duration {

@@ -26,6 +26,8 @@ type Keepers interface {
 	Promote(rec object.Record, as store.Label, intent []byte) error
 	// MakeWay tries to free so many bytes of kept copies, and reports whether it has freed any.
 	MakeWay(ctx context.Context, bytes int64) bool
+	// NoteCopy is told of each copy that has been made. It does not block.
+	NoteCopy(object.Record)
 	// ReportLost is given versions of which no floor copy can be found. It does not block.
 	ReportLost([]object.Record)
 	// Distrusts reports whether a box has claimed a copy that it could not show, and Shuns whether it has lately.

@@ -10,6 +10,9 @@ import (
 // it narrows the window in which a witness's disk can be lost unnoticed.
 const AnswerLifetime = 20 * time.Second
 
+// DeleteWithin is how soon after its witnesses' last word a deletion must begin. On a slow disk, many wait their turn for longer.
+const DeleteWithin = time.Second
+
 // A CopyState is what a box says about its own floor copy of a version. The numbers are on the wire.
 type CopyState uint8
 

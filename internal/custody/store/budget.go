@@ -24,7 +24,8 @@ type Budget struct {
 	// presumed counts the floor files that are charged presumedBytes.
 	presumed int
 	reclaim  func(needBytes int64)
-	kept     keptShare
+	// demandRoom is what no kept copy may take for good.
+	demandRoom int64
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -85,9 +86,6 @@ func (b *Budget) ReserveFloor(n int64) error {
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n
-	if b.clearKeptLocked(n, min(-b.freeLocked(), -b.keptRoomLocked())) { // before any demand copy that is within its room makes way
-		return nil
-	}
 	if b.usage.Kept > 0 && b.usage.Floor+b.usage.Kept > b.usage.Limit {
 		b.usage.Floor -= n
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)

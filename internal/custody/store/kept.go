@@ -5,27 +5,11 @@ import "harborline.example/tidewater/internal/object"
 // A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks after. They may have
 // whatever the floor leaves, less a room that is set aside for demand copies.
 
-// keptShare is the Budget's terms for kept copies. Budget.mu guards it.
-type keptShare struct {
-	demandRoom int64
-	// credit is what drop has freed beyond the reservations that it was called for, while kept copies stay over their room.
-	credit int64
-	// drop is nil on a box that keeps nothing.
-	drop func(needBytes int64) (freed int64)
-}
-
-// OnKeptPressure sets the hook that frees those kept bytes which need no proof to go. It is called as OnPressure's is, and should call AddKept for what it deletes.
-func (b *Budget) OnKeptPressure(drop func(needBytes int64) (freed int64)) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.kept.drop = drop
-}
-
 // SetDemandRoom says how many bytes no kept copy may take.
 func (b *Budget) SetDemandRoom(bytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.kept.demandRoom = bytes
+	b.demandRoom = bytes
 }
 
 // KeptRoom is how many more bytes kept copies may take. It is negative if they have too many, as when the floor has grown.
@@ -36,22 +20,20 @@ func (b *Budget) KeptRoom() int64 {
 }
 
 func (b *Budget) keptRoomLocked() int64 {
-	demandRoom := b.kept.demandRoom
+	demandRoom := b.demandRoom
 	if b.usage.Limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
 		demandRoom = int64(float64(demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
 	}
 	return max(0, b.usage.Limit-b.usage.Floor-demandRoom) - b.usage.Kept
 }
 
-// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom, or OnKeptPressure's hook frees them. Demand copies that have more than their room make way.
-func (b *Budget) ReserveKept(n int64) bool {
+// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once so many held bytes have made way.
+// Until they have, it borrows from the room of demand copies.
+func (b *Budget) ReserveKept(n, held int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.usage.Kept += n
-	if b.clearKeptLocked(n, -b.keptRoomLocked()) {
-		return true
-	}
-	if b.keptRoomLocked() < 0 || !b.reclaimLocked() {
+	if b.keptRoomLocked()+held < 0 || b.usage.Floor+b.usage.Kept > b.usage.Limit || !b.reclaimLocked() {
 		b.usage.Kept -= n
 		return false
 	}
@@ -63,35 +45,6 @@ func (b *Budget) AddKept(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.usage.Kept += n
-}
-
-// clearKeptLocked calls that hook for a claim of n bytes, which has left so many lacking. It lets go of the lock meanwhile.
-// If some were lacking before, it frees only the claim's own, and reports whether it has: the disk is then no fuller for it.
-func (b *Budget) clearKeptLocked(n, lacking int64) (isExchanged bool) {
-	if b.keptRoomLocked()+n >= 0 {
-		b.kept.credit = 0
-	}
-	if lacking <= n {
-		b.dropKeptLocked(lacking)
-		return false
-	}
-	freed := b.dropKeptLocked(n - b.kept.credit)
-	b.kept.credit += freed
-	if n == 0 || b.kept.credit < n {
-		return false
-	}
-	b.kept.credit -= n
-	return true
-}
-
-func (b *Budget) dropKeptLocked(need int64) (freed int64) {
-	drop := b.kept.drop
-	if need <= 0 || drop == nil {
-		return 0
-	}
-	b.mu.Unlock()
-	defer b.mu.Lock()
-	return drop(need)
 }
 
 // Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.

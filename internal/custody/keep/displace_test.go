@@ -1,0 +1,50 @@
+package keep_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+)
+
+const displacedDisk = 1_000_000
+
+// withHeldFiles has three trusted boxes, each with about a third of its disk held.
+func withHeldFiles(t *testing.T, play func(*testing.T, *custodytest.Network, []object.Record)) {
+	scenarioOf(t, members(displacedDisk, displacedDisk, displacedDisk)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		play(t, n, releaseByRule(t, n, 6, displacedDisk/20))
+	})
+}
+
+func TestAnUploadThatIsRefusedDeletesNothingThatARuleReleased(t *testing.T) {
+	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, released []object.Record) {
+		for _, tenths := range []int{6, 9} {
+			upload := n.Upload(displacedDisk / 10 * tenths)
+			upload.Condition.Present = true
+			_, err := n.PublishKept(keepers[0], upload)
+			if err == nil {
+				t.Fatal("it was published")
+			}
+			stage, err := n.Box(keepers[0]).Floor.Stage(upload.Size) // as the parts of an S3 upload reserve
+			if err == nil {
+				stage.Discard()
+			}
+		}
+		time.Sleep(time.Second)
+		expectHeld(t, n, released)
+	})
+}
+
+func TestWhatARuleReleasedMakesWayForVersionsUntilTheDisksAreNearlyFull(t *testing.T) {
+	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		for range 8 {
+			publish(t, n, displacedDisk/10)
+			time.Sleep(time.Second) // for its holders to hear of the record
+		}
+		if len(held(n)) > 0 {
+			t.Errorf("%d versions are still held, in the room of demand copies", len(held(n)))
+		}
+	})
+}
