@@ -36,7 +36,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
 | `fetchHeld` | A held file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
 | `tidy` | A held file. | 30 days of the ledger's time have passed. |
-| `dropHeld` | The oldest held files. | They are promised only room permitting. An upload, a live version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
+| `dropHeld` | The oldest held files. | They are promised only room permitting. A recorded version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
 | `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
 | `OpenShelf`, `loadHeld`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
 
