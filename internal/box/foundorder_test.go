@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/knownbug"
 )
@@ -91,4 +93,29 @@ func TestADeploysFileComesAfterAPutThoughOnlyItsUploadIsInTheRecoveredHistory(t 
 		symptom = fmt.Errorf("lost+found ends with %q", last)
 	}
 	knownbug.Expect(t, "lost-and-found-misorders-a-deploy-that-a-backup-split", symptom)
+}
+
+func TestARollbackThatStandsIsAcknowledgedThoughAHolderCannotBeGivenItsOrder(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	for _, page := range []string{"good", "bad"} {
+		n.stagePage(page)
+		n.deployPage(page)
+	}
+	n.write("POST", "/-/rollback/site", "", "Idempotency-Key", "back")
+	n.join("pier-1", "depot-1", true)
+	n.stopEach("mall-1")
+	n.eventually("its repeat is acknowledged", func() bool {
+		request := must(http.NewRequest("POST", "http://"+n.configs["depot-1"].Listen+"/-/rollback/site", nil))
+		request.Header.Set("Authorization", "Bearer "+access.Root(n.founder.Secret()).Token)
+		request.Header.Set("Idempotency-Key", "back")
+		request.Close = true
+		got := must(http.DefaultClient.Do(request))
+		defer got.Body.Close()
+		answer := string(must(io.ReadAll(got.Body)))
+		if strings.Contains(answer, "holder") { // an election may refuse it for a moment
+			t.Fatal(answer)
+		}
+		return got.StatusCode == http.StatusCreated
+	})
 }

@@ -7,8 +7,8 @@
 **Cause.** A file's intent is signed when it is staged. Its release came later, and told no holder.
 
 **Fix.** If a name had other bytes between a file's staging and the deploy, rollback or service's call that links it, the holders sync a later ticket before the answer, as [for a put](lost-and-found-puts-a-names-versions-out-of-order.md).
-A holder that is silent or replaced is not waited for. [A file whose upload is in the kept history](lost-and-found-misorders-a-deploy-that-a-backup-split.md) is still out of order.
+They are waited for [only for a second](full-holder-fails-a-rollback-that-stands.md). [A file whose upload is in the kept history](lost-and-found-misorders-a-deploy-that-a-backup-split.md) is still out of order.
 
 **Test.** `TestADeploysFileComesAfterAPutThatWasMadeWhileItWaitedForItsRelease`, which now makes the release, on whole boxes, and `TestAFileThatARollbackBroughtBackComesLastInLostAndFound`.
 
-**Cost.** Two look-ups for each file. A round trip and a sync for each that was overtaken, as all that a rollback changes were. If a holder fails just then, the answer is 503, though the release stands.
+**Cost.** Two look-ups for each file. A round trip and a sync for each that was overtaken, as all that a rollback changes were.

@@ -217,7 +217,9 @@ func TestUploadsThatOnlyWaitForSyncsHoldNoOthersUp(t *testing.T) {
 
 // overloadThroughGate sends 750 uploads in 30 s, of which the link has time for 60. As at a box, only so many are let in at once, and the rest wait.
 func overloadThroughGate(t *testing.T, places int) (saved, late int64) {
-	const size, perSecond, seconds = 80_000, 25, 30
+	const size = 80_000
+	const perSecond = 25
+	const seconds = 30
 	var f fates
 	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
 		gate := make(chan struct{}, places)
