@@ -57,6 +57,10 @@ func TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt(t *testing.T) {
 			}
 		}
 		write()
+		if present := n.at(box).Position(); watch.Limit(heard, present) != present {
+			n.Error("answers that are 2 s late, as on a full uplink, were taken for a cut")
+		}
+		write()
 		midway := n.at(box).Position()
 		write()
 		heardLater := time.Now()

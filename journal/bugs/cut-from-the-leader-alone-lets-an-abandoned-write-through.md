@@ -6,8 +6,8 @@
 
 **Cause.** Entries that come by way of other boxes counted as contact, though no proposal could get through.
 
-**Fix.** While a trusted box has a request in hand, only the answer of the leader and most voters is contact. An outage limits a fence while it lasts, and not only once it has ended.
+**Fix.** While a trusted box has a request in hand, the leader and most voters must also answer it. After 3.5 s with no answer, the outage counts from the last. A shorter cut is [still hidden](proxy-hides-an-abandoned-write.md). An outage limits a fence while it lasts, and not only once it has ended.
 
-**Test.** `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` in `internal/ledger`. On seven real boxes the old build lost the later write, and this one kept it in four cuts of four.
+**Test.** `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` in `internal/ledger`. On seven real boxes the later write stayed in four cuts of four, with the first given up after 6 s. With 2 s it is still undone: allowing only half a second mended that, but [refused racing puts](full-uplink-refuses-racing-puts.md).
 
 **Cost.** Such a box asks the voters ten times a second on a busy ledger too, as it did on a quiet one.

@@ -22,6 +22,8 @@ const (
 	answerTrips = 4
 	// unaskedSilence is allowed on top when the box has not asked. The leader renews its lease every second.
 	unaskedSilence = 2 * time.Second
+	// queuedAnswerTime is allowed on top for an answer while other signs come. The question may be behind the box's own uploads.
+	queuedAnswerTime = 3 * time.Second
 	// pulseEvery is how often an idle box looks, so as to notice that it has been paused.
 	pulseEvery = 250 * time.Millisecond
 	// rememberedOutages bounds the list. Older ones are merged, which can only refuse a request.
@@ -34,7 +36,7 @@ type Config struct {
 	Progress func() (object.Version, time.Time)
 	// Confirm asks for a sign of life, and reports whether it came.
 	Confirm func(context.Context) bool
-	// Proposes says that the box itself takes its requests to the leader. While it has any in hand, only Confirm is then a sign:
+	// Proposes says that the box itself takes its requests to the leader. While it has any in hand, Confirm must then be answered too:
 	// entries and leases may come round a cut by way of other boxes, and proposals can't.
 	Proposes bool
 	// Changed is closed at the next sign.
@@ -66,6 +68,9 @@ type Watch struct {
 	allowed   time.Duration
 	lastLook  time.Time
 	outages   []outage // oldest first
+	// lastAnswer is when the present wait for an answer began, and answeredAt was the position then.
+	lastAnswer time.Time
+	answeredAt object.Version
 	// isOut says that an outage goes on, though news comes. It is noted in stretches, so that a request which arrives in it may replace what came before.
 	isOut bool
 }
@@ -73,7 +78,8 @@ type Watch struct {
 // New makes a Watch, which must be run.
 func New(cfg Config) *Watch {
 	position, _ := cfg.Progress()
-	return &Watch{cfg: cfg, wanted: make(chan struct{}, 1), position: position, lastSign: time.Now(), lastLook: time.Now(), allowed: ShortestOutage}
+	now := time.Now()
+	return &Watch{cfg: cfg, wanted: make(chan struct{}, 1), position: position, answeredAt: position, lastSign: now, lastLook: now, lastAnswer: now, allowed: ShortestOutage}
 }
 
 // Run watches until ctx ends.
@@ -142,11 +148,11 @@ func (w *Watch) Limit(heard time.Time, position object.Version) object.Version {
 	w.noteLocked(false)
 	for _, o := range w.outages {
 		if o.ended.Sub(heard) >= ShortestOutage {
-			return min(position, o.position)
+			position = min(position, o.position)
 		}
 	}
 	if w.isOut && time.Since(heard) >= ShortestOutage {
-		return min(position, w.position)
+		return min(position, w.answeredAt)
 	}
 	return position
 }
@@ -170,16 +176,13 @@ func (w *Watch) noteLocked(isAnswered bool) (silence time.Duration, isBusy bool)
 	w.lastLook = now
 	isBusy = w.requests > 0
 	silence = min(now.Sub(w.lastSign), now.Sub(w.busySince))
-	hasNews := position != w.position || confirmed.After(w.confirmed)
-	lacksAnswer := isBusy && w.cfg.Proposes && !isAnswered
-	isLate := isBusy && silence >= w.allowed
-	if !isAnswered && !hasNews || lacksAnswer && !isLate {
+	w.noteAnswerLocked(position, now, isBusy && w.cfg.Proposes && !isAnswered)
+	if !isAnswered && position == w.position && !confirmed.After(w.confirmed) {
 		return silence, isBusy
 	}
-	if w.isOut || isLate || now.Sub(w.lastSign) >= w.allowed+unaskedSilence {
+	if isBusy && silence >= w.allowed || now.Sub(w.lastSign) >= w.allowed+unaskedSilence {
 		w.addLocked(outage{position: w.position, ended: now})
 	}
-	w.isOut = lacksAnswer
 	w.position = position
 	w.confirmed = confirmed
 	w.lastSign = now
@@ -187,9 +190,27 @@ func (w *Watch) noteLocked(isAnswered bool) (silence time.Duration, isBusy bool)
 	return 0, isBusy
 }
 
+// noteAnswerLocked notices a cut from the leader that other signs of life would hide.
+func (w *Watch) noteAnswerLocked(position object.Version, now time.Time, lacksAnswer bool) {
+	allowed := w.allowed
+	if !w.isOut {
+		allowed += queuedAnswerTime
+	}
+	isLate := now.Sub(w.lastAnswer) >= allowed
+	if lacksAnswer && !isLate {
+		return
+	}
+	if w.isOut || isLate {
+		w.addLocked(outage{position: w.answeredAt, ended: now})
+	}
+	w.isOut = lacksAnswer
+	w.answeredAt = position
+	w.lastAnswer = now
+}
+
 func (w *Watch) addLocked(o outage) {
 	if len(w.outages) == rememberedOutages {
-		w.outages[1].position = w.outages[0].position
+		w.outages[1].position = min(w.outages[0].position, w.outages[1].position)
 		w.outages = w.outages[1:]
 	}
 	w.outages = append(w.outages, o)
