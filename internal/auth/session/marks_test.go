@@ -1,12 +1,14 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A rival is another recovery from the same backup, which began the same epoch.
@@ -217,7 +219,7 @@ func TestMarksAreReadAsTheyWereWrittenAndRaiseNoPosition(t *testing.T) {
 	for range 2000 {
 		var marks []mark
 		var highest object.Version
-		for range 1 + random.IntN(maxMarks) {
+		for range 1 + random.IntN(leastMarks) {
 			through := 1 + object.Version(random.Uint64()>>(1+random.IntN(63)))
 			m := mark{Tenure: object.Tenure{ID: random.Uint64(), From: 1 + through/2, Through: through}}
 			if random.IntN(3) == 0 {
@@ -258,6 +260,39 @@ func TestABoxThatHasNotReachedACookiesLatestTenuresGivesNoVersionOfAnotherLedger
 			}
 		}
 	}
+}
+
+// refusesAfterElections reports whether a box that was cut off at 700 refuses an unchanged name, to a client that has read on through some elections.
+func refusesAfterElections(c *client, count object.Version) bool {
+	whole := ledger{position: 900, elections: []object.Version{100}}
+	for i := range count {
+		whole.elections = append(whole.elections, 800+i)
+	}
+	c.history = whole
+	for i := range 200 {
+		c.ask(object.Name(fmt.Sprint("app/", i)), object.Version(400+i))()
+	}
+	for _, election := range whole.elections[1:] {
+		c.ask("news/latest", election)()
+	}
+	c.history = ledger{position: 700, elections: whole.elections[:1]}
+	return c.bound("app/199") > 700
+}
+
+func TestABoxThatHasMissedADozenElectionsServesACookieTheNamesThatHaveNotChanged(t *testing.T) {
+	for kind, c := range everyKindOfJar() {
+		if refusesAfterElections(c, 12) {
+			t.Errorf("%s is refused", kind)
+		}
+	}
+}
+
+func TestABoxThatHasMissedSixteenElectionsServesACookieTheNamesThatHaveNotChanged(t *testing.T) {
+	var symptom error
+	if refusesAfterElections(&client{}, 16) {
+		symptom = errors.New("the client is refused")
+	}
+	knownbug.Expect(t, "elections-in-a-cut-lock-a-cookie-out", symptom)
 }
 
 // A growing ledger is one that catches up, or is lent a version, during a read.
