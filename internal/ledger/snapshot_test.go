@@ -28,7 +28,7 @@ func TestSnapshots(t *testing.T) {
 		time.Sleep(3 * time.Minute) // for the logs to be trimmed
 		last := n.publish(s.Leader, "maps/last")
 
-		for _, scenario := range []func(object.Record){n.crossesAnUplinkOnce, n.resumesAfterARestart, n.resumesFromAnotherSource, n.waitsForNoPausedSource, n.outlastsAThief} {
+		for _, scenario := range []func(object.Record){n.crossesAnUplinkOnce, n.resumesAfterARestart, n.resumesFromAnotherSource, n.waitsForNoPausedSource, n.outlastsAThief, n.isNotPassedOnToARevokedBox} {
 			scenario(last)
 			n.SetFilter(nil)
 			n.Heal()
@@ -74,6 +74,26 @@ func (n *network) crossesAnUplinkOnce(last object.Record) {
 	check := n.meter()
 	n.SetFilter(nil)
 	check("a site after a heal", n.seen(5*time.Second, last, site))
+}
+
+func (n *network) isNotPassedOnToARevokedBox(last object.Record) {
+	const revoked = "s5-1"
+	n.require(n.at(n.status().Leader).Revoke(n.Context(), revoked))
+	stolen := n.Add(n.members[revoked])
+	defer n.Kill(revoked)
+	var asked atomic.Int32
+	n.onSnapshotQuestion(func(from, _ roster.Box) {
+		if from != revoked {
+			asked.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	box := n.loner()
+	n.within(10*time.Second, "a part has come", func() bool { return asked.Load() > 16 })
+	if _, err := wire.Ask[fields](n.Context(), stolen, box, peer.KindLedgerSnapshot, peer.Bulk, fields{}); err == nil {
+		n.Error("a revoked box was offered the snapshot that another was taking")
+	}
+	n.seen(10*time.Second, last, []roster.Box{box})
 }
 
 // loner starts a box whose site-mates are dead, with an empty disk, and these boxes for its seeds.

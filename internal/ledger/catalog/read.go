@@ -32,14 +32,16 @@ func (c *Catalog) Roster() *roster.Roster { return c.members.Load().roster }
 func (c *Catalog) Revoked(box roster.Box) bool { return c.members.Load().gone[box].Revoked }
 
 // Revocations counts the boxes that were revoked. It never falls.
-func (c *Catalog) Revocations() int {
-	count := 0
-	for _, e := range c.members.Load().gone {
+func (c *Catalog) Revocations() int { return len(c.RevokedBoxes()) }
+
+// RevokedBoxes lists them, in no order.
+func (c *Catalog) RevokedBoxes() (boxes []roster.Box) {
+	for box, e := range c.members.Load().gone {
 		if e.Revoked {
-			count++
+			boxes = append(boxes, box)
 		}
 	}
-	return count
+	return boxes
 }
 
 // Removed reports whether a box was removed or revoked.

@@ -142,6 +142,10 @@ func (f *Follower) answerPoll(ctx context.Context, from roster.Member, p poll) (
 		a.Forgotten = true
 		err = nil
 	}
+	// The log is written first. Until its entries have been applied too, this box may not know that they revoke the asker.
+	if !f.reaches(ctx, a.Run.Head.Position, answerTime/2) {
+		a.Run = chain.Run{}
+	}
 	if p.AgeMs >= overdueAge.Milliseconds() {
 		a.Furthest = f.headBeyond(max(p.Position, a.Run.Head.Position), len(a.Run.Entries) > 0 && !a.Confirmed)
 	}

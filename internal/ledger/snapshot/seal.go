@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -13,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
@@ -32,7 +34,12 @@ const (
 type offer struct {
 	Manifest tables.Manifest `cbor:"1,keyasint"`
 	Seal     chain.Seal      `cbor:"2,keyasint"`
+	// Revoked lists the boxes to which it must not be passed on. One that is taking it can't yet read that there.
+	// It is not signed: a source that leaves one out could give it the pages itself.
+	Revoked []roster.Box `cbor:"3,keyasint,omitempty"`
 }
+
+func (o *offer) bars(box roster.Box) bool { return o != nil && slices.Contains(o.Revoked, box) }
 
 func (o offer) position() object.Version { return catalog.CheckpointOf(o.Manifest).Mark.Position }
 

@@ -184,6 +184,9 @@ func (s *Service) answer(ctx context.Context, from roster.Member, q question) (a
 		}
 		return !a.Pending
 	})
+	if a.Offer.bars(from.Box) || s.target.Load().bars(from.Box) {
+		return answer{}, object.Refuse(object.Forbidden, "%s has been revoked", from.Box)
+	}
 	return a, err
 }
 
@@ -202,6 +205,7 @@ func (s *Service) giveOffer(asker roster.Box, q question) (answer, error) {
 	}
 	for _, m := range s.store.Saved() {
 		if o := s.seals.offerOf(m); o.Seal != nil && o.position() > q.After && !s.Replica.Differs() {
+			o.Revoked = s.Replica.Catalog.RevokedBoxes()
 			return answer{Offer: o}, nil
 		}
 	}

@@ -131,12 +131,10 @@ func (m *Mesh) admit(certified roster.Member, members *roster.Roster) error {
 	switch {
 	case certified.Box == m.cfg.Self.Box:
 		return fmt.Errorf("%w: it has this box's own name", errRefused)
-	case m.cfg.Revoked(certified.Box):
-		return fmt.Errorf("%w: %s has been revoked", errRefused, certified.Box)
 	case known && enrolled.Key != certified.Key:
 		return fmt.Errorf("%w: the name %s belongs to a box with another key", errRefused, certified.Box)
 	}
-	return nil
+	return m.refuseIfRevoked(certified.Box)
 }
 
 // anyBox, in place of a name, lets a handshake end with whichever box of the network is there.

@@ -97,7 +97,7 @@ func (c *connection) runLane() {
 	m.mu.Unlock()
 	if err == nil {
 		m.traffic.handshakes.Add(1)
-		c.SendOn(wire, stream.Conn, c.laneIdle())
+		c.SendOn(wire, m.guard(stream), c.laneIdle())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -130,7 +130,7 @@ func (m *Mesh) acceptLane(wire *mux.Wire, stream *secured) error {
 	_, err = stream.Write([]byte{1})
 	if err == nil {
 		m.traffic.handshakes.Add(1)
-		c.ReceiveOn(wire, stream.Conn)
+		c.ReceiveOn(wire, m.guard(stream))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

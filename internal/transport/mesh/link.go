@@ -261,7 +261,7 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		c.olderWire = wire
 	}
 	c.site = m.sites.Of(stream.peer.Site)
-	c.Conn = mux.New(m.life, wire, stream.Conn, c, mux.Loads{Sender: &l.load, All: &m.load})
+	c.Conn = mux.New(m.life, wire, m.guard(stream), c, mux.Loads{Sender: &l.load, All: &m.load})
 	c.id = connectionID(stream.Conn)
 	m.noteSettings(wire.Settings)
 	l.connections = append(l.connections, c)
