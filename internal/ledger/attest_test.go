@@ -2,7 +2,9 @@ package ledger_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,11 +14,17 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
+	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // leaveAsUpgraded makes the stopped boxes' catalogues ones that were upgraded to Format4, and changes one box's rows.
 func (n *network) leaveAsUpgraded(odd roster.Box, change func(*tables.Edit)) {
+	n.leaveEachAsUpgraded(map[roster.Box]func(*tables.Edit){odd: change})
+}
+
+func (n *network) leaveEachAsUpgraded(changes map[roster.Box]func(*tables.Edit)) {
 	for _, box := range n.all {
 		r, err := replica.Open(n.config(box).Dir, replica.Progress{}, signer{}, slog.New(slog.DiscardHandler))
 		n.require(err)
@@ -25,8 +33,8 @@ func (n *network) leaveAsUpgraded(odd roster.Box, change func(*tables.Edit)) {
 		summary.Upgraded = true
 		summary.Attested = nil
 		r.Catalog.Store().Update(func(e *tables.Edit) {
-			if box == odd {
-				change(e)
+			if changes[box] != nil {
+				changes[box](e)
 			}
 			e.Put('h', "", wire.Encode(summary))
 			e.Cut(wire.Encode(catalog.Checkpoint{Mark: summary.Mark, Format: summary.Format, Origin: summary.Origin}))
@@ -95,4 +103,40 @@ func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
 			n.Errorf("lost+found has %+v", found)
 		}
 	})
+}
+
+// The thief says just what the honest holder of the test above does.
+func TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork(t *testing.T) {
+	var symptom error
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		time.Sleep(ticketsEnd)
+		publisher := n.all[0]
+		ticket := n.at(publisher).Ticket(30 * time.Second)
+		released := draft("clips/released")
+		orphan := n.signed(publisher, released, ticket)
+		committed, err := n.at(publisher).Commit(n.Context(), released, object.Condition{}, ticket)
+		n.require(err)
+		_, err = n.at(publisher).Release(n.Context(), released.Name, committed.Version)
+		n.require(err)
+		time.Sleep(ticketsEnd)
+		n.restartAsUpgraded(loneHolder, nil)
+		n.publish(publisher, "maps/after")
+
+		orphan.Disputed = true
+		lie := func() []object.Record {
+			leader := n.status().Leader
+			_, err := wire.Ask[object.Version](n.Context(), n.at(loneHolder).net, leader, peer.KindLedgerAdopt, peer.Bulk, []ledger.Orphan{orphan})
+			n.require(err)
+			return slices.DeleteFunc(n.at(leader).Versions(object.LostFound+"/", "", 0, 100), func(r object.Record) bool { return r.Deleted })
+		}
+		for _, found := range lie() {
+			symptom = fmt.Errorf("it is back as %s", found.Name)
+			_, err = n.at(publisher).Release(n.Context(), found.Name, found.Version)
+			n.require(err)
+		}
+		if len(lie()) != 0 {
+			n.Error("it came back a second time")
+		}
+	})
+	knownbug.Expect(t, "stolen-box-has-a-released-version-adopted", symptom)
 }

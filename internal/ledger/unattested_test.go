@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -19,13 +20,17 @@ import (
 
 // stopWithAnOddQuota leaves every box stopped at one position, and only one without the quota of the bucket "clips".
 func (n *network) stopWithAnOddQuota(odd roster.Box) {
-	n.require(n.at(odd).Configure(n.Context(), "clips", object.BucketChange{QuotaBytes: new(int64(500))}))
+	n.stopWithAQuota()
+	n.leaveAsUpgraded(odd, func(e *tables.Edit) { e.Delete('k', "clips") })
+}
+
+func (n *network) stopWithAQuota() {
+	n.require(n.at(n.all[0]).Configure(n.Context(), "clips", object.BucketChange{QuotaBytes: new(int64(500))}))
 	time.Sleep(time.Second)
 	n.within(10*time.Second, "the boxes are level", func() bool {
 		return n.each(n.all, func(r *run) bool { return r.Position() == n.status().Position })
 	})
 	n.kill(n.all...)
-	n.leaveAsUpgraded(odd, func(e *tables.Edit) { e.Delete('k', "clips") })
 }
 
 func TestAnOddBoxTakesTheVotersCatalogueBeforeTheUpgradeIsOver(t *testing.T) {
@@ -126,6 +131,38 @@ func TestAnOrdinaryBoxWhoseCatalogueDifferedGivesASnapshotInACut(t *testing.T) {
 		n.require(snapshot.Fetch(n.Context(), asker, odd, dir, empty))
 		if empty.Catalog.Bucket("clips").QuotaBytes != 500 {
 			n.Error("the snapshot is not the voters'")
+		}
+	})
+}
+
+// stopWithNoTwoAlike leaves every box stopped at one position, each with a catalogue of its own. Every other one lacks the quota of "clips".
+func (n *network) stopWithNoTwoAlike() {
+	changes := map[roster.Box]func(*tables.Edit){}
+	for i, box := range n.all {
+		own := fmt.Sprint("bucket", i)
+		n.require(n.at(n.all[0]).Configure(n.Context(), own, object.BucketChange{QuotaBytes: new(int64(500))}))
+		changes[box] = func(e *tables.Edit) {
+			e.Delete('k', own)
+			if i%2 == 1 {
+				e.Delete('k', "clips")
+			}
+		}
+	}
+	n.stopWithAQuota()
+	n.leaveEachAsUpgraded(changes)
+}
+
+func TestVotersOfWhichNoMajorityAgreeGiveOneAnswerBeforeTheUpgradeIsOver(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		voters := without(n.all, loneHolder)
+		n.stopWithNoTwoAlike()
+		n.start(voters...)
+		n.settle(3)
+		for _, box := range voters {
+			_, err := n.at(box).publish("clips/new", object.Condition{})
+			if reason(err) != object.NoRoom || n.at(box).Format() != catalog.Format4 {
+				n.Errorf("at %s, in format %d, a publish past the first voter's quota got %v", box, n.at(box).Format(), err)
+			}
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (r *Replica) IsAgreed() bool {
 	return v == matching || v == uncompared && !summary.AwaitsComparison()
 }
 
-// NoteVotersAsked stands for an attestation in Format4, which has none. The catalogue is that of most voters, or there is no such thing.
+// NoteVotersAsked stands for an attestation in Format4, which has none. The catalogue is the commonest of the voters'.
 func (r *Replica) NoteVotersAsked() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -18,7 +18,7 @@ const (
 	compareAgainAfter    = 5 * time.Second
 )
 
-// compareWithVoters takes the checkpoint that a majority of them have, unless this box has it. It returns when to try again, or nil.
+// compareWithVoters takes the checkpoint that most of them have, unless this box has it. It returns when to try again, or nil.
 func (s *Service) compareWithVoters(ctx context.Context) <-chan time.Time {
 	summary := s.Replica.Catalog.Summary()
 	if summary.Format > catalog.Format4 || summary.Format == catalog.Format4 && (!summary.Upgraded || s.matchVoters(ctx)) {
@@ -31,19 +31,26 @@ func (s *Service) compareWithVoters(ctx context.Context) <-chan time.Time {
 	return time.After(compareAgainAfter)
 }
 
+// matchVoters reports whether this box has a majority's checkpoint. If there is none, though all have given theirs of one position, it takes the commonest.
+// Every box then chooses the same, and each voter that takes it makes it commoner.
 func (s *Service) matchVoters(ctx context.Context) (matches bool) {
 	voters := s.Replica.Catalog.Summary().VoterSet.Voters()
 	saved := s.Survey(ctx, voters, 0)
 	common, count := Commonest(saved)
-	silent := len(voters) - len(saved)
-	if count+silent <= len(voters)/2 {
-		s.Replica.NoteVotersAsked() // waiting would only stop every write until the upgrade is over
-	}
-	if count <= len(voters)/2 || s.store.Unsaved() > 0 {
+	isOfMajority := count > len(voters)/2
+	isUneven := slices.ContainsFunc(saved, func(m tables.Manifest) bool {
+		return catalog.CheckpointOf(m).Mark != catalog.CheckpointOf(common).Mark
+	})
+	mayGetMajority := len(saved) < len(voters) || isUneven
+	if !isOfMajority && mayGetMajority || s.store.Unsaved() > 0 {
 		return false
 	}
-	if slices.ContainsFunc(s.store.Saved(), func(own tables.Manifest) bool { return own.Hash() == common.Hash() }) {
-		return true
+	isOwn := slices.ContainsFunc(s.store.Saved(), func(own tables.Manifest) bool { return own.Hash() == common.Hash() })
+	if !isOwn {
+		isOwn = slices.ContainsFunc(s.sourcesAndSpares(), func(box roster.Box) bool { return s.takeInstead(ctx, box, common) == nil })
 	}
-	return slices.ContainsFunc(s.sourcesAndSpares(), func(box roster.Box) bool { return s.takeInstead(ctx, box, common) == nil })
+	if isOwn {
+		s.Replica.NoteVotersAsked()
+	}
+	return isOwn && isOfMajority
 }
