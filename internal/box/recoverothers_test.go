@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -193,4 +194,24 @@ func TestARecoveryOpensAHigherEpochThanAnEarlierOneWhoseBoxNeverStarted(t *testi
 	expectEpoch("depot-1", 1)
 	expectEpoch("quay-1", 2) // by mall-1's word
 	expectEpoch("mall-1", 3) // by its own
+}
+
+func TestARecoveryGoesOnPastAnUnreadableLedgerThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("depot-1", "menus/today", []byte("soup"))
+	for box, cfg := range n.configs {
+		n.stopEach(box)
+		must(0, replica.SetHistoryAside(cfg.LedgerDir(), 1))
+	}
+	unreadable := filepath.Join(n.configs["depot-1"].LedgerDir(), "aside-0000000000000000-00000000", replica.CatalogFile)
+	must(0, os.MkdirAll(unreadable, 0o700))
+	_, err := Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for box := range n.configs {
+		n.launch(box)
+	}
+	n.awaitBody("mall-1", "menus/today", "soup")
 }

@@ -61,7 +61,7 @@ func (s *Search) openSetAside(dir string) (candidates []*candidate, _ error) {
 		return nil, err
 	}
 	for _, folder := range slices.Backward(folders) {
-		c, err := s.openScratch(func(scratch string) error { return CopyLedger(scratch, folder) })
+		c, err := s.openScratch(func(scratch string) error { return copySetAside(scratch, folder) })
 		if err != nil {
 			return nil, fmt.Errorf("read what was set aside in %s; to do without it, move it elsewhere: %w", folder, err)
 		}

@@ -1,0 +1,13 @@
+# recover-stops-at-a-bad-sector-that-was-set-aside: `recover` could not use a ledger that had been set aside for a bad sector
+
+**Found by** a review of the fix for [rotten logs](rotten-logs-are-cut-off-and-lose-versions.md).
+
+**Showed.** It stopped, and said to move the folder away, which gave up all that was sound in it.
+
+**Cause.** It looks at a copy, and the copying ended at the first error.
+
+**Fix.** The copy leaves out a sector or a file whose error lasts for 5 s on a disk that works otherwise. The checksums then show that as they show rot. Any other error still stops it, and so does a bad sector in a ledger that no box has set aside.
+
+**Test.** `TestARecoveryGoesOnPastAnUnreadableLedgerThatWasSetAside` in `internal/box`, and `TestACopyLacksASectorOnlyIfItsErrorLastsOnADiskThatWorks` in `internal/ledger/recovery`. Neither has a real bad sector.
+
+**Cost.** 5 s for each damaged file.
