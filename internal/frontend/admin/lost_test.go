@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -138,5 +139,24 @@ func TestATokenThatARecoveryGaveUpCanStillBeRevoked(t *testing.T) {
 	r.want(404, "DELETE /v1/tokens/TW1", token, "")
 	if r.cfg.Keyring.Revoked("TW1") {
 		t.Error("what can be no token's ID was recorded")
+	}
+}
+
+func TestARevocationAsksAgainABoxThatCannotYetSayWhatItHas(t *testing.T) {
+	for lasting, want := range map[time.Duration]int{5 * time.Second: 204, time.Hour: 503} {
+		synctest.Test(t, func(t *testing.T) {
+			r, ledger, token := withLastCopies(t, 0)
+			began := time.Now()
+			r.cfg.LastCopies = func(context.Context, roster.Box) (int, error) {
+				if time.Since(began) < lasting {
+					return 0, object.Refuse(object.NotNow, "it can't yet say")
+				}
+				return 0, nil
+			}
+			r.want(want, "DELETE /v1/boxes/s1-0", token, "")
+			if ledger.revoked != (want == 204) || time.Since(began) > lastCopyWait+lastCopyPoll {
+				t.Errorf("revoked: %v, after %v", ledger.revoked, time.Since(began))
+			}
+		})
 	}
 }

@@ -156,7 +156,7 @@ func (fe *Frontend) allowDisk(r *http.Request) (any, error) {
 }
 
 // checkLastCopies refuses to part with a box if some version would go with it, since a revocation can't be undone.
-// It first gives repair a while, which is all that it takes when boxes are revoked in a row.
+// It first gives repair a while, which is all that it takes when boxes are revoked in a row. A box that can't yet say what it has gets as long.
 // That while ends at deadline, which the first check sets once it has looked, since a look may take minutes.
 func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadline *time.Time) error {
 	if !deadline.IsZero() && time.Now().After(*deadline) {
@@ -166,7 +166,7 @@ func (fe *Frontend) checkLastCopies(ctx context.Context, box roster.Box, deadlin
 	if deadline.IsZero() {
 		*deadline = time.Now().Add(lastCopyWait)
 	}
-	for err == nil && last > 0 && time.Now().Before(*deadline) && sleep.For(ctx, lastCopyPoll) {
+	for (err != nil || last > 0) && time.Now().Before(*deadline) && sleep.For(ctx, lastCopyPoll) {
 		last, err = fe.cfg.LastCopies(ctx, box)
 	}
 	if err != nil || last == 0 {
