@@ -47,3 +47,16 @@ Three tests set their scenes faster, and assert the same: one fills the log by 1
 
 The log's filler had been given 100 names in place of one. That is undone. `mayKeep` is looser than the contract justifies, and the fault check
 still passes two named, open bugs. The outside check's excuse for a disk that is lost within 2 s before a deletion also covers rot, and doesn't check that the box had vouched.
+
+## What was then done
+
+| test | now |
+| --- | --- |
+| The outside check's 2 s | Rot is no excuse. The lost disk's copy must have been intact, together with two others than the deleted one. Three planted records show that. No outside check can see the vouching itself. |
+| `lab/e2e/forward` | A timeout counts for nothing. After the same faults, one more site is played through a cut of 12 s, so that some box is sure to answer while behind. |
+| `TestRidersWhoKeepAsking…`, both | The bounds are on the process's own CPU time and idle time, so a busy machine hides none of it. **Still looser:** under TLS, one rider has no 10 s of its own within the 20. |
+| `mayKeep` | Its one exception is the open bug `uncommitted-upload-is-held`, and ends once the box has had a second to see the upload open. 400 seeds pass. |
+| The lasting false queue | It is still expected to fail, but only by a 503 at the end of the read's 30 s. |
+| `TestAThiefThatKeptHeads…` | Its case of two orders is expected to fail, as `second-stolen-head-costs-another-order`. |
+| `TestAClientIsNotHeldBack…` | Both ways that fail with 130 names are expected to, and only by the jar's being taken for full. |
+| `locate/homes_test.go` | The heal in which only the home is heard is back, and is expected to fail: `second-cut-of-a-home-gets-one-second`. A second holder is waited for only once. **Still looser:** that is for the guarantee's 2.5 s, and not 2. |

@@ -17,6 +17,6 @@ It waits 30 s, and is then refused, since [an honest queue can be longer](long-b
 It could stop believing reports once it has itself heard no other site for 30 s, which would spare the later reads of a long cut. But an honest site-mate's downloads can last longer than that, and its
 neighbours would then get old versions at once, with no fault. Nor would it help in a cut that leaves any site in reach. Revoking the thief ends it.
 
-**Test.** `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` in `internal/read/delivery` is expected to fail.
+**Test.** `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` and `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, in `internal/read/delivery`, are expected to fail.
 
 **Cost.** None.

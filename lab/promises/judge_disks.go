@@ -16,7 +16,8 @@ const countedWithin = 2
 type floor struct {
 	files     map[[2]string]bool // the intact ones, by box and file
 	destroyed []*Copy            // by the check
-	began     float64            // when the first of them appeared
+	losses    []loss
+	began     float64 // when the first of them appeared
 	saved     bool
 	shortFrom *Copy // the loss that left it short, if it is
 }
@@ -38,6 +39,26 @@ func (f *floor) with(since float64) []string {
 		}
 	}
 	return boxes
+}
+
+// A loss is a copy that went with its disk.
+type loss struct {
+	*Copy
+	// holders had intact copies just before.
+	holders []string
+}
+
+// vouchers gives the boxes on whose word a deletion may rest, if a disk has just been lost.
+// They all had intact copies at once, before the first such loss, and only the loss of a disk has taken any since.
+func (f *floor) vouchers(deletion *Copy) []string {
+	recent := slices.DeleteFunc(slices.Clone(f.losses), func(l loss) bool { return l.T < deletion.T-countedWithin })
+	if len(recent) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(recent[0].holders), func(box string) bool {
+		wasLost := slices.ContainsFunc(recent, func(l loss) bool { return l.Box == box })
+		return box == deletion.Box || !wasLost && !slices.Contains(f.holders(), box)
+	})
 }
 
 // floors has each content's, by the id of its upload.
@@ -133,11 +154,14 @@ func (j *judge) judgeDisks() {
 				continue
 			}
 			under := broken
-			if j.isFloor(f.with(c.T - countedWithin)) {
+			if j.isFloor(f.vouchers(c)) {
 				under = cantForesee
 			}
 			j.failAt("floor", under, c.T, "%s deleted %s, its copy of %s, which left it on %v", c.Box, c.File, label[c.Content], f.holders())
 		default: // lost or rotted
+			if c.What == "lost" && f.files[file] {
+				f.losses = append(f.losses, loss{Copy: c, holders: f.holders()})
+			}
 			delete(f.files, file)
 			f.destroyed = append(f.destroyed, c)
 			spoilt[file] = c.What == "rotted"

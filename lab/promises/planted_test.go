@@ -162,7 +162,23 @@ var plants = []plant{
 		p.disk(310, "lost", 2, "b0")
 		p.disk(311, "deleted", 2, "a0")
 	}),
-	planted("floor", broken, "or ten seconds before", func(p *planter) {
+	planted("floor", broken, "a voucher's copy rots a second before", func(p *planter) {
+		p.disk(300, "made", 2, "a1")
+		p.disk(310, "rotted", 2, "b0")
+		p.disk(311, "deleted", 2, "a0")
+	}),
+	planted("floor", broken, "a disk whose copy was rotten is lost a second before", func(p *planter) {
+		p.disk(300, "made", 2, "a1")
+		p.disk(305, "rotted", 2, "b0")
+		p.disk(310, "lost", 2, "b0")
+		p.disk(311, "deleted", 2, "a0")
+	}),
+	planted("floor", broken, "a disk is lost a second before, when the move had yet to copy", func(p *planter) {
+		p.disk(310, "lost", 2, "b0")
+		p.disk(310.5, "made", 2, "a1")
+		p.disk(311, "deleted", 2, "a0")
+	}),
+	planted("floor", broken, "a voucher's disk is lost ten seconds before", func(p *planter) {
 		p.disk(300, "made", 2, "a1")
 		p.disk(310, "lost", 2, "b0")
 		p.disk(320, "deleted", 2, "a0")

@@ -62,7 +62,7 @@ type box struct {
 	wellSince time.Time
 	// arrivals are the files that have come to its floor.
 	arrivals []arrival
-	// mayHaveEndedUnseen has the uploads that were in its floor at a start or a snapshot.
+	// mayHaveEndedUnseen has the uploads that were in its floor at a start or a snapshot, until it has had time to see them still open.
 	mayHaveEndedUnseen []object.UploadID
 	// counting has when it last began to count a version's witnesses.
 	counting map[object.Version]time.Time
@@ -98,6 +98,8 @@ type run struct {
 
 	// reached is its position over time, as seen at each tick.
 	reached []progress
+	// unstockedAt is when it last had yet to compare its floor with its catalogue.
+	unstockedAt time.Time
 	// sawReleased has the versions whose releases it has applied.
 	sawReleased []*version
 

@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
+
+// resolvedIn is how long a box that has taken stock may take to ask its own ledger about its files.
+const resolvedIn = time.Second
 
 // Everything in this file is called with sim.mu held.
 
@@ -37,14 +42,33 @@ func (s *sim) mayHold(b *box, path string) bool {
 			return v.released && !slices.Contains(b.run.sawReleased, v)
 		}
 	}
-	return slices.ContainsFunc(b.mayHaveEndedUnseen, isOf) // it never committed, but the box can't tell it from a version that came and went
+	return slices.ContainsFunc(b.mayHaveEndedUnseen, isOf) // the known bug uncommitted-upload-is-held
 }
 
 // noteNewCatalogue follows a start or a snapshot, either of which may hide the entry that ended a sealed upload.
 func (r *run) noteNewCatalogue() {
+	r.unstockedAt = time.Now()
 	for label := range r.floor.All() {
 		r.mayHaveEndedUnseen = append(r.mayHaveEndedUnseen, label.Upload)
 	}
+}
+
+// noteOpenUploads takes away the excuse for holding an upload, if the box has had time to see that it is still open.
+func (r *run) noteOpenUploads() {
+	if !r.repairer.HasTakenStock() {
+		r.unstockedAt = time.Now()
+	}
+	if r.paused || time.Since(later(r.unstockedAt, r.wellSince)) < resolvedIn {
+		return
+	}
+	r.mayHaveEndedUnseen = slices.DeleteFunc(r.mayHaveEndedUnseen, func(upload object.UploadID) bool {
+		label, isInFloor := r.floor.Label(upload)
+		if !isInFloor {
+			return false
+		}
+		_, outcome := r.ledger.Outcome(upload, ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure})
+		return outcome == ledger.Pending || outcome == ledger.Committed
+	})
 }
 
 // keptComplaint looks for a version that roomy keepers have left with too few copies, or that has a kept copy too many.

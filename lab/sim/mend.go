@@ -26,6 +26,7 @@ func (s *sim) mend() {
 		for _, b := range s.boxes {
 			if !b.dead {
 				b.run.reached = append(b.run.reached, progress{b.run.ledger.Position(), now})
+				b.run.noteOpenUploads()
 			}
 			if now.Before(b.fullUntil.Add(2 * tick)) {
 				for _, other := range s.boxes {

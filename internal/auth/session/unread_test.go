@@ -23,48 +23,70 @@ func firstBurst(c *client, names int) {
 	}
 }
 
-// Its cookies are just those of a jar of that size which has dropped one.
-func TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst(t *testing.T) {
-	c := &client{history: ledger{position: 1200}}
-	firstBurst(c, 130)
-	var symptom error
-	if jar := c.jar(); jar.IsFull() {
-		symptom = errors.New("a box that is cut off would refuse it")
+func burstBesideTheSitesOwnCookies(c *client, cookies int) {
+	own := cookies * 6 / 13
+	for i := range own {
+		c.take(fmt.Sprint("own", i, "=1"))
 	}
-	knownbug.Expect(t, "cookie-hides-old-version", symptom)
+	firstBurst(c, cookies-own)
+}
+
+func keepOnlyTheLastAnswersCookies(c *client, _ int) {
+	for i := range object.Version(3) {
+		arrive := c.ask(object.Name(fmt.Sprint("b/", i)), lastKept-i)
+		c.cookies = nil
+		arrive()
+	}
+}
+
+// heldBack says how a client is hindered on a name that it has never read.
+func heldBack(c *client) error {
+	bound := c.bound("other/name")
+	if bound != 0 {
+		return fmt.Errorf("it is held to %d for a name that it has never read", bound)
+	}
+	c.history = recovered(0)
+	jar := c.jar()
+	if jar.IsFull() || c.minVersion("other/name") != 0 {
+		return errors.New("a box that is cut off, or has been recovered, would refuse it")
+	}
+	return nil
 }
 
 func TestAClientIsNotHeldBackOnNamesThatItHasNeverRead(t *testing.T) {
-	for way, read := range map[string]func(c *client, room int){
-		"a first burst nearly fills its jar": firstBurst,
-		"the site has cookies of its own": func(c *client, room int) {
-			own := room * 6 / 13
-			for i := range own {
-				c.take(fmt.Sprint("own", i, "=1"))
-			}
-			firstBurst(c, room-own)
-		},
-		"it sends back only the last answer's cookies": func(c *client, _ int) {
-			for i := range object.Version(3) {
-				arrive := c.ask(object.Name(fmt.Sprint("b/", i)), lastKept-i)
-				c.cookies = nil
-				arrive()
-			}
-		},
+	for way, read := range map[string]func(c *client, cookies int){
+		"a first burst nearly fills its jar":           firstBurst,
+		"the site has cookies of its own":              burstBesideTheSitesOwnCookies,
+		"it sends back only the last answer's cookies": keepOnlyTheLastAnswersCookies,
 	} {
-		// A jar with no browser's name may keep only 50, and a first burst leaves no sign of what it has dropped.
-		for isBrowser, room := range map[bool]int{true: 130, false: 40} {
-			t.Run(fmt.Sprint(way, ", of ", room), func(t *testing.T) {
+		for isBrowser, cookies := range map[bool]int{true: 130, false: 40} {
+			t.Run(fmt.Sprint(way, ", of ", cookies), func(t *testing.T) {
 				c := &client{isChromium: isBrowser, history: ledger{position: 1200}}
-				read(c, room)
-				if bound := c.bound("other/name"); bound != 0 {
-					t.Errorf("it is held to %d for a name that it has never read", bound)
-				}
-				c.history = recovered(0)
-				if jar := c.jar(); jar.IsFull() || c.minVersion("other/name") != 0 {
-					t.Error("a box that is cut off, or has been recovered, would refuse it")
+				read(c, cookies)
+				err := heldBack(c)
+				if err != nil {
+					t.Error(err)
 				}
 			})
 		}
+	}
+}
+
+// Such a jar may keep only 50. Its cookies are just those of a jar of 130 which has dropped one.
+func TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst(t *testing.T) {
+	for way, read := range map[string]func(c *client, cookies int){
+		"alone":                         firstBurst,
+		"beside the site's own cookies": burstBesideTheSitesOwnCookies,
+	} {
+		t.Run(way, func(t *testing.T) {
+			c := &client{history: ledger{position: 1200}}
+			read(c, 130)
+			jar := c.jar()
+			symptom := heldBack(c)
+			if symptom != nil && !jar.IsFull() {
+				t.Fatalf("its jar is not taken for full, and yet %v", symptom)
+			}
+			knownbug.Expect(t, "cookie-hides-old-version", symptom)
+		})
 	}
 }

@@ -8,17 +8,17 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"runtime"
+	"runtime/metrics"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/exchange"
-	"harborline.example/tidewater/internal/sys/cpuwait"
 )
 
 // aCrowd is a frontend that gives each connection one answer in each round of the scheduler, as a starved box does.
@@ -36,13 +36,27 @@ type aCrowd struct {
 // crowdPatience is long, since a crowd's own work shares the port's one thread. Fairness is judged by a count of answers.
 const crowdPatience = 5 * time.Minute
 
-// startOwnClock gives a function that fails the test if it has taken over limit, less any time in which other programs had its cores.
+// ownTime is how long this process's threads have run, and its scheduler has had nothing to run. With one processor,
+// that grows at least as fast as the clock of an idle machine would, and other programs can neither add to it nor hide any of it.
+func ownTime(t *testing.T) time.Duration {
+	runtime.GC() // which brings the metric up to date
+	idle := []metrics.Sample{{Name: "/cpu/classes/idle:cpu-seconds"}}
+	metrics.Read(idle)
+	var usage syscall.Rusage
+	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ran := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return ran + time.Duration(idle[0].Value.Float64()*float64(time.Second))
+}
+
+// startOwnClock gives a function that fails the test if its ownTime has grown by over limit.
 func startOwnClock(t *testing.T, limit time.Duration) (check func()) {
-	began := time.Now()
-	_, waitedBefore := cpuwait.Of(os.Getpid())
+	began := ownTime(t)
 	return func() {
-		_, waited := cpuwait.Of(os.Getpid())
-		took := time.Since(began) - (waited - waitedBefore)
+		took := ownTime(t) - began
+		t.Logf("all were heard in %v", took)
 		if took > limit {
 			t.Errorf("the last rider was heard only after %v", took)
 		}

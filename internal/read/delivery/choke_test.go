@@ -231,8 +231,9 @@ func TestAHolderBeyondACutIsGivenUpInTimeThoughTheUplinkIsFull(t *testing.T) {
 	}
 }
 
-// falseQueue reads a name in a cut, while a site-mate reports a queue on the uplink for some time. Any answer must be the old version, or "not now".
+// falseQueue reads a name in a cut, while a site-mate reports a queue on the uplink for some time. It must get the old version, or "not now" as its time ends.
 func falseQueue(t *testing.T, lasts time.Duration) (o outcome) {
+	const longestRead = 3 * version.VisibleIn
 	l := line(4, 2)
 	nets := map[roster.Box]peer.Network{}
 	l.wrap = func(net peer.Network) peer.Network {
@@ -248,7 +249,9 @@ func falseQueue(t *testing.T, lasts time.Duration) (o outcome) {
 		defer stop()
 		go reportFalseQueue(lying, nets["d1"], "d0")
 		o = r.try("d0", api.Query{Name: old.Name})
-		if (o.Record.Version != old.Version || !o.Stale) && !refusedFor(o, object.NotNow) {
+		isOld := o.Record.Version == old.Version && o.Stale
+		ranOutOfTime := refusedFor(o, object.NotNow) && o.wait >= longestRead-2*time.Second
+		if !isOld && !ranOutOfTime || o.wait > longestRead+time.Second {
 			t.Errorf("got version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
 	})

@@ -2,11 +2,13 @@ package locate
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // firstSilence is how long a far box may ignore its first question, on idle links.
@@ -60,6 +62,15 @@ func TestAHolderCutOffWithItsHomeIsWaitedForOnlyAtTheOnset(t *testing.T) {
 	})
 }
 
+func TestAnotherHolderOfASilentHomeIsWaitedForOnlyOnce(t *testing.T) {
+	inTown(t, 6, func(t *testing.T, w *town) {
+		w.cutOffWithHomes()
+		w.mustGiveUp(t, firstHolder, firstSilence)
+		w.mustGiveUp(t, "s1-1", firstSilence)
+		w.mustGiveUp(t, "s1-1", w.locators[reader].Liveness.Patience())
+	})
+}
+
 func TestASecondCutOfAHomeIsWaitedForAgain(t *testing.T) {
 	inTown(t, 6, func(t *testing.T, w *town) {
 		l := w.locators[reader]
@@ -75,4 +86,30 @@ func TestASecondCutOfAHomeIsWaitedForAgain(t *testing.T) {
 		w.mustGiveUp(t, firstHolder, firstSilence)
 		w.mustGiveUp(t, firstHolder, l.Liveness.Patience())
 	})
+}
+
+func TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween(t *testing.T) {
+	var symptom error
+	inTown(t, 6, func(t *testing.T, w *town) {
+		l := w.locators[reader]
+		w.cutOffWithHomes()
+		w.mustGiveUp(t, firstHolder, firstSilence)
+		w.Heal()
+		_, err := l.askDirectly(t.Context(), "s3-0", nil)
+		if err != nil {
+			t.Fatalf("after the heal: %v", err)
+		}
+		time.Sleep(time.Second)
+		w.IsolateSites("s1", "s3")
+		began := time.Now()
+		_, err = l.askDirectly(t.Context(), firstHolder, nil)
+		took := time.Since(began)
+		if !errors.Is(err, errSilent) || took != firstSilence && took != l.Liveness.Patience() {
+			t.Fatalf("after %v: %v", took, err)
+		}
+		if took != firstSilence {
+			symptom = fmt.Errorf("the holder had only %v to be reached through another home", took)
+		}
+	})
+	knownbug.Expect(t, "second-cut-of-a-home-gets-one-second", symptom)
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
-	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -92,9 +91,6 @@ func (c *client) ask(ctx context.Context, box *harness.Box, at target) {
 	s := &sighting{target: at, box: box.Name, sent: time.Now()}
 	basis := c.remind(request.Header)
 	response, err := c.http.Do(request)
-	if os.IsTimeout(err) { // a box that was behind held it
-		c.refusals.Add(1)
-	}
 	if err != nil {
 		return
 	}

@@ -29,6 +29,7 @@ const (
 	stepsPerBucket = 14
 	// maxComplaints is for each bucket.
 	maxComplaints = 3
+	longestCut    = 12 * time.Second
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -66,6 +67,8 @@ func run(t *testing.T, seed uint64) {
 			subjects[lane] = append(subjects[lane], newSite(p))
 		}
 	}
+	last := publisher{t: t, network: n, binary: binary, bucket: "last"}
+	harness.Must(t, last.set("--host", last.host()))
 	// A box that is cut off before it hears of a host name is promised nothing there.
 	harness.AwaitVisible(t, n.Boxes, n.Boxes[0].Publish("marks/latest", nil), time.Now())
 
@@ -94,6 +97,7 @@ func run(t *testing.T, seed uint64) {
 	disturb(ctx, t, n, rand.New(rand.NewPCG(seed, lanes)))
 
 	var total tally
+	total.add(playInALongCut(t, n, newSite(last), rand.New(rand.NewPCG(seed, lanes+1))))
 	for lane := range lanes {
 		for i, c := range played[lane] {
 			review(t, subjects[lane][i], c)
@@ -111,14 +115,35 @@ func play(ctx context.Context, n *harness.Network, s subject, random *rand.Rand)
 	c := startCrowd(ctx, n.Boxes, s.targets(), random)
 	defer c.stop()
 	for range stepsPerBucket {
-		changed, err := s.step(random)
+		err := takeStep(ctx, s, c, random)
 		if err != nil {
 			return c, err
 		}
-		c.askEveryBox(changed)
-		nap(ctx, between(random, 0, 500*time.Millisecond))
 	}
 	return c, nil
+}
+
+// playInALongCut makes sure that some box answers while it is behind. Through the cuts that were drawn, each may have held its reads.
+func playInALongCut(t *testing.T, n *harness.Network, s subject, random *rand.Rand) *crowd {
+	c := startCrowd(t.Context(), n.Boxes, s.targets(), random)
+	defer review(t, s, c)
+	defer c.stop()
+	n.Cut("s4")
+	defer n.Heal()
+	for began := time.Now(); time.Since(began) < longestCut; {
+		harness.Must(t, takeStep(t.Context(), s, c, random))
+	}
+	return c
+}
+
+func takeStep(ctx context.Context, s subject, c *crowd, random *rand.Rand) error {
+	changed, err := s.step(random)
+	if err != nil {
+		return err
+	}
+	c.askEveryBox(changed)
+	nap(ctx, between(random, 0, 500*time.Millisecond))
+	return nil
 }
 
 func review(t *testing.T, s subject, c *crowd) {
@@ -154,7 +179,7 @@ func disturb(ctx context.Context, t *testing.T, n *harness.Network, random *rand
 			sites := pick(random, []string{"s3"}, []string{"s4"}, []string{"s3", "s4"}, []string{"s2", "s4"})
 			t.Logf("%s: %v are cut off", clock(time.Now()), sites)
 			n.Cut(sites...)
-			nap(ctx, between(random, time.Second, 12*time.Second))
+			nap(ctx, between(random, time.Second, longestCut))
 			n.Heal()
 		}
 		t.Logf("%s: that is over", clock(time.Now()))

@@ -1,0 +1,52 @@
+package keep_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/sys/knownbug"
+)
+
+// heldOfAnUploadThatNeverCommitted counts the files that a trusted holder is left with, if it is off for a while just after the seal.
+func heldOfAnUploadThatNeverCommitted(t *testing.T, off time.Duration) (files int) {
+	scenarioOf(t, members(roomy, roomy, roomy)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		time.Sleep(soon)
+		n.Log.Refuse(func() (bool, error) { return false, errors.New("the leader was cut off") })
+		_, err := n.Try(keepers[0], n.Upload(2000))
+		if err == nil || n.Box(keepers[1]).Floor.Count() != 1 {
+			t.Fatalf("the upload gave %v, and left %v", err, n.Box(keepers[1]).Disk.Paths())
+		}
+		n.Crash(keepers[1])
+		time.Sleep(off)
+		n.Restart(keepers[1])
+		time.Sleep(later)
+		for _, keeper := range keepers {
+			b := n.Box(keeper)
+			if b.Floor.Count() != 0 || keeper != keepers[1] && len(b.Disk.Files("released/")) != 0 {
+				t.Errorf("%s still has %v", keeper, b.Disk.Paths())
+			}
+		}
+		files = len(n.Box(keepers[1]).Disk.Files("released/"))
+	})
+	return files
+}
+
+func TestABoxThatRestartsBeforeAFailedUploadHasEndedHoldsNothingOfIt(t *testing.T) {
+	files := heldOfAnUploadThatNeverCommitted(t, time.Second)
+	if files != 0 {
+		t.Errorf("it holds %d files", files)
+	}
+}
+
+func TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt(t *testing.T) {
+	var symptom error
+	files := heldOfAnUploadThatNeverCommitted(t, later)
+	if files != 0 {
+		symptom = fmt.Errorf("it has %d files under released/", files)
+	}
+	knownbug.Expect(t, "uncommitted-upload-is-held", symptom)
+}
