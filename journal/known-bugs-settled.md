@@ -17,29 +17,47 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K35: a false queue holds a read | Open. A fix was tried, and gave old versions with no fault. [The two cases look alike](bugs/false-queue-holds-a-read.md). |
 | K36: a slow thief holds a read | Mended, unless it is the only box that answers: `TestOneBoxThatAnswersLateHoldsAReadForUnderTenSeconds`. |
 | K37: a thief spoils its site's reads | Open. [A fix was tried](bugs/stolen-lead-fails-its-sites-reads.md) for the failed reads, and costs honest thin links too much. None was for forged refusals, or the 9 s. |
-| K38: a stolen box fills disks and `lost+found`, and slows repairs | Open. Its orders make no copy (`TestAThiefsOrdersTakeAtMostATenthOfAnyDisk`, first case). What it offers to `lost+found` is a publisher's signed intent, which nothing tells from an honest holder's. It can stall a repair: `stolen-stand-in-is-always-still-fetching`. Rate limits were not tried. |
+| K38: a stolen box fills disks and `lost+found`, and slows repairs | Open. Its orders make no copy (`TestAThiefsOrdersTakeAtMostATenthOfAnyDisk`, first case). What it offers to `lost+found` is a publisher's signed intent, which nothing tells from an honest holder's. It can delay a repair: `stolen-stand-in-has-a-thin-links-time`. Rate limits were not tried. |
 | K39: a caught box is chosen again | Fixed: `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout`. |
 | K42, K97, K106: a burst of TLS handshakes | Open: no order can tell riders from strangers, so it depends on CPU alone. The wait is now bounded at 10 s. CI still leaves the attack out. `handshake-burst-delays-newcomers` |
+| K43: a scan pushes out fetched objects | [Open](bugs/scan-pushes-out-fetched-objects.md), with a test. Nothing was tried. |
 | K44: signed reads keep half of a port | Stays, as the price of never evicting them. It costs no rider or moving download its place. `TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace` |
-| K46: missing names overload the voters | Narrowed. [It still fails on a busy machine](bugs/missing-names-cost-the-ledger-its-leader.md), and was not run with 4,000. |
+| K46: missing names overload the voters | [Mended](bugs/missing-names-cost-the-ledger-its-leader.md) on one machine. It was not run with 4,000 boxes, which is a known issue. |
+| K47: an overloaded publisher | [Narrowed](bugs/thin-publisher-acknowledges-nothing.md). The rest, and its election as leader, are known issues. |
+| K48: a cold start collapses | [Mended](bugs/cold-start-collapses.md). |
 | K49: 35 s to get over a flood | Open: 40 s among 150 boxes. Holding fewer reads did not help. Its test now excuses only that symptom. |
+| K50: a rotten catalogue panics | [Mended](bugs/rotten-catalogue-panics.md). |
 | K51: a crowd that asks again at once | Gone: 371 reads a second at a capacity of 370, in one run. `TestACrowdThatAsksAgainAtOnceStillGetsItsShareOfLargeReads` |
 | K52: a live run on three cores | It repeats. The lab's packet relay is starved, so every link stalls for 1.9 s. With a fourth core for the lab no read fails. It is the known issue of packet links on too few cores. journal/live-workloads.md |
+| K53: a jar outgrows its headers | Mended at a box. Behind a stock nginx it is [open, and no fix is possible](bugs/cookie-burst-locks-out.md). |
 | K54: a voter's drain doesn't end | It ends, after 49 to 69 s, once the dead box's graces have passed. With two living voters left it gets a clear 503. `TestATrustedBoxsDrainEndsThoughAnotherIsDead` |
 | K55: no snapshot from an upgraded box | Gone with attestation. `TestAnOrdinaryBoxWhoseCatalogueDifferedGivesASnapshotInACut` |
-| K57: confirmations pile up | They have a budget. The 108 polls and the mesh's lock were not reproduced, and Raft still takes that lock. |
+| K56, K58, K83, K86 to K89: memory, pruning of backups, and speed | Not worked on. K83 is K98, and K87 now has [a test](bugs/slow-box-is-not-told-from-a-busy-one.md). |
+| K57: confirmations pile up | They have a budget. Raft no longer waits for the mesh's lock. The 108 polls were not reproduced. |
+| K59: late reads among 400 boxes | Its build was not kept. Neither [repeated](bugs/halved-cpu-serves-old-versions.md) nor shown gone: it is a known issue whose test passes. |
 | K60: a late one-way cut | Mended: `TestACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion`. That read takes about 12 s. |
 | K61: a future date | Mended: `TestABoxWhoseDateIsAheadLetsInANewcomerThatItHasYetToHearOf`. |
 | K62: a box far behind refuses | Mended for quotas and expiry. The rest is open, and untried. `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | K63: a lent fallback's reload | Mended for sites of up to 2,048 names. `TestALentFallbackIsServedAgainToTheClientThatSawIt` |
 | K64: a lone heal | Open. [No fix is possible](bugs/lone-heal-is-noticed-late.md) with probes that don't grow with the network. |
+| K65, K66: a cookie tells few names apart | The first is K92, and mended. For the second [no fix is possible](bugs/cookie-hides-old-version.md). |
+| K67, K69: a given-up version, and a bare least version | [No fix is possible](bugs/bare-least-version-is-refused-for-good.md): any other answer takes the client backwards. |
+| K68: a host name whose freeing was given up | [Mended](bugs/lost-freeing-refuses-a-name-that-is-no-sites.md). |
+| K70: a service's missing file | Open, as K94. |
 | K71, K100: slow news with no leader | Open, for the same reason, and now [tested](bugs/news-is-slow-on-a-leaderless-side.md). |
+| K72: a whole site restarts | [Open](bugs/restarting-site-refuses-its-riders.md), with a test. |
+| K73: a call during a compilation | [Open](bugs/call-is-refused-while-its-service-compiles.md), with a test. |
 | K74: a leader with slow syncs | It hands over after its first slow sync. `TestALeaderWhoseDiskAloneIsSlowHandsOver` |
+| K75: S3's late 412 | Gone with the guard of K93. |
+| K76: a crowd at a full origin bucket | Narrowed twice, and [open](bugs/origin-crowd-evicts-what-it-just-fetched.md), with a test. |
+| K77: a `Get` beside its own watch | [Open](bugs/go-get-is-starved-by-its-own-watch.md), with a test. No fix keeps the client's promise. |
+| K78: boxes tag a file differently | [Mended](bugs/upgraded-boxes-tag-a-file-differently.md). |
 | K79: a burst of over 30 s | Open: [any bound has a larger burst](bugs/long-burst-is-refused-in-part.md). The old versions that such a burst also gave are mended. |
 | K80: a pause sheds reads | Mended, and shown in unit tests. `pause-sheds-reads` |
 | K81: a full port keeps newcomers out | Mended up to about 1,000 newcomers a second: they are served or refused. `full-port-leaves-newcomers-waiting` |
 | K82: 507 though three boxes have room | Fixed: `TestTheOnlyThreeOfThousandsOfBoxesThatHaveRoomAreChosenAtOnce`. |
 | K84: thousands of buckets expire late | Does not show: `TestManyBucketsExpireAsSoonAsOne` passed with 3,000, twice, in simulation. CI runs 200. |
+| K85: an origin's statuses become 502 | [Mended](bugs/k85-origin-statuses-and-headers.md). |
 | K90: two voters | Mended: fewer than three publish nothing. |
 | K92: 25 names after a recovery | [Mended](bugs/recovery-shrinks-the-cookie.md). |
 | K93: the dates of S3's 8 s | That guard and its clocks are gone. |
@@ -47,7 +65,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K95: three minutes before repair | [Mended](bugs/k08-many-dead-boxes-delay-repair.md). |
 | K96: old voters, a lone voter, a revoked token's `vouch` | Mended. A recovery halts the boxes that it reaches, and can do no more for others. |
 | K98: one name's writes go one at a time | Open, as a limit of speed with a quick 503. No new attempt. `TestTwoWritesOfOneNameShareATripToTheLeader` |
-| K99: nothing is owed for 8 s after a start | Open. The only other answer is a refusal, which breaks the promise that old versions are served. `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` |
+| K99: nothing is owed for 8 s after a start | [Mended](bugs/started-box-owes-no-new-version.md) for a box that is told of the change. One that is told nothing can't know. `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` |
 | K101: fails on packet links | Not passed. Of the scenarios, 35 passed and 8 failed: one for the test's own fault, and seven on starved cores. Each passed with room. The soaks, floods and strangers were not run. [The runs](fault-check.md#with-format-5). |
 | K102: passed only on a rerun behind NAT | All four passed at the first try on a fresh seed, with packets up to 623 ms late. The old failures were not traced. Attacks have still not been run there. |
 | K103: set-up changed for NAT | Both pass on a fresh seed. The changes stay: a box behind NAT is ordinary, and two such sites have no path of their own. |
@@ -76,7 +94,11 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K125: status 3, and what is only noted | Status 3 is gone, for a starved machine too: `TestEveryAvoidableViolationGivesStatus1`. A signed splice is a violation. Unsigned splices, and clients that send nothing or drop a 404's tag, stay noted, as the contract allows. |
 | K126: five excuses of the outside check | Calls, `get` and host names are owed answers in faults. The extra second is gone, and a rival that timed out is held to its connection's order (`faultPlants`). The 15 s after a change of address are the contract's. A fourth copy keeps its 150 s, since the contract gives it no deadline. |
 | K127: 2 s of refusals excused | The excuse is gone. Two runs of 30 boxes and one of 150 broke no promise without it. |
-| K138: hls.js on busy cores | Traced to CPU, and repeated with busy loops. CI excuses nothing. `hls-lags-on-busy-cores` |
+| K136: TLS riders were never heard | The test went by the clock of a busy machine. It now counts [only its own time](audits/changed-tests-restored.md#what-was-then-done). A full port is K81. |
+| K137: a tree of orders mends late | [Mended](bugs/deep-order-mends-late.md). |
+| K138: hls.js on busy cores | Traced to CPU, and repeated with busy loops. The test excuses nothing, in CI or outside it, so it still fails on such cores. `hls-lags-on-busy-cores` |
+| K139: the race detector crashed in `observe/usage` | It is K113. CI gives that package to the detector on one thread, and runs it on many without. |
+| K140: stalled syncs broke `visible` in a soak | Its cause is [mended](bugs/slow-sync-refuses-unchanged-names.md). The stall was the machine's, so its seed can't show that. |
 
 ## Documents that disagreed
 
@@ -85,15 +107,15 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | 1. Abandoned writes | Mended for cuts. What is left is a known issue, and the guarantee has no exception. |
 | 2. A refused upload | The guarantee no longer allows it in `lost+found`. |
 | 3. An old disk | The five seconds after a power cut are mended. A whole image is [a known bug](bugs/k17-restored-image-serves-a-deleted-file.md), and the guarantee has no exception. |
-| 4. Reads with no voters | The guarantee now lists all that are refused. Each must be confirmed as current, which nobody can do without a majority. |
+| 4. Reads with no voters | The guarantee that all other reads go on stands, and three kinds [break it](bugs/some-reads-need-the-voters.md). Each must be confirmed as current, which nobody can do without a majority. |
 | 5. What publishing needs | Three voters, of which two are up. Two alone no longer publish. |
 | 6. Last copies | [They are never paced](bugs/k01-last-copies-wait-when-most-sites-are-gone.md), and [a box that flaps gets no longer](bugs/flapping-box-is-replaced-late.md). |
 | 7. A demand copy as the last | The guarantee stands. The design no longer calls it luck. |
 | 8. Clocks | [No fix is possible](bugs/k40-slow-clock-prolongs-a-link.md) for a box that boots in a cut. A join needs most voters' clocks to agree, since a token's expiry has nothing else to go by. |
-| 9. A thief and freshness | The 9 s stand, given an uptime that runs through a pause. A guest whose clocks all stop has no sign of it. |
+| 9. A thief and freshness | The 9 s stand, and are [broken](bugs/stolen-parent-keeps-a-frozen-guest-fresh.md) for a guest whose clocks all stop. |
 | 10. `Tidewater-Min-Version` | By itself it never gets an older object. Only a client that also sends `Tidewater-Seen` does, and the interface now says so. |
 | 11. "Never published" | An expired name has no version, so the promise doesn't apply. Its 404 is numbered above all that it had. |
-| 12. The disk budget | It bounds copies and uploads. The catalogue can't be refused for want of budget, or a full box would never hear of a release. |
+| 12. The disk budget | The guarantee stands, and is [broken](bugs/ledger-is-outside-the-disk-limit.md): it bounds only copies and uploads. The catalogue can't be refused for want of budget, or a full box would never hear of a release. |
 | 13. A keeper's copy | [Mended](bugs/k02-publish-is-confirmed-with-no-trusted-copy.md). |
 | 14. `/readyz` | Not changed. A new network has nothing to serve, and 0.2.0's scripts wait for the first box's 200 before they start the second. The interface says so. |
 | 15. An origin that is down | The guide was too short. An origin's `must-revalidate` is obeyed, and a purge is how a takedown is ended. |

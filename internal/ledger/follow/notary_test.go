@@ -3,6 +3,7 @@ package follow
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/proof"
 	"harborline.example/tidewater/internal/ledger/replica"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/suspension"
 )
 
@@ -152,4 +154,25 @@ func TestATrustedBoxSignsNoHearsay(t *testing.T) {
 			t.Errorf("it signed %+v, and has proof only of its start", signed.Statement)
 		}
 	})
+}
+
+// An hour passes in which the guest's clocks all stand still. Its parent then plays back what was signed in that hour, second by second.
+func TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds(t *testing.T) {
+	var symptom error
+	withNotary(t, false, func(t *testing.T, n *notary) {
+		booted := time.Now()
+		n.replica.Lease.Suspensions = suspension.NewMeter(func() time.Duration { return time.Since(booted) })
+		challenge := proof.Challenge{1}
+		if !n.calibrate(authority.prove(proof.Statement{Clock: 1, Challenge: challenge}), challenge, booted) {
+			t.Fatal("the genuine statement is not believed")
+		}
+		for signedAt := time.Second; signedAt <= time.Minute; signedAt += time.Second {
+			time.Sleep(time.Second)
+			isNews := !n.examine(authority.prove(proof.Statement{Clock: 1, Complete: signedAt})).IsZero()
+			if isNews && signedAt > 9*time.Second {
+				symptom = fmt.Errorf("%v after its last challenge, it takes a statement for one of just now", signedAt)
+			}
+		}
+	})
+	knownbug.Expect(t, "stolen-parent-keeps-a-frozen-guest-fresh", symptom)
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // withANewCopy plays a scenario on a cache that is running, and has just been given version 1.
@@ -50,4 +52,31 @@ func TestAHungDiskHoldsUpOnlyTheFirstReadersOfANewCopy(t *testing.T) {
 			t.Error("a later reader waits too")
 		}
 	})
+}
+
+// outlastsAPowerCut reports whether a copy is on the disk as soon as its reader has been let go, if its sync takes so long.
+func outlastsAPowerCut(t *testing.T, syncTime time.Duration) (isKept bool) {
+	withANewCopy(t, func(c *Cache, medium *storetest.Disk, _ func()) {
+		medium.Before(func(op, _ string) {
+			if op == "sync" {
+				time.Sleep(syncTime)
+			}
+		})
+		<-c.Save(1)
+		medium.LosePower(false)
+		isKept = len(medium.Files(folder)) == 1
+		time.Sleep(time.Minute) // for the syncs that were under way
+	})
+	return isKept
+}
+
+func TestANewCopyThatHasBeenServedOutlastsAPowerCutOnASlowDisk(t *testing.T) {
+	if !outlastsAPowerCut(t, saveWait/4) {
+		t.Fatal("it is lost on a prompt disk too")
+	}
+	var symptom error
+	if !outlastsAPowerCut(t, 2*saveWait) {
+		symptom = errors.New("the copy is gone, so in a cut the box would serve the version before")
+	}
+	knownbug.Expect(t, "power-cut-on-a-slow-disk-takes-back-a-served-version", symptom)
 }

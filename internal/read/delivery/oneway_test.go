@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -196,4 +197,13 @@ func TestACutThatComesAfterALateReadsLastSearchLeavesTimeForAnOlderVersion(t *te
 			}
 		})
 	}
+}
+
+func TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen(t *testing.T) {
+	const longest = 14 * time.Second
+	o := cutDuringALateFetch(t, 8500*time.Millisecond)
+	if o.err != nil || !o.Stale || o.wait > longest {
+		t.Fatalf("after %v: stale %t, %v", o.wait, o.Stale, o.err)
+	}
+	knownbug.Expect(t, "late-one-way-cut-holds-a-read", tooLong(o.wait))
 }

@@ -1,9 +1,12 @@
 package liveness
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // verdicts tries a peer for an hour, and counts how often it is condemned. isLate is told whether it is an outlier.
@@ -40,4 +43,19 @@ func TestAPeerThatIsSeldomLateIsNoOutlier(t *testing.T) {
 	if count := verdicts(func(bool) bool { return random.IntN(20) == 0 }); count != 0 {
 		t.Errorf("it was condemned %d times in an hour", count)
 	}
+}
+
+func TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy(t *testing.T) {
+	const slow = 400 * time.Millisecond
+	isFound := func(controlsPeak time.Duration) bool {
+		return verdicts(func(bool) bool { return ControlDelay(time.Millisecond, controlsPeak) <= Path{}.ControlLimit(slow) }) > 0
+	}
+	if !isFound(slow / 10) {
+		t.Fatal("it is not found among idle boxes either")
+	}
+	var symptom error
+	if !isFound(slow / 2) {
+		symptom = errors.New("it is not found slow in an hour")
+	}
+	knownbug.Expect(t, "slow-box-is-not-told-from-a-busy-one", symptom)
 }
