@@ -134,7 +134,7 @@ func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted, unsound []r
 		}
 	}
 	if isUnsure {
-		k.verifyHeld(h) // which may be why
+		_ = k.verifyHeld(h) // which may be why
 	}
 	return len(counted) == custody.KeptSites || (len(counted) > 0 || offer.IsSpare) && !isUnsure
 }
@@ -158,6 +158,13 @@ func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err
 	}
 	if offer.IsSpare && !isByRule(offer.Note) {
 		return false, nil
+	}
+	if !offer.IsSpare { // its box will leave on this word
+		for _, own := range k.shelf.heldFilesOf(offer.Upload) {
+			if err := k.verifyHeld(own); err != nil {
+				return false, err
+			}
+		}
 	}
 	if k.shelf.conditionOf(offer.Upload) < conditionBy(offer.Note) {
 		err = k.fetchHeld(ctx, offer)
@@ -193,14 +200,16 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 		return st.err
 	}
 	isGiven, isProved := compareRoot(offer.Note, st.root)
+	atBest := damaged
 	switch {
 	case isProved || !isGiven:
+		atBest = sound
 	case offer.IsSpare:
 		return fmt.Errorf("fetch the held file %s from %s: its bytes don't match their hash", offer.file().name(), offer.From)
 	case k.shelf.holds(offer.Upload): // a drain's damaged file is taken only for want of any other
 		return nil
 	}
-	err := k.shelf.installHeld(offer.file(), offer.Note, st.rename)
+	err := k.shelf.installHeld(offer.file(), offer.Note, atBest, st.rename)
 	if err == nil && isProved && k.shelf.disk.SyncDir(heldDir) == nil {
 		k.shelf.dropHeldOf(offer.Upload, conditionBy(offer.Note)-1)
 	}
@@ -208,12 +217,12 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 }
 
 // installHeld is moveToHeld, unless as good a file has come meanwhile.
-func (s *Shelf) installHeld(h heldFile, note []byte, rename renamer) error {
+func (s *Shelf) installHeld(h heldFile, note []byte, atBest condition, rename renamer) error {
 	defer s.lockFiles()()
-	if s.conditionOf(h.upload) >= conditionBy(note) {
+	if s.conditionOf(h.upload) >= min(atBest, conditionBy(note)) {
 		return nil
 	}
-	return s.moveToHeld(h, note, rename)
+	return s.moveToHeld(h, note, atBest, rename)
 }
 
 func (k *Keeper) readHeld(_ context.Context, part heldPart) ([]byte, error) {

@@ -102,7 +102,7 @@ func (s *Shelf) hold(was object.Record, nowMs int64) {
 	if !found {
 		return
 	}
-	err := s.moveToHeld(h, noteOf(was), rename)
+	err := s.moveToHeld(h, noteOf(was), sound, rename)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		s.forget(was.Upload)
 		s.budget.AddKept(-s.budget.Footprint(c.size))
@@ -137,11 +137,12 @@ func (s *Shelf) holdFloorFile(floor *store.Floor, was object.Record, nowMs int64
 	}
 	defer s.lockFiles()()
 	h := heldFile{upload: was.Upload, size: size, sinceMs: nowMs}
-	return s.moveToHeld(h, noteOf(was), func(to string) error { return floor.MoveOut(was.Upload, to) })
+	return s.moveToHeld(h, noteOf(was), sound, func(to string) error { return floor.MoveOut(was.Upload, to) })
 }
 
 // moveToHeld needs the files locked. It charges for the file, and syncs nothing, since a rule may release a thousand versions a second.
-func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
+// atBest is what is known of its bytes.
+func (s *Shelf) moveToHeld(h heldFile, note []byte, atBest condition, rename renamer) error {
 	for s.hasHeldName(h) { // a box may have had both a floor copy and a kept one, and either may be the good one
 		h.sinceMs++
 	}
@@ -155,7 +156,7 @@ func (s *Shelf) moveToHeld(h heldFile, note []byte, rename renamer) error {
 		s.budget.AddKept(noteBytes)
 		_ = s.writeNote(h, note) // the bytes are worth holding without it
 	}
-	s.addHeld(h, conditionBy(note))
+	s.addHeld(h, min(atBest, conditionBy(note)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.newlyHeld) < maxSoon {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
@@ -54,6 +55,16 @@ func (s *Shelf) conditionOf(upload object.UploadID) (best condition) {
 	return best
 }
 
+func (s *Shelf) heldFilesOf(upload object.UploadID) (files []heldFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.findings[upload] {
+		since := s.held[sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs >= f.sinceMs }):]
+		files = append(files, since[slices.IndexFunc(since, func(h heldFile) bool { return h.upload == upload })])
+	}
+	return files
+}
+
 // setCondition reports whether the file is still held, and is worse than was thought.
 func (s *Shelf) setCondition(h heldFile, c condition) (isWorse bool) {
 	s.mu.Lock()
@@ -75,7 +86,7 @@ func (k *Keeper) scrubHeld(ctx context.Context) {
 			if !k.shelf.holds(h.upload) {
 				continue
 			}
-			k.verifyHeld(h)
+			_ = k.verifyHeld(h) // the next pass tries again
 			if !sleep.For(ctx, scrubTime(h.size)) {
 				return
 			}
@@ -84,12 +95,13 @@ func (k *Keeper) scrubHeld(ctx context.Context) {
 }
 
 // verifyHeld reads a file and its note again, and lets the other keepers know if it no longer counts.
-func (k *Keeper) verifyHeld(h heldFile) {
+// It fails if the disk leaves that unknown.
+func (k *Keeper) verifyHeld(h heldFile) error {
 	note := k.shelf.readNote(h)
 	store.Uncache(k.shelf.disk, h.path())
 	hashes, err := hashFile(k.shelf.disk, h.path(), h.size)
 	if err != nil && (!durable.FileAtFault(err) || errors.Is(err, store.ErrStalled)) {
-		return
+		return err
 	}
 	found := conditionBy(note)
 	isGiven, isSame := compareRoot(note, hashes.Root())
@@ -97,10 +109,11 @@ func (k *Keeper) verifyHeld(h heldFile) {
 		found = damaged
 	}
 	if !k.shelf.setCondition(h, found) {
-		return
+		return nil
 	}
 	k.shelf.losses.add(0) // so they sweep
 	if found == damaged {
 		k.cfg.Log.Warn("a held file is corrupt or unreadable, and will be replaced if another keeper has it", "file", h.path(), "err", err)
 	}
+	return nil
 }

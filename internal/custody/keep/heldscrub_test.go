@@ -114,3 +114,30 @@ func TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease(t *test
 	})
 	knownbug.Expect(t, "release-that-no-keeper-remembers-is-held-once", symptom)
 }
+
+func TestADrainIsNotToldThatARottenFileHoldsItsGoodOne(t *testing.T) {
+	for how, rottenLeavesFirst := range map[string]bool{"the rotten one stays": false, "it is handed on first": true} {
+		t.Run(how, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				rec := publishUntil(t, n, 0, 2000)
+				time.Sleep(soon)
+				leaving := n.Keeping(rec)
+				n.Log.Release(rec, true)
+				time.Sleep(soon)
+				n.Box(leaving[0]).Disk.Rot("released/", 0)
+				if !rottenLeavesFirst {
+					leaving = leaving[1:]
+				}
+				for _, box := range leaving {
+					if err := drain(t, n, box); err != nil {
+						t.Fatal(err)
+					}
+					n.Box(box).Disk.Delete("released/")
+				}
+				if !slices.ContainsFunc(held(n)[rec.Name], func(content []byte) bool { return object.Sum(content) == rec.Root }) {
+					t.Error("no box that is left holds it intact")
+				}
+			})
+		})
+	}
+}
