@@ -119,6 +119,7 @@ func (s *step) apply(c Command) {
 			s.beginCopysets()
 		}
 		if before < Format5 && s.Format >= Format5 {
+			s.beginForgottenSizes()
 			s.beginChanges()
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:

@@ -35,6 +35,22 @@ func sharedKey(name object.Name, kind string) string {
 	return name.Bucket() + "\x00" + kind + string([]byte{sum[0], sum[1] >> 4})
 }
 
+// unsizedKey is the row that has the ledger's time until which any of a bucket's names may be one that it forgot before format 5, with no note of its size.
+func unsizedKey(bucket string) string { return bucket + "\x00unsized" }
+
+// beginForgottenSizes comes as format 5 begins, while horizons has only a row for each bucket that has forgotten a name.
+// Downloads that are under way get a day. With no end, older S3 tools would be shut out of those buckets for good.
+func (s *step) beginForgottenSizes() {
+	var forgetful []string
+	s.Ascend(horizons, "", func(bucket string, _ []byte) bool {
+		forgetful = append(forgetful, bucket)
+		return true
+	})
+	for _, bucket := range forgetful {
+		s.Put(horizons, unsizedKey(bucket), encodeRow(dueMs(s.Time.ElapsedMs, dayMs)))
+	}
+}
+
 func (s *step) noteForgottenSize(r *object.Record) {
 	if r.Name.HasQuery() { // which S3 can't ask for
 		return
@@ -60,9 +76,13 @@ func (c *Catalog) ForgottenSize(name object.Name) (size int64) {
 		return math.MaxInt64
 	}
 	series, place := placeInSeries(name)
+	nowMs := c.Summary().Time.ElapsedMs
 	c.store.View(func(v *tables.View) {
 		furthest, _ := get[int64](v, horizons, series)
-		if place <= furthest {
+		unsizedUntilMs, _ := get[int64](v, horizons, unsizedKey(name.Bucket()))
+		if nowMs < unsizedUntilMs {
+			size = math.MaxInt64
+		} else if place <= furthest {
 			size, _ = get[int64](v, horizons, forgottenSizeKey(name))
 		}
 	})

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -61,4 +62,36 @@ func TestAStreamsNextNamesAreNotTakenForThoseThatWereForgotten(t *testing.T) {
 func TestANewNameIsNotTakenForAnyOfManyThatWereForgotten(t *testing.T) {
 	countsDown := func(i int) string { return fmt.Sprint("part", 1000-i) }
 	knownbug.Expect(t, "s3-range-is-refused-once-another-name-expires", takenForForgotten(t, countsDown))
+}
+
+// upgradedAfterAnExpiry has forgotten app/once, of 7 bytes, in format 4.
+func upgradedAfterAnExpiry(t *testing.T) *site {
+	s := newSiteOf(t, Format4)
+	s.configure(object.BucketChange{ExpireAfterMs: new(int64(30_000))})
+	s.write("once", 7)
+	s.wait(time.Minute)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	return s
+}
+
+func TestANameThatWasForgottenBeforeFormat5StillCounts(t *testing.T) {
+	s := upgradedAfterAnExpiry(t)
+	s.wait(23 * time.Hour)
+	if s.ForgottenSize("app/once") < 7 || s.ForgottenSize("other/once") != 0 {
+		t.Errorf("it has %d, and another bucket's name %d", s.ForgottenSize("app/once"), s.ForgottenSize("other/once"))
+	}
+	s.wait(2 * time.Hour)
+	if s.ForgottenSize("app/never") != 0 {
+		t.Error("after a day, the bucket's other names still count as forgotten")
+	}
+}
+
+func TestANameThatWasForgottenBeforeFormat5CountsForGood(t *testing.T) {
+	s := upgradedAfterAnExpiry(t)
+	s.wait(25 * time.Hour)
+	var symptom error
+	if s.ForgottenSize("app/once") == 0 {
+		symptom = errors.New("after a day it looks new")
+	}
+	knownbug.Expect(t, "end-of-upgrade-lets-an-s3-range-join-two-versions", symptom)
 }
