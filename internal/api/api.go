@@ -42,6 +42,8 @@ type Query struct {
 	Encoding object.Encoding
 	// StandsFor are names that the box lacks, and that this one is read in place of. News of any bears on the read.
 	StandsFor []object.Name
+	// RestsOn are other names whose records in the box's catalogue have led to this one. A loan counts only as far as they are known to be unchanged.
+	RestsOn []object.Name
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
 	// are of one version. An older version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool

@@ -70,7 +70,23 @@ func (s *seeker) loanFor(q *api.Query) (*object.Loan, error) {
 			loan = nil
 		}
 	}
+	for _, name := range q.RestsOn {
+		other := s.Catalog.Loan(name)
+		asOf := s.unchangedAsOf(name, other)
+		if loan == nil || asOf <= s.Catalog.Position() || asOf < q.MinPosition || s.Catalog.Keep(name, other) != nil {
+			loan = nil
+		}
+	}
 	return loan, nil
+}
+
+// unchangedAsOf is the position at which a loan, if there is one, shows the box's own record of a name to be the newest. Otherwise it is zero.
+func (s *seeker) unchangedAsOf(name object.Name, loan *object.Loan) object.Version {
+	own, _ := s.Catalog.Newest(name)
+	if loan == nil || loan.Newest.Version != own.Version {
+		return 0
+	}
+	return loan.AsOf
 }
 
 func exists(rec *object.Record) bool { return rec.Version != 0 && !rec.Deleted }
@@ -102,6 +118,17 @@ func (s *seeker) recall(q *api.Query, fresh bool) error {
 			return &api.PublishedError{Name: name}
 		default:
 			asOf = min(asOf, missing[0].AsOf)
+		}
+	}
+	for _, name := range q.RestsOn {
+		others, err := s.Catalog.Kept(name)
+		switch {
+		case err != nil:
+			return err
+		case len(others) == 0:
+			asOf = 0
+		default:
+			asOf = min(asOf, s.unchangedAsOf(name, &others[0]))
 		}
 	}
 	if len(kept) > 0 {

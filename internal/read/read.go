@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -296,7 +297,7 @@ func (r *Reader) lagSigns(q *api.Query, d version.LagSigns) version.LagSigns {
 // opinion is a trusted box's on all the names that bear on a read.
 func (r *Reader) opinion(q *api.Query) object.Opinion {
 	opinion := r.Catalog.Opinion(q.Name)
-	for _, name := range q.StandsFor {
+	for _, name := range slices.Concat(q.StandsFor, q.RestsOn) {
 		if other := r.Catalog.Opinion(name); opinion == object.Unchanged || other == object.Changed {
 			opinion = other
 		}

@@ -60,3 +60,26 @@ func TestAPathWhoseFilesDeletionWasLentLeadsWhereItWouldAtABoxThatHasCaughtUp(t 
 		}
 	}
 }
+
+// A lateBorrower knows that it is behind.
+type lateBorrower struct{ borrowingBox }
+
+func (lateBorrower) Fresh(context.Context) bool { return false }
+
+func TestAPageThatTheBoxHasBeenLentComesBeforeARuleThatLeadsToAService(t *testing.T) {
+	for path, name := range map[string]object.Name{"/notice.txt": "app/notice.txt", "/offer": "app/offer.html"} {
+		r := newSite(t)
+		r.rewrite("/* /pages.wasm/:splat 200")
+		r.publish("/"+string(name), "the page")
+		box := lateBorrower{borrowingBox{Box: r.box, lent: name}}
+		got := httptest.NewRecorder()
+		frontend := frontendOf(r.box, func(cfg *web.Config) {
+			cfg.Reader = box
+			cfg.Catalog = box
+		})
+		frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example"+path, nil))
+		if got.Body.String() != "the page" {
+			t.Errorf("%s got %d %s", path, got.Code, got.Body)
+		}
+	}
+}

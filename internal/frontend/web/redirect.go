@@ -46,7 +46,8 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 	if err != nil {
 		return false, err
 	}
-	if errors.Is(vouching, object.ErrTooFarBehind) {
+	_, isPublished := errors.AsType[*api.PublishedError](vouching)
+	if isPublished || errors.Is(vouching, object.ErrTooFarBehind) {
 		return false, vouching
 	}
 	if seen > catalog.Position() && !isVouchedFor {

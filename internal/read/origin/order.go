@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"slices"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -39,6 +40,11 @@ func (q question) absentSince() object.Version {
 
 // openInOrder reads the record that a question is about.
 func (r *Reader) openInOrder(ctx context.Context, q api.Query, asked question) (api.Answer, error) {
+	for _, name := range asked.covers {
+		if name != "" && !slices.Contains(q.RestsOn, name) {
+			q.RestsOn = append(q.RestsOn, name)
+		}
+	}
 	least := q.MinVersion
 	if least <= asked.absentSince() && !q.SawLost && !r.isWatch(&q, asked) {
 		q.MinPosition = max(q.MinPosition, least)
