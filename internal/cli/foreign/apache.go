@@ -9,6 +9,8 @@ var (
 		`ServerSignature|ServerName|ServerAlias|Listen|RewriteEngine|RewriteBase) .*|` +
 		`Options( (-\w+|\+?(Indexes|MultiViews|FollowSymLinks|SymLinksIfOwnerMatch)))+|SetOutputFilter DEFLATE|` +
 		`Require all granted|Allow from all|Order deny, ?allow|Satisfy any`)
+	// apacheRuns matches the types by which it has files run, and not served.
+	apacheRuns = whole(`(Add|Force)Type \S*(httpd|php|cgi|server-parsed).*`)
 	// apacheDeniesFirst keeps everyone out, unless the next line lets them in.
 	apacheDeniesFirst = whole(`Order allow, ?deny`)
 	// apacheCondition matches those that go by what is asked for, and not by who asks.
@@ -62,5 +64,5 @@ func (a *apache) isHarmless(words []string) bool {
 		}
 		return !a.site.isDiverted(from, words[len(words)-1])
 	}
-	return apacheHarmless.MatchString(line)
+	return apacheHarmless.MatchString(line) && !apacheRuns.MatchString(line)
 }

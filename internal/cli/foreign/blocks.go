@@ -30,7 +30,7 @@ func firstDirectiveNot(text string, tokens *regexp.Regexp, end string, isHarmles
 	d := &directive{}
 	line := 1
 	depth := 0
-	for _, token := range append(tokens.FindAllString(text, -1), end) {
+	for _, token := range tokens.FindAllString(text+"\n", -1) {
 		isEnd := token == end || token == "{" || token == "}"
 		switch {
 		case isEnd && len(d.words) > 0 && !isHarmless(d), token == "}" && depth == 0, depth > maxDepth:
@@ -47,6 +47,9 @@ func firstDirectiveNot(text string, tokens *regexp.Regexp, end string, isHarmles
 			d.words = append(d.words, strings.Trim(token, `"'`))
 		}
 		line += strings.Count(token, "\n")
+	}
+	if len(d.words) > 0 { // a directive with no end, so the text is in some other format
+		return line - 1
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package foreign
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 )
@@ -18,7 +19,8 @@ func (h schema) firstDoubt(text string, s site) int {
 	sections, badLine := h.parse(text)
 	for i, in := range sections {
 		for _, f := range in.fields {
-			if !h.known.MatchString(in.path+f.name) || password.MatchString(f.name+f.value) {
+			isNoRule := f.value == "" && listOfRules.MatchString(f.name)
+			if !isNoRule && !h.known.MatchString(in.path+f.name) || password.MatchString(f.name+f.value) {
 				return f.line
 			}
 		}
@@ -32,6 +34,8 @@ func (h schema) firstDoubt(text string, s site) int {
 var (
 	// password is the one header by which a host guards a page. Others are only sent.
 	password = regexp.MustCompile(`(?i)basic-auth`)
+	// listOfRules matches the names of those that mean nothing when they are empty.
+	listOfRules = whole(`\w*headers|rewrites|redirects|routes|env|vars|mimeTypes`)
 	// serves matches a rule's status, if it has one, unless that is a refusal.
 	serves = whole(`|200|30\d`)
 )
@@ -54,7 +58,7 @@ func (s site) isHiddenByRedirect(from, to, status string, isForced bool) bool {
 	if !serves.MatchString(status) {
 		return isForced || status != "404" && status != "410"
 	}
-	return isForced && s.isDiverted(byGlob(from), to)
+	return isForced && s.isHiddenByRoute(byGlob(from), to, cmp.Or(status, "301"))
 }
 
 func doubtRedirects(text string, s site) int {
@@ -94,7 +98,8 @@ var vercel = schema{
 
 // isHiddenByRoute judges a rule that comes before any file. One with no target and no status only sets headers.
 func (s site) isHiddenByRoute(from *regexp.Regexp, to, status string) bool {
-	return !serves.MatchString(status) || to+status != "" && s.isDiverted(from, to)
+	isProxied := !strings.HasPrefix(status, "3") && s.isProxied(from, to)
+	return isProxied || !serves.MatchString(status) || to+status != "" && s.isDiverted(from, to)
 }
 
 // lastValue finds a field in the last section that has it, among those whose paths have some ending.

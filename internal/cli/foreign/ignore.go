@@ -8,41 +8,65 @@ import (
 func doubtIgnoreList(text string, s site) int { return s.firstToIgnore(strings.Split(text, "\n")) }
 
 // firstToIgnore gives the number of a pattern, in the form of a .gitignore's, that keeps a file of the release from being published, or zero.
+// No exception brings back what is in an ignored folder.
 func (s site) firstToIgnore(patterns []string) int {
 	for _, file := range s.files {
-		ignoredBy := 0
-		for i, line := range patterns {
-			pattern, isException := strings.CutPrefix(strings.TrimSpace(line), "!")
-			switch {
-			case !ignores(pattern, file.Key):
-			case isException:
-				ignoredBy = 0
-			default:
-				ignoredBy = i + 1
+		segments := strings.Split(file.Key, "/")
+		for depth := 1; depth <= len(segments); depth++ {
+			ignoredBy := lastToIgnore(patterns, segments[:depth], depth < len(segments))
+			if ignoredBy != 0 {
+				return ignoredBy
 			}
-		}
-		if ignoredBy != 0 {
-			return ignoredBy
 		}
 	}
 	return 0
 }
 
-func ignores(pattern, key string) bool {
-	if !strings.Contains(strings.TrimSuffix(pattern, "/"), "/") {
-		pattern = "**/" + pattern
+// lastToIgnore takes a pattern that it can't read to ignore everything, and to except nothing.
+func lastToIgnore(patterns, segments []string, isFolder bool) (ignoredBy int) {
+	for i, line := range patterns {
+		line, isException := strings.CutPrefix(strings.TrimSpace(line), "!")
+		line, isForFolders := strings.CutSuffix(line, "/")
+		if line == "" || line[0] == '#' || isForFolders && !isFolder {
+			continue
+		}
+		for _, pattern := range alternatives(line) {
+			isRead := !strings.ContainsAny(pattern, "{(") && !strings.Contains(pattern, "[!") && !strings.Contains(pattern, "[:")
+			if !strings.Contains(pattern, "/") {
+				pattern = "**/" + pattern
+			}
+			isMatch := isRead && matches(segments, strings.Split(strings.TrimPrefix(path.Clean(pattern), "/"), "/"))
+			if isException && isMatch {
+				ignoredBy = 0
+			} else if !isException && (isMatch || !isRead) {
+				ignoredBy = i + 1
+			}
+		}
 	}
-	return pattern != "**/" && beginsWith(strings.Split(key, "/"), strings.Split(strings.Trim(pattern, "/"), "/"))
+	return ignoredBy
 }
 
-// beginsWith matches segments against patterns, of which ** stands for any number.
-func beginsWith(segments, patterns []string) bool {
+// alternatives spells out a pattern's first pair of braces, as in *.{csv,sql}.
+func alternatives(pattern string) (all []string) {
+	start, rest, _ := strings.Cut(pattern, "{")
+	choices, end, hasBraces := strings.Cut(rest, "}")
+	if !hasBraces || strings.Contains(choices, "..") {
+		return []string{pattern}
+	}
+	for choice := range strings.SplitSeq(choices, ",") {
+		all = append(all, start+choice+end)
+	}
+	return all
+}
+
+// matches tests segments against patterns, of which ** stands for any number, and at the end for at least one.
+func matches(segments, patterns []string) bool {
 	switch {
 	case len(patterns) == 0 || len(segments) == 0:
-		return len(patterns) == 0
+		return len(patterns) == len(segments)
 	case patterns[0] == "**":
-		return beginsWith(segments, patterns[1:]) || beginsWith(segments[1:], patterns)
+		return len(patterns) == 1 || matches(segments, patterns[1:]) || matches(segments[1:], patterns)
 	}
-	matches, _ := path.Match(patterns[0], segments[0]) // a malformed pattern matches nothing at the other host either
-	return matches && beginsWith(segments[1:], patterns[1:])
+	isMatch, _ := path.Match(patterns[0], segments[0]) // a malformed pattern matches nothing at the other host either
+	return isMatch && matches(segments[1:], patterns[1:])
 }

@@ -57,5 +57,6 @@ func (s site) isHiddenByIISRule(rule *section, later []*section) bool {
 	if lastValue(parts, "match.", "negate") == "true" || rule.value("patternSyntax") != "" {
 		from = anyPath
 	}
-	return s.isDiverted(from, lastValue(parts, "action.", "url"))
+	to := lastValue(parts, "action.", "url")
+	return s.isDiverted(from, to) || action == "Rewrite" && s.isProxied(from, to)
 }

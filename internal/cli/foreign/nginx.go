@@ -12,9 +12,11 @@ var (
 		`gzip\w*|brotli\w*|autoindex\w*|open_file_cache\w*|types_hash_\w+|client_\w+|\w+_temp_path|absolute_redirect|port_in_redirect|` +
 		`ssl_(certificate\w*|protocols|ciphers|prefer_server_ciphers|session_\w+|stapling\w*|dhparam))( .*)?|` +
 		`include (\S*/)?mime\.types|allow all|try_files (\$uri\S+ )*\$uri .*|if \( ?\$(scheme|host|http_x_forwarded_proto) .*`)
+	// apacheSection matches the end of one, in a file that was only taken for nginx's.
+	apacheSection = regexp.MustCompile(` </[A-Z]\w+>`)
 	nginxLocation = whole(`location .+`)
 	// nginxNoPage matches the block of types, and the locations of hidden files, which are not deployed, and of an error page, which anyone is shown.
-	nginxNoPage = whole(`types|location (~\*? /\\\.(ht|git|env|\(\?!well-known\)(\.\*)?)?|= /\w*[45]0[0-9x]\.html)`)
+	nginxNoPage = whole(`types|location (~\*? /\\\.(ht|git|env|\(\?!well-known\)(\.\*)?)?|= /(custom_|error_?)?[45]0[0-9x]\.html)`)
 	nginxAnswer = whole(`return (200|204|30\d)( .*)?|try_files .+`)
 )
 
@@ -26,6 +28,8 @@ func (s site) isHarmlessToNginx(d *directive) bool {
 	location := d.within(nginxLocation)
 	last := d.words[len(d.words)-1]
 	switch {
+	case apacheSection.MatchString(d.String()):
+		return false
 	case d.within(nginxNoPage) != nil, nginxHarmless.MatchString(d.String()):
 		return true
 	case d.words[0] == "root" && (location == nil || location.String() == "location /"):

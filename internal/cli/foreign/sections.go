@@ -16,7 +16,7 @@ type section struct {
 	fields []field
 }
 
-// A field is a plain value. Each item of a list is one.
+// A field is a plain value. Each item of a list is one, and so is an empty list or object.
 type field struct {
 	name, value string
 	line        int
@@ -70,6 +70,9 @@ func (p *jsonParser) readValue(in *section, name string, depth int) bool {
 	if !isNested {
 		in.fields = append(in.fields, field{name: name, value: fmt.Sprint(token), line: p.line})
 		return ok
+	}
+	if !p.tokens.More() && depth > 0 {
+		in.fields = append(in.fields, field{name: name, line: p.line})
 	}
 	if opening == '{' && depth > 0 {
 		in = &section{path: in.path + name + "."}

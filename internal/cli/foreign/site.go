@@ -18,7 +18,7 @@ type site struct {
 var (
 	anyPath = regexp.MustCompile(``)
 	// samePath matches a target that is the request's own path, perhaps at another host name or with another ending.
-	samePath = whole(`(https?://[^/?]+?)?/?(\$1|\$request_uri|\$uri|%\{REQUEST_URI\}|\{(uri|REQUEST_URI|R:[01])\}|:\w+\*?)(/|\.html|/index\.html|\\?\.(gz|br))?`)
+	samePath = whole(`(https?://[^/?]+?)?/?(\$1|\$request_uri|\$uri|%\{REQUEST_URI\}|\{(uri|REQUEST_URI|R:[01])\}|:[a-z]\w*\*?)(/|\.html|/index\.html|\\?\.(gz|br))?`)
 	// wildcard matches where a host's pattern stops being a plain path.
 	wildcard = regexp.MustCompile(`[*:(\[{?\\$|+@!]|\.[*+]`)
 )
@@ -26,20 +26,36 @@ var (
 // isDiverted reports whether a redirect or a rewrite of some paths takes readers away from a file.
 // One that leads every path to itself only changes how the site is spelt.
 func (s site) isDiverted(from *regexp.Regexp, to string) bool {
-	isForAll := from.MatchString("/any.html") || from.MatchString("any.html")
+	isForAll := slices.ContainsFunc(append(pathsTo("any.html"), "any/", "/any/"), from.MatchString)
 	if isForAll && samePath.MatchString(to) {
 		return false
 	}
 	return slices.ContainsFunc(s.files, func(file object.File) bool {
 		below, isBelow := strings.CutPrefix(file.Key, s.folder)
-		matches := from.MatchString("/"+file.Key) || from.MatchString("/"+below) || from.MatchString(below)
+		matches := slices.ContainsFunc(append(pathsTo(below), "/"+file.Key), from.MatchString)
 		return isBelow && matches && !leadsTo(to, file.Key)
 	})
 }
 
+// isProxied reports whether a rewrite hands the requests for a file to another server, which may do anything.
+func (s site) isProxied(from *regexp.Regexp, to string) bool {
+	return strings.Contains(to, "://") && s.isDiverted(from, "")
+}
+
+// pathsTo gives a key's own path and its clean URLs, each with a first slash and without.
+func pathsTo(key string) []string {
+	folder := strings.TrimSuffix(key, "/index.html")
+	clean := strings.TrimSuffix(folder, ".html")
+	paths := []string{key, "/" + key, clean, "/" + clean}
+	if folder != key {
+		paths = append(paths, folder+"/", "/"+folder+"/")
+	}
+	return paths
+}
+
 // leadsTo reports whether a path is a key's own, or its clean URL.
 func leadsTo(path, key string) bool {
-	return slices.Contains([]string{path, path + ".html", path + "index.html"}, "/"+key)
+	return slices.Contains([]string{path, strings.TrimSuffix(path, "/") + ".html", strings.TrimSuffix(path, "/") + "/index.html"}, "/"+key)
 }
 
 // hasFolder reports whether a path on another server's disk may be a folder of the release. If that is its root, it serves no other.
