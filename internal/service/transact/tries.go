@@ -34,6 +34,10 @@ func (k *Key) leaseID(step int, period int64) object.ReceiptID {
 	return ReceiptOf("", fmt.Sprintf("%x step %d period %d", k.ID, step, period))
 }
 
+func (k *Key) conflictID(step int) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d conflict", k.ID, step))
+}
+
 // endID is the receipt by which a try says that it has an outcome for its client.
 func (k *Key) endID(client *Client) object.ReceiptID {
 	return ReceiptOf("", fmt.Sprintf("%x end %q %d %d", k.ID, client.Box, client.Process, client.ID))
@@ -74,21 +78,28 @@ func (c *Call) CheckKey(ctx context.Context) error {
 			return errStillRunning
 		}
 	}
-	last, _ := c.bucket.Ledger.Receipt(c.key.stepID(c.key.step - 1))
-	if !c.isAwaitedAfter(ctx, last.Position) {
+	if !c.mayFollowSteps(ctx) {
 		return errSuperseded
 	}
 	return nil
 }
 
-// isAwaitedAfter tells a retry whose box had yet to hear of a step from a try that has lain at a paused box since before it.
-// A client that is still waiting may be about to get the outcome of another try that its box made.
-func (c *Call) isAwaitedAfter(ctx context.Context, step object.Version) bool {
+// mayFollowSteps judges the steps that a try's box had not heard of when it came. It may be a prompt retry, or have lain at a paused box since before them.
+// So none may be a 409's, or have an outcome for this same client, and the client must still be waiting.
+func (c *Call) mayFollowSteps(ctx context.Context) bool {
 	client := c.caller.Client
-	if client == nil || client.Fence >= step {
-		return true
+	var latest object.Version
+	for step := c.key.step - 1; step >= 0 && client != nil; step-- {
+		taken, _ := c.bucket.Ledger.Receipt(c.key.stepID(step))
+		if taken.Position <= client.Fence {
+			break
+		}
+		if c.bucket.has(c.key.conflictID(step)) {
+			return false
+		}
+		latest = max(latest, taken.Position)
 	}
-	return !c.bucket.has(c.key.endID(client)) && c.caller.Look(ctx, *client, step).IsWaiting
+	return latest == 0 || !c.bucket.has(c.key.endID(client)) && c.caller.Look(ctx, *client, latest).IsWaiting
 }
 
 // leaseKey makes this the only try that may send requests.
@@ -116,7 +127,7 @@ func (c *Call) takeStep(ctx context.Context, also ...object.ReceiptID) error {
 	return object.Refuse(object.NotNow, "this box can't tell what has become of other calls with this Idempotency-Key; try again")
 }
 
-func (c *Call) takeLastStep(ctx context.Context) error {
+func (c *Call) endLease(ctx context.Context) error {
 	if c.caller.Client == nil {
 		return c.takeStep(ctx)
 	}
@@ -128,12 +139,12 @@ func (c *Call) Conclude(ctx context.Context, outcome error) error {
 	switch {
 	case c.key == nil || c.IsRetry():
 	case outcome != nil && object.AsRefusal(outcome).Reason == object.Conflict:
-		err := c.takeLastStep(ctx)
+		err := c.takeStep(ctx, c.key.conflictID(c.key.step))
 		if err != nil {
 			return err
 		}
 	case c.hasLease:
-		_ = c.takeLastStep(ctx) // failing that, the lease lapses
+		_ = c.endLease(ctx) // failing that, the lease lapses
 	}
 	return outcome
 }

@@ -100,21 +100,42 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 	}
 }
 
+// lateTry is for a client that is still waiting, at a box that had yet to hear of the ledger's last entry.
+func lateTry(t *testing.T, ledger *receiptLedger, client uint64) *Call {
+	try := beginRun(t, ledger, &Key{})
+	try.caller.Client = &Client{ID: client, Fence: ledger.Position() - 1}
+	try.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence {
+		return Presence{Fence: at, IsWaiting: true}
+	}
+	return try
+}
+
+func sendAndEnd(t *testing.T, try *Call) {
+	err := errors.Join(try.leaseKey(t.Context()), try.Conclude(t.Context(), nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestARetryRunsThoughItsBoxHadYetToHearOfTheLastTrysEnd(t *testing.T) {
 	ledger := newReceiptLedger()
-	tryFor := func(client uint64) *Call {
-		try := beginRun(t, ledger, &Key{})
-		try.caller.Client = &Client{ID: client, Fence: ledger.Position() - 1}
-		try.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence {
-			return Presence{Fence: at, IsWaiting: true}
-		}
-		return try
-	}
-	_ = tryFor(1).Conclude(t.Context(), errConflict)
+	sendAndEnd(t, lateTry(t, ledger, 1))
 	for client, want := range map[uint64]error{1: errSuperseded, 2: nil} {
-		err := tryFor(client).CheckKey(t.Context())
+		err := lateTry(t, ledger, client).CheckKey(t.Context())
 		if !errors.Is(err, want) {
 			t.Errorf("once client 1 has an outcome, a try for client %d gets %v", client, err)
 		}
+	}
+}
+
+func TestATryThatMayBeFromBeforeAConflictIsRefusedThoughItsClientWaits(t *testing.T) {
+	ledger := newReceiptLedger()
+	_ = lateTry(t, ledger, 2).Conclude(t.Context(), errConflict)
+	for later := range uint64(2) {
+		err := lateTry(t, ledger, 1).CheckKey(t.Context())
+		if !errors.Is(err, errSuperseded) {
+			t.Errorf("after %d more tries it gets %v", later, err)
+		}
+		sendAndEnd(t, lateTry(t, ledger, 3+later))
 	}
 }
