@@ -54,8 +54,8 @@ func (b Bucket) Canonical(n Name) Name {
 	return Name(name)
 }
 
-// Updates reports whether an origin's answer to a query is later than its key's newest record, and that is a file from the origin too.
+// Updates reports whether an origin's answer to a query is later than its key's newest record, and both are files from the origin.
 // Only such an answer outlasts the origin, so that its readers don't go back. Its key is listed, and whatever ends that file ends the answer.
 func (r *Record) Updates(own *Record) bool {
-	return own.Origin != nil && !own.Deleted && own.Version < r.Version
+	return !r.Deleted && own.Origin != nil && !own.Deleted && own.Version < r.Version
 }

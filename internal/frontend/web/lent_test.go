@@ -67,9 +67,9 @@ type lateBorrower struct{ borrowingBox }
 func (lateBorrower) Fresh(context.Context) bool { return false }
 
 func TestAPageThatTheBoxHasBeenLentComesBeforeARuleThatLeadsToAService(t *testing.T) {
-	for path, name := range map[string]object.Name{"/notice.txt": "app/notice.txt", "/offer": "app/offer.html"} {
+	for path, name := range map[string]object.Name{"/news/a.txt": "app/news/a.txt", "/news/offer": "app/news/offer.html"} {
 		r := newSite(t)
-		r.rewrite("/* /pages.wasm/:splat 200")
+		r.rewrite("/news/* /pages.wasm/:splat 200")
 		r.publish("/"+string(name), "the page")
 		box := lateBorrower{borrowingBox{Box: r.box, lent: name}}
 		got := httptest.NewRecorder()

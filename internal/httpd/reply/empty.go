@@ -2,7 +2,9 @@ package reply
 
 import (
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
+	"compress/zlib"
 	"io"
 	"strings"
 
@@ -17,7 +19,6 @@ const MaxEncodingOfNothing = 512
 func EncodesNothing(contentEncoding string, body []byte) bool {
 	const (
 		leastBrotliOfAByte = 5
-		zlibOfNothing      = "\x00\x00\x00\x01" // the checksum that ends it
 		gzipOfNothing      = "\x00\x00\x00\x00" // the length that ends it
 	)
 	if len(body) == 0 || len(body) > MaxEncodingOfNothing {
@@ -27,17 +28,16 @@ func EncodesNothing(contentEncoding string, body []byte) bool {
 	case "br":
 		return len(body) < leastBrotliOfAByte
 	case "deflate":
-		return bytes.HasSuffix(body, []byte(zlibOfNothing))
+		return isEmpty(zlib.NewReader(bytes.NewReader(body))) || isEmpty(flate.NewReader(bytes.NewReader(body)), nil)
 	case "gzip", "x-gzip":
-		return bytes.HasSuffix(body, []byte(gzipOfNothing)) && hasOnlyEmptyMembers(body)
+		return bytes.HasSuffix(body, []byte(gzipOfNothing)) && isEmpty(gzip.NewReader(bytes.NewReader(body)))
 	case "zstd":
 		return isOneEmptyFrame(body)
 	}
 	return false
 }
 
-func hasOnlyEmptyMembers(gzipped []byte) bool {
-	plain, err := gzip.NewReader(bytes.NewReader(gzipped))
+func isEmpty(plain io.Reader, err error) bool {
 	if err != nil {
 		return false
 	}
@@ -50,6 +50,6 @@ func isOneEmptyFrame(body []byte) bool {
 	var frame zstd.Header
 	err := frame.Decode(body)
 	block := frame.FirstBlock
-	isEmpty := block.OK && block.Last && !block.Compressed && block.DecompressedSize == 0
-	return err == nil && isEmpty && len(body) <= frame.HeaderSize+blockHeaderAndChecksumBytes
+	hasNoBytes := block.OK && block.Last && !block.Compressed && block.DecompressedSize == 0
+	return err == nil && hasNoBytes && len(body) <= frame.HeaderSize+blockHeaderAndChecksumBytes
 }

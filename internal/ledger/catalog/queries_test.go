@@ -140,3 +140,18 @@ func TestADeletionIsNotForgottenWhileItMayHideWhatAnOriginLeft(t *testing.T) {
 		t.Error("the takedown has ended")
 	}
 }
+
+func TestAQuerysExpiryDoesNotOutlastItsOrigin(t *testing.T) {
+	s := newSite(t, "https://old.example", megabyte)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	s.configure(object.BucketChange{ExpireAfterMs: new(time.Hour.Milliseconds())})
+	s.pull(queryOf("app.js", 1), leastPulledBytes)
+	s.wait(40 * time.Minute)
+	s.pull("app.js", leastPulledBytes)
+	s.wait(40 * time.Minute)
+	expiry, _ := s.Newest(object.Name("app/" + queryOf("app.js", 1)))
+	own, _ := s.Newest("app/app.js")
+	if !expiry.Deleted || expiry.Updates(&own) {
+		t.Errorf("%+v would hide %+v", expiry, own)
+	}
+}
