@@ -6,7 +6,7 @@
 
 **Cause.** Its box had yet to hear of the step that ended the first try, so it passed for [a try from before that](tries-with-one-key-race.md).
 
-**Fix.** Its box is asked whether its client still waits, as for a write. A try's last step names its client, so no other try of that same request runs.
+**Fix.** Its box is asked whether its client still waits, as for a write. The step that ends a try's sending names its client, so no other try of that same request runs. [A 409's step](earlier-try-writes-after-its-retrys-409.md) is never passed.
 
 **Test.** `TestARetryRunsThoughItsBoxHadYetToHearOfTheLastTrysEnd` in `internal/service/transact`.
 

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -29,9 +27,6 @@ func mayBeCall(r *http.Request, path string) bool {
 // As with a fallback, a box that can't make sure of an absence goes ahead, marked stale, unless the client knows better.
 func (fe *Frontend) confirmCall(ctx context.Context, a *ask, l *lookup) (err error) {
 	q := inPlace(l.query, l.query.Name, a, l)
-	if slices.ContainsFunc(a.target.Passed, func(f site.File) bool { return f.Name == q.Name && !f.Exists }) {
-		q.StandsFor = append(q.StandsFor, q.Name) // the call stands for the path's own file too
-	}
 	l.answer.Stale, err = fe.awaitRules(ctx, q, l.jar)
 	if err != nil || len(a.target.Passed) == 0 {
 		return err
