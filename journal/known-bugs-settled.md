@@ -28,7 +28,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K49: 35 s to get over a flood | Open: 40 s among 150 boxes. Holding fewer reads did not help. Its test now excuses only that symptom. |
 | K50: a rotten catalogue panics | [Mended](bugs/rotten-catalogue-panics.md). |
 | K51: a crowd that asks again at once | Gone: 371 reads a second at a capacity of 370, in one run. `TestACrowdThatAsksAgainAtOnceStillGetsItsShareOfLargeReads` |
-| K52: a live run on three cores | It repeats. The lab's packet relay is starved, so every link stalls for 1.9 s. With a fourth core for the lab no read fails. It is the known issue of packet links on too few cores. journal/live-workloads.md |
+| K52: a live run on three cores | It repeats. The lab's packet relay is starved, so every link stalls for 1.9 s. With a fourth core for the lab no read fails. journal/live-workloads.md |
 | K53: a jar outgrows its headers | Mended at a box. Behind a stock nginx it is [open, and no fix is possible](bugs/cookie-burst-locks-out.md). |
 | K54: a voter's drain doesn't end | It ends, after 49 to 69 s, once the dead box's graces have passed. With two living voters left it gets a clear 503. `TestATrustedBoxsDrainEndsThoughAnotherIsDead` |
 | K55: no snapshot from an upgraded box | Gone with attestation. `TestAnOrdinaryBoxWhoseCatalogueDifferedGivesASnapshotInACut` |

@@ -24,13 +24,13 @@ func TestWithEveryVoterDeadEveryKindOfReadGoesOn(t *testing.T) {
 	t.Parallel()
 	n := town{Network: harness.Start(t, 6, 1), t: t}
 	n.command("bucket", "app", "--writable", "s/")
-	n.install("app/script.wasm", servicetest.Script(t))
-	n.expect(n.insist(0, script+"put,s/seat,taken", "seat"), "ok")
+	module := n.Boxes[0].Publish("app/script.wasm", servicetest.Script(t))
 	menu, jar := fillJar(t, n.Boxes[0])
 	harness.AwaitVisible(t, n.Boxes, menu, time.Now())
 	var status struct{ Voters []string }
 	harness.Must(t, n.Boxes[0].Admin("/v1/status", &status))
 	survivor := n.Where(func(b *harness.Box) bool { return !slices.Contains(status.Voters, b.Name) })[0]
+	harness.Must(t, survivor.Get(module.Name).Is(module)) // so that it has a copy
 
 	reads := map[string]func() (status int){
 		"an S3 listing":                    func() int { return n.listByS3(survivor, "menus") },
@@ -44,6 +44,7 @@ func TestWithEveryVoterDeadEveryKindOfReadGoesOn(t *testing.T) {
 		b.Kill()
 	}
 	harness.Must(t, survivor.Get(menu.Name).Is(menu))
+	harness.Within(t, firstCompile, "a call that reads no writable name works", func() error { return unlessOK(post(survivor, script).Status) })
 	for kind, read := range reads {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
