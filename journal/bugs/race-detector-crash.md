@@ -15,3 +15,5 @@ then runs them all on many threads without the detector. It does the same for an
 
 **Attack.** An independent check repeated the crash with none of our code. It found that the rerun could hide real failures: any segmentation
 fault counted as the detector's, as did another package's being killed or exiting in the same run. Now each package that failed must show the detector's own crash.
+
+It has a second form. A timer that is reset to zero runs at once on the system stack, and the dump then names the bubble only for the goroutine that reset it. CI knows both.
