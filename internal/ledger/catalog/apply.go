@@ -121,6 +121,7 @@ func (s *step) apply(c Command) {
 		if before < Format5 && s.Format >= Format5 {
 			s.beginForgottenSizes()
 			s.beginChanges()
+			s.beginLeftovers()
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)

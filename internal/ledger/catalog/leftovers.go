@@ -24,6 +24,18 @@ func (s *step) reviewLeftovers(bucket, prefix string) {
 	}
 }
 
+// beginLeftovers comes as format 5 begins. Format 4 released only so many at each write.
+func (s *step) beginLeftovers() {
+	var used []string
+	s.Ascend(usages, "", func(bucket string, _ []byte) bool {
+		used = append(used, bucket)
+		return true
+	})
+	for _, bucket := range used {
+		s.reviewLeftovers(bucket, bucket+"/")
+	}
+}
+
 // reviewQueriesOf follows a record's replacement or release.
 func (s *step) reviewQueriesOf(r *object.Record) {
 	if r.Origin != nil && !r.Name.HasQuery() {
@@ -77,7 +89,8 @@ func (w *sweep) releaseIfLeftOver(name object.Name) bool {
 	w.stepsLeft--
 	answer, exists := before(&w.View, name, anyVersion)
 	own, _ := before(&w.View, name.WithoutQuery(), anyVersion)
-	if !exists || answer.Updates(&own) {
+	isServed := answer.Updates(&own) && w.buckets.byName[w.bucket].QueriesSince != 0 // none is, if the origin went in format 4
+	if !exists || isServed {
 		return true
 	}
 	if !w.releaseBefore(name, answer.Version) {

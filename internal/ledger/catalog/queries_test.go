@@ -155,3 +155,16 @@ func TestAQuerysExpiryDoesNotOutlastItsOrigin(t *testing.T) {
 		t.Errorf("%+v would hide %+v", expiry, own)
 	}
 }
+
+func TestTheAnswersThatFormat4HadYetToReleaseGoWhenFormat5Begins(t *testing.T) {
+	s := newSite(t, "https://old.example", 64*megabyte)
+	s.order(Command{Op: OpFormat, Format: Format4})
+	s.pull("a", leastPulledBytes)
+	for i := range MaxEvictions + 2 {
+		s.pull(queryOf("a", i), leastPulledBytes)
+	}
+	s.configure(object.BucketChange{Origin: new("")})
+	s.keepsAnswers(2)
+	s.order(Command{Op: OpFormat, Format: Format5})
+	s.keepsAnswers(0)
+}
