@@ -15,7 +15,7 @@ const reviewEvery = time.Second
 // entries that this box once had or could not record, or may be a second ledger. It waits a little for entries that are on their way.
 func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if l.Unfit() != nil {
-		return l.refusalOfUnfit()
+		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 	}
 	if l.sound.Load() {
 		return nil
@@ -28,13 +28,6 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 	}
 	l.sound.Store(l.Position() > 0)
 	return nil
-}
-
-func (l *Ledger) refusalOfUnfit() error {
-	if l.replica.IsSyncHung() && l.Position() >= l.owed() && !l.MayBeSecondLedger() {
-		return object.ErrSyncHangs
-	}
-	return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 }
 
 // WithCatchUpTime is context.WithTimeout for a wait for entries, but does not count the time in which this box's disk is syncing some.

@@ -63,6 +63,3 @@ const TokenPrefix = "token/"
 
 // ErrTooFarBehind refuses a read at a box that has been told of a change which bears on it, and has not got that in time.
 var ErrTooFarBehind = Refuse(NotNow, "this box is too far behind to know the newest version; try again, or try another box")
-
-// ErrSyncHangs refuses a read at a box whose catalogue is sound, and has stood still for long. A name that is Unchanged may be read all the same.
-var ErrSyncHangs = Refuse(NotNow, "this box's disk hangs, so it can't tell which version is the newest; try another box")

@@ -132,17 +132,11 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err 
 // try takes a read's steps, once.
 func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) error {
 	began := time.Now()
-	var e version.Evidence
-	unfit := r.Catalog.CaughtUp(ctx)
-	switch {
-	case unfit != nil:
-		q = r.vouchedFor(ctx, *q, unfit)
-		if q == nil {
-			return &setback{error: unfit, lacksEntries: true, position: r.Catalog.Position()}
-		}
-	case r.Catalog.Fresh(ctx):
-		e.Fresh = true
-	default:
+	if err := r.Catalog.CaughtUp(ctx); err != nil {
+		return &setback{error: err, lacksEntries: true, position: r.Catalog.Position()}
+	}
+	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
+	if !e.Fresh {
 		e.LagSigns = r.lagSigns(q, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time

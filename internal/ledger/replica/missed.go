@@ -14,7 +14,7 @@ import (
 
 const (
 	// A box whose sync has taken lateAfter says that its disk is sick. It answers as any box that is behind, since its lease
-	// is not renewed meanwhile. After hungAfter it answers nothing on its own word.
+	// is not renewed meanwhile. After hungAfter it answers nothing.
 	lateAfter = 2 * time.Second
 	hungAfter = 20 * time.Second
 	// tendEvery is how often a box looks whether its disk has hung, or has recovered.
@@ -79,11 +79,6 @@ func (r *Replica) diskError(syncTime time.Duration) error {
 		return errHung
 	}
 	return nil
-}
-
-// IsSyncHung reports whether all that makes the replica Unfit is a sync that has yet to end.
-func (r *Replica) IsSyncHung() bool {
-	return errors.Is(r.Unfit(), errLate) && r.openMiss() == nil && !r.IsHung()
 }
 
 // Syncing is the position that the write under way leads to, or zero.
