@@ -15,7 +15,7 @@ An independent tester then showed that this was not enough on real boxes. Three 
 
 With that buffer, none of seven runs then gave an old version.
 
-**What is left.** With buffers of 5 and 10 s, one of six runs still did. Its traced questions ended after 8 s in which their holders were not heard at all. Such a link looks just like a cut, in which the old version is owed.
+**What was left.** With buffers of 5 and 10 s, one of six runs still did. Its traced questions ended after 8 s in which their holders were not heard at all. That is [mended too](deep-buffer-gives-old-versions.md).
 
 **Test.** `TestABurstThatOutlastsItsReadsGivesNoOldVersion` and `TestASiteMatesQueueThatOutlastsAReadGivesNoOldVersion` in `internal/read/delivery`, and `jam_test.go` in `internal/read/fetch/machine`.
 

@@ -52,15 +52,19 @@ type flow struct {
 	toldAt, toldTookAt time.Duration
 	// lookedAt is when unfinished messages were last looked at, and reportedAt when this box last made a Report.
 	lookedAt, reportedAt time.Duration
+	jam                  jam
 }
 
 func (f *flow) arrived(a *attempt, now time.Duration) {
 	f.last = now
-	if now-a.sent <= a.Setup+promptTrips*a.RTT+promptSlack {
+	isPrompt := now-a.sent <= a.Setup+promptTrips*a.RTT+promptSlack
+	if isPrompt {
 		f.promptAt = now
 		f.promptDue = max(f.promptDue, a.sent+a.RTT)
 		f.blind = 0
 	}
+	f.jam.noteChunk(isPrompt)
+	f.watchJam(now)
 }
 
 // isRecent reports whether something has happened, and still says how the link is.
@@ -98,6 +102,7 @@ func (m *Machine) Reported(r Report, now time.Duration) {
 		f.told = r
 		f.toldTookAt = now
 	}
+	f.watchJam(now)
 }
 
 // report has the site told if a request of this box's is in a queue, unless a site-mate has just said as much.
@@ -166,6 +171,7 @@ func (m *Machine) look(now time.Duration) {
 	if sending > 1 {
 		m.flow.sharedAt = now
 	}
+	m.flow.watchJam(now)
 }
 
 // queuedSince reports whether a request may still be left waiting in the uplink's queue.
@@ -174,14 +180,14 @@ func (m *Machine) queuedSince(sent, rtt, now time.Duration) bool {
 }
 
 // queueExplains reports whether the uplink explains why an answer has not come: in the latter half
-// of its wait bytes have, and no later request has had a prompt answer.
+// of its wait bytes have, and no later request has had a prompt answer. A jam explains any silence.
 func (m *Machine) queueExplains(sent, rtt, now time.Duration) bool {
 	lately := (sent + now) / 2
-	if m.flow.promptAt > lately && m.flow.promptDue > sent+rtt+slack {
+	if m.flow.promptAt > lately && m.flow.promptDue > sent+rtt+slack && !m.flow.jam.lasts(now) {
 		return false
 	}
 	m.look(now)
-	return max(m.flow.last, m.flow.toldAt) > lately
+	return max(m.flow.last, m.flow.toldAt) > lately || m.flow.jam.lasts(now)
 }
 
 // longestRest is how long one connection may carry nothing while others go on, since a full link drops packets.
@@ -196,7 +202,7 @@ func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
 		return false
 	}
 	lastSign := max(asked, m.senders[box], m.view.Contact(box).Heard)
-	return m.flow.known(now).isJam() || now-lastSign < m.longestRest(now)
+	return m.flow.jam.lasts(now) || m.flow.known(now).isJam() || now-lastSign < m.longestRest(now)
 }
 
 // Backlog is about how long the uplink may keep a read: as long as it did the starts that have lately come, or as it has this one, in a proven queue.
@@ -204,7 +210,7 @@ func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
 	if now-m.backlogAt < lostAfter {
 		backlog = m.backlog
 	}
-	if m.queueExplains(began, 0, now) && m.flow.known(now).Proven {
+	if m.queueExplains(began, 0, now) && (m.flow.jam.lasts(now) || m.flow.known(now).Proven) {
 		return max(backlog, now-began)
 	}
 	return backlog
