@@ -227,8 +227,8 @@ func TestAStolenOrdinaryBoxCanNeitherPublishNorForgeNorCrashItsNeighbours(t *tes
 	}
 }
 
+// It is not parallel: its 404 must be confirmed through three boxes in 1.5 s, and all the tests' boxes share one scheduler.
 func TestAStolenOrdinaryBoxCannotRewriteTheLedgerForABoxThatHearsOnlyFromIt(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t)
 	version := n.publish("depot-1", "menus/today", []byte("chowder"))
 	n.join("pier-1", "depot-1", false)

@@ -2,7 +2,7 @@
 
 **Found by** a review of the fix for [differing catalogues](upgraded-boxes-disagree-on-a-quota-and-lose-a-publish.md).
 
-**Showed.** On real boxes, a publish got 201 at a voter on 0.2.0 that had lost a bucket's quota, and was 404 at an upgraded one. By reading, such a box can also refuse what the others acknowledged, and delete its copy.
+**Showed.** On real boxes, a publish got 201 at a voter on 0.2.0 that had lost a bucket's quota, and was 404 at an upgraded one. Such a box can also refuse what an upgraded one acknowledged, and delete its copy. By reading, the version is lost if all that had it do so.
 
 **Cause.** 0.2.0 never compares its catalogue, which may differ if the network began before it.
 
