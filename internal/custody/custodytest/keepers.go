@@ -31,6 +31,7 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 	pull := cfg.Pull
 	counts := census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor})
 	cfg.Census = counts
+	b.Census = counts
 	b.Keeper = keep.New(keep.Config{
 		Net:    b.Net,
 		Ledger: keepersView{view: b.view, alone: roster.New([]roster.Member{b.Net.Self()})},

@@ -18,6 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
@@ -62,6 +63,7 @@ type Box struct {
 	Repairer  *repair.Repairer
 	Publisher *publish.Publisher
 	Keeper    *keep.Keeper
+	Census    *census.Census
 	Shelf     *keep.Shelf
 	view      *view
 	demand    *demandCopy

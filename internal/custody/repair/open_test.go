@@ -75,3 +75,18 @@ func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
 	})
 	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)
 }
+
+func TestADeploysCensusCountsAHolderThatIsBehind(t *testing.T) {
+	var symptom error
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		n.Blind("s1-0")
+		rec := publishOn(t, n, 1, 2000, "s0-0", "s1-0", "s2-0")[0]
+		if len(n.Holding(rec)) != custody.FloorBoxes {
+			t.Fatalf("it is on %v", n.Holding(rec))
+		}
+		if n.Box("s0-0").Census.BelowFloor(t.Context(), []object.Version{rec.Version})[rec.Version] {
+			symptom = fmt.Errorf("version %d is said to be below its floor", rec.Version)
+		}
+	})
+	knownbug.Expect(t, "deploy-fails-while-a-venue-catches-up", symptom)
+}
