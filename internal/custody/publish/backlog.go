@@ -26,6 +26,8 @@ const (
 	queueTime = 20 * time.Second
 	// A line that has stood for fullAfter shows the link's rate. More under way would then only lose packets, so only that long of its work is.
 	fullAfter = 2 * time.Second
+	// idleTrips are the round trips in which an upload counts as under way, and leaves its link idle.
+	idleTrips = 6
 	// An upload's weight is the bytes that it may have on their way at once. Each holder gets sealBytes besides the body.
 	sealBytes  = 1 << 10
 	mostWeight = windowChunks * object.ChunkBytes
@@ -43,6 +45,8 @@ type backlog struct {
 	// carried has the bytes that have reached their holders.
 	carried  decayingSum
 	behindAt time.Time
+	// roundTrip is about that to the holders in other sites, with no queue.
+	roundTrip time.Duration
 }
 
 // A decayingSum is about what was added to it in the last backlogTime.
@@ -159,7 +163,7 @@ func (c *weightClass) add(uploads, weight int64) {
 
 // noteCarried hears of each piece that has reached its holder, and how long that one's disk took.
 // A full link delays every call that leaves the site. So if a like one was prompt meanwhile, a slow call is its holder's fault.
-func (l *load) noteCarried(bytes int, began time.Time, onDisk time.Duration, leftSite bool) {
+func (l *load) noteCarried(bytes int, began time.Time, onDisk, roundTrip time.Duration, leftSite bool) {
 	const averagedCalls = 16
 	b := l.backlog
 	b.mu.Lock()
@@ -167,6 +171,9 @@ func (l *load) noteCarried(bytes int, began time.Time, onDisk time.Duration, lef
 	b.carried.add(float64(bytes + sealBytes))
 	own := b.classOf(l.weight)
 	own.onDisk += (onDisk - own.onDisk) / averagedCalls
+	if leftSite {
+		b.roundTrip = max(roundTrip, b.roundTrip-b.roundTrip/averagedCalls)
+	}
 	began = began.Add(onDisk)
 	took := time.Since(began)
 	like := b.classOf(min(int64(bytes), mostWeight))
@@ -187,7 +194,7 @@ func (b *backlog) admitLocked() {
 			class.waiting[0].verdict <- nil
 			class.waiting = class.waiting[1:]
 		}
-		if len(class.waiting) > 0 && time.Since(class.lineSince) >= backlogTime {
+		if len(class.waiting) > 0 && time.Since(class.lineSince) >= backlogTime+idleTrips*b.roundTrip {
 			b.refuseLateLocked(class)
 		}
 	}
@@ -235,9 +242,10 @@ func (b *backlog) allowanceLocked(weight int64) int64 {
 		return int64(bytes)
 	}
 	class := b.classOf(weight)
-	shown := b.rateLocked(class) * (fullAfter + class.onDisk).Seconds()
-	if time.Since(class.lineSince) < fullAfter {
-		shown = max(shown, probeBytes, b.carried.get()*fullAfter.Seconds()/backlogTime.Seconds())
+	idle := idleTrips * b.roundTrip
+	shown := b.rateLocked(class) * (fullAfter + idle + class.onDisk).Seconds()
+	if time.Since(class.lineSince) < fullAfter+idle {
+		shown = max(shown, probeBytes*max(1, idle.Seconds()/promptTime.Seconds()), b.carried.get()*fullAfter.Seconds()/backlogTime.Seconds())
 	}
 	return int64(min(bytes, shown))
 }

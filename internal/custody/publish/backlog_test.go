@@ -262,3 +262,29 @@ func TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsI
 	}
 	knownbug.Expect(t, "fast-links-overload-waits-at-the-gate", symptom)
 }
+
+// A longLink is a publisher's network, which is never full, and on which a call takes several round trips.
+type longLink struct{ peer.Network }
+
+const longRoundTrip = 600 * time.Millisecond
+
+func (longLink) RTT(roster.Site) (time.Duration, bool) { return longRoundTrip, true }
+
+func (l longLink) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	time.Sleep(4 * longRoundTrip)
+	return l.Network.Call(ctx, to, m)
+}
+
+func TestAFarPublisherDoesNotTakeItsRoundTripsForAFullLink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		net, members := newWillingBoxes(t, 33)
+		p := &thinPublisher{Publisher: publish.New(publish.Config{Net: longLink{net}, Ledger: willingLedger{members: members}})}
+		f := p.offer(20*pageBytes, 100, 1)
+		p.clients.Wait()
+		if f.saved.Load() != 100 {
+			t.Errorf("there were %v", f)
+		}
+		time.Sleep(time.Minute) // for the calls that were outrun
+	})
+}

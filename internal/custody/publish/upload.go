@@ -176,7 +176,8 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 	u.disks.correct(to, r)
 	holder, _ := u.cfg.Ledger.Roster().Lookup(to)
 	onDisk := min(max(0, r.Took), time.Since(began))
-	u.load.noteCarried(len(encoded), began, onDisk, holder.Site != u.cfg.Net.Self().Site)
+	roundTrip, _ := u.cfg.Net.RTT(holder.Site)
+	u.load.noteCarried(len(encoded), began, onDisk, roundTrip, holder.Site != u.cfg.Net.Self().Site)
 	if r.Fault != "" {
 		return r, fmt.Errorf("%w: %.200q", errFaulty, r.Fault)
 	}

@@ -78,11 +78,11 @@ func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
 
 func TestADeploysCensusCountsAHolderThatIsBehind(t *testing.T) {
 	var symptom error
-	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
 		n.Blind("s1-0")
-		rec := publishOn(t, n, 1, 2000, "s0-0", "s1-0", "s2-0")[0]
-		if len(n.Holding(rec)) != custody.FloorBoxes {
-			t.Fatalf("it is on %v", n.Holding(rec))
+		rec, err := n.Try("s0-0", n.Upload(2000))
+		if err != nil || len(rec.Holders) != custody.FloorBoxes {
+			t.Fatalf("it is on %v: %v", rec.Holders, err)
 		}
 		if n.Box("s0-0").Census.BelowFloor(t.Context(), []object.Version{rec.Version})[rec.Version] {
 			symptom = fmt.Errorf("version %d is said to be below its floor", rec.Version)
