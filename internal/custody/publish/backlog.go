@@ -22,8 +22,11 @@ const (
 	burstBytes = 2 * mostWeight
 	// Uploads that are not streams begin with probeBytes, and get more as those show the link's rate.
 	probeBytes = burstBytes / 4
-	// An upload waits for queueTime at most to begin.
+	// In an overload, an upload waits for queueTime at most to begin.
 	queueTime = 20 * time.Second
+	// A line of up to shortLine is no overload. S3 tools keep ten uploads open, send the next only when one has ended, and give each a minute.
+	shortLine     = 12
+	shortLineTime = 55 * time.Second
 	// A line that has stood for fullAfter shows the link's rate. More under way would then only lose packets, so only that long of its work is.
 	fullAfter = 2 * time.Second
 	// idleTrips are the round trips in which an upload counts as under way, and leaves its link idle.
@@ -69,6 +72,8 @@ type weightClass struct {
 	waiting               []*waiter
 	// lineSince is when the line began. It stands until nobody waits, and none has been refused for fullAfter.
 	lineSince, refusedAt time.Time
+	// overloadedAt is when the line was last long, here or at the gate, or was cut short.
+	overloadedAt time.Time
 	// carriedBefore is what the link had carried by lineSince.
 	carriedBefore decayingSum
 	// onDisk is how long the holders' disks have lately taken over a call of this class.
@@ -110,13 +115,20 @@ func (b *backlog) enter(ctx context.Context, size int64, arrived time.Time) erro
 		class.carriedBefore = b.carried
 	}
 	class.waiting = append(class.waiting, w)
+	if len(class.waiting) > shortLine || time.Since(arrived) >= backlogTime {
+		class.overloadedAt = time.Now()
+	}
+	patience := shortLineTime
+	if class.isOverloaded() {
+		patience = queueTime
+	}
 	b.admitLocked()
 	b.mu.Unlock()
 	select {
 	case err := <-w.verdict:
 		return err
 	case <-ctx.Done():
-	case <-time.After(queueTime):
+	case <-time.After(patience):
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -156,6 +168,8 @@ func (l *load) leave() {
 	l.admitLocked()
 }
 
+func (c *weightClass) isOverloaded() bool { return time.Since(c.overloadedAt) < behindFor }
+
 func (c *weightClass) add(uploads, weight int64) {
 	c.sending += uploads
 	c.sendingBytes += uploads * weight
@@ -194,7 +208,7 @@ func (b *backlog) admitLocked() {
 			class.waiting[0].verdict <- nil
 			class.waiting = class.waiting[1:]
 		}
-		if len(class.waiting) > 0 && time.Since(class.lineSince) >= backlogTime+idleTrips*b.roundTrip {
+		if len(class.waiting) > 0 && class.isOverloaded() && time.Since(class.lineSince) >= backlogTime+idleTrips*b.roundTrip {
 			b.refuseLateLocked(class)
 		}
 	}
@@ -213,6 +227,7 @@ func (b *backlog) refuseLateLocked(class *weightClass) {
 		}
 		w.verdict <- errBehind
 		class.refusedAt = time.Now()
+		class.overloadedAt = class.refusedAt
 		return true
 	})
 }

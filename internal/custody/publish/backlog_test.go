@@ -288,3 +288,21 @@ func TestAFarPublisherDoesNotTakeItsRoundTripsForAFullLink(t *testing.T) {
 		time.Sleep(time.Minute) // for the calls that were outrun
 	})
 }
+
+func TestAThinLinkTakesTheTenUploadsThatAnS3ToolKeepsOpen(t *testing.T) {
+	t.Parallel()
+	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
+		f := new(fates)
+		for range 10 {
+			p.clients.Go(func() {
+				for range 2 {
+					p.put(50*pageBytes, f)
+				}
+			})
+		}
+		p.clients.Wait()
+		if f.saved.Load() != 20 {
+			t.Errorf("there were %v", f)
+		}
+	})
+}
