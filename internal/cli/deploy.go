@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -135,6 +136,10 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 			return d.giveUp(ctx, err)
 		}
 		missing, err := d.offer(ctx, "deploy", manifest)
+		if errors.Is(err, client.ErrConditionFailed) && !d.inDoubt.Load() && offers < maxOffers {
+			d.id = rand.Text() // a file was released under it, as by another deploy that gave up, and that answer stays with its key
+			continue
+		}
 		if err != nil && !d.inDoubt.Load() && !isTransient(err) {
 			d.discard(ctx)
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** It used a file that the other had staged, and which that one released as it gave up.
 
-**Open.** No fix has been tried. Undoing the release would hold a refused deploy's room for a day, which is worse.
+**Fix.** It offers its release again, and uploads what is then missing.
 
-**Test.** None yet.
+**Test.** `TestADeployUploadsAFileThatAnotherHasJustReleased` in `internal/cli`.
 
 **Cost.** None.
