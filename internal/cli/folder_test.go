@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // folderOf makes a folder with an index.html. A text that begins with "->" makes a link, in which TOP is the folder's path.
@@ -237,4 +240,12 @@ func TestADeployTakesOtherServersUsualSettingsForAStaticSite(t *testing.T) {
 			t.Errorf("%q: %v", example, err)
 		}
 	}
+}
+
+func TestADeployStopsAtAGuardWhateverItsFileIsCalled(t *testing.T) {
+	var symptom error
+	if checkSiteWith(t, "ops/site.vhost", "location /staff { deny all; }") == nil {
+		symptom = errors.New("staff/pay.csv would be public")
+	}
+	knownbug.Expect(t, "deploy-publishes-what-an-unknown-guard-covers", symptom)
 }
