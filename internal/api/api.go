@@ -44,6 +44,8 @@ type Query struct {
 	StandsFor []object.Name
 	// RestsOn are other names whose records in the box's catalogue have led to this one. A loan counts only as far as they are known to be unchanged.
 	RestsOn []object.Name
+	// ByOtherPath is set if a site has led to the name from a path that is not its own, as from a clean URL. A loan that HasRival then doesn't count.
+	ByOtherPath bool
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
 	// are of one version. An older version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool

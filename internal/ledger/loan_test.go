@@ -306,7 +306,7 @@ func TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans(t *testing.
 	})
 }
 
-func TestAPageThatSharesItsURLWithAnotherIsNotLent(t *testing.T) {
+func TestAPageThatSharesItsURLWithAnotherIsLentAsSuch(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
 		const late = "s3-1"
 		leader := n.at(n.status().Leader)
@@ -320,9 +320,9 @@ func TestAPageThatSharesItsURLWithAnotherIsNotLent(t *testing.T) {
 		time.Sleep(2 * time.Second) // for the poll that is being held
 
 		n.deploy(leader, n.stage(leader, "fares.html", 100), n.stage(leader, "help.html", 100), n.stage(leader, "news/index.html", 100))
-		for name, isLent := range map[object.Name]bool{"app/fares.html": true, "app/help/index.html": false, "app/news.html": false} {
+		for name, isAlone := range map[object.Name]bool{"app/fares.html": true, "app/help/index.html": false, "app/news.html": false} {
 			loan := n.at(late).loanOf(name)
-			if (loan != nil) != isLent {
+			if loan == nil || loan.HasRival == isAlone {
 				n.Errorf("of %s it was lent %+v", name, loan)
 			}
 		}

@@ -90,7 +90,7 @@ func (l *Ledger) newOpinions() *consult.Service {
 func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	newest, _ := l.Newest(name)
 	bucket := l.Bucket(name.Bucket())
-	newest.Version = max(newest.Version, l.coveredBy(&bucket, name))
+	newest.Version = max(newest.Version, l.coveredBy(&bucket, name), l.rivalPage(&bucket, name))
 	bucket.Rules = nil       // they are long, and Release stands for them
 	bucket.FallbackSince = 0 // not every box has it
 	bucket.IndexSince = 0
@@ -98,12 +98,10 @@ func (l *Ledger) digestOf(name object.Name) consult.Digest {
 	return sha256.Sum256(wire.Encode(append([]any{l.replica.Origin(), newest.Version, bucket}, l.tokensOf(bucket)...)))
 }
 
-// coveredBy is the latest version of another name that may answer for this one's URLs, or zero:
-// a rival page, or a publisher's write that overrules an origin's answer.
-func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) object.Version {
-	latest := l.rivalPage(bucket, name)
+// coveredBy is the latest write by a publisher that overrules an origin's answer for a name, or zero.
+func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) (latest object.Version) {
 	if bucket.Origin == "" {
-		return latest
+		return 0
 	}
 	for _, other := range []object.Name{name.WithoutQuery(), bucket.Canonical(name)} {
 		rec, _ := l.Newest(other)
@@ -114,8 +112,7 @@ func (l *Ledger) coveredBy(bucket *object.Bucket, name object.Name) object.Versi
 	return latest
 }
 
-// rivalPage is the version of help/index.html for help.html, or the reverse, if a site has both. Which of them answers goes by
-// its release's files, and a loan tells nothing of those.
+// rivalPage is the version of help/index.html for help.html, or the reverse, if a site has both.
 func (l *Ledger) rivalPage(bucket *object.Bucket, name object.Name) object.Version {
 	if len(bucket.Hosts) == 0 || bucket.Release == 0 {
 		return 0
@@ -189,6 +186,7 @@ func (l *Ledger) lend(name object.Name, borrower Place) *object.Loan {
 	if loan.Newest.Deleted && bucket.Origin != "" || l.coveredBy(&bucket, name) != 0 {
 		return nil // the answer is for the origin or another name to give, and the borrower would go by its own records
 	}
+	loan.HasRival = l.rivalPage(&bucket, name) != 0
 	loan.Private = bucket.IsPrivate(name)
 	loan.Terms = l.termsOf(bucket)
 	if l.Format() >= catalog.Format5 { // when every box takes these

@@ -36,6 +36,8 @@ type Loan struct {
 	Spanned []Tenure `cbor:"106,keyasint,omitempty"`
 	// BucketNames, if set, has a checksum of every name in the bucket, deleted ones too. It goes with a page that stands in for missing names.
 	BucketNames []uint32 `cbor:"107,keyasint,omitempty"`
+	// HasRival is set if a site has another page for the same clean URL. Which of them answers there goes by the release's files, of which a loan tells nothing.
+	HasRival bool `cbor:"140,keyasint,omitempty"`
 }
 
 // ListName adds one to BucketNames.

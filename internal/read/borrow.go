@@ -54,6 +54,9 @@ func (s *seeker) serveLent(ctx context.Context, q *api.Query, a *api.Answer, loa
 // loanFor is the loan of a read's name, or nil. A stand-in's is good only as far as the names that it stands for are known to be missing still.
 func (s *seeker) loanFor(q *api.Query) (*object.Loan, error) {
 	loan := s.Catalog.Loan(q.Name)
+	if loan != nil && loan.HasRival && q.ByOtherPath {
+		loan = nil
+	}
 	for _, name := range q.StandsFor {
 		missing := s.Catalog.Loan(name)
 		if missing == nil || missing.AsOf <= s.Catalog.Position() {
@@ -103,7 +106,7 @@ func (s *seeker) recall(q *api.Query, fresh bool) error {
 		return err
 	}
 	var asOf object.Version
-	if len(kept) > 0 {
+	if len(kept) > 0 && !(kept[0].HasRival && q.ByOtherPath) {
 		asOf = kept[0].AsOf
 	}
 	for _, name := range q.StandsFor {

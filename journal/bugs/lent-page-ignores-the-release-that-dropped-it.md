@@ -6,8 +6,8 @@
 
 **Cause.** A loan satisfied the client's bound, but the borrower chose between the two by its own old release.
 
-**Fix.** Neither is lent while a site has both, and a change of either changes a trusted box's opinion of the other.
+**Fix.** While a site has both, a loan of either counts only at that file's own path, and a change of either changes a trusted box's opinion of the other.
 
-**Test.** `TestAPageThatSharesItsURLWithAnotherIsNotLent` in `internal/ledger`.
+**Test.** `TestAPageThatSharesItsURLWithAnotherIsLentAsSuch` in `internal/ledger`.
 
-**Cost.** A box that is far behind has only its own version of such a page until it catches up, and refuses a client that has seen a later one.
+**Cost.** A box that is far behind has only its own version at such a clean URL until it catches up, and refuses a client that has seen a later one.

@@ -146,6 +146,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		return err
 	}
 	fe.tellOrigin(a, &l.query)
+	l.query.ByOtherPath = a.target.IsFile() && (a.target.Kind != site.Own || a.site.IsFolder(a.path))
 	err = fe.confirmJar(ctx, l)
 	fe.boundBySite(a, l, position)
 	if l.proof.Cookies != "" && l.query.Version == 0 && (fe.cfg.Gate.IsPrivate(a.target.Name) || fe.hasPassedPrivate(&a.target)) {

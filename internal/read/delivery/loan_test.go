@@ -103,6 +103,7 @@ func (l borrowingLedger) Loan(name object.Name) *object.Loan {
 	if len(loan.BucketNames) > mostListed {
 		loan.BucketNames = nil
 	}
+	loan.HasRival = name == "b/has-rival"
 	return loan
 }
 

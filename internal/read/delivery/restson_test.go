@@ -27,3 +27,19 @@ func TestALoanCountsOnlyWhileTheNamesThatItsReadRestsOnAreUnchanged(t *testing.T
 		}
 	})
 }
+
+func TestAPageThatHasARivalIsLentOnlyAtItsOwnPath(t *testing.T) {
+	isCutOff := new(atomic.Bool)
+	behindUntil(t, isCutOff, func(r *rig, _ func()) {
+		page := r.publish("b/has-rival", kb, "a0")
+		for _, cut := range []bool{false, true} {
+			isCutOff.Store(cut)
+			for _, byOtherPath := range []bool{true, false, true} {
+				o := r.try("c0", api.Query{Name: page.Name, MinPosition: page.Version, ByOtherPath: byOtherPath})
+				if (o.err != nil) != byOtherPath {
+					t.Errorf("cut off %v, by another path %v: it got version %d (%v)", cut, byOtherPath, o.Record.Version, o.err)
+				}
+			}
+		}
+	})
+}
