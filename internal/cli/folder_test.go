@@ -249,3 +249,17 @@ func TestADeployStopsAtAGuardWhateverItsFileIsCalled(t *testing.T) {
 	}
 	knownbug.Expect(t, "deploy-publishes-what-an-unknown-guard-covers", symptom)
 }
+
+func TestADeployStopsAtWhatAnyHostWouldTakeAnIgnoreListToCover(t *testing.T) {
+	for pattern, key := range map[string]string{"pay[-_]*.csv": "pay-1.csv", "*.csv": "staff/PAY.CSV", "{drafts}/": "{drafts}/a.txt"} {
+		folder := folderOf(t, map[string]string{".vercelignore": pattern, key: ""})
+		listed, err := listFolder(folder, "app")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = readRules(folder, listed)
+		if err == nil {
+			t.Errorf("%s is published in spite of %s", key, pattern)
+		}
+	}
+}

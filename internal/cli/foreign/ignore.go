@@ -13,7 +13,7 @@ func (s site) firstToIgnore(patterns []string) int {
 	for _, file := range s.files {
 		segments := strings.Split(file.Key, "/")
 		for depth := 1; depth <= len(segments); depth++ {
-			ignoredBy := lastToIgnore(patterns, segments[:depth], depth < len(segments))
+			ignoredBy := lastToIgnore(patterns, strings.Join(segments[:depth], "/"), depth < len(segments))
 			if ignoredBy != 0 {
 				return ignoredBy
 			}
@@ -23,7 +23,7 @@ func (s site) firstToIgnore(patterns []string) int {
 }
 
 // lastToIgnore takes a pattern that it can't read to ignore everything, and to except nothing.
-func lastToIgnore(patterns, segments []string, isFolder bool) (ignoredBy int) {
+func lastToIgnore(patterns []string, key string, isFolder bool) (ignoredBy int) {
 	for i, line := range patterns {
 		line, isException := strings.CutPrefix(strings.TrimSpace(line), "!")
 		line, isForFolders := strings.CutSuffix(line, "/")
@@ -31,19 +31,29 @@ func lastToIgnore(patterns, segments []string, isFolder bool) (ignoredBy int) {
 			continue
 		}
 		for _, pattern := range alternatives(line) {
-			isRead := !strings.ContainsAny(pattern, "{(") && !strings.Contains(pattern, "[!") && !strings.Contains(pattern, "[:")
-			if !strings.Contains(pattern, "/") {
-				pattern = "**/" + pattern
-			}
-			isMatch := isRead && matches(segments, strings.Split(strings.TrimPrefix(path.Clean(pattern), "/"), "/"))
-			if isException && isMatch {
+			_, malformed := path.Match(pattern, "")
+			isRead := malformed == nil && !strings.ContainsAny(pattern, "{(") && !strings.Contains(pattern, "[!") && !strings.Contains(pattern, "[:")
+			if isException && isRead && covers(pattern, key) {
 				ignoredBy = 0
-			} else if !isException && (isMatch || !isRead) {
+			} else if !isException && (!isRead || mayCover(pattern, key) || mayCover(line, key)) {
 				ignoredBy = i + 1
 			}
 		}
 	}
 	return ignoredBy
+}
+
+// mayCover disregards case, as some hosts do.
+func mayCover(pattern, key string) bool {
+	return covers(strings.ToLower(pattern), strings.ToLower(key)) || covers(pattern, key)
+}
+
+// covers takes braces for plain characters, as some hosts do.
+func covers(pattern, key string) bool {
+	if !strings.Contains(pattern, "/") {
+		pattern = "**/" + pattern
+	}
+	return matches(strings.Split(key, "/"), strings.Split(strings.TrimPrefix(path.Clean(pattern), "/"), "/"))
 }
 
 // alternatives spells out a pattern's first pair of braces, as in *.{csv,sql}.
@@ -67,6 +77,6 @@ func matches(segments, patterns []string) bool {
 	case patterns[0] == "**":
 		return len(patterns) == 1 || matches(segments, patterns[1:]) || matches(segments[1:], patterns)
 	}
-	isMatch, _ := path.Match(patterns[0], segments[0]) // a malformed pattern matches nothing at the other host either
+	isMatch, _ := path.Match(patterns[0], segments[0]) // lastToIgnore sees to a malformed pattern
 	return isMatch && matches(segments[1:], patterns[1:])
 }
