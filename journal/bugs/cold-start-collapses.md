@@ -12,7 +12,8 @@ Of the first voter's 565 dials, 332 failed, and 18% of its segments were sent ag
 - First dials and lanes share a window, which begins at 4 and follows how long handshakes take. Redials and the survey keep within it too.
 - While handshakes are slow, or the box is late, each step of a dial has up to three times as long.
 
-Two such starts then took 16 and 44 s, the second on a much busier machine. In the first, 2 of that voter's 60 dials failed, and 1% of its segments were sent again.
+Five such starts then all settled, in 16 to 44 s. In the first, 2 of that voter's 60 dials failed, and 1% of its segments were sent again.
+Heavy publishing on those cores [can still stall](late-links-are-kept-full.md). The 150 boxes were not run again.
 
 **Test.** The first three in `internal/transport/mesh/coldstart_test.go`.
 
