@@ -23,7 +23,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K43: a scan pushes out fetched objects | [Open](bugs/scan-pushes-out-fetched-objects.md), with a test. Nothing was tried. |
 | K44: signed reads keep half of a port | Stays, as the price of never evicting them. It costs no rider or moving download its place. `TestStalledSignedReadsCostNeitherARiderNorAMovingSignedReadItsPlace` |
 | K46: missing names overload the voters | [Mended](bugs/missing-names-cost-the-ledger-its-leader.md) on one machine. It was not run with 4,000 boxes, which is a known issue. |
-| K47: an overloaded publisher | [Narrowed](bugs/thin-publisher-acknowledges-nothing.md). The rest, and its election as leader, are known issues. |
+| K47: an overloaded publisher | [Mended](bugs/thin-publisher-acknowledges-nothing.md). That it may be elected leader is a known issue. |
 | K48: a cold start collapses | [Mended](bugs/cold-start-collapses.md). |
 | K49: 35 s to get over a flood | Open: 40 s among 150 boxes. Holding fewer reads did not help. Its test now excuses only that symptom. |
 | K50: a rotten catalogue panics | [Mended](bugs/rotten-catalogue-panics.md). |

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"harborline.example/tidewater/internal/frontend/admin"
@@ -206,7 +207,11 @@ func TestARecoveryGoesOnPastAnUnreadableLedgerThatWasSetAside(t *testing.T) {
 	}
 	unreadable := filepath.Join(n.configs["depot-1"].LedgerDir(), "aside-0000000000000000-00000000", replica.CatalogFile)
 	must(0, os.MkdirAll(unreadable, 0o700))
-	_, err := Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true})
+	_, err := Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{FromDisk: n.configs["depot-1"].DataDir})
+	if !errors.Is(err, syscall.EISDIR) {
+		t.Errorf("at another box, which can't tell how much it lacks, a recovery from that disk gave %v", err)
+	}
+	_, err = Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true})
 	if err != nil {
 		t.Fatal(err)
 	}

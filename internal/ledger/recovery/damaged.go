@@ -17,7 +17,7 @@ import (
 // sectorBytes is as much as one bad sector spoils.
 const sectorBytes = 4 << 10
 
-// copySetAside is CopyLedger for a history that has been set aside. It fails for any error that may pass.
+// copySetAside is CopyLedger for a history that this box has set aside. It fails for any error that may pass.
 func copySetAside(to, from string) error {
 	disk := filepath.Dir(from)
 	names := []string{replica.CatalogFile}

@@ -55,13 +55,13 @@ func (s *Search) openScratch(fill func(dir string) error) (*candidate, error) {
 }
 
 // openSetAside opens a copy of each history that has been set aside in a ledger's directory, the furthest first. One that is damaged is empty.
-func (s *Search) openSetAside(dir string) (candidates []*candidate, _ error) {
+func (s *Search) openSetAside(dir string, copyLedger func(to, from string) error) (candidates []*candidate, _ error) {
 	folders, err := replica.SetAside(dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, folder := range slices.Backward(folders) {
-		c, err := s.openScratch(func(scratch string) error { return copySetAside(scratch, folder) })
+		c, err := s.openScratch(func(scratch string) error { return copyLedger(scratch, folder) })
 		if err != nil {
 			return nil, fmt.Errorf("read what was set aside in %s; to do without it, move it elsewhere: %w", folder, err)
 		}

@@ -142,7 +142,7 @@ func (s *Search) noteEpoch(position object.Version) {
 
 // AddSetAside offers the histories that the box has set aside in its ledger's directory. It changes none of them.
 func (s *Search) AddSetAside(dir string) error {
-	candidates, err := s.openSetAside(dir)
+	candidates, err := s.openSetAside(dir, copySetAside)
 	for _, c := range candidates {
 		s.offer(c, "a ledger that this box had set aside")
 	}
@@ -167,7 +167,7 @@ func (s *Search) AddDisk(box roster.Box, dir string) error {
 	if err != nil {
 		return err
 	}
-	setAside, err := s.openSetAside(dir)
+	setAside, err := s.openSetAside(dir, CopyLedger) // which stops at a bad sector, since the report has only this box's own progress
 	if err != nil {
 		return err
 	}
