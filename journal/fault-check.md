@@ -4,7 +4,7 @@ The promises are listed in [GUARANTEES.md](../docs/GUARANTEES.md): *saved, exact
 three that they lean on, *ordered, candid* and *repaired*. This check was written from the outside, apart from the code
 that it tests. To repeat it:
 
-    lab/faults/check                 about ten minutes and 13 cores; exits 0 if every promise held
+    lab/faults/check                 about two hours on 11 busy cores; exits 0 if every promise held
     lab/faults/check -seed 7 -run Soak -networks 3 -storms 20
 
 ## Why the lab's checker wasn't enough
@@ -307,3 +307,42 @@ With `-packets tuned -nat 0.5`, all 51 tests that ran passed at the first try, w
 | `9759dab4` | 59012 | The six that had once failed there, other than the live stream. Packets were up to 623 ms late at p99. |
 | `dc921609` | 75190 | 38 more scenarios. |
 | `b8f90e70` | 75190 | The three large networks, and the four soaks with `-networks 2 -storms 1`. |
+
+## On eleven crowded cores
+
+Eight of the cores were shared, at load averages of 50 to 470, and the ledger's syncs often took 0.1 to 1.1 s. No byte was wrong or lost, no client went backwards, and no read got an older version than was due.
+**The whole check has still not passed in one run.** The runs on packet links left out the floods, strangers, soaks, storms of slow boxes and two tests of pauses.
+There `TestADiskHangs` and `TestAFileSystemFillsAndGoesReadOnly` skip, since their mount is refused.
+
+| links | build | flags | passed | failed | violations | reads |
+| --- | --- | --- | --: | --: | --: | --: |
+| streams | `f1633a9c` | `-seed 126347 -parallel 4` | 56 | 6 | 5 | 3,589,503 |
+| lossy packets | `cedb98de` | `-seed 131877 -parallel 3 -packets stock -loss-pct 0.5 -jitter 5ms` | 36 | 7 | 2 | 785,349 |
+| NAT | `c24be30e` | `-seed 140233 -parallel 4 -packets tuned -nat 0.5` | 41 | 3 | 67 | 712,420 |
+
+| links | failed | how, and why |
+| --- | --- | --- |
+| streams | `TestSoakWithALiveStream`, one network of `TestSoak` | Three reads with cookies were refused after [four or more elections in a cut](bugs/elections-in-a-cut-lock-a-cookie-out.md). That is mended in part. The soaks have not run since. |
+| streams | `TestSoakWithOrdinaryBoxesAndS3`, two networks | In each, one signed read was not confirmed in 1.5 s, with no fault. The machine was at its busiest. Not traced further. |
+| streams | Three attacks of `TestStrangersDoNotStopTheRiders`, and the strangers' tests of a starved box and a larger one | Riders timed out, beside compilers and other networks. The attacks were `TLS unread answers`, `large posts that trickle` and `readers who do not read`. `TLS reads that wait` passed. |
+| lossy | `TestASlowBoxLosesItsRolesAndGetsThemBack/slow-cpu` | The box was not found slow in a minute, **though the lab delayed packets by only 3 ms at p99.** Only one of its two site-mates reached a verdict. That takes controls which answer within about 8 ms, so jitter or busy cores may prevent it. Not traced further. |
+| lossy | `TestFiftyHoldersLetGoAtOnce`, `TestALongTheft`, `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh` | The first publishes failed, or the network didn't start. Packets were 200 to 340 ms late at p99. |
+| lossy | `TestKillsAtEachStepOfARepair`, `TestReadsAtTheDeadlineAfterALongCut` | One read of over 10 s in each, at 741 and 110 ms. |
+| lossy | `TestAThiefThatForgesHoldersRecordsTakesNoCopyOrNameFromItsHolder` | None of the thief's reports was answered in its second, at 170 ms. |
+| NAT | `TestFiftyHoldersLetGoAtOnce`, `TestCopiesThatHaveMovedAreFoundInALargeNetwork` | The first publishes failed, at 1,800 to 1,900 ms. |
+| NAT | `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh` | Eight reads of over 10 s, and 59 violations of `candid`, at 1,250 ms. |
+
+These runs were for diagnosis, and replace no result above.
+
+| build | tests | result |
+| --- | --- | --- |
+| `f1633a9c`, with logging | `TestADiskHangs` three times, `-seed 46121` | One had a refusal. [The box's own syncs used up a client's wait](bugs/slow-sync-refuses-a-client-that-is-ahead.md), which is mended. The test has not run since. |
+| `370af37a` | The forging thief, the steps of a repair and the slow box, on the same lossy links | The first two passed, at 36 and 93 ms. `slow-cpu` failed again. |
+| `370af37a` | The strangers' tests of a starved box and a larger one | Both passed, with no rider failed. |
+
+### The forgotten disks
+
+`TestDisksComeBackAfterTheLogHasForgottenThem` ran apart, unchanged, at `f1633a9c` with `-seed 126347`. **It passed at the first try on all three:** in 59 minutes on streams, 69 on lossy packets and 49 behind NAT.
+
+It was as slow in 0.2.0, whose ledger took 17 entries a second for the 14 minutes that it was watched. This build's took about 19. In both, [one name's writes go one at a time](bugs/one-names-writes-go-one-at-a-time.md).
+Letting the deletion of a deleted name pass its fence would speed the test up. It was not built, since such a write would then replace a version that was committed after its client had left.
