@@ -36,4 +36,17 @@ The new build was worse in all three pairs. It also waited longest for cores. It
 
 With about 1,100 s of such waiting in each run, `256b9208` had a p99 of 6,277, 2,636 and 2,408 ms, and `4e979e2f` of 2,270, 1,521 and 1,226. No read or publish failed in any.
 
+## From `f1633a9c` to `370af37a`
+
+The same workload, three times each and alternately, on a machine that was 12% busy. No read or publish failed. A publish's p99, of 520, was worse in two pairs of three, and so was a read's p99.9.
+Reads on lossy links, and the time of a start, were not measured.
+
+| | `f1633a9c` | `370af37a` |
+| --- | --- | --- |
+| a read's p99, ms | 8.1, 6.7, 6.8 | 6.6, 7.3, 6.8 |
+| its p99.9, ms | 23.6, 21.7, 26.8 | 25.5, 29.8, 25.5 |
+| a publish's p50, ms | 94, 92, 94 | 92, 95, 92 |
+| its p99, ms | 266, 271, 265 | 344, 415, 227 |
+| all the boxes' CPU, s | 80, 75, 81 | 75, 79, 74 |
+
 [The changelog](../CHANGELOG.md) says what is now refused, and [each bug's file](bugs/README.md) its own cost.

@@ -9,47 +9,69 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 | bug | what went wrong | test |
 | --- | --- | --- |
+| [bare-least-version-is-refused-for-good](bare-least-version-is-refused-for-good.md) | a client that sends only a number is refused where a path now leads to an older file | `TestAClientThatSendsOnlyAGivenUpFallbacksNumberIsServedOnceThatIsPublishedAgain` |
 | [call-is-refused-while-its-service-compiles](call-is-refused-while-its-service-compiles.md) | a first call gets 503 after 9 s | `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
-| [cut-from-the-leader-alone-lets-an-abandoned-write-through](cut-from-the-leader-alone-lets-an-abandoned-write-through.md) | a write that was given up after 6 s undid a later one | `TestEntriesThatComeRoundACutFromTheLeaderDoNotHideIt` |
-| [fallback-takes-a-querys-reader-back-once-its-origin-goes](fallback-takes-a-querys-reader-back-once-its-origin-goes.md) | a query's reader gets the older fallback once its origin has gone | `TestAURLThatMovesBetweenAQuerysRecordAndItsKeysNeverGoesBack` |
+| [deploy-fails-while-a-venue-catches-up](deploy-fails-while-a-venue-catches-up.md) | a deploy fails if one of its holders is far behind | `TestADeploysCensusCountsAHolderThatIsBehind` |
+| [deploy-publishes-what-an-unknown-guard-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` passed any guard whose form it didn't know | `TestADeployStopsAtAGuardWhateverItsFileIsCalled` |
+| [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after many elections, a cut-off box refuses a client with cookies every name that it has read | `TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged` |
+| [end-of-upgrade-lets-an-s3-range-join-two-versions](end-of-upgrade-lets-an-s3-range-join-two-versions.md) | a download that spanned an expiry and the end of an upgrade joined two versions | `TestANameThatWasForgottenBeforeFormat5CountsForGood` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
+| [fast-links-overload-waits-at-the-gate](fast-links-overload-waits-at-the-gate.md) | publishes wait for longer and longer, and are not refused | `TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | none: it simply fails there |
+| [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
+| [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
 | [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
 | [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
+| [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | `TestKnownIssueLinksThatAreAllLateAreGivenFewMorePolls` |
+| [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
+| [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
-| [lost-and-found-puts-a-deploy-before-the-put-that-it-replaced](lost-and-found-puts-a-deploy-before-the-put-that-it-replaced.md) | a staged file is ordered by its upload, and not by its release | `TestADeploysFileComesAfterAPutThatWasMadeWhileItWaitedForItsRelease` |
+| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | a file that was staged before the backup counts from its upload | `TestADeploysFileComesAfterAPutThoughOnlyItsUploadIsInTheRecoveredHistory` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
-| [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters | none yet |
+| [odd-cookie-jar-goes-backwards](odd-cookie-jar-goes-backwards.md) | a jar that keeps fewer cookies than it should can go backwards after a burst | `TestAnOddJarForgetsNothingAfterABurst` |
+| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own | `TestABoxOnTheOldBuildAcknowledgesNothingThatTheUpgradedVotersRefuse` |
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
+| [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version | `TestANewCopyThatHasBeenServedOutlastsAPowerCutOnASlowDisk` |
 | [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | `TestAWriteThatIsGivenUpAtOnceBehindAProxyUndoesNoLaterOne` |
+| [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it | `TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease` |
 | [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` |
+| [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
 | [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas` |
 | [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of | `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` |
+| [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid | see its file |
 | [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload | `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` |
 | [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
+| [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
+| [second-cut-of-a-home-gets-one-second](second-cut-of-a-home-gets-one-second.md) | a holder behind NAT whose home is cut off twice is given up too soon | `TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween` |
+| [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
+| [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetches ahead nearly every small object, though nobody there reads it | `TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads` |
-| [started-box-owes-no-new-version](started-box-owes-no-new-version.md) | for 8 s after a start, a box may serve a version that it knows to be old | `TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld` |
+| [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
+| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` | `TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
-| [stolen-stand-in-is-always-still-fetching](stolen-stand-in-is-always-still-fetching.md) | a thief can keep a copyset at two copies until it is revoked | `TestAStandInThatSaysForEverThatItIsStillFetchingIsReplaced` |
+| [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box can play back the time that a guest has lost | `TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds` |
+| [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
+| [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
+| [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 | see its file |
 
 ## Ended with format 5
 
@@ -79,6 +101,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [bare-stale-while-revalidate-gets-no-stale-copy](bare-stale-while-revalidate-gets-no-stale-copy.md) | a directive with no time allowed nothing |
 | [brief-full-disk-stops-writes-for-good](brief-full-disk-stops-writes-for-good.md) | a voter never voted again after a full disk |
 | [broken-connection-skips-the-trusted-copy](broken-connection-skips-the-trusted-copy.md) | a failed call was taken for a full keeper |
+| [broken-get-never-takes-the-version-in-reach](broken-get-never-takes-the-version-in-reach.md) | a read failed though a box had a version for it |
 | [catalogues-differ-after-a-change-of-disks](catalogues-differ-after-a-change-of-disks.md) | a box that caught up refused publishes that the others had accepted |
 | [caught-box-is-asked-again](caught-box-is-asked-again.md) | a box that had lied about its copies was given more |
 | [certificate-silently-drops-its-intermediate](certificate-silently-drops-its-intermediate.md) | a chain lost its intermediate, and the command succeeded |
@@ -86,24 +109,32 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [clean-urls-own-rule-brings-back-the-year](clean-urls-own-rule-brings-back-the-year.md) | a rule for a clean URL undid its file's `no-store` |
 | [clients-are-locked-out-when-a-service-takes-a-files-path](clients-are-locked-out-when-a-service-takes-a-files-path.md) | a file's readers could not read the service that took its path |
 | [clients-go-back-from-an-origins-takedown](clients-go-back-from-an-origins-takedown.md) | the clients returned a file after its takedown |
+| [cold-start-collapses](cold-start-collapses.md) | boxes that started together on too few cores never settled |
 | [cookies-lock-a-browser-out-with-502-behind-nginx](cookies-lock-a-browser-out-with-502-behind-nginx.md) | an answer's cookies and a site's headers were too long for the proxy |
+| [cut-from-the-leader-alone-lets-an-abandoned-write-through](cut-from-the-leader-alone-lets-an-abandoned-write-through.md) | a write that was given up after 6 s undid a later one |
 | [cut-lets-a-large-abandoned-put-through](cut-lets-a-large-abandoned-put-through.md) | a large put that was abandoned in a cut undid a later one |
 | [cut-off-box-calls-a-new-token-foreign](cut-off-box-calls-a-new-token-foreign.md) | a cut-off box called a good token foreign |
 | [cut-off-keepers-delete-what-a-rule-released](cut-off-keepers-delete-what-a-rule-released.md) | a keeper that caught up by snapshot held nothing |
+| [damaged-copy-goes-on-an-ordinary-boxs-showing](damaged-copy-goes-on-an-ordinary-boxs-showing.md) | a full disk deleted its damaged copy before the replacement had come |
 | [damaged-copy-goes-on-an-ordinary-boxs-word](damaged-copy-goes-on-an-ordinary-boxs-word.md) | a thief could have the last good chunks of a version deleted |
 | [dead-box-keeps-a-venues-old-address](dead-box-keeps-a-venues-old-address.md) | a dead box kept its venue's old public address |
 | [death-in-a-drain-stops-publishes](death-in-a-drain-stops-publishes.md) | three running boxes refused publishes, because one was being drained |
+| [deep-buffer-gives-old-versions](deep-buffer-gives-old-versions.md) | a burst behind a router that buffers for 5 s or more got older versions, with no fault |
 | [deep-order-mends-late](deep-order-mends-late.md) | a box deep in a tree of orders waited over 10 s for a silent parent |
+| [deflated-file-is-said-to-be-empty](deflated-file-is-said-to-be-empty.md) | 65,521 deflated zeros had `Tidewater-Decoded-Length: 0` |
 | [deploy-joins-two-builds-that-have-one-date](deploy-joins-two-builds-that-have-one-date.md) | a release had files of two builds |
 | [deploy-keeps-a-services-files-from-expiring](deploy-keeps-a-services-files-from-expiring.md) | a deploy put off the expiry of a service's files |
+| [deploy-misreads-guards-as-harmless](deploy-misreads-guards-as-harmless.md) | `deploy` read nine guards, and passed them |
 | [deploy-publishes-a-denied-folder](deploy-publishes-a-denied-folder.md) | `deploy` published a folder that `.htaccess` denied |
 | [deploy-publishes-a-page-that-a-rule-hides](deploy-publishes-a-page-that-a-rule-hides.md) | a page that a rule seemed to hide was public |
 | [deploy-publishes-an-asp-page-that-begins-with-html](deploy-publishes-an-asp-page-that-begins-with-html.md) | `deploy` published an ASP page's source |
 | [deploy-publishes-other-servers-guards](deploy-publishes-other-servers-guards.md) | `deploy` published folders that nginx, Caddy or Cloud Foundry would guard |
 | [deploy-publishes-surges-passwords-and-vercels-guarded-pages](deploy-publishes-surges-passwords-and-vercels-guarded-pages.md) | `deploy` missed four more guards |
+| [deploy-publishes-what-an-ignore-list-covers](deploy-publishes-what-an-ignore-list-covers.md) | `deploy` misread three patterns of an ignore list |
 | [deploy-refuses-an-iis-error-page](deploy-refuses-an-iis-error-page.md) | `deploy` refused a harmless `web.config` |
 | [deploy-refuses-static-sites-that-guard-nothing](deploy-refuses-static-sites-that-guard-nothing.md) | `deploy` refused four harmless folders |
 | [download-opens-a-file-with-an-acl-to-its-group](download-opens-a-file-with-an-acl-to-its-group.md) | `get` opened a file to its whole group |
+| [drain-counts-a-file-it-knows-is-rotten](drain-counts-a-file-it-knows-is-rotten.md) | a drain left with the only good copy of a held file |
 | [drain-counts-on-a-dead-box-and-stops-publishing](drain-counts-on-a-dead-box-and-stops-publishing.md) | dead boxes counted as room |
 | [drain-drops-what-a-rule-released](drain-drops-what-a-rule-released.md) | a drain left `released/` behind |
 | [drain-leaves-its-kept-copies-behind](drain-leaves-its-kept-copies-behind.md) | a drain beside a silent keeper handed on nothing |
@@ -112,9 +143,12 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [drained-box-counts-itself-as-the-trusted-copy](drained-box-counts-itself-as-the-trusted-copy.md) | an upload outlasted its box's drain |
 | [dropped-index-comes-back](dropped-index-comes-back.md) | a folder's dropped index was served to a client that had seen it yield |
 | [dropped-name-is-deleted-though-it-is-writable](dropped-name-is-deleted-though-it-is-writable.md) | a service's state was deleted a day after a deploy |
+| [earlier-try-writes-after-its-retrys-409](earlier-try-writes-after-its-retrys-409.md) | a try that lay at a paused box wrote after its retry had got 409 |
+| [emptied-box-gives-a-revoked-box-the-catalogue](emptied-box-gives-a-revoked-box-the-catalogue.md) | a revoked box learnt private names from a site-mate with an empty disk |
 | [error-page-loses-its-own-headers](error-page-loses-its-own-headers.md) | an error page came without its headers |
 | [error-page-takes-the-downloads-encoding](error-page-takes-the-downloads-encoding.md) | a plain error page is labelled by a rule for `/*` |
 | [evicted-query-takes-its-readers-back](evicted-query-takes-its-readers-back.md) | once an origin was gone, a query's readers went back to the key's version |
+| [expired-query-is-404-for-a-listed-file-once-its-origin-goes](expired-query-is-404-for-a-listed-file-once-its-origin-goes.md) | a listed file was 404 with a query |
 | [expiry-deletes-the-last-copy-for-dead-holders](expiry-deletes-the-last-copy-for-dead-holders.md) | a holder left it to dead boxes to hold what had expired |
 | [expiry-deletes-unreadable-files-unheld](expiry-deletes-unreadable-files-unheld.md) | a rule deleted files that were only unreadable |
 | [expiry-stops-a-pipelined-stream](expiry-stops-a-pipelined-stream.md) | a stream's new segments were refused once its first had expired |
@@ -123,6 +157,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [failed-sync-at-start-deletes-the-ledger](failed-sync-at-start-deletes-the-ledger.md) | two starts with a failing fsync deleted an intact ledger |
 | [fallback-replaces-its-routes-frame-guard](fallback-replaces-its-routes-frame-guard.md) | a route gets its fallback's policy in place of that of `/*` |
 | [fallback-strips-its-routes-no-store-and-frame-guard](fallback-strips-its-routes-no-store-and-frame-guard.md) | a route lost its guards to its fallback |
+| [fallback-takes-a-querys-reader-back-once-its-origin-goes](fallback-takes-a-querys-reader-back-once-its-origin-goes.md) | a query's reader gets the older fallback once its origin has gone |
+| [far-publisher-refuses-a-burst-that-fits](far-publisher-refuses-a-burst-that-fits.md) | a far publisher refused what its link had room for |
 | [firefox-gets-part-of-a-compressed-object](firefox-gets-part-of-a-compressed-object.md) | the JavaScript client handed over a part |
 | [firefox-gets-part-of-an-object-by-an-unusual-url](firefox-gets-part-of-an-object-by-an-unusual-url.md) | the JavaScript client missed a cut if its box's URL had a capital |
 | [firefox-takes-a-cut-small-object-for-an-empty-one](firefox-takes-a-cut-small-object-for-an-empty-one.md) | the JavaScript client gave no bytes of a small precompressed object |
@@ -132,12 +168,15 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [forced-rewrite-denies-a-file-just-published](forced-rewrite-denies-a-file-just-published.md) | a `200!` rule denied an acknowledged file |
 | [forced-rewrite-hides-a-deletion-from-the-clients](forced-rewrite-hides-a-deletion-from-the-clients.md) | the clients never got the 404 of a `200!` rule |
 | [forced-rewrite-takes-a-reader-back-to-404](forced-rewrite-takes-a-reader-back-to-404.md) | a `200!` rule took a client back to 404 |
+| [forged-name-test-gets-503](forged-name-test-gets-503.md) | the test of a forged ledger failed on crowded cores |
 | [free-room-is-counted-in-the-wrong-unit](free-room-is-counted-in-the-wrong-unit.md) | some file systems seemed to have far more room than they had |
 | [full-box-holds-what-a-publisher-released](full-box-holds-what-a-publisher-released.md) | a release by hand stayed on a full trusted box for 30 days |
 | [full-box-never-hears-of-releases](full-box-never-hears-of-releases.md) | a full box kept released files for ever |
 | [full-case-folding-reaches-a-private-origin-path](full-case-folding-reaches-a-private-origin-path.md) | `seßions/` passed for public beside `sessions/` |
+| [full-holder-fails-a-rollback-that-stands](full-holder-fails-a-rollback-that-stands.md) | a rollback that had taken effect said to try again |
 | [full-keeper-hides-unkept-versions](full-keeper-hides-unkept-versions.md) | a keeper that heard nothing stayed in charge |
 | [full-port-leaves-newcomers-waiting](full-port-leaves-newcomers-waiting.md) | a port whose riders took all its CPU neither served nor refused a newcomer |
+| [full-uplink-refuses-racing-puts](full-uplink-refuses-racing-puts.md) | racing puts got 503 on a full uplink |
 | [full-voters-cannot-release](full-voters-cannot-release.md) | full voters could not free their own disks |
 | [future-date-refuses-a-new-site-mate](future-date-refuses-a-new-site-mate.md) | a box that kept a date in the future refuses a box that joined while it was off |
 | [get-and-rm-stay-at-a-cut-off-box](get-and-rm-stay-at-a-cut-off-box.md) | commands stayed at a box that was out of touch |
@@ -146,9 +185,12 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [go-client-joins-two-answers-of-a-service](go-client-joins-two-answers-of-a-service.md) | `get` joined halves of two answers |
 | [goaway-is-lost-behind-another-send](goaway-is-lost-behind-another-send.md) | a connection ended without saying why |
 | [going-back-from-an-upgrade-loses-versions](going-back-from-an-upgrade-loses-versions.md) | calling an upgrade off lost versions |
+| [gone-origins-queries-hold-the-quota](gone-origins-queries-hold-the-quota.md) | answers to queries that nobody could read took a bucket's quota |
 | [gone-origins-query-hides-a-deployed-page](gone-origins-query-hides-a-deployed-page.md) | a gone origin's answers to queries outlived pages, removals and their bucket |
 | [gzipped-playlist-is-not-held](gzipped-playlist-is-not-held.md) | a playlist that came gzipped held no read |
 | [halved-cpu-serves-old-versions](halved-cpu-serves-old-versions.md) | a site that lost half of its CPU served old versions for over a minute |
+| [held-files-rot-unseen](held-files-rot-unseen.md) | what a rule released was not scrubbed, nor copied by a keeper that had missed the release |
+| [hidden-alias-refuses-its-own-404s-version](hidden-alias-refuses-its-own-404s-version.md) | a hidden alias gave 503 to a client that sent its 404's version back |
 | [hidden-key-breaks-the-go-clients-list-and-get](hidden-key-breaks-the-go-clients-list-and-get.md) | a folder's marker broke `List` or `Get` at a host name |
 | [hinted-part-is-404-at-a-host-name](hinted-part-is-404-at-a-host-name.md) | a hinted part was not held at a host name |
 | [home-lists-its-own-address-as-a-venues](home-lists-its-own-address-as-a-venues.md) | a stolen home could have its own address listed as a venue's |
@@ -188,17 +230,23 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [last-kept-copy-is-not-repaired-without-a-leader](last-kept-copy-is-not-repaired-without-a-leader.md) | a version whose only copy was a kept one stayed so |
 | [late-answer-hides-a-dropped-cookie](late-answer-hides-a-dropped-cookie.md) | a jar that had dropped a note could look as if it had room |
 | [leader-attests-its-own-catalogue-against-four-voters](leader-attests-its-own-catalogue-against-four-voters.md) | four voters took the odd leader's catalogue |
+| [lent-page-ignores-the-release-that-dropped-it](lent-page-ignores-the-release-that-dropped-it.md) | a box that answered by loans took a client back to a dropped page |
 | [link-climbs-out-of-its-prefix-at-a-windows-origin](link-climbs-out-of-its-prefix-at-a-windows-origin.md) | a link read another folder |
 | [link-gets-404-for-a-wasm-with-a-query](link-gets-404-for-a-wasm-with-a-query.md) | a good link got 404 |
+| [loan-brings-back-a-takedown-by-a-plus-or-semicolon](loan-brings-back-a-takedown-by-a-plus-or-semicolon.md) | a box that was behind served an alias that had been taken down |
+| [loan-brings-back-a-takedowns-query-once-the-origin-is-gone](loan-brings-back-a-takedowns-query-once-the-origin-is-gone.md) | a box that was behind served a deleted key's answer to a query |
 | [long-burst-gives-old-versions](long-burst-gives-old-versions.md) | a burst that needed over 20 s of a thin uplink got old versions, with no fault |
 | [long-ticket-outlasts-its-refusal](long-ticket-outlasts-its-refusal.md) | a refusal was forgotten before its ticket could be judged |
 | [lossy-links-outlast-a-client](lossy-links-outlast-a-client.md) | in a cut, a stolen box on a slow connection can hold another site's reads for 30 s |
+| [lost-and-found-puts-a-deploy-before-the-put-that-it-replaced](lost-and-found-puts-a-deploy-before-the-put-that-it-replaced.md) | a staged file was ordered by its upload, and not by its release |
 | [lost-and-found-puts-a-names-versions-out-of-order](lost-and-found-puts-a-names-versions-out-of-order.md) | a name's later version came before its earlier one in `lost+found` |
 | [lost-freeing-refuses-a-name-that-is-no-sites](lost-freeing-refuses-a-name-that-is-no-sites.md) | after a recovery, a client may be refused at a host name that is no site's in either history |
 | [lost-variant-fails-every-later-backup](lost-variant-fails-every-later-backup.md) | one lost compressed variant failed every later backup and restore |
 | [lost-variants-stop-every-drain](lost-variants-stop-every-drain.md) | a lost variant counted as a lost version |
 | [mended-disk-refuses-all-reads-in-a-cut](mended-disk-refuses-all-reads-in-a-cut.md) | a box refused reads though its disk had recovered |
 | [metered-site-carries-other-venues-reads](metered-site-carries-other-venues-reads.md) | a metered site with a trusted box carried other venues' reads |
+| [missing-names-cost-the-ledger-its-leader](missing-names-cost-the-ledger-its-leader.md) | 404s starved the voters |
+| [moved-page-is-refused-at-a-box-that-is-behind](moved-page-is-refused-at-a-box-that-is-behind.md) | `/help.html` got 503 if its site also had `help/index.html` |
 | [moved-site-mates-lose-each-other-in-a-cut](moved-site-mates-lose-each-other-in-a-cut.md) | two boxes that moved in a cut-off site never found each other |
 | [mute-cut-refuses-old-version](mute-cut-refuses-old-version.md) | behind a one-way cut, a read ran out of time with an old version in reach |
 | [nat-forgets-idle-lanes-and-reads-get-old-versions](nat-forgets-idle-lanes-and-reads-get-old-versions.md) | behind a NAT that forgets idle connections, reads were held and got old versions |
@@ -208,6 +256,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [new-rule-calls-the-previous-releases-module](new-rule-calls-the-previous-releases-module.md) | a new release's rule ran the old release's module |
 | [newly-private-name-takes-a-services-client-back](newly-private-name-takes-a-services-client-back.md) | a cut-off box ignored the note for private names |
 | [ninth-public-address-is-not-followed](ninth-public-address-is-not-followed.md) | a venue's ninth change of public address was not followed |
+| [old-name-hides-a-cookies-dropped-tenures](old-name-hides-a-cookies-dropped-tenures.md) | a client went backwards between two ledgers |
 | [old-rule-runs-a-new-module](old-rule-runs-a-new-module.md) | one release's rule ran the next release's module |
 | [one-slow-sync-makes-an-idle-publisher-refuse](one-slow-sync-makes-an-idle-publisher-refuse.md) | one slow sync had an idle box refuse publishes |
 | [origin-304-turns-seconds-into-an-hour](origin-304-turns-seconds-into-an-hour.md) | a 304 made 2 s an hour |
@@ -225,7 +274,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origins-marker-replaces-a-chunked-page](origins-marker-replaces-a-chunked-page.md) | a marker hid an index that came in chunks |
 | [origins-plain-text-marker-replaces-its-page](origins-plain-text-marker-replaces-its-page.md) | an empty marker with no type hid its folder's index |
 | [origins-upload-runs-with-the-buckets-secrets](origins-upload-runs-with-the-buckets-secrets.md) | a visitor's upload ran as a service |
+| [outrun-box-cannot-stand-in](outrun-box-cannot-stand-in.md) | among four boxes, a large upload got 503 if a holder died |
 | [overlapping-try-passes-for-a-replay](overlapping-try-passes-for-a-replay.md) | a try that had charged was said not to have run |
+| [overload-waits-in-two-lines](overload-waits-in-two-lines.md) | an overloaded publisher answered late, and saved little |
 | [parallel-reader-is-locked-out-of-a-cut-off-box](parallel-reader-is-locked-out-of-a-cut-off-box.md) | a jar with room was taken for full |
 | [passing-read-error-deletes-the-ledger](passing-read-error-deletes-the-ledger.md) | one failed read cost each box its ledger |
 | [passing-shortage-deletes-held-files](passing-shortage-deletes-held-files.md) | a moment's lack of room deleted all that a rule had released |
@@ -239,27 +290,36 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [power-cut-empties-what-a-rule-released](power-cut-empties-what-a-rule-released.md) | held files were not synced |
 | [power-cut-takes-back-a-served-version](power-cut-takes-back-a-served-version.md) | a box went back to an older version |
 | [private-alias-turns-public-once-the-origin-goes](private-alias-turns-public-once-the-origin-goes.md) | a private name's fetched alias became public once its origin had gone |
+| [prompt-retry-is-told-it-was-overtaken](prompt-retry-is-told-it-was-overtaken.md) | a retry that followed its first try's answer got 503 |
 | [proxys-404-locks-the-go-client-out](proxys-404-locks-the-go-client-out.md) | a proxy's own 404 was taken for the network's |
 | [public-backup-shows-fetch-urls](public-backup-shows-fetch-urls.md) | a backup to a public store showed `--allow-fetch` URLs |
+| [publish-hides-a-gone-origins-key-with-a-plus](publish-hides-a-gone-origins-key-with-a-plus.md) | publishing `a b` hid a fetched `a+b` |
 | [purge-brings-back-a-takedowns-query-answer](purge-brings-back-a-takedowns-query-answer.md) | a purge brought back a removed file |
 | [purge-takes-a-querys-404-below-its-min-version](purge-takes-a-querys-404-below-its-min-version.md) | a query's 404 was older than the deletion |
 | [purge-with-a-star-purges-nothing](purge-with-a-star-purges-nothing.md) | a purge of a pattern succeeded and did nothing |
 | [put-refuses-a-file-that-is-replaced-by-rename](put-refuses-a-file-that-is-replaced-by-rename.md) | `put` refused whole, unchanged bytes |
 | [query-goes-back-at-a-box-behind-the-setting](query-goes-back-at-a-box-behind-the-setting.md) | a URL with a query went from its key's version back to its own older one |
+| [query-with-no-record-goes-back-once-its-origin-goes](query-with-no-record-goes-back-once-its-origin-goes.md) | a URL got its key's older version, with nothing to say why |
 | [querys-reader-goes-back-to-the-plain-key-in-a-cut](querys-reader-goes-back-to-the-plain-key-in-a-cut.md) | a query's reader got the plain key's old bytes |
 | [queued-try-writes-after-a-later-ones-409](queued-try-writes-after-a-later-ones-409.md) | an earlier try paid and wrote after a later one's 409 |
 | [quickly-replaced-version-is-held-only-once](quickly-replaced-version-is-held-only-once.md) | what a rule released was never copied again |
 | [rare-spelling-reaches-a-private-origin-path](rare-spelling-reaches-a-private-origin-path.md) | rare spellings of a writable prefix were passed to the origin |
 | [read-meets-two-lost-homes](read-meets-two-lost-homes.md) | a read that met two lost homes in turn got an older version than one in reach |
+| [rebuild-waits-out-a-second-grace](rebuild-waits-out-a-second-grace.md) | lost floors were rebuilt after 150 s |
 | [recover-misses-boxes-that-joined-while-it-was-off](recover-misses-boxes-that-joined-while-it-was-off.md) | a recovery gave up what running boxes had |
 | [recover-misses-what-follows-rot-on-another-box](recover-misses-what-follows-rot-on-another-box.md) | a recovery gave up entries that a running box had behind a bad byte |
+| [recover-stops-at-a-bad-sector-that-was-set-aside](recover-stops-at-a-bad-sector-that-was-set-aside.md) | `recover` could not use a ledger that had been set aside for a bad sector |
 | [recoverers-join-token-outlives-its-revocation](recoverers-join-token-outlives-its-revocation.md) | revoking the box that had recovered left its join token good |
+| [recovery-puts-saved-answers-in-lost-and-found](recovery-puts-saved-answers-in-lost-and-found.md) | emptying `lost+found` destroyed the answers that retries need |
 | [recovery-shrinks-the-cookie](recovery-shrinks-the-cookie.md) | in a cut after a forced recovery, clients with cookies were refused old versions |
 | [redirect-takes-a-writable-prefixs-link-to-another-host](redirect-takes-a-writable-prefixs-link-to-another-host.md) | a redirect passed a link on |
 | [refreshed-query-falls-back-to-its-key](refreshed-query-falls-back-to-its-key.md) | once an origin had gone, a query's reader got the key's older version |
 | [refused-backup-leaks-private-catalogue](refused-backup-leaks-private-catalogue.md) | a backup that refused a public store had already put the catalogue there |
+| [refused-deploy-fails-another-that-shares-its-files](refused-deploy-fails-another-that-shares-its-files.md) | a deploy fails if another is refused beside it |
 | [refused-recovery-leaves-the-network-halted](refused-recovery-leaves-the-network-halted.md) | a recovery that was refused left the boxes halted |
+| [refused-s3-upload-deletes-held-files](refused-s3-upload-deletes-held-files.md) | an upload that was never published took the room of what a rule had released |
 | [refused-service-call-eats-the-quota](refused-service-call-eats-the-quota.md) | a refused call kept its room for a day |
+| [release-deletes-the-good-twin](release-deletes-the-good-twin.md) | of an upload's several floor files, only one was held |
 | [releasing-a-version-prolongs-the-one-before](releasing-a-version-prolongs-the-one-before.md) | a version outlived its rule |
 | [rendered-shell-replaces-an-origins-403](rendered-shell-replaces-an-origins-403.md) | an origin's 403 became its app's shell |
 | [repair-deletes-the-keepers-last-copies](repair-deletes-the-keepers-last-copies.md) | keepers evicted last copies like a cache |
@@ -267,6 +327,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [reserve-stops-a-full-origin-bucket](reserve-stops-a-full-origin-bucket.md) | an origin's bucket could not make way once only the room for a repair was left |
 | [restarted-box-serves-the-version-before-a-released-one](restarted-box-serves-the-version-before-a-released-one.md) | after a restart in a cut, a box served an older version than it had before |
 | [restore-calls-lost-versions-whole](restore-calls-lost-versions-whole.md) | a restore called versions whole that were on no disk |
+| [restore-in-doubt-leaves-a-services-state-unmarked](restore-in-doubt-leaves-a-services-state-unmarked.md) | old state and old redirects had no stale mark after a restore |
 | [restore-in-doubt-leaves-old-deletions-unmarked](restore-in-doubt-leaves-old-deletions-unmarked.md) | a deletion's 404 was not marked stale |
 | [restore-of-a-backup-from-mid-upgrade-never-ends](restore-of-a-backup-from-mid-upgrade-never-ends.md) | a backup in format 3 could not be restored onto new machines |
 | [restore-on-a-newer-box-is-deaf-to-venues](restore-on-a-newer-box-is-deaf-to-venues.md) | a restore opened no port for boxes behind NAT |
@@ -276,6 +337,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [retry-runs-again-once-nothing-is-writable](retry-runs-again-once-nothing-is-writable.md) | a retry charged again |
 | [reused-answer-hides-a-clients-first-file-in-a-folder](reused-answer-hides-a-clients-first-file-in-a-folder.md) | a kept answer hid a client's own write |
 | [revocation-takes-the-last-kept-copy](revocation-takes-the-last-kept-copy.md) | an unforced revocation took a version's last kept copy |
+| [revoke-stops-at-a-boxs-first-refusal](revoke-stops-at-a-boxs-first-refusal.md) | one refused question failed a revocation |
 | [revoke-takes-the-last-copies-of-orphans](revoke-takes-the-last-copies-of-orphans.md) | a revocation did not look at orphans |
 | [revoke-takes-the-last-kept-copies](revoke-takes-the-last-kept-copies.md) | a revocation did not look at kept copies |
 | [revoked-token-releases-versions-at-a-heal](revoked-token-releases-versions-at-a-heal.md) | a revoked token destroyed versions |
@@ -307,10 +369,12 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-refuses-debians-chunked-uploads-over-tls](s3-refuses-debians-chunked-uploads-over-tls.md) | a right signature got 403 |
 | [s3-refuses-the-go-sdks-default-download](s3-refuses-the-go-sdks-default-download.md) | the Go SDK's transfer manager could download nothing |
 | [s3-self-copy-drops-tags-set-meanwhile](s3-self-copy-drops-tags-set-meanwhile.md) | a copy onto itself undid a tagging |
+| [s3-sync-fails-behind-a-thin-link](s3-sync-fails-behind-a-thin-link.md) | one `aws s3 sync` failed at an idle box |
 | [s3-versions-listing-has-no-latest](s3-versions-listing-has-no-latest.md) | a live key was listed with no latest version |
 | [second-fetch-is-sent-on-an-untested-read](second-fetch-is-sent-on-an-untested-read.md) | a charge was sent for a sold seat |
 | [second-recovery-is-undone-when-the-first-box-returns](second-recovery-is-undone-when-the-first-box-returns.md) | a first recovery's box undid a second, and 20 acknowledged names got 404 |
 | [second-watch-misses-a-version](second-watch-misses-a-version.md) | a watch passed over a version that stood for seconds |
+| [service-answers-for-a-file-that-its-box-was-lent](service-answers-for-a-file-that-its-box-was-lent.md) | a rule's service answered for a page that had been published |
 | [service-call-gets-403-after-it-has-written](service-call-gets-403-after-it-has-written.md) | a saved call was refused |
 | [service-call-locks-its-client-out-of-a-cut-off-box](service-call-locks-its-client-out-of-a-cut-off-box.md) | another bucket's publish locked a caller out |
 | [service-cannot-remove-a-folder](service-cannot-remove-a-folder.md) | a removed folder stayed |
@@ -331,6 +395,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [shared-line-joins-a-files-year-to-its-paths-life](shared-line-joins-a-files-year-to-its-paths-life.md) | a rewritten path with `max-age=0` was kept for a year |
 | [short-cuts-leave-voters-in-two-sites](short-cuts-leave-voters-in-two-sites.md) | after a short cut of one site, the loss of another stopped publishing |
 | [short-pause-lets-an-abandoned-put-through](short-pause-lets-an-abandoned-put-through.md) | a put behind a proxy that stayed undid a deletion |
+| [shut-out-box-ignores-a-compact-cookie](shut-out-box-ignores-a-compact-cookie.md) | a box that an upgrade had shut out took a client backwards |
 | [sick-disk-leaves-files-behind](sick-disk-leaves-files-behind.md) | two kinds of file took room until a restart, or for good |
 | [sigterm-breaks-off-forwarded-calls](sigterm-breaks-off-forwarded-calls.md) | a clean stop killed forwarded calls |
 | [sigterm-cuts-an-http2-download-behind-a-tcp-proxy](sigterm-cuts-an-http2-download-behind-a-tcp-proxy.md) | a stop cut a download that a proxy was holding |
@@ -338,11 +403,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [site-wrapped-policy-drops-the-headers-below](site-wrapped-policy-drops-the-headers-below.md) | a wrapped line took the headers below it |
 | [sites-cookie-is-taken-for-a-note](sites-cookie-is-taken-for-a-note.md) | a service never saw a cookie named like `tw2025_session` |
 | [slash-in-a-parameter-reaches-a-private-origin-path](slash-in-a-parameter-reaches-a-private-origin-path.md) | a stranger read a private file from a Tomcat origin |
+| [slow-disk-deletes-copies-on-a-dead-boxs-word](slow-disk-deletes-copies-on-a-dead-boxs-word.md) | a box went on deleting for 20 s after a witness had died |
 | [slow-disk-keeps-the-lead](slow-disk-keeps-the-lead.md) | under a leader with a slow disk, 404s and signed reads got 503 |
 | [slow-disk-makes-an-idle-publisher-refuse](slow-disk-makes-an-idle-publisher-refuse.md) | one holder's slow disk had an idle box refuse publishes |
 | [slow-disk-stops-a-drain](slow-disk-stops-a-drain.md) | a vouch had 15 s, whatever its size |
 | [slow-disks-refuse-a-waiting-rival](slow-disks-refuse-a-waiting-rival.md) | slow syncs passed for a cut |
 | [slow-put-is-refused-for-another-names-expiry](slow-put-is-refused-for-another-names-expiry.md) | a put with no rival was told that another came first |
+| [slow-sync-refuses-a-client-that-is-ahead](slow-sync-refuses-a-client-that-is-ahead.md) | with no fault but a busy disk, a client got 503 for a version that it had just seen elsewhere |
 | [slow-sync-refuses-unchanged-names](slow-sync-refuses-unchanged-names.md) | a slow sync had every read refused |
 | [small-file-system-keeps-nothing](small-file-system-keeps-nothing.md) | an empty trusted box had no room for kept or held copies |
 | [small-side-finds-stand-ins-one-by-one](small-side-finds-stand-ins-one-by-one.md) | repair behind a cut began over half a minute after its grace |
@@ -350,8 +417,10 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [staged-file-takes-down-the-name-that-it-evicted](staged-file-takes-down-the-name-that-it-evicted.md) | a deploy that never ended made an origin's name 404 a day later |
 | [stale-if-error-counts-from-the-first-fetch](stale-if-error-counts-from-the-first-fetch.md) | an unchanged file lost its fallback |
 | [start-looks-at-every-boxs-notes](start-looks-at-every-boxs-notes.md) | on a machine that had run many boxes, a start took over 10 s |
+| [started-box-owes-no-new-version](started-box-owes-no-new-version.md) | for 8 s after a start, a box could serve a version that it knew to be old |
 | [starting-box-resets-a-client](starting-box-resets-a-client.md) | a starting box reset a connection |
 | [status-hides-short-versions-during-an-upgrade](status-hides-short-versions-during-an-upgrade.md) | status said that nothing was wrong |
+| [stolen-stand-in-is-always-still-fetching](stolen-stand-in-is-always-still-fetching.md) | a thief could keep a copyset at two copies until it was revoked |
 | [stuck-http2-publisher-blocks-a-names-writes](stuck-http2-publisher-blocks-a-names-writes.md) | one stuck publisher stopped a name's writes |
 | [syncs-count-against-a-publishers-link](syncs-count-against-a-publishers-link.md) | slow disks made a burst of large uploads wait |
 | [takedown-ends-with-its-origin](takedown-ends-with-its-origin.md) | a file that was taken down was served again, with a query, once its origin had gone |
@@ -364,7 +433,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [unlabelled-kept-copy-misses-lost-and-found](unlabelled-kept-copy-misses-lost-and-found.md) | a given-up version from before format 5 was deleted after 30 days |
 | [unreadable-floor-file-is-deleted-as-it-moves](unreadable-floor-file-is-deleted-as-it-moves.md) | a trusted box deleted a copy that it could not read just then |
 | [upgrade-ends-though-a-box-has-gone-back](upgrade-ends-though-a-box-has-gone-back.md) | an upgrade ended while a box ran the old build |
+| [upgrade-refuses-a-calls-own-retry](upgrade-refuses-a-calls-own-retry.md) | a call's retry got 422 after the upgrade |
 | [upgrade-stops-publishes-where-keepers-are-full](upgrade-stops-publishes-where-keepers-are-full.md) | the 507 came before its way out |
+| [upgrade-strands-a-gone-origins-queries](upgrade-strands-a-gone-origins-queries.md) | a bucket that listed nothing was at its quota for good |
 | [upgraded-box-cannot-give-a-snapshot](upgraded-box-cannot-give-a-snapshot.md) | a box from format 3 had no signed checkpoint to give |
 | [upgraded-boxes-disagree-on-a-quota-and-lose-a-publish](upgraded-boxes-disagree-on-a-quota-and-lose-a-publish.md) | boxes applied one entry differently |
 | [upgraded-boxes-expire-a-site-at-different-times](upgraded-boxes-expire-a-site-at-different-times.md) | boxes expired a site at different entries |
@@ -375,6 +446,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [voter-killed-while-starting-stops-writes](voter-killed-while-starting-stops-writes.md) | a kill was taken for a reboot |
 | [voters-drain-waits-for-a-dead-one](voters-drain-waits-for-a-dead-one.md) | with another voter dead, a drain had not ended after a minute |
 | [voters-in-step-split-their-votes](voters-in-step-split-their-votes.md) | an election now and then took over 10 s |
+| [voters-with-no-majority-answer-differently](voters-with-no-majority-answer-differently.md) | in mid-upgrade, an upgraded voter acknowledged what the others refused |
 | [waiting-calls-bodies-starve-riders](waiting-calls-bodies-starve-riders.md) | strangers' calls for a version that never comes took a small box's time |
 | [watch-hides-the-old-version-in-a-cut](watch-hides-the-old-version-in-a-cut.md) | a JavaScript watch gave nothing in a cut |
 | [wiped-stand-in-refills-at-a-trickle](wiped-stand-in-refills-at-a-trickle.md) | a stand-in's new disk was filled at 1.5 MB/s |

@@ -108,7 +108,7 @@ func (j *Jar) take(name, value string) {
 // gather puts together what the cookies say.
 func (j *Jar) gather() {
 	j.Seen.parse(j.whole)
-	if len(j.Seen.marks) >= leastMarks {
+	if len(j.Seen.marks) >= maxMarks {
 		j.reach = j.Seen.marks[len(j.Seen.marks)-1].From
 	}
 	for i := range j.notes {

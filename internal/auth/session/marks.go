@@ -10,13 +10,8 @@ import (
 // Two that have the same tenure at a position are the same up to there. So a note names the tenure of its version, and the whole has
 // a mark for each tenure of which it has a position. To a box that has another tenure there, those positions are as good as given up.
 
-// Only the latest marks are kept. A box can check the older positions only once it has reached one of those, and until then it refuses
-// every name. So marks have all the room that leastPairs leave, within these bounds. A whole with leastMarks or more may have dropped some.
-const (
-	leastMarks = 4
-	maxMarks   = 16
-	leastPairs = 64
-)
+// maxMarks are kept, the latest. A box can check the older positions only once it has reached one of those, and until then it refuses.
+const maxMarks = 4
 
 // A mark says that in the ledger that a client saw, one tenure lasted from a position through another, at least.
 type mark struct {

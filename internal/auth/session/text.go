@@ -37,7 +37,7 @@ func Parse(text string) (v Versions) {
 
 // parse is Parse into v's memory.
 func (v *Versions) parse(text string) {
-	const usualMarkPairs = 5 * maxMarks // so many can stay on the stack
+	const usualMarkPairs = 8 * maxMarks // so many can stay on the stack
 	*v = v.emptied()
 	if len(text) > compactHeadDigits && text[0] == compactSign {
 		v.parseCompact(text)
@@ -116,13 +116,9 @@ func (v *Versions) textWithin(bytes int) string {
 	slices.SortFunc(v.marks, func(a, b mark) int { return cmp.Compare(b.Through, a.Through) })
 	width := widthOf(v.Highest())
 	var marks []byte
-	for i, m := range v.marks[:min(len(v.marks), maxMarks)] {
+	for _, m := range v.marks[:min(len(v.marks), maxMarks)] {
 		width = max(width, widthOf(m.Through))
-		more := m.appendTo(marks, width)
-		if i >= leastMarks && headDigits+len(more)+v.leastNameBytes(width) > bytes {
-			break
-		}
-		marks = more
+		marks = m.appendTo(marks, width)
 	}
 	room := bytes - headDigits - len(marks)
 	if len(v.cells)*width+len(v.pairs)*(keyDigits+width) > room {
@@ -136,11 +132,6 @@ func (v *Versions) textWithin(bytes int) string {
 		text = spell(append(text, p.key[:]...), uint64(p.version), width)
 	}
 	return string(append(text, marks...))
-}
-
-// leastNameBytes is the room that further marks must leave for cells and pairs.
-func (v *Versions) leastNameBytes(width int) int {
-	return 2*rowCells*width + min(len(v.pairs), leastPairs)*(keyDigits+width)
 }
 
 func widthOf(n object.Version) int { return (bits.Len64(uint64(n|1)) + digitBits - 1) / digitBits }

@@ -170,7 +170,7 @@ func TestALateTrustedBoxIsProbedNoMoreByManyOrdinaryBoxesThanByTen(t *testing.T)
 			}
 			time.Sleep(time.Second)
 		}
-		if answers := voter.traffic.remote[peer.KindPing].messages.Load(); answers > 5*seconds/2 {
+		if answers := voter.traffic.remote[peer.KindPing].messages.Load(); answers > 7*seconds/2 { // the gaps are random: 42 to 52, and 93 or more with ten boxes' gap
 			t.Errorf("in %d s it answered %d probes", seconds, answers)
 		}
 	})
