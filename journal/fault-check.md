@@ -322,7 +322,7 @@ There `TestADiskHangs` and `TestAFileSystemFillsAndGoesReadOnly` skip, since the
 
 | links | failed | how, and why |
 | --- | --- | --- |
-| streams | `TestSoakWithALiveStream`, one network of `TestSoak` | Three reads with cookies were refused after [four or more elections in a cut](bugs/elections-in-a-cut-lock-a-cookie-out.md). That is mended in part. The soaks have not run since. |
+| streams | `TestSoakWithALiveStream`, one network of `TestSoak` | Three reads with cookies were refused after [four or more elections in a cut](bugs/elections-in-a-cut-lock-a-cookie-out.md). That is still open. |
 | streams | `TestSoakWithOrdinaryBoxesAndS3`, two networks | In each, one signed read was not confirmed in 1.5 s, with no fault. The machine was at its busiest. Not traced further. |
 | streams | Three attacks of `TestStrangersDoNotStopTheRiders`, and the strangers' tests of a starved box and a larger one | Riders timed out, beside compilers and other networks. The attacks were `TLS unread answers`, `large posts that trickle` and `readers who do not read`. `TLS reads that wait` passed. |
 | lossy | `TestASlowBoxLosesItsRolesAndGetsThemBack/slow-cpu` | The box was not found slow in a minute, **though the lab delayed packets by only 3 ms at p99.** Only one of its two site-mates reached a verdict. That takes controls which answer within about 8 ms, so jitter or busy cores may prevent it. Not traced further. |

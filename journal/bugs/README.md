@@ -56,6 +56,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload | `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` |
 | [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
+| [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload | `TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded` |
 | [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
 | [second-cut-of-a-home-gets-one-second](second-cut-of-a-home-gets-one-second.md) | a holder behind NAT whose home is cut off twice is given up too soon | `TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween` |
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
