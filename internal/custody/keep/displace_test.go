@@ -1,11 +1,13 @@
 package keep_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 const displacedDisk = 1_000_000
@@ -46,5 +48,44 @@ func TestWhatARuleReleasedMakesWayForVersionsUntilTheDisksAreNearlyFull(t *testi
 		if len(held(n)) > 0 {
 			t.Errorf("%d versions are still held, in the room of demand copies", len(held(n)))
 		}
+	})
+}
+
+// needsHeldRoom is the size of an upload that fits on those disks only without their held files.
+const needsHeldRoom = displacedDisk / 10 * 8
+
+func blamesHeldFiles(err error) bool {
+	return err != nil && object.AsRefusal(err).Reason == object.NoRoom && strings.Contains(err.Error(), "released/")
+}
+
+func TestARefusalNamesHeldFilesOnlyIfTheyAreInTheWay(t *testing.T) {
+	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, released []object.Record) {
+		for _, declared := range []int64{needsHeldRoom, -1} {
+			upload := n.Upload(needsHeldRoom)
+			upload.Size = declared
+			_, err := n.PublishKept(keepers[0], upload)
+			if !blamesHeldFiles(err) || !strings.Contains(err.Error(), string(keepers[1])) {
+				t.Errorf("a publish of declared length %d got: %v", declared, err)
+			}
+		}
+		_, err := n.Box(keepers[0]).Floor.Stage(needsHeldRoom) // as the parts of an S3 upload reserve
+		if !blamesHeldFiles(err) {
+			t.Errorf("a reservation got: %v", err)
+		}
+		_, err = n.Box(keepers[0]).Floor.Stage(2 * displacedDisk)
+		if err == nil || blamesHeldFiles(err) {
+			t.Errorf("a reservation of more than the disk got: %v", err)
+		}
+		expectHeld(t, n, released)
+	})
+}
+
+func TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved(t *testing.T) {
+	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		_, err := n.PublishKept(keepers[0], n.Upload(needsHeldRoom))
+		if err != nil && !blamesHeldFiles(err) {
+			t.Fatal(err)
+		}
+		knownbug.Expect(t, "held-files-refuse-a-publish-that-fits", err)
 	})
 }

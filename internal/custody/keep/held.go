@@ -88,7 +88,7 @@ func (s *Shelf) addHeld(h heldFile, c condition) {
 	place := sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs > h.sinceMs })
 	s.held = slices.Insert(s.held, place, h)
 	s.findings[h.upload] = append(s.findings[h.upload], finding{sinceMs: h.sinceMs, condition: c})
-	s.heldBytes += s.chargeOf(h)
+	s.budget.MarkHeld(s.chargeOf(h))
 }
 
 func (s *Shelf) holds(upload object.UploadID) bool { return s.conditionOf(upload) != notHeld }
@@ -244,11 +244,7 @@ func (s *Shelf) shareWithDemand(last *heldShare) {
 	}
 }
 
-func (s *Shelf) heldSize() int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.heldBytes
-}
+func (s *Shelf) heldSize() int64 { return s.budget.Held() }
 
 // dropHeld deletes the oldest until so many bytes are free, and returns how many are.
 func (s *Shelf) dropHeld(need int64) (freed int64) {
@@ -313,6 +309,6 @@ func (s *Shelf) dropHeldAt(place int, h heldFile) (freed int64) {
 	if len(s.findings[h.upload]) == 0 {
 		delete(s.findings, h.upload)
 	}
-	s.heldBytes -= freed
+	s.budget.MarkHeld(-freed)
 	return freed
 }

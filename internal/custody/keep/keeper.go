@@ -79,6 +79,7 @@ type Keeper struct {
 	needsSweep atomic.Bool
 	catalogues atomic.Int64
 	fetching   chan struct{} // slots for copies that nobody is waiting for
+	reproving  chan struct{} // has a token while a deletion whose proof lapsed is tried again
 	rebuilt    atomic.Int64
 	// needsReholding is set when another keeper may have lost held files.
 	needsReholding atomic.Bool
@@ -107,6 +108,7 @@ func New(cfg Config) *Keeper {
 	}
 	k.peers.of = map[roster.Box]peerState{}
 	k.arrivals.wake = make(chan struct{}, 1)
+	k.reproving = make(chan struct{}, 1)
 	k.work.init()
 	k.audits.init()
 	k.releases.onFloor = map[object.UploadID]object.Record{}

@@ -25,16 +25,39 @@ const (
 	sparedFor = time.Minute
 	// evictionRest follows a try to give demand copies their room back that freed nothing.
 	evictionRest = 10 * time.Second
+	// maxReproofs bounds how often one deletion is proved again. Each lapse means that the disk was busy with other files.
+	maxReproofs = 8
 )
 
 // deleteOnProof is the only path by which a kept copy of a live version leaves the disk. It reports whether it has.
-func (k *Keeper) deleteOnProof(rec object.Record, prove func() bool) bool {
-	made, stepForward := k.shelf.stepBack(rec.Upload)
-	if stepForward == nil {
+// Deletions whose proofs lapse in the queue for a slow disk are proved again one at a time, so that they don't form that queue again.
+func (k *Keeper) deleteOnProof(ctx context.Context, rec object.Record, prove func() bool) bool {
+	isGone, hasLapsed := k.proveAndDelete(rec, prove)
+	if !hasLapsed {
+		return isGone
+	}
+	select {
+	case k.reproving <- struct{}{}:
+		defer func() { <-k.reproving }()
+	case <-ctx.Done():
 		return false
 	}
+	for try := 0; hasLapsed && try < maxReproofs; try++ {
+		isGone, hasLapsed = k.proveAndDelete(rec, prove)
+	}
+	return isGone
+}
+
+func (k *Keeper) proveAndDelete(rec object.Record, prove func() bool) (isGone, hasLapsed bool) {
+	made, stepForward := k.shelf.stepBack(rec.Upload)
+	if stepForward == nil {
+		return false, false
+	}
 	defer stepForward()
-	return prove() && k.shelf.removeUnlessRenewed(rec.Upload, made)
+	if !prove() {
+		return false, false
+	}
+	return k.shelf.removeUnlessRenewed(rec.Upload, made)
 }
 
 // vouches reports whether a keeper has just read its copy again, and has not stepped back.
@@ -45,7 +68,7 @@ func (k *Keeper) vouches(ctx context.Context, box roster.Box, rec object.Record)
 
 // letGo deletes a surplus copy, if the keepers that count all vouch for theirs.
 func (k *Keeper) letGo(ctx context.Context, rec object.Record, counted []roster.Member) bool {
-	return k.deleteOnProof(rec, func() bool {
+	return k.deleteOnProof(ctx, rec, func() bool {
 		return !slices.ContainsFunc(counted, func(m roster.Member) bool { return !k.vouches(ctx, m.Box, rec) })
 	})
 }
@@ -54,7 +77,7 @@ func (k *Keeper) letGo(ctx context.Context, rec object.Record, counted []roster.
 // unless the version may go unkept.
 func (k *Keeper) evict(ctx context.Context, rec object.Record, others []roster.Member) bool {
 	isWitness := func(m roster.Member) bool { return !m.Draining && k.vouches(ctx, m.Box, rec) }
-	isGone := k.deleteOnProof(rec, func() bool {
+	isGone := k.deleteOnProof(ctx, rec, func() bool {
 		isSpare := k.cfg.Ledger.HasLeader() && k.mayGoUnkept(rec) || slices.ContainsFunc(others, isWitness)
 		return isSpare && !k.cfg.Census.BelowFloor(ctx, []object.Version{rec.Version})[rec.Version]
 	})

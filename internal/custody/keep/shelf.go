@@ -56,9 +56,8 @@ type Shelf struct {
 	unsynced []string
 	// newlyHeld are those that have yet to be looked for on other keepers.
 	newlyHeld []heldFile
-	// findings has one for each held file, by upload, and heldBytes is what those are charged.
-	findings  map[object.UploadID][]finding
-	heldBytes int64
+	// findings has one for each held file, by upload.
+	findings map[object.UploadID][]finding
 }
 
 // A keptCopy's fields are guarded by Shelf.mu.
@@ -245,12 +244,18 @@ func (s *Shelf) remove(upload object.UploadID) (freed int64) {
 }
 
 // removeUnlessRenewed is remove for a copy that was made at a given time, and reports whether there is now none.
-// It gives up if other removals have kept it waiting until its proof is stale.
-func (s *Shelf) removeUnlessRenewed(upload object.UploadID, made time.Time) bool {
+// It gives up if other removals have kept it waiting until its proof has lapsed.
+func (s *Shelf) removeUnlessRenewed(upload object.UploadID, made time.Time) (isGone, hasLapsed bool) {
 	proved := time.Now()
 	defer s.lockFiles()()
 	c, found := s.look(upload)
-	return !found || c.made == made && time.Since(proved) <= custody.DeleteWithin && s.removeLocked(upload) > 0
+	if !found || c.made != made {
+		return !found, false
+	}
+	if time.Since(proved) > custody.DeleteWithin {
+		return false, true
+	}
+	return s.removeLocked(upload) > 0, false
 }
 
 // renew has an upload's copy count as just made. It first waits for any removal that is under way.

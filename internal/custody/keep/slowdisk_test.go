@@ -1,6 +1,9 @@
 package keep_test
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -28,6 +31,38 @@ func TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherKeepersDie(t *testing.
 		n.Box(keepers[0]).Keeper.MakeWay(t.Context(), roomy)
 		if removed.Load() == 0 || removed.Load() > 4 {
 			t.Errorf("it deleted %d copies", removed.Load())
+		}
+	})
+}
+
+func TestASlowDiskDeletesKeptCopiesAtItsOwnPace(t *testing.T) {
+	const removal = 400 * time.Millisecond
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		records := publishMany(t, n, 80, 2000)
+		time.Sleep(later)
+		countKept := func() (count int) {
+			for _, rec := range records {
+				if slices.Contains(n.Keeping(rec), keepers[0]) {
+					count++
+				}
+			}
+			return count
+		}
+		n.BeforeStep(func(box roster.Box, op, path string) {
+			if box == keepers[0] && op == "remove" && strings.HasPrefix(path, "kept/") {
+				time.Sleep(removal)
+			}
+		})
+		drained := n.Drain(t.Context(), keepers[0]) // which makes kept copies of some of its floor copies
+		before := countKept()
+		if before < 40 {
+			t.Fatalf("it keeps only %d copies", before)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(before)*removal*3/2+soon)
+		defer cancel()
+		err := errors.Join(drained, n.Box(keepers[0]).Keeper.HandOn(ctx))
+		if err != nil || countKept() > 0 {
+			t.Errorf("%d of %d copies are left: %v", countKept(), before, err)
 		}
 	})
 }

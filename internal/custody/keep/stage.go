@@ -44,7 +44,7 @@ func (st *stage) reserve(size int64) {
 	more := st.shelf.budget.Footprint(size) - st.reserved
 	switch {
 	case more <= 0 || st.err != nil:
-	case st.shelf.budget.ReserveKept(more, st.shelf.heldSize()):
+	case st.shelf.budget.ReserveKept(more):
 		st.reserved += more
 		st.expect(more)
 	default:

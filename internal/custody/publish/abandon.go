@@ -21,7 +21,7 @@ const wantedTimeout = 3 * time.Second
 // checkIdle ends an upload that its publisher has abandoned, and otherwise schedules another check.
 func (r *receiver) checkIdle(upload object.UploadID, a *arrival) {
 	r.mu.Lock()
-	open := a.reason == 0
+	open := a.ended == nil
 	quiet := time.Since(a.touched)
 	r.mu.Unlock()
 	if quiet >= stageIdle {

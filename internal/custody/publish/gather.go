@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -245,8 +247,19 @@ func (u *upload) refusal(bytes int64) error {
 		return object.Refuse(object.NotNow, "a version needs %d boxes in %d sites, and the network doesn't have them yet: join more boxes", custody.FloorBoxes, custody.FloorSites)
 	}
 	if !family.MayFit(bytes, full) || len(full) >= maxFullBoxes || len(failed) == 0 {
-		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: release old versions, or add disks", custody.FloorBoxes, custody.FloorSites, bytes)
+		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: %s", custody.FloorBoxes, custody.FloorSites, bytes, u.adviceOnRoom())
 	}
 	return object.Refuse(object.NotNow, "fewer than %d boxes in %d sites could take the bytes, so nothing was published (%s: %v)",
 		custody.FloorBoxes, custody.FloorSites, failed[0].Box, u.outcomes[failed[0]])
+}
+
+// adviceOnRoom says what to do about the boxes that were full.
+func (u *upload) adviceOnRoom() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.fullOfHeld) == 0 {
+		return "release old versions, or add disks"
+	}
+	boxes := slices.Compact(slices.Sorted(slices.Values(u.fullOfHeld)))
+	return fmt.Sprintf("on %v the room is taken by files that are held since a rule released them; on all of those boxes %s, then restart them one at a time", boxes, store.HeldAdvice)
 }

@@ -45,7 +45,7 @@ type arrival struct {
 	idleCheck *time.Timer
 	// Guarded by receiver.mu.
 	touched time.Time
-	reason  object.Reason // why it ended, or zero
+	ended   error // why it did, or nil
 
 	begin sync.Once
 	stage *store.Stage // may be read after begin, or under receiver.mu
@@ -118,8 +118,9 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	if err == nil {
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor - p.Reserve, Taken: p.Take != nil && len(p.Bytes) > 0, Took: time.Since(began)})
 	}
-	if r.end(a, err) == object.NoRoom {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true})
+	first := r.end(a, err)
+	if object.AsRefusal(first).Reason == object.NoRoom {
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, HeldInTheWay: errors.Is(first, store.ErrHeldInTheWay)})
 	}
 	if r.floor.Fault() != nil {
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, Fault: err.Error()})
@@ -172,13 +173,13 @@ func (r *receiver) arrive(upload object.UploadID, publisher roster.Box) (*arriva
 }
 
 // end frees an arrival's bytes, and returns the reason for which it first ended.
-func (r *receiver) end(a *arrival, why error) object.Reason {
+func (r *receiver) end(a *arrival, why error) error {
 	r.mu.Lock()
-	if a.reason == 0 {
-		a.reason = object.AsRefusal(why).Reason
+	if a.ended == nil {
+		a.ended = why
 		r.open--
 	}
-	reason := a.reason
+	reason := a.ended
 	r.mu.Unlock()
 	a.begin.Do(func() { a.err = why })
 	if a.stage != nil {

@@ -46,7 +46,7 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 		return holders, nil
 	}
 	if full, _ := u.failures(); u.body.declared < 0 && len(full) >= custody.FloorBoxes {
-		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: release old versions, or add disks", u.body.read)
+		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: %s", u.body.read, u.adviceOnRoom())
 	}
 	return nil, object.Refuse(object.NotNow, "all three holders failed during the upload, so nothing was published: try again")
 }

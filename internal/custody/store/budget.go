@@ -26,6 +26,8 @@ type Budget struct {
 	reclaim  func(needBytes int64)
 	// demandRoom is what no kept copy may take for good.
 	demandRoom int64
+	// held is the part of the kept bytes that a rule has released.
+	held int64
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -84,12 +86,15 @@ func (b *Budget) ReserveFloor(n int64) error {
 	if room := b.usage.Limit - b.usage.Floor; n > room {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit in the %d that floor copies leave free", n, max(0, room))
 	}
-	// Claim first, so that no new demand copy can take the room as it is freed.
-	b.usage.Floor += n
-	if b.usage.Kept > 0 && b.usage.Floor+b.usage.Kept > b.usage.Limit {
-		b.usage.Floor -= n
+	lacking := b.usage.Floor + b.usage.Kept + n - b.usage.Limit
+	if lacking > b.held {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)
 	}
+	if lacking > 0 {
+		return ErrHeldInTheWay
+	}
+	// Claim first, so that no new demand copy can take the room as it is freed.
+	b.usage.Floor += n
 	if !b.reclaimLocked() {
 		b.usage.Floor -= n
 		return object.Refuse(object.NotNow, "demand copies did not make way for %d bytes", n)
