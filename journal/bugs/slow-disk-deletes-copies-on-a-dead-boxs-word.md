@@ -6,8 +6,8 @@
 
 **Cause.** One count covered a batch. Kept copies likewise queued for the disk after their proofs.
 
-**Fix.** A deletion begins within a second of the end of the last asking. After that a holder asks its witnesses whether they still have their files, and a keeper tries again later.
+**Fix.** A deletion begins within a second of the end of the last asking. After that a holder asks its witnesses whether they still have their files, and a keeper proves the deletion again.
 
 **Test.** `TestASlowDiskStopsDeletingItsCopiesSoonAfterAWitnessDies` and `TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherKeepersDie`.
 
-**Cost.** Three messages for each second of deleting. A keeper with such a disk frees only a few copies for each wave of readings.
+**Cost.** Three messages for each second of deleting.
