@@ -23,6 +23,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of held files gets 507 | `TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved` |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | none: it simply fails there |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
@@ -409,6 +410,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [slow-disk-makes-an-idle-publisher-refuse](slow-disk-makes-an-idle-publisher-refuse.md) | one holder's slow disk had an idle box refuse publishes |
 | [slow-disk-stops-a-drain](slow-disk-stops-a-drain.md) | a vouch had 15 s, whatever its size |
 | [slow-disks-refuse-a-waiting-rival](slow-disks-refuse-a-waiting-rival.md) | slow syncs passed for a cut |
+| [slow-keepers-drain-idles-for-minutes](slow-keepers-drain-idles-for-minutes.md) | a trusted box with a slow disk let go of few kept copies each minute |
 | [slow-put-is-refused-for-another-names-expiry](slow-put-is-refused-for-another-names-expiry.md) | a put with no rival was told that another came first |
 | [slow-sync-refuses-a-client-that-is-ahead](slow-sync-refuses-a-client-that-is-ahead.md) | with no fault but a busy disk, a client got 503 for a version that it had just seen elsewhere |
 | [slow-sync-refuses-unchanged-names](slow-sync-refuses-unchanged-names.md) | a slow sync had every read refused |
