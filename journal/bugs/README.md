@@ -87,6 +87,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [abandoned-put-brings-back-an-expired-name](abandoned-put-brings-back-an-expired-name.md) | an abandoned put brought a forgotten name back |
 | [abandoned-service-call-undoes-a-later-one](abandoned-service-call-undoes-a-later-one.md) | a call that was given up undid a confirmed write |
 | [abandoned-write-undoes-a-later-deploy](abandoned-write-undoes-a-later-deploy.md) | an abandoned write changed a later release's file |
+| [aborted-upload-still-deletes-held-files](aborted-upload-still-deletes-held-files.md) | an upload that filled a box deleted held files, and was then aborted |
 | [adopted-file-is-not-hashed](adopted-file-is-not-hashed.md) | a rotten file held up the floor of a version in `lost+found` |
 | [backup-copies-a-new-private-bucket-to-a-public-store](backup-copies-a-new-private-bucket-to-a-public-store.md) | a bucket that became private during a backup went to a public store |
 | [backup-of-a-busy-network-ends-partial](backup-of-a-busy-network-ends-partial.md) | a backup of a busy, healthy network ended partial |

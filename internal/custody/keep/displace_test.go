@@ -89,3 +89,24 @@ func TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved(t *testing.T) {
 		knownbug.Expect(t, "held-files-refuse-a-publish-that-fits", err)
 	})
 }
+
+func TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleReleased(t *testing.T) {
+	scenarioOf(t, members(displacedDisk, displacedDisk, displacedDisk), func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		publishUntil(t, n, 0, displacedDisk/50)
+		releaseByRule(t, n, 4, displacedDisk/100)
+		box := n.Box(keepers[0])
+		before := len(box.Disk.Files("released/"))
+		for {
+			part, err := box.Floor.Stage(displacedDisk / 200)
+			if err != nil {
+				break
+			}
+			defer part.Discard()
+		}
+		time.Sleep(soon)
+		if after := len(box.Disk.Files("released/")); after != before || before == 0 {
+			t.Errorf("released/ had %d files, and has %d", before, after)
+		}
+	})
+}

@@ -92,9 +92,11 @@ func (k *Keeper) MakeWay(ctx context.Context, bytes int64) bool {
 	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
-	if k.shelf.dropHeldFor(bytes) {
-		return true
-	}
+	return k.shelf.dropHeldFor(bytes) || k.evictFor(ctx, bytes)
+}
+
+// evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has deleted any.
+func (k *Keeper) evictFor(ctx context.Context, bytes int64) bool {
 	var freed atomic.Int64
 	for range evictionWaves {
 		records := k.lookUp(slices.Values(k.shelf.pickToEvict(bytes - freed.Load())))
@@ -128,11 +130,11 @@ func (s *Shelf) pickToEvict(bytes int64) (versions []object.Version) {
 	return versions
 }
 
-// yieldToDemand gives demand copies their room back when the floor has grown into it.
+// yieldToDemand gives demand copies their room back when the floor has grown into it. That may be by an upload which then fails, so no held file goes.
 func (k *Keeper) yieldToDemand(ctx context.Context) {
 	for sleep.Tick(ctx, tick) {
 		excess := -k.shelf.room()
-		if excess > 0 && !k.MakeWay(ctx, excess) {
+		if excess > 0 && (!k.shelf.budget.IsExact() || !k.evictFor(ctx, excess)) {
 			sleep.For(ctx, evictionRest)
 		}
 	}
