@@ -24,13 +24,20 @@ const (
 	unobtainableTime = 5 * time.Minute
 )
 
-var errUnagreed = object.Refuse(object.NotNow, "this box's catalogue has yet to be made the same as the voters'; a write may have happened; try again, or try another box")
+var (
+	errUnagreed   = object.Refuse(object.NotNow, "this box's catalogue has yet to be made the same as the voters'; a write may have happened; try again, or try another box")
+	errNoMajority = object.Refuse(object.NotNow, "this box has yet to find that most of the voters have its catalogue; a write may have happened; "+
+		"if this lasts, see that every voter is running, and upgrade the other trusted boxes")
+)
 
 // awaitAgreed returns once what this box's catalogue says became of a command is what the others say. The roster and the format need
 // no such wait, since an attestation may be waiting for them.
 func (l *Ledger) awaitAgreed(ctx context.Context, c catalog.Command) error {
 	if c.IsForTheRoster() || c.Op == catalog.OpFormat || l.replica.Compared.Until(ctx, l.replica.IsAgreed) == nil {
 		return nil
+	}
+	if l.Format() == catalog.Format4 {
+		return errNoMajority
 	}
 	return errUnagreed
 }
@@ -75,10 +82,10 @@ func (l *Ledger) attest(ctx context.Context, dueFor time.Duration) bool {
 	voters := summary.VoterSet.Voters()
 	others := slices.DeleteFunc(slices.Clone(voters), func(box roster.Box) bool { return box == l.config.Self.Box })
 	saved := l.follower.Snapshots().Survey(ctx, others, attestedUpTo(summary))
-	saved = slices.DeleteFunc(saved, func(m tables.Manifest) bool { return !isAttestable(m, summary) })
+	saved = slices.DeleteFunc(saved, func(c snapshot.Candidate) bool { return !isAttestable(c.Manifest, summary) })
 	own := l.catalog.Store().Saved()[0]
 	if isAttestable(own, summary) && !l.replica.Differs() || dueFor > unobtainableTime {
-		saved = slices.Insert(saved, 0, own)
+		saved = slices.Insert(saved, 0, snapshot.Candidate{Manifest: own, HadMajority: l.replica.HadMajority()})
 	}
 	chosen, count := snapshot.Commonest(saved)
 	if count == 0 || count <= len(voters)/2 && len(saved) < len(voters) && dueFor < majorityWait {

@@ -3,12 +3,18 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/sys/durable"
 )
 
 // The same entries should give the same catalogue on every box. The leader attests each checkpoint, so that a box can tell.
+
+// majorityFile is empty. It exists once the catalogue has matched a majority's in Format4.
+const majorityFile = "matched-majority"
 
 // A verdict is the outcome of the last comparison with an attestation.
 type verdict = int32
@@ -24,19 +30,36 @@ func (r *Replica) IsAgreed() bool {
 	v := r.verdict.Load()
 	summary := r.Catalog.Summary()
 	if summary.Format == catalog.Format4 && summary.Upgraded {
-		return r.hasAskedVoters.Load()
+		return r.matchesMajority.Load()
 	}
 	return v == matching || v == uncompared && !summary.AwaitsComparison()
 }
 
-// NoteVotersAsked stands for an attestation in Format4, which has none. The catalogue is the commonest of the voters'.
-func (r *Replica) NoteVotersAsked() {
+// NoteMajority stands for an attestation in Format4, which has none. A majority of the voters have this box's catalogue.
+func (r *Replica) NoteMajority() error {
+	if !r.HadMajority() {
+		err := durable.WriteFile(filepath.Join(r.dir, majorityFile), nil)
+		if err != nil {
+			return fmt.Errorf("note that the catalogue is a majority's: %w", err)
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.hasAskedVoters.Swap(true) {
+	if !r.matchesMajority.Swap(true) {
 		r.reviewLocked()
 		r.Compared.Raise()
 	}
+	return nil
+}
+
+// HadMajority reports whether writes may have been acknowledged by this catalogue, in any run, though none is attested yet.
+func (r *Replica) HadMajority() bool {
+	summary := r.Catalog.Summary()
+	if !summary.Upgraded || summary.Attested != nil {
+		return false
+	}
+	_, err := os.Stat(filepath.Join(r.dir, majorityFile))
+	return err == nil
 }
 
 // Differs reports whether the catalogue is known not to be the network's.

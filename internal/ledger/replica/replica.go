@@ -78,9 +78,9 @@ type Replica struct {
 	hasHiddenReleases bool
 	isProgressFailing bool
 
-	hasAskedVoters atomic.Bool
-	beforeFormat   func() error // guarded by mu
-	reportOutdated sync.Once
+	matchesMajority atomic.Bool
+	beforeFormat    func() error // guarded by mu
+	reportOutdated  sync.Once
 }
 
 // Open opens or creates the replica in dir. One that is shown to be damaged is set aside, and opens empty. No other error changes a file.

@@ -112,7 +112,7 @@ func (s *Service) Run(ctx context.Context) {
 	var stuck object.Version
 	var tidy <-chan time.Time
 	takeBack := s.nextTakeBack()
-	comparison := time.After(firstComparisonAfter)
+	comparison := time.After(compareEvery)
 	for {
 		compared := s.Replica.Compared.Next()
 		select {
@@ -165,6 +165,8 @@ type answer struct {
 	Pending bool       `cbor:"3,keyasint,omitempty"`
 	Offer   offer      `cbor:"106,keyasint,omitzero"`
 	Seal    chain.Seal `cbor:"107,keyasint,omitempty"`
+	// HadMajority goes with an offer of the box's own checkpoint. See Candidate.
+	HadMajority bool `cbor:"200,keyasint,omitempty"`
 }
 
 // answer gives what this box has, or gets within holdTime. It passes no question on.
@@ -206,7 +208,7 @@ func (s *Service) giveOffer(asker roster.Box, q question) (answer, error) {
 	for _, m := range s.store.Saved() {
 		if o := s.seals.offerOf(m); o.Seal != nil && o.position() > q.After && !s.Replica.Differs() {
 			o.Revoked = s.Replica.Catalog.RevokedBoxes()
-			return answer{Offer: o}, nil
+			return answer{Offer: o, HadMajority: s.Replica.HadMajority()}, nil
 		}
 	}
 	own := s.Replica.Position()
