@@ -4,10 +4,12 @@
 
 **Showed.** No two voters' catalogues were alike. An upgraded voter took the first's, and acknowledged a publish. The first lost its seat, the next one's catalogue was taken, and that had refused it. Its bytes went to `lost+found`.
 
-**Cause.** A box acknowledges by a choice that is no majority's, and chooses again every 5 s by the order of the seats.
+**Cause.** A box acknowledged by a choice that was no majority's, and chose again by the order of the seats. In simulation, a majority of two in three also ended when a spare took one's seat, and the tie went the same way.
 
-**Open.** No fix has been tried. The earlier fix stays, since without it the same loss needs no fault.
+**Fix, in part.** A box acknowledges and deletes only once a majority of the voters have its catalogue. It notes that on its disk and tells whoever asks, and such a catalogue wins a tie, up to the first attestation.
 
-**Test.** None yet.
+**Open.** Voters who had that catalogue may lose their disks or seats, until another is commoner or none of them is left. Format 4 has no entry to record the choice. Letting the note beat a commoner catalogue was rejected, since a box may since have taken a snapshot from one that differs.
 
-**Cost.** None.
+**Test.** `TestAnUpgradedBoxAcknowledgesNothingByACatalogueThatIsNoMajoritys` and `TestAMajoritysCatalogueOutlastsTheSeatOfOneWhoHadIt` in `internal/ledger`. `TestAMajoritysCatalogueOutlastsAllTheVotersWhoHadIt` is expected to fail.
+
+**Cost.** Where no majority of the voters agree, upgraded boxes hold each write for 20 s and give it 503, until enough voters are upgraded to make one: at worst one of three, or two of four or five.
