@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -37,8 +38,12 @@ func (k *Keeper) displaceHeld(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		owed = min(owed+k.arrivals.bytes.Swap(0), max(0, -k.shelf.budget.KeptRoom()))
-		owed -= k.shelf.dropHeld(owed)
+		owed += k.arrivals.bytes.Swap(0)
+		freed := k.shelf.dropHeld(func(room store.SettledRoom) int64 {
+			owed = min(owed, max(0, -room.Kept))
+			return owed
+		})
+		owed -= freed
 	}
 }
 
@@ -46,5 +51,5 @@ func (k *Keeper) displaceHeld(ctx context.Context) {
 func (s *Shelf) dropHeldFor(bytes int64) bool {
 	usage := s.budget.Usage()
 	lacking := usage.Floor + usage.Kept + bytes - usage.Limit
-	return lacking <= min(bytes, s.heldSize()) && s.dropHeld(lacking) > 0
+	return lacking <= min(bytes, s.heldSize()) && s.dropHeld(func(room store.SettledRoom) int64 { return bytes - room.Floor }) > 0
 }

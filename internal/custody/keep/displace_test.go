@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/knownbug"
 )
@@ -108,5 +109,31 @@ func TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleReleased(t *tes
 		if after := len(box.Disk.Files("released/")); after != before || before == 0 {
 			t.Errorf("released/ had %d files, and has %d", before, after)
 		}
+	})
+}
+
+func TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleReleased(t *testing.T) {
+	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		box := n.Box(keepers[0])
+		before := len(box.Disk.Files("released/"))
+		usage := box.Floor.Usage()
+		const copyBytes = displacedDisk / 50
+		upload, err := box.Floor.Stage(usage.Limit - usage.Floor - usage.Kept - 2*copyBytes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer upload.Discard()
+		expectAllHeld := func(when string) {
+			if after := len(box.Disk.Files("released/")); after != before || before == 0 {
+				t.Errorf("released/ had %d files, and has %d %s", before, after, when)
+			}
+		}
+		publish(t, n, copyBytes)
+		time.Sleep(soon)
+		expectAllHeld("after a publish")
+		box.Keeper.MakeWay(t.Context(), 3*copyBytes)
+		expectAllHeld("after a repair has asked for room")
+		time.Sleep(keep.ShortageGrace + soon)
+		expectAllHeld("once the upload has outlasted the grace")
 	})
 }

@@ -183,7 +183,7 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 		return errNoRoom
 	}
 	if !offer.IsSpare && offer.Size+noteBytes <= k.room() {
-		k.shelf.dropHeld(offer.Size + noteBytes - max(0, k.shelf.budget.KeptRoom()))
+		k.shelf.dropHeld(func(room store.SettledRoom) int64 { return offer.Size + noteBytes - max(0, room.Kept) })
 	}
 	st := k.stage(offer.Size + noteBytes)
 	defer st.discard()

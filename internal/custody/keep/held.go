@@ -233,12 +233,15 @@ type heldShare struct {
 // shareWithDemand holds them to half of the room that is to spare. A live stream would otherwise take it all from demand copies.
 // When that room shrinks they stop growing at once, but give way only once the shortage has lasted.
 func (s *Shelf) shareWithDemand(last *heldShare) {
-	share := s.room() / 2
-	allowed := share
-	if time.Since(last.at) < ShortageGrace {
-		allowed = max(share, last.bytes)
-	}
-	s.dropHeld(s.heldSize() - allowed)
+	var share, allowed int64
+	s.dropHeld(func(room store.SettledRoom) int64 {
+		share = (s.heldSize() + room.Kept) / 2
+		allowed = share
+		if time.Since(last.at) < ShortageGrace {
+			allowed = max(share, last.bytes)
+		}
+		return s.heldSize() - allowed
+	})
 	if left := min(s.heldSize(), allowed); left <= share {
 		*last = heldShare{at: time.Now(), bytes: left}
 	}
@@ -246,8 +249,10 @@ func (s *Shelf) shareWithDemand(last *heldShare) {
 
 func (s *Shelf) heldSize() int64 { return s.budget.Held() }
 
-// dropHeld deletes the oldest until so many bytes are free, and returns how many are.
-func (s *Shelf) dropHeld(need int64) (freed int64) {
+// dropHeld deletes the oldest until a shortage is made up, and returns the bytes that it has freed. Nothing else deletes them for room.
+// The shortage is worked out from the settled room, since an open upload may yet be aborted.
+func (s *Shelf) dropHeld(shortageIn func(store.SettledRoom) int64) (freed int64) {
+	need := shortageIn(s.budget.SettledRoom())
 	for freed < need && s.budget.IsExact() {
 		bytes := s.dropOldestIf(func(heldFile) bool { return true })
 		if bytes == 0 {

@@ -42,14 +42,17 @@ func (s *Shelf) stage(size int64) *stage {
 
 func (st *stage) reserve(size int64) {
 	more := st.shelf.budget.Footprint(size) - st.reserved
-	switch {
-	case more <= 0 || st.err != nil:
-	case st.shelf.budget.ReserveKept(more):
-		st.reserved += more
-		st.expect(more)
-	default:
-		st.err = errNoRoom
+	if more <= 0 || st.err != nil {
+		return
 	}
+	st.shelf.budget.MarkPending(more)
+	if !st.shelf.budget.ReserveKept(more) {
+		st.shelf.budget.MarkPending(-more)
+		st.err = errNoRoom
+		return
+	}
+	st.reserved += more
+	st.expect(more)
 }
 
 func (st *stage) expect(more int64) {
@@ -93,6 +96,7 @@ func (st *stage) install(rec object.Record, place ledger.Place) error {
 	}
 	isMoved, err := st.shelf.enter(rec, place, st.reserved, st.rename)
 	if isMoved {
+		st.shelf.budget.MarkPending(-st.reserved)
 		st.reserved = 0
 	}
 	return err
@@ -160,6 +164,7 @@ func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, ren
 
 // discard gives back whatever the stage still has. A file that the disk won't remove stays charged until it does.
 func (st *stage) discard() {
+	defer st.shelf.budget.MarkPending(-st.reserved)
 	st.expect(-st.unwritten)
 	if st.out != nil {
 		st.out.Close() // whatever matters was synced

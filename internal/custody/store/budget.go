@@ -28,6 +28,8 @@ type Budget struct {
 	demandRoom int64
 	// held is the part of the kept bytes that a rule has released.
 	held int64
+	// pending is the part of the floor's and the kept bytes that is still on its way in.
+	pending int64
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.

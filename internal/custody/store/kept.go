@@ -20,11 +20,14 @@ func (b *Budget) KeptRoom() int64 {
 }
 
 func (b *Budget) keptRoomLocked() int64 {
-	demandRoom := b.demandRoom
+	return max(0, b.usage.Limit-b.usage.Floor-b.demandRoomLocked()) - b.usage.Kept
+}
+
+func (b *Budget) demandRoomLocked() int64 {
 	if b.usage.Limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
-		demandRoom = int64(float64(demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
+		return int64(float64(b.demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
 	}
-	return max(0, b.usage.Limit-b.usage.Floor-demandRoom) - b.usage.Kept
+	return b.demandRoom
 }
 
 // ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once held files have made way.

@@ -45,7 +45,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		}
 	}()
 	size = f.budget.Footprint(size)
-	if err := f.budget.ReserveFloor(size); err != nil {
+	if err := f.budget.ReservePending(size); err != nil {
 		return nil, err
 	}
 	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
@@ -57,7 +57,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		}
 	}
 	if err != nil {
-		f.budget.ReleaseFloor(size)
+		f.budget.ReleasePending(size)
 		return nil, f.writeFailed(err)
 	}
 	s := &Stage{floor: f, path: path, out: out, reserved: size}
@@ -113,7 +113,7 @@ func (s *Stage) WriteAt(p []byte, offset int64) (int, error) {
 		return 0, errStageEnded
 	}
 	if more := s.floor.budget.Footprint(offset+int64(len(p))) - s.reserved; more > 0 {
-		if err := s.floor.budget.ReserveFloor(more); err != nil {
+		if err := s.floor.budget.ReservePending(more); err != nil {
 			return 0, err
 		}
 		s.reserved += more
@@ -212,6 +212,7 @@ func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Has
 	}
 	s.path = ""
 	s.reserved -= c.charged()
+	f.budget.MarkPending(-c.charged())
 	err = f.enter(c)
 	f.rememberHashes(c.upload, hashes, root)
 	return err
@@ -254,7 +255,7 @@ func (s *Stage) endLocked() {
 	s.out = nil
 	s.expectLocked(-s.unwritten)
 	if s.path == "" {
-		s.floor.budget.ReleaseFloor(s.reserved)
+		s.floor.budget.ReleasePending(s.reserved)
 	} else {
 		s.floor.unstage(s.path, s.reserved)
 	}
@@ -263,7 +264,7 @@ func (s *Stage) endLocked() {
 // unstage removes a staged file. If the disk won't, its bytes stay reserved until Tidy can.
 func (f *Floor) unstage(path string, reserved int64) {
 	if err := f.disk.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
-		f.budget.ReleaseFloor(reserved)
+		f.budget.ReleasePending(reserved)
 	} else {
 		f.faults.note(err)
 		f.mu.Lock()

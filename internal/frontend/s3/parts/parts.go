@@ -36,8 +36,8 @@ const (
 
 // A Budget is the box's room for object bytes.
 type Budget interface {
-	ReserveFloor(bytes int64) error
-	ReleaseFloor(bytes int64)
+	ReservePending(bytes int64) error
+	ReleasePending(bytes int64)
 	Unwritten(bytes int64)
 }
 
@@ -138,7 +138,7 @@ func (s *Store) Put(name object.Name, id string, number int, size int64, body io
 	if err := s.with(name, id, func(u *upload) error { return s.fitsLocked(u, part) }); err != nil {
 		return Part{}, err
 	}
-	if err := s.budget.ReserveFloor(size); err != nil {
+	if err := s.budget.ReservePending(size); err != nil {
 		return Part{}, err
 	}
 	err := s.write(&part, body)
@@ -331,7 +331,7 @@ func (s *Store) dropLocked(u *upload, number int) {
 
 func (s *Store) discard(part Part) {
 	os.Remove(part.path)
-	s.budget.ReleaseFloor(part.Size)
+	s.budget.ReleasePending(part.Size)
 }
 
 func errCrowded() error {

@@ -1,0 +1,42 @@
+package store
+
+// Bytes on their way in are pending: an open upload's, or a copy's that is not yet whole. They take room like any others,
+// but may yet give it back, so nothing that can't be had again should be deleted on their account.
+
+// MarkPending says that n more of the reserved bytes, or fewer if it is negative, are pending.
+// Mark them before reserving them and unmark them after releasing them, so that they never seem settled.
+func (b *Budget) MarkPending(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pending += n
+}
+
+// ReservePending is ReserveFloor for pending bytes.
+func (b *Budget) ReservePending(n int64) error {
+	b.MarkPending(n)
+	err := b.ReserveFloor(n)
+	if err != nil {
+		b.MarkPending(-n)
+	}
+	return err
+}
+
+// ReleasePending gives back bytes that ReservePending took.
+func (b *Budget) ReleasePending(n int64) {
+	b.ReleaseFloor(n)
+	b.MarkPending(-n)
+}
+
+// SettledRoom is the room, in bytes, that there would be if all that is pending were given up.
+type SettledRoom struct {
+	// Floor is what a floor copy could take, and Kept is as KeptRoom. Either may be negative.
+	Floor, Kept int64
+}
+
+// SettledRoom reports that at one moment.
+func (b *Budget) SettledRoom() SettledRoom {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	free := b.usage.Limit - b.usage.Floor - b.usage.Kept + b.pending
+	return SettledRoom{Floor: free, Kept: max(free-b.demandRoomLocked(), -b.usage.Kept)}
+}
