@@ -36,7 +36,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
 | `fetchHeld` | A held file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
 | `tidy` | A held file. | 30 days of the ledger's time have passed. |
-| `dropHeld` | The oldest held files. | They are promised only room permitting. A recorded version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. No file's size is only presumed. |
+| `dropHeld` | The oldest held files. | They are promised only room permitting. A recorded version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. Bytes that are still on their way in, as an open upload's are, count toward no shortage. No file's size is only presumed. |
 | `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
 | `OpenShelf`, `loadHeld`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
 
@@ -96,5 +96,6 @@ No command removes a snapshot or a version's bytes from a store.
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
 - Held files go for a shortage of room that has lasted an hour, which may still be a mistake. Nothing can show that it is not, and to keep them would break `--disk-mb`.
+- An upload counts toward a shortage once it is sealed, though its commit may yet be refused. A copy that arrives meanwhile can take its own size from held files.
 
 An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchHeld`, or the proofs in `ledger.Outcomes` and `MayLetGo`.
