@@ -72,7 +72,7 @@ type weightClass struct {
 	waiting               []*waiter
 	// lineSince is when the line began. It stands until nobody waits, and none has been refused for fullAfter.
 	lineSince, refusedAt time.Time
-	// overloadedAt is when the line was last long, here or at the gate, or was cut short.
+	// overloadedAt is when the line was last long, here or at the gate, or was cut short. It ends with the class's last upload.
 	overloadedAt time.Time
 	// carriedBefore is what the link had carried by lineSince.
 	carriedBefore decayingSum
@@ -207,6 +207,9 @@ func (b *backlog) admitLocked() {
 			class.add(1, class.waiting[0].weight)
 			class.waiting[0].verdict <- nil
 			class.waiting = class.waiting[1:]
+		}
+		if class.sending == 0 {
+			class.overloadedAt = time.Time{}
 		}
 		if len(class.waiting) > 0 && class.isOverloaded() && time.Since(class.lineSince) >= backlogTime+idleTrips*b.roundTrip {
 			b.refuseLateLocked(class)

@@ -309,18 +309,13 @@ func TestAThinLinkTakesTheTenUploadsThatAnS3ToolKeepsOpen(t *testing.T) {
 
 func TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	behindThinLink(t, func(t *testing.T, p *thinPublisher) {
 		p.offer(50*pageBytes, 20, 1)
 		p.clients.Wait()
 		f := p.offer(50*pageBytes, 10, 1)
 		p.clients.Wait()
-		if f.wasted.Load() > 0 {
+		if f.saved.Load() != 10 {
 			t.Errorf("there were %v", f)
 		}
-		if f.refused.Load() > 0 {
-			symptom = fmt.Errorf("there were %v", f)
-		}
 	})
-	knownbug.Expect(t, "s3-sync-fails-after-anothers-burst", symptom)
 }
