@@ -1,32 +1,39 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A box that doesn't know shop.example takes shop.example/docs/terms.txt for the name docs/terms.txt.
-func TestABoxThatLacksAHostNameIsNotToldToServeAnotherBucketThere(t *testing.T) {
-	var symptom error
+func TestAnOpinionTellsABoxWhichHostNamesItLacks(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
-		const late = "s3-1"
+		_, late := n.thiefAndVictim() // whose questions must be passed on
 		leader := n.status().Leader
+		n.must(n.at(leader).Configure(n.Context(), "maps", object.BucketChange{Hosts: &[]string{"maps.example"}}))
 		n.seen(5*time.Second, n.publish(leader, "docs/terms.txt"), n.all)
 		n.stickPulls(late, true)
 		time.Sleep(2 * time.Second) // for the poll that is being held
-		n.must(n.at(leader).Configure(n.Context(), "shop", object.BucketChange{Hosts: &[]string{"shop.example"}}))
-		isVouchedFor := n.at(late).opinionOf("docs/terms.txt") == object.Unchanged || n.at(late).Loan("docs/terms.txt") != nil
-		_, knowsHost := n.at(late).BucketAt("shop.example")
-		if knowsHost {
-			n.Fatal("the box is not behind")
+		for _, bucket := range []string{"shop", "cafe"} {
+			host := bucket + ".example"
+			n.must(n.at(leader).Configure(n.Context(), bucket, object.BucketChange{Hosts: &[]string{host}}))
+			time.Sleep(7 * time.Second) // for the last opinion to lapse
+			if n.at(late).opinionOf("docs/terms.txt") != object.Unchanged {
+				n.Error("the name's readers at other host names must wait")
+			}
+			if !n.at(late).LacksHost(host) || !n.at(late).LacksHost("shop.example") {
+				n.Errorf("after %s was given, it would serve another bucket at a new host name", host)
+			}
 		}
-		if isVouchedFor {
-			symptom = errors.New("it may serve another bucket's file at the shop's host name, without waiting")
+		if n.at(late).LacksHost("maps.example") || n.at(late).LacksHost("box.example") {
+			n.Error("it would refuse a host name that has not changed")
+		}
+		n.stickPulls(late, false)
+		n.seen(time.Minute, n.publish(leader, "docs/last"), n.all)
+		if n.at(late).LacksHost("shop.example") {
+			n.Error("it has caught up, and would still refuse the host name")
 		}
 	})
-	knownbug.Expect(t, "late-box-serves-another-bucket-at-a-new-host", symptom)
 }

@@ -24,6 +24,9 @@ const maxTraced = 512
 // maxListed bounds the names that a loan lists, at 10 KB.
 const maxListed = 2048
 
+// enoughHosts is about how many host names go with one opinion, at a few KB. The next brings more.
+const enoughHosts = 256
+
 // Opinion is for a box that is behind. It has a trusted box asked about a name, and gives what one has lately said. It does not block.
 func (l *Ledger) Opinion(name object.Name) object.Opinion { return l.opinions.Opinion(name) }
 
@@ -35,6 +38,20 @@ func (l *Ledger) Loan(name object.Name) *object.Loan {
 		return nil
 	}
 	return loan
+}
+
+// LacksHost reports whether a trusted box has said that a bucket got a host name, at a position that this box has yet to reach.
+func (l *Ledger) LacksHost(host string) bool {
+	given := l.opinions.HostGiven(host)
+	return given != 0 && given > l.Position()
+}
+
+// newHosts lists host names for a box that is at an earlier place in this box's history.
+func (l *Ledger) newHosts(asker Place, after object.Version) []catalog.GivenHost {
+	if l.catalog.Relate(asker) != catalog.Ours {
+		return nil
+	}
+	return l.catalog.HostsGivenAfter(max(asker.Position, after), enoughHosts)
 }
 
 // Keep makes a loan last until the catalogue has got as far. Nothing may be answered by one before that has succeeded.
@@ -80,9 +97,10 @@ func (l *Ledger) newOpinions() *consult.Service {
 		IsCurrent: func() bool {
 			return l.config.Self.Trusted && time.Since(l.replica.Lease.Proven()) < consult.MaxLag
 		},
-		Digest: l.digestOf,
-		Here:   l.Here,
-		Lend:   l.lend,
+		Digest:   l.digestOf,
+		Here:     l.Here,
+		Lend:     l.lend,
+		NewHosts: l.newHosts,
 	})
 }
 

@@ -367,3 +367,5 @@ func greeter(t *testing.T, word string) []byte {
 	}
 	return bytes.Replace(module, []byte("Hello"), []byte(word), 1)
 }
+
+func (view) LacksHost(string) bool { return false }

@@ -131,7 +131,7 @@ func (a *ask) isRedirect() bool { return a.target.Kind == site.Redirect || a.tar
 // checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
 func (fe *Frontend) checkHost(ctx context.Context, a *ask) error {
 	if !a.namesBucket {
-		return nil
+		return api.CheckHostIsKnown(fe.cfg.Catalog, a.host)
 	}
 	return api.ConfirmHost(ctx, fe.cfg.Catalog, a.host, object.Name(a.path).Bucket())
 }

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -42,6 +44,31 @@ func (c *Catalog) Bucket(name string) object.Bucket {
 func (c *Catalog) BucketAt(host string) (name string, ok bool) {
 	name, ok = c.buckets.Load().byHost[host]
 	return name, ok
+}
+
+// A GivenHost is a host name, and the position at which its bucket got it.
+type GivenHost struct {
+	Host  string         `cbor:"1,keyasint"`
+	Since object.Version `cbor:"2,keyasint"`
+}
+
+// HostsGivenAfter lists the host names that were given after a position, the earliest first. It ends with the position that makes them enough.
+func (c *Catalog) HostsGivenAfter(position object.Version, enough int) (hosts []GivenHost) {
+	index := c.buckets.Load()
+	for host, name := range index.byHost {
+		bucket := index.byName[name]
+		since := bucket.HostSince(host)
+		if since > position {
+			hosts = append(hosts, GivenHost{Host: host, Since: since})
+		}
+	}
+	slices.SortFunc(hosts, func(a, b GivenHost) int { return cmp.Compare(a.Since, b.Since) })
+	for i := enough; i < len(hosts); i++ {
+		if hosts[i].Since != hosts[i-1].Since {
+			return hosts[:i]
+		}
+	}
+	return hosts
 }
 
 // SettingsStamp is equal to an earlier one only if no bucket's settings, release or host names have changed since.

@@ -55,6 +55,8 @@ type Config struct {
 	Here func() catalog.Place
 	// Lend makes a loan to a box that is at some place, or returns nil.
 	Lend func(object.Name, catalog.Place) *object.Loan
+	// NewHosts lists the first host names that a box at some place lacks, of those that were given after a position.
+	NewHosts func(catalog.Place, object.Version) []catalog.GivenHost
 }
 
 // A Service asks this box's questions, and answers or passes on other boxes'.
@@ -65,6 +67,9 @@ type Service struct {
 
 	mu    sync.Mutex
 	names *lru.LRU[object.Name, *subject]
+	// givenHosts has the position of each host name that answers have listed, and hostsThrough is the last. Only reads of givenHosts need no lock.
+	givenHosts   sync.Map
+	hostsThrough object.Version
 }
 
 // A subject is a name that a read has lately wanted an opinion on.
@@ -81,6 +86,8 @@ type question struct {
 	Hops  uint        `cbor:"3,keyasint,omitempty"`
 	// From is the asker's place.
 	From catalog.Place `cbor:"4,keyasint,omitzero"`
+	// HostsAfter is the position of the last host name that the asker has been told of.
+	HostsAfter object.Version `cbor:"5,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -89,6 +96,9 @@ type answer struct {
 	// Loan is an encoded object.Loan, if there is one. It has a seal of its own.
 	Loan     []byte `cbor:"3,keyasint,omitempty"`
 	LoanSeal []byte `cbor:"4,keyasint,omitempty"`
+	// Hosts are host names that the asker lacks. They too have their own seal.
+	Hosts     []catalog.GivenHost `cbor:"5,keyasint,omitempty"`
+	HostsSeal []byte              `cbor:"6,keyasint,omitempty"`
 }
 
 func claim(q question, d Digest) []byte { return wire.Encode([]any{"opinion", q.Name, q.Nonce, d}) }
@@ -159,11 +169,12 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) ask(ctx context.Context, name object.Name) {
 	asked := time.Now()
 	defer leavePlace(s.own, asked)
-	q := question{Name: name, Nonce: rand.Text(), From: s.Here()}
+	q := question{Name: name, Nonce: rand.Text(), From: s.Here(), HostsAfter: s.lastHostGiven()}
 	a, err := s.askParent(ctx, q)
 	if err != nil || !s.Signer.Verify(claim(q, a.Digest), a.Seal) {
 		return
 	}
+	s.noteHosts(q, a) // before any read can go by the opinion
 	opinion := object.Changed
 	if a.Digest == s.Digest(name) {
 		opinion = object.Unchanged
@@ -222,6 +233,13 @@ func (s *Service) vouch(q question) (a answer, err error) {
 	a.Seal, err = s.Signer.Sign(claim(q, a.Digest))
 	if err != nil {
 		return answer{}, err
+	}
+	a.Hosts = s.NewHosts(q.From, q.HostsAfter)
+	if len(a.Hosts) > 0 {
+		a.HostsSeal, err = s.Signer.Sign(hostsClaim(q, a.Hosts))
+		if err != nil {
+			return answer{}, err
+		}
 	}
 	if loan := s.Lend(q.Name, q.From); loan != nil {
 		a.Loan = wire.Encode(loan)
