@@ -80,7 +80,7 @@ and places where the documents disagreed. Each has its outcome here, under that 
 | K113: CI reruns after the race detector crashes | Unchanged: the crash is Go's own, and was repeated with none of our code. `race-detector-crash` |
 | K114: cookie tests deleted | Both are back, expected to fail (`cookie-hides-old-version`). So is the bound of 2,000 bytes (`settled-jar-passes-2000-bytes`). |
 | K115: leaks in `intents/` | The simulation now fails on one stray byte, and found none. |
-| K115: cases lost with format 4 | Back: `TestAmongRandomPutsAndDeploysNoneThatIsAbandonedUndoesALaterOne` (at the ledger, without the box's queue) and `TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForAKeeperAndPublishesOnce`. |
+| K115: cases lost with format 4 | Back: `TestAmongRandomPutsAndDeploysNoneThatIsAbandonedUndoesALaterOne` (at the ledger, without the box's queue) and `TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForATrustedHolderAndPublishesOnce`. |
 | K116: a lagging box, and four releases | One release makes room again. The other is open: `lagging-box-is-stood-in-for-wholly`. |
 | K116: the port is held to be not full | A full one has its own test, with the same bound. `TestAFullPortServesOrRefusesEachNewcomerAndKeepsNoneWaiting` |
 | K117: 1,000-fold disks | Restored, and mended for copysets larger than the small disk: `TestLastCopiesGoToASmallDiskOneByOneIfTheirCopysetIsLargerThanIt`. |

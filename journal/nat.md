@@ -40,7 +40,7 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
 - **A splice is two TCP connections,** not a stream inside the home's own. The kernel then does the flow control, one pair's loss holds up
   no other, and a dial back is the same code. `splice(2)` would hold two pipes for each idle pair, so bytes are copied through pooled buffers.
 - **The best of a pair's four homes.** Its gain in the table is inside the noise. It stays for the case that these towns lack, a site whose homes
-  both lie behind it (`TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourHomes`), and since it is also what moves a pair off a slow or metered home.
+  both lie behind it (`TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourNATRelays`), and since it is also what moves a pair off a slow or metered home.
 - **No lanes through a home.** It could drop one lane's bytes, and pass the pings.
 - **Spare homes by hashing.** With listed homes alone, a cut that hid half of them would need an entry from a quarter of all hidden boxes, at once.
   With hashed ones alone, homes would be far.
@@ -59,6 +59,6 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
 - That wait was a rule in the search: 5 s more while a home was a suspect. Reads ran out of their 8 s, and got an older version than one in reach. Dating the 5 s from
   each home's first silence left the same fault for a read that met two lost homes in turn. The cause was that the mesh took 3 to 5 s, in ticks, to replace a splice.
   It now probes the home as soon as an answer is late, and dials beside the old splice. With a path of 180 ms, and one to four homes lost at once, an answer comes in under 2 s
-  (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff`). So the rule and its memory are gone, and a hidden box gets [the 2.5 s that any far box does](bugs/k22-lost-packets-give-an-old-version.md).
+  (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsNATRelaysAreCutOff`). So the rule and its memory are gone, and a hidden box gets [the 2.5 s that any far box does](bugs/k22-lost-packets-give-an-old-version.md).
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.

@@ -50,7 +50,7 @@ What only silent boxes have is given up. Without --force it only shows what it w
 // A recoverer is what recover and restore share.
 type recoverer struct {
 	cfg   box.Config
-	order box.RecoveryOrder
+	order box.RecoveryOptions
 }
 
 func (r *recoverer) addFlags(cmd *cobra.Command) {

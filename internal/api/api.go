@@ -117,7 +117,7 @@ type Answer struct {
 	// First is the start of the span: all of it, for a small object. It is empty for a Peek.
 	// It is shared with other readers, so do not modify it.
 	First []byte
-	// FirstRef keeps First from being reused. Releasing it, once First has been sent, spares the collector.
+	// FirstRef keeps First from being reused. Erasing it, once First has been sent, spares the collector.
 	FirstRef buffer.Ref
 	// Rest is the remainder of the span, or nil if there is none. The caller must close it.
 	Rest Body
@@ -138,9 +138,9 @@ type Publisher interface {
 	Publish(ctx context.Context, u Upload) (object.Record, error)
 	// Delete records a deletion as the name's newest version. Earlier versions stay.
 	Delete(ctx context.Context, name object.Name, c object.Condition) (object.Record, error)
-	// Release gives up one version for good. If that was the name's newest, it returns the
+	// Erase gives up one version for good. If that was the name's newest, it returns the
 	// deletion that was recorded in its place; otherwise the zero Record.
-	Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
+	Erase(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
 }
 
 // An Unanswered is the error of a Publish whose record has gone to the ledger. It may have been committed, or may be yet.
@@ -165,7 +165,7 @@ type Releaser interface {
 	Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error)
 	// Repeat returns the release that a request has made already, once that is saved, or zero if the box knows of none.
 	Repeat(ctx context.Context, bucket, request string) (object.Version, error)
-	// Earlier describes the last release that differs from the present one. It refuses if there is none, or a file of it was released.
+	// Earlier describes the last release that differs from the present one. It refuses if there is none, or a file of it was erased.
 	Earlier(bucket string) (object.Release, error)
 }
 
@@ -182,14 +182,14 @@ type Census interface {
 	Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool
 }
 
-// Keepers are the trusted boxes, one of which must have a version before it is acknowledged. Publish sees to that itself.
+// TrustedHolders are the trusted boxes, one of which must have a version before it is acknowledged. Publish sees to that itself.
 // A request that acknowledges versions which an earlier one recorded must ask, since that may have failed.
-type Keepers interface {
+type TrustedHolders interface {
 	// Withheld has a first copy made of each version that lacks one. It returns those that still need one.
 	Withheld(ctx context.Context, versions []object.Version) map[object.Version]bool
 }
 
-// ErrWithheld refuses to acknowledge a version of which the keepers could make no copy.
+// ErrWithheld refuses to acknowledge a version of which the trusted holders could make no copy.
 func ErrWithheld(v object.Version) error {
 	return object.Refuse(object.NotNow, "version %d was recorded, but no trusted box could get a copy of it: publish it again", v)
 }

@@ -55,7 +55,7 @@ type box struct {
 	ledger          *ledger.Ledger
 	budget          *store.Budget
 	floor           *store.Floor
-	keeper          *keep.Keeper
+	trustedHolder   *keep.TrustedHolder
 	delivery        *delivery.Delivery
 	repairer        *repair.Repairer
 	drainer         *drain.Drainer

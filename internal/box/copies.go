@@ -31,7 +31,7 @@ func (b *box) wireCopies() (err error) {
 	}
 	b.floor = copies.Floor
 	b.delivery = copies.Delivery
-	b.keeper = copies.Keeper
+	b.trustedHolder = copies.TrustedHolder
 	b.publisher = copies.Publisher
 	b.linker = copies.Linker
 	b.census = copies.Census

@@ -16,7 +16,7 @@ func TestARecoveryKeepsWhatOnlyBoxesThatJoinedWhileItsOwnWasOffHave(t *testing.T
 	n.join("dock-1", "quay-1", false)
 	n.publish("quay-1", "menus/today", []byte("soup"))
 	n.stopEach("quay-1", "mall-1")
-	r := must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+	r := must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
 	if r.Records == 0 || !r.MayGiveUp() {
 		t.Errorf("it found %+v", r)
 	}
@@ -30,7 +30,7 @@ func TestARecoveryOnTheEmptyDiskOfABoxThatJoinedHearsABoxBehindNAT(t *testing.T)
 	n.awaitBody("pier-1", "menus/today", "soup")
 	n.stopEach("depot-1", "quay-1", "mall-1")
 	must(0, os.RemoveAll(n.configs["quay-1"].LedgerDir()))
-	r := must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true}))
+	r := must(Recover(t.Context(), n.configs["quay-1"], RecoveryOptions{Force: true}))
 	if r.Source != "pier-1" || r.Records == 0 {
 		t.Errorf("it found %+v", r)
 	}
@@ -52,7 +52,7 @@ func recoverPastRot(t *testing.T, behind, rotten string) Recovery {
 	n.eventually("pier-1 runs", func() bool {
 		return n.ask("GET", n.configs["pier-1"].AdminListen+"/healthz", nil).status == http.StatusOK
 	})
-	return must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true}))
+	return must(Recover(t.Context(), n.configs["quay-1"], RecoveryOptions{Force: true}))
 }
 
 func TestARecoveryKeepsWhatFollowsARottenEntryThatAnotherBoxHas(t *testing.T) {

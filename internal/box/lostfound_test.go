@@ -74,7 +74,7 @@ func (n *network) giveUp(write func(), recovered ...string) {
 			os.Rename(cfg.CredentialsDir+".image", cfg.CredentialsDir),
 			os.Rename(cfg.CredentialsDir+".ledger", cfg.LedgerDir()))
 		if err == nil && slices.Contains(recovered, string(cfg.Name)) {
-			_, err = Recover(n.t.Context(), cfg, RecoveryOrder{Force: true})
+			_, err = Recover(n.t.Context(), cfg, RecoveryOptions{Force: true})
 		}
 		return err
 	})

@@ -10,7 +10,7 @@ func (b *box) measure(p *metrics.Page) {
 	b.measureLedger(p)
 	b.measurePorts(p)
 	b.measureCustody(p)
-	b.measureKeeper(p)
+	b.measureTrustedHolder(p)
 	b.measureDelivery(p)
 	b.measureServices(p)
 	b.measureMesh(p)
@@ -42,7 +42,7 @@ func (b *box) measureLedger(p *metrics.Page) {
 	p.Gauge("ledger_records", "Unreleased versions and deletions in the network.", float64(ledger.Records))
 	p.Gauge("ledger_object_bytes", "Bytes of the network's unreleased versions, counted once each.", float64(ledger.Bytes))
 	p.Flag("ledger_rival", "Whether another box has lately shown a different ledger.", ledger.Rival != "")
-	p.Flag("ledger_releases_held", "Whether a recovery or a restore has yet to be confirmed.", b.ledger.ReleasesHeld())
+	p.Flag("ledger_releases_held", "Whether a recovery or a restore has yet to be confirmed.", b.ledger.ErasuresFrozen())
 	p.Flag("clock_wrong", "Whether the box's wall clock is over 30 s from those of a majority of the voters.", ledger.ClockError != 0)
 	p.Gauge("boxes", "Boxes in the network.", float64(len(b.ledger.Roster().Members())))
 }
@@ -70,12 +70,12 @@ func (b *box) measureCustody(p *metrics.Page) {
 	p.Counter("floor_rescued_total", "Versions with no floor copy to be found, whose floors were made again from a demand copy here.", uint64(floor.Rescued))
 }
 
-func (b *box) measureKeeper(p *metrics.Page) {
-	kept := b.keeper.Status()
+func (b *box) measureTrustedHolder(p *metrics.Page) {
+	kept := b.trustedHolder.Status()
 	p.Gauge("kept_copies", "Copies that this trusted box keeps outside the floor.", float64(kept.Copies))
-	p.Gauge("kept_released", "Files under released/: what a rule released in the last 30 days.", float64(kept.Held))
+	p.Gauge("kept_released", "Files under released/: what a rule erased in the last 30 days.", float64(kept.Trash))
 	p.Gauge("versions_unkept", "Versions in this trusted box's charge that lack copies on trusted boxes in two sites. Sum it over the boxes.", float64(kept.Unkept))
-	p.Gauge("holders_distrusted", "Boxes that have claimed a floor copy, and could not show it to a keeper.", float64(len(kept.Distrusted)))
+	p.Gauge("holders_distrusted", "Boxes that have claimed a floor copy, and could not show it to a trusted holder.", float64(len(kept.Distrusted)))
 	p.Counter("kept_remote_bytes_total", "Bytes fetched from other sites to make kept copies.", b.delivery.KeptRemoteBytes.Load())
 	p.Counter("floor_rebuilt_total", "Floor copies made from a kept copy here, because the holders had none or lied.", uint64(kept.Rebuilt))
 }

@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidewater/internal/sys/build"
 )
 
-// maxVersionsNamed bounds what a check says of one lost file. The next check names the rest, once these have been released.
+// maxVersionsNamed bounds what a check says of one lost file. The next check names the rest, once these have been erased.
 const maxVersionsNamed = 10
 
 // copies lists this box's copies of a name, newest first.
@@ -64,7 +64,7 @@ func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 func (b *box) health() diagnosis.Health {
 	ledger := b.ledger.Status()
 	floor := b.repairer.Status()
-	kept := b.keeper.Status()
+	kept := b.trustedHolder.Status()
 	disk := b.budget.Usage()
 	minute, hour := b.history.Recent()
 	lostFound, _ := b.ledger.Usage(object.LostFound)
@@ -81,7 +81,7 @@ func (b *box) health() diagnosis.Health {
 		Position:          ledger.Position,
 		VoteWithheld:      ledger.WaitingFor != "",
 		ClockAheadS:       int64(ledger.ClockError / time.Second),
-		ReleasesHeld:      b.ledger.ReleasesHeld(),
+		ErasuresFrozen:    b.ledger.ErasuresFrozen(),
 		Rival:             ledger.Rival,
 		HaltedBy:          b.ledger.HaltedBy(),
 		DiskBytes:         disk.Limit,
@@ -96,7 +96,7 @@ func (b *box) health() diagnosis.Health {
 		Distrusted:        kept.Distrusted,
 		HeldBack:          b.mesh.Stats().HeldBack,
 		Undialable:        b.whereabouts.status().Undialable,
-		Homes:             b.whereabouts.status().Homes,
+		NATRelays:         b.whereabouts.status().NATRelays,
 		DiskFault:         b.describeDiskFault(),
 		FloorCopies:       floor.Copies,
 		Orphans:           floor.Orphans,
@@ -131,7 +131,7 @@ func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 	return result, err
 }
 
-// versionsMadeOf gives the numbers by which a record's bytes can be released. A deployed file, or a compressed
+// versionsMadeOf gives the numbers by which a record's bytes can be erased. A deployed file, or a compressed
 // variant, has a number of its own, but goes only with the last of its name's versions that refers to it.
 func (b *box) versionsMadeOf(stored object.Record) (versions []object.Version) {
 	rec, ok := b.ledger.Newest(stored.Name)

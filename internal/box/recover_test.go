@@ -17,7 +17,7 @@ func TestARecoveredBoxLeadsAloneAgainButACopyOfItsDiskOnlyIfItIsVouchedFor(t *te
 	for _, stop := range n.stops {
 		stop()
 	}
-	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
 	n.launch("depot-1")
 	n.eventually("it leads", func() bool { return n.shows("depot-1", "ledger_leader 1") })
 	n.stops["depot-1"]()
@@ -57,7 +57,7 @@ func TestALookAtAnOlderReleasesDiskLeavesItInThatFormat(t *testing.T) {
 	}
 	path := filepath.Join(cfg.DataDir, labelFile)
 	before := must(os.ReadFile(path))
-	must(Recover(t.Context(), cfg, RecoveryOrder{}))
+	must(Recover(t.Context(), cfg, RecoveryOptions{}))
 	if after := must(os.ReadFile(path)); !bytes.Equal(before, after) {
 		t.Errorf("its label has become %s", after)
 	}
@@ -79,7 +79,7 @@ func TestABoxWhoseDrainARecoveryGaveUpTakesCopiesAgain(t *testing.T) {
 	deadEnd := must(mesh.Listen(t.Context(), n.configs["quay-1"].PeerListen)) // so that the boxes which know of the drain are out of reach, both ways
 	cutOff := n.configs["quay-1"]
 	cutOff.Proxy = deadEnd.Addr().String()
-	must(Recover(t.Context(), cutOff, RecoveryOrder{Force: true}))
+	must(Recover(t.Context(), cutOff, RecoveryOptions{Force: true}))
 	deadEnd.Close()
 	n.start("quay-1")
 	n.start("depot-1")
@@ -98,7 +98,7 @@ func TestARecoveryMakesNoDataDirectory(t *testing.T) {
 	cfg := n.configs["depot-1"]
 	cfg.DataDir = filepath.Join(t.TempDir(), "mistyped")
 	for _, force := range []bool{false, true} {
-		if _, err := Recover(t.Context(), cfg, RecoveryOrder{Force: force}); err == nil {
+		if _, err := Recover(t.Context(), cfg, RecoveryOptions{Force: force}); err == nil {
 			t.Error("it found a ledger")
 		}
 		if _, err := os.Stat(cfg.DataDir); err == nil {

@@ -32,10 +32,10 @@ func TestTheVotersThatARecoveryReachesAcknowledgeNothingUntilItsBoxHasStarted(t 
 	n := newNetwork(t)
 	n.join("pier-1", "depot-1", false)
 	n.stopEach("depot-1")
-	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{}))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{}))
 	n.publish("quay-1", "menus/today", []byte("soup")) // since a look stops nothing
 
-	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
 	expectRefusal := func() {
 		t.Helper()
 		got := n.ask("DELETE", n.configs["quay-1"].Listen+"/menus/today", nil)
@@ -64,15 +64,15 @@ func TestARecoveryStopsRatherThanGiveUpARunningBoxsHistory(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.stopEach("depot-1", "quay-1", "mall-1")
-	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
-	must(Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{Force: true}))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
+	must(Recover(t.Context(), n.configs["quay-1"], RecoveryOptions{Force: true}))
 	n.launch("quay-1")
 	n.eventually("it leads", func() bool { return n.shows("quay-1", "ledger_leader 1") })
-	r, err := Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true})
+	r, err := Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true})
 	if !errors.Is(err, ErrParted) || len(r.Parted) != 1 || r.Parted[0].Box != "quay-1" || r.HasHalted {
 		t.Errorf("it found %+v, and ended with %v", r, err)
 	}
-	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true, GiveUp: true}))
+	must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true, GiveUp: true}))
 }
 
 func TestWhatARecoveryMayHaveBroughtBackIsMarkedStaleUntilItIsConfirmed(t *testing.T) {
@@ -82,7 +82,7 @@ func TestWhatARecoveryMayHaveBroughtBackIsMarkedStaleUntilItIsConfirmed(t *testi
 	n.publish("depot-1", "ads/old", []byte("old"))
 	recoverWithout := func(boxes ...string) {
 		n.stopEach(boxes...)
-		must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+		must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
 		for _, box := range boxes {
 			n.launch(box)
 		}
@@ -99,7 +99,7 @@ func TestWhatARecoveryMayHaveBroughtBackIsMarkedStaleUntilItIsConfirmed(t *testi
 	n.eventually("a later version is not marked", func() bool { return isCurrent("ads/new") })
 	n.awaitBody("depot-1", "ads/old", "old")
 	if isCurrent("ads/old") {
-		t.Error("a version that may have been released is served as current")
+		t.Error("a version that may have been erased is served as current")
 	}
 	n.eventually("it is confirmed", func() bool {
 		return n.ask("POST", n.configs["depot-1"].AdminListen+"/v1/recovery/confirm", nil).status == http.StatusNoContent
@@ -135,7 +135,7 @@ func TestARecoveryKeepsWhatOnlyABoxBehindNATHas(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.leaveAHiddenBoxAhead()
-	r := must(Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true}))
+	r := must(Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true}))
 	if r.Source != "pier-1" || r.Records == 0 {
 		t.Errorf("it found %+v", r)
 	}
@@ -154,7 +154,7 @@ func TestABoxBehindNATFindsARecoveryOnANewMachineByItsJoinAddress(t *testing.T) 
 	n.configs["pier-1"] = hidden
 	n.start("pier-1")
 
-	r := must(Recover(t.Context(), successor, RecoveryOrder{Force: true, FromDisk: n.configs["depot-1"].DataDir}))
+	r := must(Recover(t.Context(), successor, RecoveryOptions{Force: true, FromDisk: n.configs["depot-1"].DataDir}))
 	if r.Source != "pier-1" || r.Records == 0 {
 		t.Fatalf("it found %+v", r)
 	}
@@ -170,7 +170,7 @@ func TestARecoveryUsesALedgerThatWasSetAside(t *testing.T) {
 		n.stopEach(box)
 		must(0, replica.SetHistoryAside(cfg.LedgerDir(), 1))
 	}
-	for _, order := range []RecoveryOrder{{}, {FromDisk: n.configs["quay-1"].DataDir}, {Force: true}} {
+	for _, order := range []RecoveryOptions{{}, {FromDisk: n.configs["quay-1"].DataDir}, {Force: true}} {
 		if _, err := Recover(t.Context(), n.configs["depot-1"], order); err != nil {
 			t.Fatalf("%+v: %v", order, err)
 		}
@@ -187,7 +187,7 @@ func TestARecoveryOpensAHigherEpochThanAnEarlierOneWhoseBoxNeverStarted(t *testi
 	expectEpoch := func(box string, want uint64) {
 		t.Helper()
 		n.stopEach(box)
-		if r := must(Recover(t.Context(), n.configs[box], RecoveryOrder{Force: true})); r.Epoch != want {
+		if r := must(Recover(t.Context(), n.configs[box], RecoveryOptions{Force: true})); r.Epoch != want {
 			t.Errorf("%s opened epoch %d, and not %d", box, r.Epoch, want)
 		}
 	}
@@ -207,11 +207,11 @@ func TestARecoveryGoesOnPastAnUnreadableLedgerThatWasSetAside(t *testing.T) {
 	}
 	unreadable := filepath.Join(n.configs["depot-1"].LedgerDir(), "aside-0000000000000000-00000000", replica.CatalogFile)
 	must(0, os.MkdirAll(unreadable, 0o700))
-	_, err := Recover(t.Context(), n.configs["quay-1"], RecoveryOrder{FromDisk: n.configs["depot-1"].DataDir})
+	_, err := Recover(t.Context(), n.configs["quay-1"], RecoveryOptions{FromDisk: n.configs["depot-1"].DataDir})
 	if !errors.Is(err, syscall.EISDIR) {
 		t.Errorf("at another box, which can't tell how much it lacks, a recovery from that disk gave %v", err)
 	}
-	_, err = Recover(t.Context(), n.configs["depot-1"], RecoveryOrder{Force: true})
+	_, err = Recover(t.Context(), n.configs["depot-1"], RecoveryOptions{Force: true})
 	if err != nil {
 		t.Fatal(err)
 	}

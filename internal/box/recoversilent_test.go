@@ -16,7 +16,7 @@ func TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas(t *test
 	successor := n.configure("depot-9")
 	must(n.founder.InitSuccessor(successor.CredentialsDir, "depot-9", "depot", identity.Notes{Advertise: successor.PeerListen}))
 	must(0, os.Mkdir(successor.DataDir, 0o700))
-	r := must(Recover(t.Context(), successor, RecoveryOrder{Force: true, FromDisk: n.configs["depot-1"].DataDir}))
+	r := must(Recover(t.Context(), successor, RecoveryOptions{Force: true, FromDisk: n.configs["depot-1"].DataDir}))
 	var symptom error
 	if r.Source != "pier-1" {
 		symptom = fmt.Errorf("it went ahead without %v", r.Silent)

@@ -57,7 +57,7 @@ func (b *box) wireServices() error {
 func (b *box) readStaged(ctx context.Context, v object.Version) ([]byte, error) {
 	rec, isKept := b.ledger.Lookup(v)
 	if !isKept {
-		return nil, object.Refuse(object.NotFound, "version %d has been released", v)
+		return nil, object.Refuse(object.NotFound, "version %d has been erased", v)
 	}
 	var all bytes.Buffer
 	err := b.delivery.Pull(ctx, rec, b.ledger.FloorHolders(rec), true, &all)

@@ -131,7 +131,7 @@ func (th *thief) forge(t *testing.T) {
 	for _, c := range []catalog.Command{
 		{Op: catalog.OpPublish, Record: object.Record{Name: "menus/forged"}},
 		{Op: catalog.OpPublish, Record: object.Record{Name: "menus/0", Deleted: true}},
-		{Op: catalog.OpRelease, Record: object.Record{Name: "menus/0", Version: 9}},
+		{Op: catalog.OpErase, Record: object.Record{Name: "menus/0", Version: 9}},
 		{Op: catalog.OpSet, Key: "token/forged", Value: []byte("{}")},
 		{Op: catalog.OpEnrol, Member: promoted}, {Op: catalog.OpAnnounce, Member: promoted},
 		{Op: catalog.OpAnnounce, Member: victim}, {Op: catalog.OpDrain, Member: victim},

@@ -43,7 +43,7 @@ func bucket(in *invocation) *cobra.Command {
 	ignoreQuery := flags.Bool("ignore-query", false, "send the origin no query, and give every query the same answer; undo it with --ignore-query=false")
 	// Keeps a stream's disk flat: at most 37 MB were held of 150 MB published. Off, since it deletes what was acknowledged. Turn it on
 	// for live video, and for other names that nobody wants later: journal/live-video.md.
-	expireAfter := flags.Duration("expire-after", 0, "delete each name, and release its versions, this long after its last publish")
+	expireAfter := flags.Duration("expire-after", 0, "delete each name, and erase its versions, this long after its last publish")
 	// Keeps one bucket from filling every disk: of 30 rivals with 100 kB each against 1 MB, exactly 10 were accepted. Off, except with
 	// an origin, since no size suits every bucket. Turn it on where publishers share a network: journal/quotas.md.
 	quota := flags.String("quota", "0", "refuse a publish that would take the kept versions past this size, such as 20GB; with an origin, 0 means a tenth of the floor's room")

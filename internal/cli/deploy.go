@@ -137,7 +137,7 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 		}
 		missing, err := d.offer(ctx, "deploy", manifest)
 		if errors.Is(err, client.ErrConditionFailed) && !d.inDoubt.Load() && offers < maxOffers {
-			d.id = rand.Text() // a file was released under it, as by another deploy that gave up, and that answer stays with its key
+			d.id = rand.Text() // a file was erased under it, as by another deploy that gave up, and that answer stays with its key
 			continue
 		}
 		if err != nil && !d.inDoubt.Load() && !isTransient(err) {

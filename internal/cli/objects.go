@@ -152,7 +152,7 @@ func rm(in *invocation) *cobra.Command {
 				return in.advise(err)
 			}
 			return in.say(map[string]any{"name": name, "released": version},
-				"released version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
+				"erased version %d of %s; if it was the newest, the name is now deleted, since no earlier version takes its place", version, name)
 		}
 		deletion, err := in.deleteIfThere(cmd.Context(), c, name)
 		if errors.Is(err, client.ErrConditionFailed) {
@@ -162,7 +162,7 @@ func rm(in *invocation) *cobra.Command {
 			return in.advise(err)
 		}
 		return in.say(map[string]any{"name": name, "deleted": true, "version": deletion},
-			"deleted %s at version %d; its earlier versions are kept until --version, or the bucket's retention rule or expiry, releases them", name, deletion)
+			"deleted %s at version %d; its earlier versions are kept until --version, or the bucket's retention rule or expiry, erases them", name, deletion)
 	}
 	return cmd
 }

@@ -85,7 +85,7 @@ func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
 		orphan := n.signed(n.all[0], lost, ticket)
 		committed, err := publisher.Commit(n.Context(), lost, object.Condition{}, ticket)
 		n.require(err)
-		_, err = publisher.Release(n.Context(), lost.Name, committed.Version)
+		_, err = publisher.Erase(n.Context(), lost.Name, committed.Version)
 		n.require(err)
 		time.Sleep(ticketsEnd)
 		lost.Version = committed.Version
@@ -106,17 +106,17 @@ func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
 }
 
 // The thief says just what the honest holder of the test above does.
-func TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork(t *testing.T) {
+func TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork(t *testing.T) {
 	var symptom error
 	simulate(t, threeVotersAndAHolder, func(n *network) {
 		time.Sleep(ticketsEnd)
 		publisher := n.all[0]
 		ticket := n.at(publisher).Ticket(30 * time.Second)
-		released := draft("clips/released")
-		orphan := n.signed(publisher, released, ticket)
-		committed, err := n.at(publisher).Commit(n.Context(), released, object.Condition{}, ticket)
+		erased := draft("clips/released")
+		orphan := n.signed(publisher, erased, ticket)
+		committed, err := n.at(publisher).Commit(n.Context(), erased, object.Condition{}, ticket)
 		n.require(err)
-		_, err = n.at(publisher).Release(n.Context(), released.Name, committed.Version)
+		_, err = n.at(publisher).Erase(n.Context(), erased.Name, committed.Version)
 		n.require(err)
 		time.Sleep(ticketsEnd)
 		n.restartAsUpgraded(loneHolder, nil)
@@ -131,7 +131,7 @@ func TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork(t *testi
 		}
 		for _, found := range lie() {
 			symptom = fmt.Errorf("it is back as %s", found.Name)
-			_, err = n.at(publisher).Release(n.Context(), found.Name, found.Version)
+			_, err = n.at(publisher).Erase(n.Context(), found.Name, found.Version)
 			n.require(err)
 		}
 		if len(lie()) != 0 {

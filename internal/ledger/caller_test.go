@@ -15,7 +15,7 @@ func TestARequestThatNamesNoCallerChangesNothing(t *testing.T) {
 		saved := n.publish(n.all[0], page)
 		request := api.WithClient(n.Context(), nil)
 		_, deleting := l.Delete(request, page, object.Condition{})
-		_, releasing := l.Release(request, page, saved.Version)
+		_, releasing := l.Erase(request, page, saved.Version)
 		for _, err := range []error{deleting, releasing, l.Set(request, "colour", nil), l.Uninvite(request, "id")} {
 			if reason(err) != object.Forbidden {
 				n.Errorf("it got %v", err)
@@ -34,7 +34,7 @@ func TestABoxThatHasYetToHearOfARevocationReleasesNothingForThatToken(t *testing
 		saved := n.publish(behind, page)
 		n.must(keyring.Revoke(n.Context(), keys.AccessKey))
 		unchecked := caller.With(n.Context(), caller.Caller{Tokens: []string{keys.AccessKey}})
-		_, err = n.at(behind).Release(unchecked, page, saved.Version)
+		_, err = n.at(behind).Erase(unchecked, page, saved.Version)
 		if _, isKept := n.at(behind).Lookup(saved.Version); !isKept || reason(err) != object.Unauthenticated {
 			n.Errorf("the release got %v", err)
 		}

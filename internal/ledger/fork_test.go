@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// alarmed waits until some boxes know of a fork, and sees that none of them makes or releases a version, or calls itself fresh.
+// alarmed waits until some boxes know of a fork, and sees that none of them makes or erases a version, or calls itself fresh.
 func (n *network) alarmed(limit time.Duration, boxes []roster.Box) {
 	n.Helper()
 	n.within(limit, "the alarm is raised", func() bool { return n.each(boxes, func(r *run) bool { return r.Status().Fork != "" }) })
@@ -18,9 +18,9 @@ func (n *network) alarmed(limit time.Duration, boxes []roster.Box) {
 		l := n.at(box)
 		_, published := l.publish("maps/usurper", object.Condition{})
 		_, deleted := l.Delete(n.Context(), "maps/usurper", object.Condition{})
-		_, released := l.Release(n.Context(), "maps/usurper", 1)
+		_, erased := l.Erase(n.Context(), "maps/usurper", 1)
 		confirmed := l.Confirm(n.Context(), func() bool { return false })
-		for _, err := range []error{published, deleted, released, confirmed} {
+		for _, err := range []error{published, deleted, erased, confirmed} {
 			if reason(err) != object.NotNow {
 				n.Fatalf("under the alarm, %s says %v", box, err)
 			}

@@ -63,7 +63,7 @@ func (l *Ledger) Met(box roster.Box) {
 		l.Seek(box)
 	}
 	if l.replica.IsProvisional() {
-		l.court.Summon(box)
+		l.forkDetector.Summon(box)
 	}
 }
 

@@ -9,7 +9,7 @@ func TestTwoRecoveriesIntoOneEpochAreToldApart(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
 		before := n.publish(n.all[0], "maps/a")
 		n.seen(5*time.Second, before, n.all)
-		_, shared := n.at(n.all[0]).Tenure(before.Version)
+		_, shared := n.at(n.all[0]).HistoryID(before.Version)
 		n.kill(n.all...)
 		n.history = nil // the fork is meant
 		ids := map[uint64]bool{}
@@ -17,14 +17,14 @@ func TestTwoRecoveriesIntoOneEpochAreToldApart(t *testing.T) {
 			n.recoverOn(box)
 			n.start(box)
 			n.within(10*time.Second, "the epoch is opened", n.at(box).Recovered)
-			if _, id := n.at(box).Tenure(before.Version); id != shared {
-				n.Errorf("what both have kept was of tenure %d, and is now of %d", shared, id)
+			if _, id := n.at(box).HistoryID(before.Version); id != shared {
+				n.Errorf("what both have kept was of history span %d, and is now of %d", shared, id)
 			}
 			opening := n.at(box).Opening(n.at(box).Position())
-			if _, id := n.at(box).Tenure(opening - 1); id != 0 {
-				n.Errorf("a position that was given up is of tenure %d", id)
+			if _, id := n.at(box).HistoryID(opening - 1); id != 0 {
+				n.Errorf("a position that was given up is of history span %d", id)
 			}
-			_, id := n.at(box).Tenure(opening)
+			_, id := n.at(box).HistoryID(opening)
 			ids[id] = true
 			n.kill(box)
 			n.history = nil

@@ -27,10 +27,10 @@ func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenU
 // Recovered reports whether there has been a forced recovery. It is as cheap.
 func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
 
-// Tenure gives the first position and the id of the tenure that has a position that this box has reached.
-// The id is zero if the position was given up, or its tenure not recorded. It is as cheap.
-func (l *Ledger) Tenure(position object.Version) (from object.Version, id uint64) {
-	t := l.catalog.TenureOf(position)
+// HistorySpan gives the first position and the id of the history span that has a position that this box has reached.
+// The id is zero if the position was given up, or its history span not recorded. It is as cheap.
+func (l *Ledger) HistoryID(position object.Version) (from object.Version, id uint64) {
+	t := l.catalog.HistoryOf(position)
 	return t.From, t.ID
 }
 
@@ -44,8 +44,8 @@ func (*Ledger) Opening(position object.Version) object.Version {
 func (l *Ledger) Shares(ctx context.Context, theirs Place) bool {
 	agrees := func() bool {
 		own := l.Here()
-		unrecorded := theirs.Tenure == 0 || own.Tenure == 0 && own.Position > 0 // as in the middle of an upgrade
-		return unrecorded || own.Tenure == theirs.Tenure || l.catalog.Relate(theirs) == catalog.Ours
+		unrecorded := theirs.HistoryID == 0 || own.HistoryID == 0 && own.Position > 0 // as in the middle of an upgrade
+		return unrecorded || own.HistoryID == theirs.HistoryID || l.catalog.Relate(theirs) == catalog.Ours
 	}
 	if agrees() {
 		return true
@@ -59,18 +59,18 @@ func (l *Ledger) Shares(ctx context.Context, theirs Place) bool {
 // A Ticket is the stretch of one history in which a publish can commit. Whoever holds
 // its staged bytes keeps the ticket with them, to find out later what became of it.
 type Ticket struct {
-	// Since is a position from before the publish was proposed, and Tenure makes a Place of it.
-	Since  object.Version `cbor:"1,keyasint"`
-	Tenure uint64         `cbor:"3,keyasint,omitempty"`
+	// Since is a position from before the publish was proposed, and History span makes a Place of it.
+	Since     object.Version `cbor:"1,keyasint"`
+	HistoryID uint64         `cbor:"3,keyasint,omitempty"`
 	// Until is its last tick. Ticks are entries, so no box's clock has a say in whether it has passed.
 	Until uint64 `cbor:"2,keyasint"`
 }
 
 // Place is where the ticket was given.
-func (t Ticket) Place() Place { return Place{Position: t.Since, Tenure: t.Tenure} }
+func (t Ticket) Place() Place { return Place{Position: t.Since, HistoryID: t.HistoryID} }
 
 // Ticket returns a ticket that lasts at least lifetime, if this box is up to date.
 func (l *Ledger) Ticket(lifetime time.Duration) Ticket {
 	s := l.catalog.Summary()
-	return Ticket{Since: s.Mark.Position, Tenure: s.Tenure.ID, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
+	return Ticket{Since: s.Mark.Position, HistoryID: s.HistorySpan.ID, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
 }

@@ -50,7 +50,7 @@ func (n *network) hold(box roster.Box, name object.Name) held {
 
 func (n *network) release(box roster.Box, h held) {
 	n.Helper()
-	if _, err := n.at(box).Release(n.Context(), h.record.Name, h.record.Version); err != nil {
+	if _, err := n.at(box).Erase(n.Context(), h.record.Name, h.record.Version); err != nil {
 		n.Fatal(err)
 	}
 }
@@ -63,7 +63,7 @@ func (n *network) expectOutcome(box roster.Box, what string, h held, want ledger
 	if h.record.Version == 0 {
 		return
 	}
-	repaired := ledger.Provenance{Upload: h.upload, Version: h.record.Version, Ticket: ledger.Ticket{Tenure: h.place.Tenure}}
+	repaired := ledger.Provenance{Upload: h.upload, Version: h.record.Version, Ticket: ledger.Ticket{HistoryID: h.place.HistoryID}}
 	if got := n.at(box).Outcomes([]ledger.Provenance{repaired})[0].Outcome; got != want {
 		n.Errorf("%s, by its version: %d, not %d", what, got, want)
 	}
@@ -76,8 +76,8 @@ func TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs(t *testing.T) {
 		publisher := without(n.all, voters...)[1]
 		failed := n.abandon(publisher)
 		kept := n.hold(publisher, "maps/kept")
-		released := n.hold(publisher, "maps/released")
-		n.release(publisher, released)
+		erased := n.hold(publisher, "maps/released")
+		n.release(publisher, erased)
 		releasedLater := n.hold(publisher, "maps/later")
 		time.Sleep(ticketsEnd)
 
@@ -98,8 +98,8 @@ func TestAfterARecoveryOnlyWhatTheKeptHistoryShowsToBeDeadIs(t *testing.T) {
 		for _, box := range []roster.Box{survivor, publisher} { // one has the entries, and the other a snapshot
 			n.expectOutcome(box, "a version that was kept", kept, ledger.Committed)
 			n.expectOutcome(box, "an upload that had failed", failed, ledger.Never)
-			n.expectOutcome(box, "a version that had been released", released, ledger.Never)
-			n.expectOutcome(box, "one that has been released since", releasedLater, ledger.Never)
+			n.expectOutcome(box, "a version that had been erased", erased, ledger.Never)
+			n.expectOutcome(box, "one that has been erased since", releasedLater, ledger.Never)
 			n.expectOutcome(box, "one that was given up", lost, ledger.Orphaned)
 			n.expectOutcome(box, "one that was given up, though its ticket was not", straddling, ledger.Orphaned)
 			if !n.at(box).GivenUp(lost.record.Version) || n.at(box).GivenUp(kept.record.Version) || n.at(box).GivenUp(n.at(box).Position()) {
@@ -114,11 +114,11 @@ func TestAnElectionOrphansOnlyTheUploadsThatGotNoAnswer(t *testing.T) {
 		box := without(n.all, n.status().Voters...)[0]
 		before := n.at(box).Here()
 		failed := n.abandon(box)
-		released := n.hold(box, "maps/released")
+		erased := n.hold(box, "maps/released")
 		early := n.at(box).Ticket(30 * time.Second)
 		n.kill(n.status().Leader)
 		straddling := n.commit(box, "maps/straddling", early)
-		n.release(box, released)
+		n.release(box, erased)
 		n.release(box, straddling)
 		refused := held{upload: draft("maps/refused").Upload, ticket: early}
 		_, err := n.at(box).Commit(n.Context(), object.Record{Name: "maps/refused", Upload: refused.upload}, object.Never(), early)
@@ -129,9 +129,9 @@ func TestAnElectionOrphansOnlyTheUploadsThatGotNoAnswer(t *testing.T) {
 
 		n.expectOutcome(box, "an upload that its publisher never finished", failed, ledger.Orphaned)
 		n.expectOutcome(box, "one that it called off", refused, ledger.Never)
-		n.expectOutcome(box, "a version that was released", released, ledger.Never)
-		n.expectOutcome(box, "one that was published across the election, and released", straddling, ledger.Never)
-		if n.at(box).Here().Tenure == before.Tenure || !n.at(box).Shares(n.Context(), before) {
+		n.expectOutcome(box, "a version that was erased", erased, ledger.Never)
+		n.expectOutcome(box, "one that was published across the election, and erased", straddling, ledger.Never)
+		if n.at(box).Here().HistoryID == before.HistoryID || !n.at(box).Shares(n.Context(), before) {
 			n.Errorf("it has gone from %v to %v", before, n.at(box).Here())
 		}
 	})
@@ -212,8 +212,8 @@ func TestAPublishThatWasUnderWayAtABackupIsNotTakenToHaveFailed(t *testing.T) {
 	})
 }
 
-// A box that was upgraded after the last election gives tickets with no tenure.
-func TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows(t *testing.T) {
+// A box that was upgraded after the last election gives tickets with no history span.
+func TestAFileWithNoHistoryIsNotTakenToBeOfAHistoryThatTheCatalogueKnows(t *testing.T) {
 	simulate(t, threeVoters, func(n *network) {
 		box := n.all[0]
 		n.kill(n.all...)
@@ -226,7 +226,7 @@ func TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows(t *testin
 			n.publish(box, "maps/filler")
 		}
 		acknowledged := n.hold(box, "maps/lost")
-		acknowledged.ticket.Tenure = 0
+		acknowledged.ticket.HistoryID = 0
 
 		n.kill(n.all...)
 		for _, box := range n.all {

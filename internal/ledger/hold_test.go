@@ -10,11 +10,11 @@ import (
 
 func newHeldShelf(t *testing.T, rule Retention) shelf {
 	s := newShelf(t, rule)
-	s.do(catalog.HoldReleases(1, 0))
+	s.do(catalog.FreezeErasures(1, 0))
 	return s
 }
 
-func (s shelf) confirm() { s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.HoldKey}) }
+func (s shelf) confirm() { s.do(catalog.Command{Op: catalog.OpSet, Key: catalog.FreezeKey}) }
 
 func TestNoRuleOrExpiryReleasesAVersionDuringAHold(t *testing.T) {
 	s := newHeldShelf(t, Retention{KeepVersions: 1})

@@ -75,7 +75,7 @@ func TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease(t *testing.T) {
 		gone := n.publish(leader, "maps/released")
 		after := n.publish(leader, "maps/released")
 		n.publish(leader, "maps/released")
-		if _, err := n.at(leader).Release(n.Context(), gone.Name, gone.Version); err != nil {
+		if _, err := n.at(leader).Erase(n.Context(), gone.Name, gone.Version); err != nil {
 			n.Fatal(err)
 		}
 		for name, want := range map[object.Name]object.Version{own.Name: own.Version, after.Name: after.Version} {
@@ -84,7 +84,7 @@ func TestALoanSaysHowFarBackItsNameHasNoDeletionOrRelease(t *testing.T) {
 			}
 		}
 		for name, want := range map[object.Name]object.Version{own.Name: 0, after.Name: after.Version} {
-			if loan := n.at(late).loanOf(name); loan == nil || loan.AfterRelease != want {
+			if loan := n.at(late).loanOf(name); loan == nil || loan.AfterErasure != want {
 				n.Errorf("of %s it was lent %+v, and not a release before %d", name, loan, want)
 			}
 		}
@@ -254,7 +254,7 @@ func TestAKeptLoanOfAForgottenNameRevivesNoOldRecordWhenTheSettingsChange(t *tes
 	})
 }
 
-func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
+func TestABorrowerKnowsTheHistoryIDOfALentVersionUntilItHasCaughtUp(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
 		const late = "s3-1"
 		leader := n.status().Leader
@@ -267,8 +267,8 @@ func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
 		if loan == nil || n.at(late).Keep(changed.Name, loan) != nil {
 			n.Fatalf("it was lent %+v, and could not keep that", loan)
 		}
-		from, id := n.at(leader).Tenure(changed.Version)
-		want := object.Tenure{ID: id, From: from, Through: loan.AsOf}
+		from, id := n.at(leader).HistoryID(changed.Version)
+		want := object.HistorySpan{ID: id, From: from, Through: loan.AsOf}
 		if lent := n.at(late).Lent(); len(lent) != 1 || lent[0] != want {
 			n.Errorf("it knows of %+v, and not %+v", lent, want)
 		}
@@ -281,7 +281,7 @@ func TestABorrowerKnowsTheTenureOfALentVersionUntilItHasCaughtUp(t *testing.T) {
 }
 
 // The loan answers for every position up to its own, and another ledger may have given a client any of those.
-func TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans(t *testing.T) {
+func TestALoanOfAnOldVersionTellsTheHistoryIDOfEveryPositionThatItSpans(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {
 		const late = "s3-1"
 		first := n.status().Leader
@@ -297,8 +297,8 @@ func TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans(t *testing.
 			n.Fatalf("it was lent %+v, and could not keep that", loan)
 		}
 		for position := n.at(late).Position() + 1; position <= loan.AsOf; position++ {
-			_, id := n.at("s3-0").Tenure(position)
-			has := func(t object.Tenure) bool { return t.ID == id && t.From <= position && position <= t.Through }
+			_, id := n.at("s3-0").HistoryID(position)
+			has := func(t object.HistorySpan) bool { return t.ID == id && t.From <= position && position <= t.Through }
 			if lent := n.at(late).Lent(); len(lent) < 2 || !slices.ContainsFunc(lent, has) {
 				n.Errorf("position %d is in none of %+v", position, lent)
 			}

@@ -75,8 +75,8 @@ func TestAnOrdinaryBoxCanHaveNothingAdoptedThatAPublisherDidNotLeaveUnanswered(t
 		time.Sleep(ticketsEnd)
 		ticket := n.at(publisher).Ticket(30 * time.Second)
 		live := n.commit(publisher, "maps/live", ticket)
-		released := n.commit(publisher, "maps/released", ticket)
-		n.release(publisher, released)
+		erased := n.commit(publisher, "maps/released", ticket)
+		n.release(publisher, erased)
 		forged := n.signed(publisher, draft("maps/honest"), ticket)
 		forged.Intent = bytes.Replace(forged.Intent, []byte("honest"), []byte("forged"), 1)
 		n.interrupt()
@@ -88,7 +88,7 @@ func TestAnOrdinaryBoxCanHaveNothingAdoptedThatAPublisherDidNotLeaveUnanswered(t
 			failed,
 			forged,
 			n.signed(publisher, object.Record{Name: "maps/live", Upload: live.upload}, ticket),
-			n.signed(publisher, object.Record{Name: "maps/released", Upload: released.upload}, ticket),
+			n.signed(publisher, object.Record{Name: "maps/released", Upload: erased.upload}, ticket),
 			ledger.Orphan{Unsigned: &ledger.Unsigned{Upload: object.UploadID{1}, Size: 1}},
 			ledger.Orphan{})
 		if len(found) > 0 {
@@ -117,7 +117,7 @@ func TestAnUploadThatWasAdoptedCannotAlsoBePublished(t *testing.T) {
 		publisher := n.all[0]
 		meant := draft("maps/a")
 		ticket := n.at(publisher).Ticket(time.Minute)
-		ticket.Tenure++
+		ticket.HistoryID++
 		if found := n.offer(loneHolder, n.signed(publisher, meant, ticket)); len(found) != 1 {
 			n.Fatalf("lost+found has %+v", found)
 		}

@@ -19,8 +19,8 @@ import (
 func (n *network) claimEverySync(thief, leader roster.Box) (stop func()) {
 	n.kill(thief)
 	wire.Handle(n.Add(n.members[thief]), peer.KindLedgerSave, func(_ context.Context, _ roster.Member, position object.Version) (catalog.Place, error) {
-		_, tenure := n.at(leader).Tenure(n.at(leader).Position())
-		return catalog.Place{Position: position, Tenure: tenure}, nil
+		_, historyID := n.at(leader).HistoryID(n.at(leader).Position())
+		return catalog.Place{Position: position, HistoryID: historyID}, nil
 	})
 	return func() { n.Kill(thief) }
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // That the catalogue lacks a record shows nothing by itself: another history may have acknowledged the upload.
-// This file says when there is proof that it was released or refused. custody/rules/absence.pml has the same rules.
+// This file says when there is proof that it was erased or refused. custody/rules/absence.pml has the same rules.
 
 // An UploadOutcome is what became of an upload.
 type UploadOutcome uint8
@@ -17,20 +17,20 @@ type UploadOutcome uint8
 const (
 	Pending   UploadOutcome = iota // it may yet commit, or this box has yet to hear
 	Committed                      // it is an unreleased version
-	Never                          // there is proof that it was released, or can't commit
+	Never                          // there is proof that it was erased, or can't commit
 	Orphaned                       // this history has neither a record nor such proof, and never will unless it adopts the upload
 )
 
 // A Provenance says where in which history an upload's bytes were given out.
 type Provenance struct {
 	Upload object.UploadID
-	// Version is set if the upload had committed by then. Of the Ticket, only the Tenure is then set, which is the version's.
+	// Version is set if the upload had committed by then. Of the Ticket, only the History span is then set, which is the version's.
 	Version object.Version
 	Ticket  Ticket
 }
 
 func (p Provenance) place() Place {
-	return Place{Position: cmp.Or(p.Version, p.Ticket.Since), Tenure: p.Ticket.Tenure}
+	return Place{Position: cmp.Or(p.Version, p.Ticket.Since), HistoryID: p.Ticket.HistoryID}
 }
 
 // A Fate is an outcome, with the record if that is Committed.
@@ -126,12 +126,12 @@ func (l *Ledger) judge(p Provenance) Fate {
 	hasEnded := p.Ticket.Until == 0 || now.Tick > p.Ticket.Until
 	isOurs := relation == catalog.Ours
 	switch {
-	case p.Ticket.Tenure == 0 || isOurs && l.PlaceOf(p.place().Position).Tenure == 0: // nothing says whose history it is of
+	case p.Ticket.HistoryID == 0 || isOurs && l.PlaceOf(p.place().Position).HistoryID == 0: // nothing says whose history it is of
 		return orphanedIf(isUpToDate && hasEnded)
 	case relation == catalog.Ahead:
-		// A box is given bytes only in a tenure that it has heard of. If it is up to date and has left that tenure short
+		// A box is given bytes only in a history span that it has heard of. If it is up to date and has left that history span short
 		// of the place, or never had it, there is no need to wait until its position passes a rival's, which could take days.
-		return orphanedIf(isUpToDate && now.Tenure.ID != p.Ticket.Tenure)
+		return orphanedIf(isUpToDate && now.HistorySpan.ID != p.Ticket.HistoryID)
 	case !isOurs || isDisputed:
 		return Fate{Outcome: Orphaned}
 	case !hasEnded:

@@ -207,6 +207,6 @@ func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
 // errOverQuota is the refusal of a version that would take its bucket past its quota.
 func errOverQuota(r object.Record) error {
 	bucket := r.Name.Bucket()
-	return object.Refuse(object.NoRoom, "%s has %d bytes, which would take its bucket past its quota; release some versions, "+
+	return object.Refuse(object.NoRoom, "%s has %d bytes, which would take its bucket past its quota; erase some versions, "+
 		"or see and raise it with: tidewater bucket %s [--quota SIZE]", r.Name, r.Size, bucket)
 }

@@ -36,9 +36,9 @@ func Recover(c Config, recovery Recovery) (err error) {
 		return err
 	}
 	epoch := cmp.Or(recovery.Epoch, object.Epoch(max(r.Position(), r.Reached()))+1)
-	hold := catalog.HoldReleases
+	hold := catalog.FreezeErasures
 	if recovery.InDoubt || r.Catalog.IsInDoubt() {
-		hold = catalog.HoldInDoubt
+		hold = catalog.FreezeInDoubt
 	}
 	return voting.Found(c.Dir, r, self, epoch, hold(epoch, r.Catalog.Summary().Tick))
 }

@@ -57,7 +57,7 @@ func TestARuleThatARecoveryBringsBackReleasesNothingUntilItIsConfirmed(t *testin
 		n.kill(n.alive()...)
 		n.recoverOn(survivor)
 		n.start(n.all...)
-		n.within(time.Minute, "every box follows", func() bool { return n.each(n.all, (*run).ReleasesHeld) })
+		n.within(time.Minute, "every box follows", func() bool { return n.each(n.all, (*run).ErasuresFrozen) })
 		n.settle(5)
 		n.kill(survivor) // the hold outlasts the box that began it
 		time.Sleep(time.Hour)

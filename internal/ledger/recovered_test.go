@@ -17,7 +17,7 @@ func TestARecoveryOfALedgerFromBeforeFormat4WaitsForNoUpgrade(t *testing.T) {
 		n.foundBeforeFormat4(box)
 		n.recoverOn(box)
 		n.headOf(n.config(box).Dir, func(r *replica.Replica) error {
-			if s := r.Catalog.Summary(); s.Format != catalog.NewestFormat || !s.VoterSet.Forming || !r.Catalog.ReleasesHeld() {
+			if s := r.Catalog.Summary(); s.Format != catalog.NewestFormat || !s.VoterSet.Forming || !r.Catalog.ErasuresFrozen() {
 				n.Errorf("the new epoch opens as %+v", s)
 			}
 			return nil

@@ -73,7 +73,7 @@ func explainDeploy(bucket string, reason object.Reason) error {
 		return object.Refuse(reason, "bucket %s was given another release meanwhile, so this one was not made; try again", bucket)
 	case object.NoRoom:
 		return object.Refuse(reason, "the releases of bucket %s have given its names as many versions as its quota allows, so nothing changed; "+
-			"release old ones, as with: tidewater retain %[1]s --versions 2, or raise it with: tidewater bucket %[1]s --quota SIZE", bucket)
+			"erase old ones, as with: tidewater retain %[1]s --versions 2, or raise it with: tidewater bucket %[1]s --quota SIZE", bucket)
 	}
-	return catalog.ErrFileReleased
+	return catalog.ErrFileErased
 }

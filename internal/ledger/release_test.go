@@ -100,7 +100,7 @@ func TestReleasesGiveNoMoreVersionsThanTheQuotaAllows(t *testing.T) {
 			n.Errorf("the repeat of release %d gave %d, %v", first, release, err)
 		}
 		for _, name := range []object.Name{"app/a", "app/b"} {
-			if _, err := l.Release(n.Context(), name, first); err != nil {
+			if _, err := l.Erase(n.Context(), name, first); err != nil {
 				n.Fatal(err)
 			}
 		}
@@ -217,7 +217,7 @@ func TestAnEntryHasRoomForTheLargestRelease(t *testing.T) {
 		}
 		rules := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: strings.Repeat("#", object.MaxRuleBytes)}}
 		l := n.at("s2-2")
-		if _, err := l.Deploy(n.Context(), "app", files, rules, "request", 0); !errors.Is(err, catalog.ErrFileReleased) {
+		if _, err := l.Deploy(n.Context(), "app", files, rules, "request", 0); !errors.Is(err, catalog.ErrFileErased) {
 			n.Fatalf("the deploy gave %v", err)
 		}
 		n.seen(5*time.Second, n.publish("s2-2", "maps/next"), n.all)

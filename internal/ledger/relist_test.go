@@ -10,7 +10,7 @@ import (
 func TestABoxListsItsOwnHomesButNeitherItsObservedAddressNorPadding(t *testing.T) {
 	simulate(t, shape{sites: 2, boxes: 2, trusted: func(site, _ int) bool { return site == 0 }}, func(n *network) {
 		const box = "s1-0"
-		honest := roster.Reach{Hidden: true, Homes: [2]roster.Box{"s0-0"}}
+		honest := roster.Reach{Hidden: true, NATRelays: [2]roster.Box{"s0-0"}}
 		claiming := honest
 		claiming.Observed = "203.0.113.7"
 		for said, want := range map[roster.Reach]roster.Reach{claiming: honest, {Local: strings.Repeat("x", 50_000)}: {}} {

@@ -21,13 +21,13 @@ func TestOnlyATrustedBoxMayReplaceHolders(t *testing.T) {
 func TestAReleaseSaysWhetherARuleMadeIt(t *testing.T) {
 	s := newShelf(t, Retention{KeepVersions: 2})
 	versions := s.publish("b/menu", 4)
-	commands := []catalog.Command{{Op: catalog.OpRelease, Record: object.Record{Name: "b/menu", Version: versions[1]}}}
+	commands := []catalog.Command{{Op: catalog.OpErase, Record: object.Record{Name: "b/menu", Version: versions[1]}}}
 	commands = append(commands, catalog.Command{Op: catalog.OpTick, Time: catalog.Time{ElapsedMs: 1}})
 	var byRule []bool
 	for _, c := range commands {
 		c.ID = catalog.NewRequestID()
 		s.Apply([]chain.Entry{{Position: s.Position() + 1, Command: wire.Encode(c)}}, func(change catalog.Change) {
-			if change.Released {
+			if change.Erased {
 				byRule = append(byRule, change.ByRule)
 			}
 		})

@@ -63,7 +63,7 @@ func (s shelf) delete(name object.Name) object.Version {
 }
 
 func (s shelf) release(name object.Name, v object.Version) {
-	s.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: v}})
+	s.do(catalog.Command{Op: catalog.OpErase, Record: object.Record{Name: name, Version: v}})
 }
 
 func (s shelf) stage(name object.Name) object.Version {
@@ -106,12 +106,12 @@ func (s shelf) keeps(name object.Name, want ...object.Version) {
 	}
 }
 
-func TestReleasingABadVersionLeavesWhatTheRuleKeeps(t *testing.T) {
+func TestErasingABadVersionLeavesWhatTheRuleKeeps(t *testing.T) {
 	for _, rule := range []Retention{{KeepVersions: 3}, {KeepVersions: 3, KeepDays: 2}} {
 		s := newShelf(t, rule)
 		v := s.publish("b/undone", 6)
 		s.release("b/undone", v[5])
-		// S3's way to undo a deletion is to release it.
+		// S3's way to undo a deletion is to erase it.
 		w := s.publish("b/undeleted", 2)
 		s.release("b/undeleted", s.delete("b/undeleted"))
 		s.wait(365 * 24 * time.Hour)
@@ -160,7 +160,7 @@ func TestAnExpiryCountsFromTheLastDeployOfAnUnchangedFile(t *testing.T) {
 	s.keeps("b/")
 }
 
-func TestReleasingABadVersionHastensNoExpiry(t *testing.T) {
+func TestErasingABadVersionHastensNoExpiry(t *testing.T) {
 	s := newShelf(t, Retention{})
 	s.expireAfter(time.Hour)
 	good := s.publish("b/a", 1)

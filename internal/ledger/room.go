@@ -11,8 +11,8 @@ import (
 )
 
 // Every voter stores every record, wherever its bytes lie and even if it has none. Once most voters can't write, nothing commits,
-// not even the release that would free their disks. So a voter that is down to the ledger's headroom says so in a setting,
-// and while most of them do, every box refuses to add a record. The headroom is then left for releases and orders.
+// not even the erasure that would free their disks. So a voter that is down to the ledger's headroom says so in a setting,
+// and while most of them do, every box refuses to add a record. The headroom is then left for erasures and orders.
 const (
 	// crampedPrefix and a voter's name are the setting that is there while its file system is full.
 	crampedPrefix = "cramped/"
@@ -53,5 +53,5 @@ func (l *Ledger) checkRoom(reason object.Reason) error {
 		return nil
 	}
 	return object.Refuse(reason, "the file systems of the voters %v are full, so the ledger takes no more records; "+
-		"release versions by their numbers, or make room on those boxes", cramped)
+		"erase versions by their numbers, or make room on those boxes", cramped)
 }

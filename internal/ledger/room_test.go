@@ -38,7 +38,7 @@ func TestNoRecordIsAddedWhileMostVotersFileSystemsAreFull(t *testing.T) {
 				n.Errorf("a deploy at %s gave %v", box, err)
 			}
 		}
-		if _, err := n.at(voters[0]).Release(n.Context(), old.Name, old.Version); err != nil {
+		if _, err := n.at(voters[0]).Erase(n.Context(), old.Name, old.Version); err != nil {
 			n.Errorf("a release gave %v", err)
 		}
 

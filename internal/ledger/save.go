@@ -149,7 +149,7 @@ func (s *savers) review(ctx context.Context, position object.Version, boxes []ro
 // isOfThisHistory reports whether a place is in this box's log, or further on in its last leader's. A box that has got as far by
 // another way, as after a forced recovery, does not have these entries.
 func (s *savers) isOfThisHistory(p catalog.Place) bool {
-	return s.catalog.TenureOf(p.Position).ID == p.Tenure
+	return s.catalog.HistoryOf(p.Position).ID == p.HistoryID
 }
 
 // askLocked puts a question that outlasts the write that it is for, since others may come to rely on it.

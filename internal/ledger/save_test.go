@@ -126,7 +126,7 @@ func TestABoxThatIsFurtherOnInAnotherHistoryDoesNotCountAsHavingAnEntry(t *testi
 }
 
 func answerFromElsewhere(_ context.Context, _ roster.Member, position object.Version) (catalog.Place, error) {
-	return catalog.Place{Position: position + 1000, Tenure: 7}, nil
+	return catalog.Place{Position: position + 1000, HistoryID: 7}, nil
 }
 
 // A hop between sites is 10 ms. There is one to the leader, two for the commit, one to tell a third voter, and one for its word.

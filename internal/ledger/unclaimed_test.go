@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleased(t *testing.T) {
+func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsErased(t *testing.T) {
 	simulate(t, threeOfFiveTrusted, func(n *network) {
 		box := n.all[0]
 		file := draft("maps/tile")
@@ -24,10 +24,10 @@ func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleas
 		if link.Stored != file.Version {
 			n.Fatalf("for version %d, lost+found has %+v", file.Version, link)
 		}
-		_, err = l.Release(n.Context(), link.Name, link.Version)
+		_, err = l.Erase(n.Context(), link.Name, link.Version)
 		n.must(err)
 		if _, kept := l.Lookup(file.Version); kept {
-			n.Error("its bytes were not released")
+			n.Error("its bytes were not erased")
 		}
 	})
 }

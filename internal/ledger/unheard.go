@@ -15,7 +15,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A box whose disk is full can't record the entries that release its files, and so would stay full. It asks the leader about them instead.
+// A box whose disk is full can't record the entries that erasure its files, and so would stay full. It asks the leader about them instead.
 
 const (
 	askUnheardEvery = 10 * time.Second
@@ -23,13 +23,13 @@ const (
 	maxUnheard = 4096
 )
 
-type releasedQuestion struct {
+type erasedQuestion struct {
 	Here     Place            `cbor:"1,keyasint"`
 	Versions []object.Version `cbor:"2,keyasint"`
 }
 
-// hearOfReleases runs until ctx ends.
-func (l *Ledger) hearOfReleases(ctx context.Context) {
+// hearOfErasures runs until ctx ends.
+func (l *Ledger) hearOfErasures(ctx context.Context) {
 	told := map[object.Version]bool{}
 	for sleep.Tick(ctx, askUnheardEvery) {
 		if !l.isOutOfRoom() {
@@ -41,8 +41,8 @@ func (l *Ledger) hearOfReleases(ctx context.Context) {
 				break
 			}
 			after = held[len(held)-1]
-			for _, v := range l.askReleased(ctx, slices.DeleteFunc(held, func(v object.Version) bool { return told[v] })) {
-				told[v] = l.replica.AnnounceRelease(v)
+			for _, v := range l.askErased(ctx, slices.DeleteFunc(held, func(v object.Version) bool { return told[v] })) {
+				told[v] = l.replica.AnnounceErasure(v)
 			}
 		}
 	}
@@ -66,33 +66,33 @@ func (l *Ledger) heldAfter(after object.Version) (held []object.Version) {
 	return held
 }
 
-// askReleased gives none unless the leader answers.
-func (l *Ledger) askReleased(ctx context.Context, versions []object.Version) []object.Version {
+// askErased gives none unless the leader answers.
+func (l *Ledger) askErased(ctx context.Context, versions []object.Version) []object.Version {
 	ctx, cancel := context.WithTimeout(ctx, askUnheardEvery)
 	defer cancel()
-	q := releasedQuestion{Here: l.Here(), Versions: versions}
+	q := erasedQuestion{Here: l.Here(), Versions: versions}
 	for _, voter := range l.Voters() { // any may have come to lead
 		if l.config.Net.Link(voter).Suspect {
 			continue
 		}
-		if released, err := wire.Ask[[]object.Version](ctx, l.config.Net, voter, peer.KindLedgerReleased, peer.Bulk, q); err == nil {
-			return released
+		if erased, err := wire.Ask[[]object.Version](ctx, l.config.Net, voter, peer.KindLedgerErased, peer.Bulk, q); err == nil {
+			return erased
 		}
 	}
 	return nil
 }
 
-func (l *Ledger) answerReleased(_ context.Context, from roster.Member, q releasedQuestion) ([]object.Version, error) {
+func (l *Ledger) answerErased(_ context.Context, from roster.Member, q erasedQuestion) ([]object.Version, error) {
 	refusal := object.Refuse(object.NotNow, "%s does not lead the ledger of %s, or has had too many requests from it", l.config.Self.Box, from.Box)
 	if _, leading := l.voter.Role(); !leading || q.Here.Position > l.Position() || len(q.Versions) > maxUnheard || !l.allowances.spend(from.Box, time.Now()) {
 		return nil, refusal
 	}
-	released := slices.DeleteFunc(q.Versions, func(v object.Version) bool {
+	erased := slices.DeleteFunc(q.Versions, func(v object.Version) bool {
 		_, isKept := l.Lookup(v)
 		return isKept || v > q.Here.Position
 	})
 	if l.catalog.Relate(q.Here) != catalog.Ours || !l.replica.IsAgreed() { // last, since a catalogue that has been closed finds nothing
 		return nil, refusal
 	}
-	return released, nil
+	return erased, nil
 }

@@ -21,7 +21,7 @@ func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *tes
 	if mayTake(Unsigned{Size: 41}) || mayTake(Unsigned{Size: -1}) || !mayTake(Unsigned{Size: 30}) || mayTake(Unsigned{Size: 11}) {
 		t.Error("with 60 bytes adopted, it was not allowed just 40 more")
 	}
-	s.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: adopted}})
+	s.do(catalog.Command{Op: catalog.OpErase, Record: object.Record{Name: name, Version: adopted}})
 	if !l.allowUnsigned(holder)(Unsigned{Size: 100}) {
 		t.Error("a release made no room")
 	}

@@ -126,7 +126,7 @@ func TestBadWritesAreRefusedForGood(t *testing.T) {
 		impostor.Key[0]++
 		_ = l.Revoke(ctx, "stolen")
 		_, badName := l.publish("no key", object.Condition{})
-		_, notItsOwn := l.Release(ctx, "maps/b", rec.Version)
+		_, notItsOwn := l.Erase(ctx, "maps/b", rec.Version)
 		for what, got := range map[string][2]object.Reason{
 			"a bad name":             {reason(badName), object.Malformed},
 			"a huge setting":         {reason(l.Set(ctx, "k", []byte(strings.Repeat("x", 1<<20)))), object.TooLarge},
@@ -203,12 +203,12 @@ func TestRetentionReleasesOnlyWhatNoRuleKeeps(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		expect(map[string]int{"two/": 4, "brief/": 1, "zero/": 4})
 		if newest, _ := l.Newest("brief/a"); newest.Deleted {
-			n.Error("the newest version was released")
+			n.Error("the newest version was erased")
 		}
 	})
 }
 
-func TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
+func TestNothingIsErasedOnceItsRuleIsAcknowledgedToBeLifted(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 100 * time.Millisecond
 	keep := func(versions int) func(*run) error {
@@ -355,15 +355,15 @@ func TestADeletionNeedsOnlySomeOtherSiteInReach(t *testing.T) {
 
 func TestANameExpiresThoughNoLeaderLastsATick(t *testing.T) {
 	const (
-		expiry = 30 * time.Second
-		late   = 30 * time.Second // as promised
-		tenure = 6 * time.Second
+		expiry    = 30 * time.Second
+		late      = 30 * time.Second // as promised
+		historyID = 6 * time.Second
 	)
 	simulate(t, shape{sites: 5, boxes: 1}, func(n *network) {
 		if err := n.at("s0-0").Configure(n.Context(), "live", object.BucketChange{ExpireAfterMs: new(expiry.Milliseconds())}); err != nil {
 			n.Fatal(err)
 		}
-		time.Sleep(tenure)
+		time.Sleep(historyID)
 		published := time.Now()
 		n.publish("s0-0", "live/a")
 		var leaderless time.Duration
@@ -381,7 +381,7 @@ func TestANameExpiresThoughNoLeaderLastsATick(t *testing.T) {
 			n.kill(leader)
 			leaderless += n.within(time.Minute, "another box leads", func() bool { return n.status().Leader != leader })
 			n.start(leader)
-			time.Sleep(tenure)
+			time.Sleep(historyID)
 		}
 	})
 }

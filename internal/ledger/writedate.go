@@ -13,7 +13,7 @@ func (l *Ledger) earliestNow() time.Time {
 
 // noteWrite takes the date that a leader has given a write for one that has passed.
 func (l *Ledger) noteWrite(c Change) {
-	if c.Record.Dating != nil && c.Record.Origin == nil && !c.Released {
+	if c.Record.Dating != nil && c.Record.Origin == nil && !c.Erased {
 		l.openedUnixMs.Store(c.Record.PublishedUnixMs - time.Since(l.opened).Milliseconds())
 	}
 }

@@ -16,7 +16,7 @@ const lostFoundKeyBytes = 2 * MaxKeyBytes
 // CheckOwnBucket refuses to add to LostFound, to change its settings, or to let others read it.
 func CheckOwnBucket(bucket string) error {
 	if bucket == LostFound {
-		return Refuse(Forbidden, "%s is the network's own: a publisher can only list, read and release what is in it", LostFound)
+		return Refuse(Forbidden, "%s is the network's own: a publisher can only list, read and erase what is in it", LostFound)
 	}
 	return nil
 }

@@ -28,12 +28,12 @@ type Loan struct {
 	Terms Hash `cbor:"5,keyasint"`
 	// Unbroken, if set, is an earlier version of the name from which every one up to Newest is kept, and none is a deletion.
 	Unbroken Version `cbor:"6,keyasint,omitempty"`
-	// AfterRelease, if set, is a version of the name whose predecessor has been released. Nothing earlier may stand in for it.
-	AfterRelease Version `cbor:"7,keyasint,omitempty"`
-	// Tenure is the one in which Newest was written, as far as that version.
-	Tenure Tenure `cbor:"8,keyasint,omitzero"`
+	// AfterErasure, if set, is a version of the name whose predecessor has been erased. Nothing earlier may stand in for it.
+	AfterErasure Version `cbor:"7,keyasint,omitempty"`
+	// HistorySpan is the one in which Newest was written, as far as that version.
+	HistorySpan HistorySpan `cbor:"8,keyasint,omitzero"`
 	// Spanned are all those after the borrower's position, as far as AsOf. They show which of a client's positions are another ledger's.
-	Spanned []Tenure `cbor:"106,keyasint,omitempty"`
+	Spanned []HistorySpan `cbor:"106,keyasint,omitempty"`
 	// BucketNames, if set, has a checksum of every name in the bucket, deleted ones too. It goes with a page that stands in for missing names.
 	BucketNames []uint32 `cbor:"107,keyasint,omitempty"`
 	// HasRival is set if a site has another page for the same clean URL. Which of them answers there goes by the release's files, of which a loan tells nothing.
@@ -53,8 +53,8 @@ func checksum(name Name) uint32 {
 	return binary.BigEndian.Uint32(sum[:])
 }
 
-// A Tenure is some of the positions that one leader wrote, from its first. It says which ledger they are of.
-type Tenure struct {
+// A HistorySpan is some of the positions that one leader wrote, from its first. It says which ledger they are of.
+type HistorySpan struct {
 	ID      uint64  `cbor:"1,keyasint"`
 	From    Version `cbor:"2,keyasint"`
 	Through Version `cbor:"3,keyasint"`

@@ -48,8 +48,8 @@ func isUnder(key string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-// CheckReleased refuses a release's key if it is writable, or each deploy and rollback would undo what services had written there.
-func (p *Powers) CheckReleased(key string) error {
+// CheckReleaseKey refuses a release's key if it is writable, or each deploy and rollback would undo what services had written there.
+func (p *Powers) CheckReleaseKey(key string) error {
 	if !p.IsWritable(key) {
 		return nil
 	}
@@ -57,10 +57,10 @@ func (p *Powers) CheckReleased(key string) error {
 		"deploy the folder without it, and give it a value with: tidewater put", key)
 }
 
-// CheckRelease is CheckReleased for each of some files.
+// CheckRelease is CheckReleaseKey for each of some files.
 func (p *Powers) CheckRelease(files []Record) (err error) {
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = p.CheckReleased(files[i].Name.Key())
+		err = p.CheckReleaseKey(files[i].Name.Key())
 	}
 	return err
 }

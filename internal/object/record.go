@@ -41,7 +41,7 @@ type Record struct {
 	Meta map[string]string `cbor:"12,keyasint,omitempty"`
 	// Previous is the version that was the name's newest just before this one, or zero.
 	Previous Version `cbor:"13,keyasint,omitempty"`
-	// Stub is set once Previous has been released, if an earlier version was still kept.
+	// Stub is set once Previous has been erased, if an earlier version was still kept.
 	Stub *Stub `cbor:"61,keyasint,omitempty"`
 	// ElapsedMs is the ledger's own time when the record was committed, from which the ledger works out its age.
 	ElapsedMs int64 `cbor:"14,keyasint,omitempty"`

@@ -55,7 +55,7 @@ func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole 
 	default:
 		c.needs.Record, ok = s.lookup(stored)
 		if !ok {
-			return false // it has just been released
+			return false // it has just been erased
 		}
 	}
 	c.way = w

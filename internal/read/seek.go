@@ -125,7 +125,7 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 	if found.Busy {
 		s.busy = max(s.busy, page[found.BusyIndex].version)
 	}
-	s.finding.Released = max(s.finding.Released, found.Released)
+	s.finding.Erased = max(s.finding.Erased, found.Erased)
 	if scope == locate.Anywhere {
 		s.finding.Silent = found.Silent
 		s.finding.MateBusy = found.MateBusy
@@ -149,7 +149,7 @@ func (s *seeker) nextOnBox(q api.Query, newest object.Record) object.Version {
 
 // result is the last search, as evidence.
 func (s *seeker) result() *version.Search {
-	return &version.Search{Found: versionOf(s.best), Busy: s.busy > versionOf(s.best), Released: s.finding.Released}
+	return &version.Search{Found: versionOf(s.best), Busy: s.busy > versionOf(s.best), Erased: s.finding.Erased}
 }
 
 func versionOf(c *choice) object.Version {

@@ -14,10 +14,10 @@ type Reach struct {
 	Local string
 	// Observed is the IP address that a hidden box's connections come from. The ledger's leader vouches for it.
 	Observed string
-	// Homes are boxes that can be dialled, and to which a hidden box stays connected. The nearer is first. There may be fewer than two.
-	Homes [2]Box
-	// HomeMs are its round trips to them, as it measured them when it chose them.
-	HomeMs [2]int
+	// NATRelays are boxes that can be dialled, and to which a hidden box stays connected. The nearer is first. There may be fewer than two.
+	NATRelays [2]Box
+	// NATRelayMs are its round trips to them, as it measured them when it chose them.
+	NATRelayMs [2]int
 }
 
 // A PackedReach is a Reach in one string, which keeps a Member small and comparable: its fields in order, with spaces between.
@@ -32,9 +32,9 @@ func (r Reach) Pack() PackedReach {
 		first = hiddenWord
 	}
 	fields := []string{first, r.Local, r.Observed}
-	for i, home := range r.Homes {
-		if home != "" {
-			fields = append(fields, string(home), strconv.Itoa(r.HomeMs[i]))
+	for i, natRelay := range r.NATRelays {
+		if natRelay != "" {
+			fields = append(fields, string(natRelay), strconv.Itoa(r.NATRelayMs[i]))
 		}
 	}
 	return PackedReach(strings.TrimRight(strings.Join(fields, " "), " "))
@@ -48,10 +48,10 @@ func (p PackedReach) Unpack() Reach {
 		fields[i], rest, _ = strings.Cut(rest, " ")
 	}
 	r := Reach{Hidden: strings.HasPrefix(fields[0], hiddenWord), Local: fields[1], Observed: fields[2]}
-	for i := 0; i < len(r.Homes) && fields[3+2*i] != ""; i++ {
-		r.Homes[i] = Box(fields[3+2*i])
+	for i := 0; i < len(r.NATRelays) && fields[3+2*i] != ""; i++ {
+		r.NATRelays[i] = Box(fields[3+2*i])
 		ms, _ := strconv.ParseUint(fields[4+2*i], 10, 16) // nonsense reads as zero, or as the most
-		r.HomeMs[i] = int(ms)
+		r.NATRelayMs[i] = int(ms)
 	}
 	return r
 }

@@ -7,7 +7,7 @@ func TestAReachSurvivesPackingAndAnEmptyOneTakesNoRoom(t *testing.T) {
 		{},
 		{Hidden: true},
 		{Local: "[fd00::2]:7400"},
-		{Hidden: true, Observed: "203.0.113.7", Homes: [2]Box{"a", "b"}, HomeMs: [2]int{0, 12}},
+		{Hidden: true, Observed: "203.0.113.7", NATRelays: [2]Box{"a", "b"}, NATRelayMs: [2]int{0, 12}},
 	} {
 		packed := reach.Pack()
 		if got := packed.Unpack(); got != reach || (packed == "") != (reach == Reach{}) {

@@ -418,11 +418,11 @@ type putBack struct {
 
 func (p putBack) Position() object.Version { return p.partedAt + 100 }
 
-func (p putBack) Tenure(position object.Version) (object.Version, uint64) {
+func (p putBack) HistoryID(position object.Version) (object.Version, uint64) {
 	if position >= p.partedAt {
 		return p.partedAt, 2
 	}
-	return p.view.Tenure(position)
+	return p.view.HistoryID(position)
 }
 
 func TestWhatAServiceReadAtAHostThatIsAheadIsMarkedAsOfTheHostsLedger(t *testing.T) {

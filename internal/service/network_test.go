@@ -178,9 +178,9 @@ func (v view) PrivateChanges(string) (closed, changed object.Version) { return 0
 
 func (view) Recovered() bool { return true }
 
-func (view) Tenure(object.Version) (object.Version, uint64) { return 1, 1 }
+func (view) HistoryID(object.Version) (object.Version, uint64) { return 1, 1 }
 
-func (view) Lent() []object.Tenure { return nil }
+func (view) Lent() []object.HistorySpan { return nil }
 
 func (view) Opening(object.Version) object.Version { return 1 }
 

@@ -47,7 +47,7 @@ as does `TestThievesGainNothingByWhomTheyName`.
 ## What the reading of the product found
 
 - **Mended.** From 3357673c, an ordinary holder told no keeper of a lost floor, so that was rebuilt only at a read or a spot check, of one version in ten seconds.
-  The existing test has one version, and so passed. `TestOrdinaryHoldersTellTheKeepersOfEveryFloorThatTheyHaveLost`.
+  The existing test has one version, and so passed. `TestOrdinaryHoldersTellTheTrustedHoldersOfEveryFloorThatTheyHaveLost`.
 - **Open.** A stolen home learns the ticket of each dial back that it arranges. It can present that itself, and pass the bytes on. The asker then sees the hidden box
   at the thief's address, as a test of the mesh showed. If the asker is the leader, it would list that as the venue's. Only the steering of riders depends on it.
 

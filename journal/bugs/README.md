@@ -19,11 +19,11 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [end-of-upgrade-lets-an-s3-range-join-two-versions](end-of-upgrade-lets-an-s3-range-join-two-versions.md) | a download that spanned an expiry and the end of an upgrade joined two versions | `TestANameThatWasForgottenBeforeFormat5CountsForGood` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [fast-links-overload-waits-at-the-gate](fast-links-overload-waits-at-the-gate.md) | publishes wait for longer and longer, and are not refused | `TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn` |
-| [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull` |
+| [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of held files gets 507 | `TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved` |
+| [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of held files gets 507 | `TestAPublishThatNeedsTheRoomOfTrashFilesIsSaved` |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js's delay fails when other programs have the cores | none: it simply fails there |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
@@ -48,7 +48,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version | `TestANewCopyThatHasBeenServedOutlastsAPowerCutOnASlowDisk` |
 | [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | `TestAWriteThatIsGivenUpAtOnceBehindAProxyUndoesNoLaterOne` |
-| [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it | `TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease` |
+| [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it | `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` |
 | [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` |
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
 | [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas` |
@@ -59,7 +59,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
 | [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload | `TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded` |
 | [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
-| [second-cut-of-a-home-gets-one-second](second-cut-of-a-home-gets-one-second.md) | a holder behind NAT whose home is cut off twice is given up too soon | `TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween` |
+| [second-cut-of-a-home-gets-one-second](second-cut-of-a-home-gets-one-second.md) | a holder behind NAT whose home is cut off twice is given up too soon | `TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween` |
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
@@ -67,7 +67,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetches ahead nearly every small object, though nobody there reads it | `TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
-| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` | `TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork` |
+| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` | `TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box can play back the time that a guest has lost | `TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds` |

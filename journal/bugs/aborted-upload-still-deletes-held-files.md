@@ -8,6 +8,6 @@
 
 **Fix.** Only kept copies make way for that, on proof. A version's copy that arrives during such an upload may still take its own size from held files.
 
-**Test.** `TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleReleased` in `internal/custody/keep`.
+**Test.** `TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleErased` in `internal/custody/keep`.
 
 **Cost.** Demand copies may be short of room until the upload ends.

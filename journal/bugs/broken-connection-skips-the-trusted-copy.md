@@ -8,6 +8,6 @@
 
 **Fix.** A failed order shows nothing, and is tried in three rounds. Then the publish gets 503.
 
-**Test.** `TestAKeeperWhoseAnswerIsLostIsNotTakenToBeFull`, in `internal/custody/keep`.
+**Test.** `TestATrustedHolderWhoseAnswerIsLostIsNotTakenToBeFull`, in `internal/custody/keep`.
 
 **Cost.** None.

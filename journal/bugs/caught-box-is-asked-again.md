@@ -9,6 +9,6 @@
 **Fix.** A catch is a setting in the ledger until the box leaves. For an hour it gets no copy from a repair, and after that only if no other box can take it.
 A keeper's own full queue no longer counts against a holder.
 
-**Test.** `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout` and `TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilItIsRevoked`.
+**Test.** `TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout` and `TestEveryTrustedHolderDistrustsAThiefThatOneHasCaughtUntilItIsRevoked`.
 
 **Cost.** `status` names the box until it is revoked or drained. In a rolling upgrade, the two builds don't share their catches.

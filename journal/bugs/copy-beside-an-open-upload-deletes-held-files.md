@@ -9,6 +9,6 @@
 **Fix.** The budget knows which bytes are pending: S3 parts, and staged floor and kept copies. `dropHeld`, which alone deletes held files for room, leaves those out.
 An upload that is sealed, and awaits its commit, still counts.
 
-**Test.** `TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleReleased` in `internal/custody/keep`.
+**Test.** `TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleErased` in `internal/custody/keep`.
 
 **Cost.** Until the upload ends, a copy that doesn't fit beside it is refused at that box, unless kept copies can go on proof. Each reservation takes the budget's lock twice more.

@@ -8,6 +8,6 @@
 
 **Fix.** A drain has two other sites fetch each, with its note and its date. It is refused if none can, or one that might does not answer.
 
-**Test.** `TestADrainedKeeperHandsOnWhatARuleReleased`, in `internal/custody/keep`.
+**Test.** `TestADrainedTrustedHolderHandsOnWhatARuleReleased`, in `internal/custody/keep`.
 
 **Cost.** Two kinds of message. A trusted box that holds files can be drained only once the other trusted boxes have been upgraded.

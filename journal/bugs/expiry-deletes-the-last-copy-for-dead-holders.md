@@ -8,6 +8,6 @@
 
 **Fix.** It holds its copy if either is suspect. A death that it has yet to notice still counts as a holder.
 
-**Test.** `TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent` in `internal/custody/keep`.
+**Test.** `TestAThirdHolderHoldsWhatARuleErasedIfTheOtherTwoAreSilent` in `internal/custody/keep`.
 
 **Cost.** A third held copy, while a trusted box is down.

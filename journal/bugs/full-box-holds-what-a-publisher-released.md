@@ -8,6 +8,6 @@
 
 **Fix.** The entry deletes the held file if it is a publisher's.
 
-**Test.** `TestWhatAFullBoxHeldOnTheLeadersWordGoesOnceTheEntryShowsThatAPublisherReleasedIt`.
+**Test.** `TestWhatAFullBoxHeldOnTheLeadersWordGoesOnceTheEntryShowsThatAPublisherErasedIt`.
 
 **Cost.** None.

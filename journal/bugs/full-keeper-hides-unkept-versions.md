@@ -8,6 +8,6 @@
 
 **Fix.** One that has been behind for 10 s is in charge of nothing, and is given no second copy.
 
-**Test.** `TestOthersTakeChargeForAKeeperThatHearsNothingOfTheLedger`, in `internal/custody/keep`.
+**Test.** `TestOthersTakeChargeForATrustedHolderThatHearsNothingOfTheLedger`, in `internal/custody/keep`.
 
 **Cost.** Two fields in a check.

@@ -8,6 +8,6 @@
 
 **Fix.** A voter has the file system reserve 256 KB beyond its log, its seat, and the seat's next file. It is not ready while it uses that.
 
-**Test.** `TestVersionsAreReleasedThoughAnotherProgramHasFilledMostVotersDisks`.
+**Test.** `TestVersionsAreErasedThoughAnotherProgramHasFilledMostVotersDisks`.
 
 **Cost.** 768 KB for each voter. Ticks use the reserve up in some hours, and room must then be made by hand.

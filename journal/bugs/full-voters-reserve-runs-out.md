@@ -9,6 +9,6 @@
 **Open.** No reserve can end it: the ledger must sync each entry, and another program may take every block that the box frees. A larger reserve only moves the limit, at the floor's expense.
 Stopping the ticks would stop the expiry and the ends of tickets, which free room. The voters sit again by themselves once anything is freed.
 
-**Test.** `TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull` in `lab/e2e/disks`, which is expected to fail.
+**Test.** `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` in `lab/e2e/disks`, which is expected to fail.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** From format 5, a recovery gives each staged file that nothing refers to a name in `lost+found`. Its bytes stay charged to its own bucket, so `status` does not count it there.
 
-**Test.** `TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsReleased` in `internal/ledger`.
+**Test.** `TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsErased` in `internal/ledger`.
 
 **Cost.** The files of a deploy that was abandoned on the day of a recovery turn up there too.

@@ -8,6 +8,6 @@
 
 **Fix.** A kept copy's name has its version and tenure. An orphan moves to the floor after 30 s, and is adopted.
 
-**Test.** `TestAGivenUpVersionThatOnlyAKeeperHasIsAdoptedIntoLostAndFound`, in `internal/custody/keep`.
+**Test.** `TestAGivenUpVersionThatOnlyATrustedHolderHasIsAdoptedIntoLostAndFound`, in `internal/custody/keep`.
 
 **Cost.** Kept files are renamed once at format 5. Such a version has no name in `lost+found`.

@@ -8,6 +8,6 @@
 
 **Open.** Both don't fit within `--disk-mb`, and deleting first lost held files to uploads that then failed. So the files stay. The 507 names them, their boxes and the way out.
 
-**Test.** `TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved` in `internal/custody/keep` is expected to fail. `TestARefusalNamesHeldFilesOnlyIfTheyAreInTheWay` checks the message.
+**Test.** `TestAPublishThatNeedsTheRoomOfTrashFilesIsSaved` in `internal/custody/keep` is expected to fail. `TestARefusalNamesTrashFilesOnlyIfTheyAreInTheWay` checks the message.
 
 **Cost.** One optional field in a full holder's receipt.

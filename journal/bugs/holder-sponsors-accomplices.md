@@ -32,8 +32,8 @@ the place stays *vacant* for as long as several branches stand on it. So nobody 
 
 **Test.** `accomplice_test.go` in `internal/custody/repair`. Taking out lineages, the rule for introductions, seconding or the lot each fails one or more of its tests.
 `TestANameIsOfItsSponsorsLineageUntilAnotherSecondsIt` in `internal/ledger/catalog`. The simulation passed 600 seeds, and 400 more with every sponsor taken for ordinary.
-`TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutKeepers` and `TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutKeepers`, in `internal/custody/keep`, vary the thieves, and fail unless those can win without keepers.
-`TestKeepersServeAndRebuildVersionsWhoseHoldersWereAllStolen` in `lab/faults` has three thieves on real processes.
+`TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutTrustedHolders` and `TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutTrustedHolders`, in `internal/custody/keep`, vary the thieves, and fail unless those can win without keepers.
+`TestTrustedHoldersServeAndRebuildVersionsWhoseHoldersWereAllStolen` in `lab/faults` has three thieves on real processes.
 `TestALastHolderDoesNotCountWhomItsStandInHasNamed` failed before lineages were trees, and `TestAHolderDoesNotCountWhomItsFellowStandInHasNamed` before there were vacancies.
 One row of the test in `catalog` now has a vacancy at the head of the same lineage. `TestHoldersOfOneLineageThatChooseDifferentStandInsEndWithThreeCopies` shows that honest boxes still come to rest,
 and `lineage_test.go` in `internal/object` that an earlier build still reads the same lineages.

@@ -8,6 +8,6 @@
 
 **Fix.** An address counts only from a dial whose ticket no home has seen.
 
-**Test.** `TestAHomeThatPresentsATicketItselfIsNotTakenForTheHiddenBoxsAddress` in `internal/transport/mesh`.
+**Test.** `TestANATRelayThatPresentsATicketItselfIsNotTakenForTheHiddenBoxsAddress` in `internal/transport/mesh`.
 
 **Cost.** One more dial for such a connection.

@@ -8,6 +8,6 @@
 
 **Fix.** A goroutine makes every call to the disk. After 10 s the publish turns to another keeper.
 
-**Test.** `TestAnotherKeeperTakesTheFirstCopyWhenThePublishersDiskHangs`, in `internal/custody/keep`.
+**Test.** `TestAnotherTrustedHolderTakesTheFirstCopyWhenThePublishersDiskHangs`, in `internal/custody/keep`.
 
 **Cost.** One more copy of the body in memory, of 768 KiB at most.

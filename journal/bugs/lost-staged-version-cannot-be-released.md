@@ -8,7 +8,7 @@
 
 **Fix.** `fsck` names those versions. It says when only a compressed form is lost, lest a version that can be read be released for nothing.
 
-**Test.** `TestWhatFsckCallsLostCanBeReleased` in `lab/e2e/sites`, which fails without the fix.
+**Test.** `TestWhatFsckCallsLostCanBeErased` in `lab/e2e/sites`, which fails without the fix.
 
 **Cost.** For each lost file, a walk through its name's later versions. The answer has one more field.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Homes, spares and splices all go by one cost, which is highest for a metered uplink.
 
-**Test.** `TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfHome` in `internal/transport/address`.
+**Test.** `TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfNATRelay` in `internal/transport/address`.
 
 **Cost.** A splice may take a longer path.

@@ -14,8 +14,8 @@ A cookie used to name only its highest position's tenure, and a box that had not
 A box that catches up during a read, or is lent a record, looks again, and so does the box that runs a call.
 
 A loan at first named only its own version's tenure, so one of a version from before the two ledgers parted showed nothing, and the borrower served it. It now names every tenure that it spans:
-`TestALoanOfAnOldVersionTellsTheTenureOfEveryPositionThatItSpans` in `internal/ledger`, and `TestABorrowerKnowsAnotherLedgersVersionByTheTenuresThatItsLoanSpans` in `internal/auth/session`.
+`TestALoanOfAnOldVersionTellsTheHistoryIDOfEveryPositionThatItSpans` in `internal/ledger`, and `TestABorrowerKnowsAnotherLedgersVersionByTheHistorySpansThatItsLoanSpans` in `internal/auth/session`.
 
-**Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, with `TestABoxThatHasNotReachedACookiesLatestTenuresGivesNoVersionOfAnotherLedger`.
+**Test.** `lost_test.go` and `marks_test.go` in `internal/auth/session`, with `TestABoxThatHasNotReachedACookiesLatestHistorySpansGivesNoVersionOfAnotherLedger`.
 
 **Cost.** One more cookie for a client that has lost something, and up to 130 bytes of marks. Services that list give 503 to a client that has lost a name which is never published again, until it forgets its cookies.

@@ -8,6 +8,6 @@
 
 **Fix.** A reservation takes only as many held bytes as it needs. Over their share they stop growing, and give way only after an hour.
 
-**Test.** `TestHeldFilesOutlastAFileSystemThatIsFullForAMoment` and `TestHeldFilesOutlastALimitThatIsLoweredForAWhile`.
+**Test.** `TestTrashFilesOutlastAFileSystemThatIsFullForAMoment` and `TestTrashFilesOutlastALimitThatIsLoweredForAWhile`.
 
 **Cost.** For that hour a box may be over a lowered limit, or refuse publishes on a full file system.

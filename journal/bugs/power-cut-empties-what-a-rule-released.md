@@ -8,6 +8,6 @@
 
 **Fix.** It is renamed. Notes are synced within a second.
 
-**Test.** `TestWhatARuleReleasedOutlastsACutOfPowerWithItsNote`, in `internal/custody/keep`.
+**Test.** `TestWhatARuleErasedOutlastsACutOfPowerWithItsNote`, in `internal/custody/keep`.
 
 **Cost.** A shared sync for each note.

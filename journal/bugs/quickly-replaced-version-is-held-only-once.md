@@ -8,6 +8,6 @@
 
 **Fix.** A keeper asks the others about each file that it holds, half a minute later and after each sweep, and offers it if only one site has it.
 
-**Test.** `TestAVersionThatARuleReleasesBeforeItsSecondCopyIsHeldTwice` and `TestWhatARuleReleasedIsCopiedAgainWhenADiskThatHoldsItIsLost`.
+**Test.** `TestAVersionThatARuleReleasesBeforeItsSecondCopyIsHeldTwice` and `TestWhatARuleErasedIsCopiedAgainWhenADiskThatHoldsItIsLost`.
 
 **Cost.** 16 bytes to each keeper for each held file. Boxes that hold files check on each other even if all boxes are trusted.

@@ -8,6 +8,6 @@
 
 **Fix.** [The mesh replaces it in under 2 s](../nat.md), and the rule is gone.
 
-**Test.** `TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff` in `internal/transport/mesh`.
+**Test.** `TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsNATRelaysAreCutOff` in `internal/transport/mesh`.
 
 **Cost.** A timer for each call on a splice. A hidden holder that is dead costs a read 2 s, and not 1.

@@ -8,6 +8,6 @@
 
 **Fix.** The budget deletes none. An upload borrows from the room of demand copies, and held files give that back once it is a version. Only a copy of a recorded version, or a drained keeper's held file, has them make way beforehand.
 
-**Test.** `TestAnUploadThatIsRefusedDeletesNothingThatARuleReleased`.
+**Test.** `TestAnUploadThatIsRefusedDeletesNothingThatARuleErased`.
 
 **Cost.** A trusted box refuses open uploads that together need more than its room for demand, and the half of its spare room that is not held. Held files now go before demand copies do.

@@ -8,6 +8,6 @@
 
 **Fix.** A twin takes the place of a file that is moved out, and each is held in turn.
 
-**Test.** `TestEachOfAReleasedUploadsFloorFilesIsHeld`.
+**Test.** `TestEachOfAErasedUploadsFloorFilesIsHeld`.
 
 **Cost.** The room of the extra file, while it is held.

@@ -10,6 +10,6 @@
 the version before, and the position at which that was replaced, against which a cookie is tested. A deletion leaves none, and releasing the newest version records one,
 so nothing resurfaces. A table of stubs was the rival; in the record a stub needs no collection, and no second look-up. A box that is answering by loans still stops at a release.
 
-**Test.** `TestAnOldVersionIsServedInACutThoughTheNextWasReleased`, and `TestAVersionFallsBackOverWhateverWasReleasedButNeverOverADeletion`.
+**Test.** `TestAnOldVersionIsServedInACutThoughTheNextWasErased`, and `TestAVersionFallsBackOverWhateverWasErasedButNeverOverADeletion`.
 
 **Cost.** A release from the middle takes a few dozen seeks. Rules leave no stubs: they release a page of versions in any order, and at first that made a backlog of 16,000 take 66 s, where it took 6.

@@ -8,6 +8,6 @@
 
 **Open.** Copying every such file would spread what publishers have taken down. The catalogue would have to list 30 days of releases.
 
-**Test.** `TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease` is expected to fail.
+**Test.** `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` is expected to fail.
 
 **Cost.** None.

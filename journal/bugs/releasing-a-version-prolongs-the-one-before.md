@@ -8,6 +8,6 @@
 
 **Fix.** The version takes that time over (`catalog/replaced.go`), for the rule and for an expiry.
 
-**Test.** `TestReleasingAVersionNeitherProlongsNorShortensTheOneBefore` in `internal/ledger/catalog`.
+**Test.** `TestErasingAVersionNeitherProlongsNorShortensTheOneBefore` in `internal/ledger/catalog`.
 
 **Cost.** Two rows for each such version. A successor that was released before format 5 has left no time.

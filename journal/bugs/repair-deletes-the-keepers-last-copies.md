@@ -8,6 +8,6 @@
 
 **Fix.** A kept copy is deleted only after its box has stepped back, and the floor and another keeper have read theirs again. Files pass between `floor/` and `kept/` by a rename. A rebuild that fails is tried again.
 
-**Test.** `TestKeepersWithNoRoomLeftStillRebuildEveryFloorThatOrdinaryBoxesLose` and `TestTheLastTrustedCopyMakesWayOnlyIfItsBucketAllowsThat` and `TestAFloorCopyThatLeavesAFullTrustedBoxIsKeptAllTheSame`, in `internal/custody/keep`.
+**Test.** `TestTrustedHoldersWithNoRoomLeftStillRebuildEveryFloorThatOrdinaryBoxesLose` and `TestTheLastTrustedCopyMakesWayOnlyIfItsBucketAllowsThat` and `TestAFloorCopyThatLeavesAFullTrustedBoxIsKeptAllTheSame`, in `internal/custody/keep`.
 
 **Cost.** Each eviction has four other boxes read their copies. Last trusted copies may stay in the room for demand.

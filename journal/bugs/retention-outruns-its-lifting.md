@@ -10,7 +10,7 @@ In the ledger's tests a raised limit and a lifted expiry each lost 256 versions 
 **Fix.** A change of a bucket's rule or expiry is now vetted in the bucket's lane, as a deploy and a rollback were. A page takes one turn in that lane: an empty entry, a second
 look at the policy, and then all its releases at once, in that term only. The policy has the time of the last deploy, so a file that a deploy has just renewed is spared too.
 
-**Test.** `TestNothingIsReleasedOnceItsRuleIsAcknowledgedToBeLifted` in `internal/ledger` fails without the fix, in each of its three ways.
+**Test.** `TestNothingIsErasedOnceItsRuleIsAcknowledgedToBeLifted` in `internal/ledger` fails without the fix, in each of its three ways.
 
 **Cost.** One more commit for each page of up to 256 that releases anything, and for each change of a rule or an expiry. Such a change, or a deploy, may wait for one page. A leader on an earlier build still has the bug.
 

@@ -11,7 +11,7 @@ The retry, which stock clients make by themselves, got 200 at once, though nothi
 At whichever box, it then waits for a first kept copy, as a deploy does for each of its files.
 
 **Tests.** `TestARetriedCompletionIsNotAcknowledgedWhileItsRecordIsOnTooFewDisks` in `internal/frontend/s3`, and
-`TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper` beside it;
-`TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheKeepers` in `internal/frontend/web`; `first_test.go` in `internal/custody/keep`.
+`TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForATrustedHolder` beside it;
+`TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheTrustedHolders` in `internal/frontend/web`; `first_test.go` in `internal/custody/keep`.
 
 **Cost.** A repeat takes one entry, and so needs a leader. It and a deploy also take a round trip to the keepers, unless their own box has the bytes.

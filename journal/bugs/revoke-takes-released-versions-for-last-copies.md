@@ -8,7 +8,7 @@
 
 **Fix.** After the asking, a version that has left the catalogue is not counted.
 
-**Test.** `TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy` in `internal/custody/repair`, which fails without the fix. On real boxes the case is no longer refused.
+**Test.** `TestAVersionThatIsErasedWhileItsHoldersAreAskedHasNoLastCopy` in `internal/custody/repair`, which fails without the fix. On real boxes the case is no longer refused.
 
 **Cost.** None.
 

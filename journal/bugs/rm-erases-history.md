@@ -13,8 +13,8 @@ marker too. After a publisher's deletion it holds for a day. The version that sh
 `rm` and `retain` now say all this.
 A sibling under an expiry is mended too: the version before a released one expired as if it had been the last publish.
 
-**Test.** `TestReleasingABadVersionHastensNoExpiry`,
-`TestReleasingABadVersionLeavesWhatTheRuleKeeps` and
+**Test.** `TestErasingABadVersionHastensNoExpiry`,
+`TestErasingABadVersionLeavesWhatTheRuleKeeps` and
 `TestARuleKeepsADeletedNamesVersionsForADayAndThenFreesThem` in `internal/ledger`, which fail without the fix. The case
 prints "the other versions were kept".
 

@@ -8,4 +8,4 @@
 
 **Open.** 0.2.0 noted each home's silences, and its longer waits used up a read that met two lost homes in turn. That rule went, and bringing back a part of it was not tried. No new version is owed, since the holder has not been in reach for 10 s.
 
-**Test.** `TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween` in `internal/read/locate` is expected to fail.
+**Test.** `TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween` in `internal/read/locate` is expected to fail.

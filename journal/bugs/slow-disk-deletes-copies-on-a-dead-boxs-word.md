@@ -8,6 +8,6 @@
 
 **Fix.** A deletion begins within a second of the end of the last asking. After that a holder asks its witnesses whether they still have their files, and a keeper proves the deletion again.
 
-**Test.** `TestASlowDiskStopsDeletingItsCopiesSoonAfterAWitnessDies` and `TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherKeepersDie`.
+**Test.** `TestASlowDiskStopsDeletingItsCopiesSoonAfterAWitnessDies` and `TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherTrustedHoldersDie`.
 
 **Cost.** Three messages for each second of deleting.

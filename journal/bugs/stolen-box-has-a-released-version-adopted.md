@@ -8,4 +8,4 @@
 
 **Open.** No fix is possible that keeps what an honest box has. One whose catalogue alone kept a version sends the same request, to a leader with the same catalogue, and its file may be the last copy of an acknowledged publish.
 
-**Test.** `TestAStolenBoxCannotHaveAReleasedVersionAdoptedInAnUpgradedNetwork` in `internal/ledger` is expected to fail. `TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound` is the honest case.
+**Test.** `TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork` in `internal/ledger` is expected to fail. `TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound` is the honest case.

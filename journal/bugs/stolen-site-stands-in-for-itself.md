@@ -23,7 +23,7 @@ A stolen A can say all the same things, so it rests there too, with one real cop
 
 **Ended by [keepers](../keepers.md).** The version is also on two trusted boxes, which challenge its holders and take the stolen ones' places.
 
-**Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. In `TestAStolenSiteOfThreeStandsInForItselfOnlyWithoutKeepers`, in `internal/custody/keep`, one real copy is left in all six runs without keepers, and a whole floor in all six with them.
+**Test.** `TestAStolenSiteCannotHaveMoreOfItsBoxesCounted` in `internal/custody/repair` fails without the fix. In `TestAStolenSiteOfThreeStandsInForItselfOnlyWithoutTrustedHolders`, in `internal/custody/keep`, one real copy is left in all six runs without keepers, and a whole floor in all six with them.
 
 **Cost.** A dead ordinary box's copies leave its site, and come back only by demand or to even the disks out. During an upgrade an old holder and a new one may choose different stand-ins, which the lot settles.
 

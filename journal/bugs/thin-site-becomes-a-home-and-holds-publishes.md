@@ -8,6 +8,6 @@
 
 **Fix.** [That cost](metered-site-carries-other-venues-reads.md) grows with each halving of a declared uplink below 100 Mbit/s.
 
-**Test.** `TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfHome` in `internal/transport/address`.
+**Test.** `TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfNATRelay` in `internal/transport/address`.
 
 **Cost.** A splice may take a longer path.

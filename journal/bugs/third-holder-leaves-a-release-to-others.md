@@ -8,6 +8,6 @@
 
 **Fix.** Every trusted box holds every copy that it has.
 
-**Test.** `TestNoTrustedHolderLeavesWhatARuleReleasedToOthersThatItHasNotAsked`.
+**Test.** `TestNoTrustedHolderLeavesWhatARuleErasedToOthersThatItHasNotAsked`.
 
 **Cost.** Where all three holders are trusted, the same room holds two thirds as many days.

@@ -8,6 +8,6 @@
 
 **Fix.** The refusal for lack of room begins with format 5.
 
-**Test.** `TestFullKeepersRefuseNoPublishUntilAnUpgradeLetsBucketsAllowThat`, in `internal/custody/keep`.
+**Test.** `TestFullTrustedHoldersRefuseNoPublishUntilAnUpgradeLetsBucketsAllowThat`, in `internal/custody/keep`.
 
 **Cost.** Until the upgrade has finished, a publish that no keeper has room for is acknowledged, as before it.

@@ -12,7 +12,7 @@ Its file is kept in doubt, or set aside if there is a sign of a restore. A file 
 
 Such a file has no ticket from which to count its 30 days, and stayed in doubt for good. They now run from the end of the tenure that has its version's position, since any restore that lost the version came before that.
 
-**Test.** `TestAFileWithNoTenureIsNotTakenToBeOfATenureThatTheCatalogueKnows` and `TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds` in `internal/ledger`, which fail without the fix.
+**Test.** `TestAFileWithNoHistoryIsNotTakenToBeOfAHistoryThatTheCatalogueKnows` and `TestTheDoubtOfAFileWithNoTenureAndNoTicketEnds` in `internal/ledger`, which fail without the fix.
 
 **Cost.** Some uploads that fail during an upgrade are kept in doubt, where they were deleted. One with no ticket is kept until 30 days after the next election, or until a floor copy needs its room.
 

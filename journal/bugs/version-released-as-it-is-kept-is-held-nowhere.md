@@ -8,6 +8,6 @@
 
 **Fix.** A keeper remembers why the latest versions went, and holds such a copy unless a publisher released it.
 
-**Test.** `TestAVersionThatIsReleasedAsItsFirstCopyIsKeptIsHeldOnlyIfARuleDidThat`.
+**Test.** `TestAVersionThatIsErasedAsItsFirstCopyIsKeptIsHeldOnlyIfARuleDidThat`.
 
 **Cost.** About half a megabyte on a trusted box.

@@ -88,7 +88,7 @@ func TestAReadStartsAgainIfItsVersionIsReleasedHalfWay(t *testing.T) {
 	first := second.CutOff()
 	first.BreakAfterBytes = 100_000
 	publish(t, second, "b/clip", clip("new"))
-	second.Release(t.Context(), "b/clip", object.Version(old))
+	second.Erase(t.Context(), "b/clip", object.Version(old))
 
 	path := filepath.Join(t.TempDir(), "clip")
 	_, err := clientOf(serve(t, frontendOf(first)), serve(t, frontendOf(second))).Download(t.Context(), "b/clip", path, client.ReadOptions{})

@@ -79,7 +79,7 @@ func TestOddButLawfulPublishes(t *testing.T) {
 	response.Body.Close()
 	objects = append(objects, harness.Answer{Header: response.Header}.Published("odd/unsized", unsized))
 
-	// Releasing one of two versions with the same bytes leaves the other its own copies.
+	// Erasing one of two versions with the same bytes leaves the other its own copies.
 	harness.Must(t, b.Delete(fmt.Sprint("odd/one?version=", objects[1].Version)).Has(http.StatusNoContent))
 	objects = append(objects[:1], objects[2:]...)
 	readEverywhere(t, n.Boxes, objects...)

@@ -76,7 +76,7 @@ func TestABoxThatWasPausedCatchesUpBeforeItAnswers(t *testing.T) {
 	harness.Must(t, sleeper.Get(current.Name).Is(current))
 }
 
-func TestDeletingAndReleasingNeverBringAnOlderVersionBack(t *testing.T) {
+func TestDeletingAndErasingNeverBringAnOlderVersionBack(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 1)
 	here := n.Boxes[0]
@@ -106,7 +106,7 @@ func TestDeletingAndReleasingNeverBringAnOlderVersionBack(t *testing.T) {
 	harness.Must(t, here.Delete(pinned(second)).Has(http.StatusNoContent))
 	goneAfter(second)
 	harness.Must(t, there.Get(pinned(second)).Refuses(http.StatusNotFound))
-	harness.Within(t, harness.RepairedIn, "freeing the released version", func() error {
+	harness.Within(t, harness.RepairedIn, "freeing the erased version", func() error {
 		if holders := harness.Holders(n.Boxes, second); len(holders) > 0 {
 			return fmt.Errorf("it is still on %v", holders)
 		}

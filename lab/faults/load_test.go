@@ -23,7 +23,7 @@ const (
 var (
 	republished = numbered("live/plain", 6)
 	contested   = numbered("live/contested", 4) // only by conditional writes
-	fickle      = numbered("live/fickle", 6)    // deleted and released too
+	fickle      = numbered("live/fickle", 6)    // deleted and erased too
 )
 
 func numbered(folder string, count int) (names []string) {

@@ -17,7 +17,7 @@ import (
 // tidiedIn has no promise behind it. It outlasts the ticket of a publish in doubt, and a few backoffs among rivals.
 const tidiedIn = 100 * time.Second
 
-// live lists the acknowledged versions that nobody has tried to release.
+// live lists the acknowledged versions that nobody has tried to erase.
 func (tr *trial) live() []saved {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()

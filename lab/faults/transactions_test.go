@@ -56,7 +56,7 @@ func TestTransactionsAreSerialisableThroughAStorm(t *testing.T) {
 		t.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(t *testing.T) {
 			tr := begin(t, shape[0], shape[1])
 			ts := tr.startTellers()
-			if shape[1] == 1 { // so that versions are released under the calls that read them
+			if shape[1] == 1 { // so that versions are erased under the calls that read them
 				harness.Must(t, harness.Do(http.MethodPut, tr.Boxes[0].AdminURL+"/v1/retention/till", []byte(`{"keep_versions": 1}`),
 					"Authorization", "Bearer "+tr.Token).Has(http.StatusNoContent))
 			}

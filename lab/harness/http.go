@@ -127,7 +127,7 @@ func (b *Box) Put(name string, body []byte, header ...string) Answer {
 	return b.do(http.MethodPut, b.URL+"/"+name, body, b.authorised(header))
 }
 
-// Delete deletes a name, or with "?version=N" releases a version.
+// Delete deletes a name, or with "?version=N" erases a version.
 func (b *Box) Delete(name string) Answer {
 	return b.do(http.MethodDelete, b.URL+"/"+name, nil, b.authorised(nil))
 }

@@ -64,17 +64,17 @@ func (t *trial) readAdopted(name string, b *box) *Op {
 
 // keptCopies gives the trusted boxes that have each content intact under kept/.
 func (t *trial) keptCopies() map[int][]*box {
-	keepers := map[int][]*box{}
+	trustedHolders := map[int][]*box{}
 	for _, b := range t.trustedBoxes {
 		paths, _ := filepath.Glob(filepath.Join(b.DataDir, "kept", "*"))
 		for _, path := range paths {
 			data, _ := os.ReadFile(path)
 			if id := t.library.ofDigest(sha256.Sum256(data)); id > 0 {
-				keepers[id] = append(keepers[id], b)
+				trustedHolders[id] = append(trustedHolders[id], b)
 			}
 		}
 	}
-	return keepers
+	return trustedHolders
 }
 
 // isOnTrustedBox looks for a content in floor/, in kept/, and in floor/ again, since a file may be renamed between them.
@@ -116,8 +116,8 @@ func (d *disks) isInTrustedFloor(id int) (found bool, uploads map[string]bool) {
 }
 
 func (t *trial) recordKeptCopies() {
-	for id, keepers := range t.keptCopies() {
-		for _, b := range keepers {
+	for id, trustedHolders := range t.keptCopies() {
+		for _, b := range trustedHolders {
 			t.rec.write(line{Kept: &Copy{What: "kept", T: t.rec.now(), Box: b.Name, Content: id}})
 		}
 	}

@@ -21,7 +21,7 @@ func (j *judge) judgeCustody() {
 	for i, op := range j.adoptions {
 		j.judgeAdopted(op, j.adoptions[:i])
 	}
-	j.judgeKeepers()
+	j.judgeTrustedHolders()
 }
 
 // judgeUnkept forgives only what was released, or may have been destroyed by the check, before it was looked for.
@@ -75,21 +75,21 @@ func (j *judge) holdersOfAdopted(op *Op) (boxes []string) {
 	return boxes
 }
 
-// judgeKeepers relies on the load: in the end every disk has room. A floor copy on a trusted box counts.
-func (j *judge) judgeKeepers() {
+// judgeTrustedHolders relies on the load: in the end every disk has room. A floor copy on a trusted box counts.
+func (j *judge) judgeTrustedHolders() {
 	if j.end == nil || len(j.Setup.Trusted) == 0 {
 		return
 	}
-	keepers := map[int][]string{}
+	trustedHolders := map[int][]string{}
 	for _, c := range j.Kept {
-		keepers[c.Content] = append(keepers[c.Content], c.Box)
+		trustedHolders[c.Content] = append(trustedHolders[c.Content], c.Box)
 	}
 	for name, versions := range j.versions {
 		for _, v := range versions {
 			if v.content == 0 || v.doomed != never || !hasJudgedFloor(name) {
 				continue
 			}
-			boxes := slices.Concat(slices.Concat(slices.Collect(maps.Values(j.holdersAt(v.content, j.end.T1)))...), keepers[v.content])
+			boxes := slices.Concat(slices.Concat(slices.Collect(maps.Values(j.holdersAt(v.content, j.end.T1)))...), trustedHolders[v.content])
 			sites := map[string]bool{}
 			for _, box := range boxes {
 				if slices.Contains(j.Setup.Trusted, box) {

@@ -77,8 +77,8 @@ func (j *judge) judgeNoRoom(op *Op) {
 			roomy = append(roomy, box)
 		}
 	}
-	hasKeeper := len(j.Setup.Trusted) == 0 || slices.ContainsFunc(roomy, func(box string) bool { return slices.Contains(j.Setup.Trusted, box) })
-	if j.holds("room", !j.isFloor(roomy) || !hasKeeper) {
+	hasTrustedHolder := len(j.Setup.Trusted) == 0 || slices.ContainsFunc(roomy, func(box string) bool { return slices.Contains(j.Setup.Trusted, box) })
+	if j.holds("room", !j.isFloor(roomy) || !hasTrustedHolder) {
 		return
 	}
 	slices.Sort(roomy)

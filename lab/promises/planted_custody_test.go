@@ -24,11 +24,11 @@ func adoptsFrom(at float64, status int, holders []string, answers ...Op) func(*p
 var orphan = Op{Status: 200, Got: 30, Upload: "30"}
 
 // keeps makes the first box of each site trusted. A version's floor has one of them, and these boxes have kept copies.
-func keeps(keepers ...string) func(*planter) {
+func keeps(trustedHolders ...string) func(*planter) {
 	return func(p *planter) {
 		p.Setup.Trusted = usual
 		p.put(300, "main/y", 30, "a0", "b1", "c1")
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			p.Kept = append(p.Kept, &Copy{What: "kept", Box: box, Content: 30})
 		}
 	}

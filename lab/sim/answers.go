@@ -66,7 +66,7 @@ func (s *sim) checkExact(got reading) {
 	case got.notNow():
 	case got.refusal != nil && got.version() == 0:
 		if asked := s.history.versions[got.Version]; asked != nil && !asked.releaseAsked {
-			s.broken(exact, "%s says that there is no version %d, which was never released", where, got.Version)
+			s.broken(exact, "%s says that there is no version %d, which was never erased", where, got.Version)
 		}
 	case v == nil || v.Name != got.Name || v.Deleted != (got.refusal != nil) || got.Version != 0 && got.Version != v.Version:
 		s.broken(exact, "%s answered a read of %s with version %d, which is not one of its", where, got.Name, got.version())

@@ -86,15 +86,15 @@ func emptyDisk() *storetest.Disk { return storetest.New(2 * roomyBytes) }
 // A run is a box's life from one start until it is killed.
 type run struct {
 	*box
-	net       *peertest.Box
-	budget    *store.Budget
-	floor     *store.Floor
-	ledger    *ledger.Ledger
-	delivery  *delivery.Delivery
-	repairer  *repair.Repairer
-	keeper    *keep.Keeper
-	publisher api.Publisher
-	parts     sync.WaitGroup
+	net           *peertest.Box
+	budget        *store.Budget
+	floor         *store.Floor
+	ledger        *ledger.Ledger
+	delivery      *delivery.Delivery
+	repairer      *repair.Repairer
+	trustedHolder *keep.TrustedHolder
+	publisher     api.Publisher
+	parts         sync.WaitGroup
 
 	// reached is its position over time, as seen at each tick.
 	reached []progress
@@ -182,7 +182,7 @@ func (s *sim) wire(r *run, add core.AddPart) (err error) {
 	r.floor = copies.Floor
 	s.locked(r.noteNewCatalogue)
 	r.delivery = copies.Delivery
-	r.keeper = copies.Keeper
+	r.trustedHolder = copies.TrustedHolder
 	r.publisher = copies.Publisher
 	r.repairer = copies.Repairer
 	return nil

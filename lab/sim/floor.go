@@ -105,11 +105,11 @@ func (s *sim) noteChange(r *run, c ledger.Change) {
 		return // what a dead process goes on to do in memory never happened
 	}
 	v := s.note(r, c.Record)
-	if c.Released {
+	if c.Erased {
 		v.released = true
 		r.sawReleased = append(r.sawReleased, v)
 		if !v.releaseAsked {
-			s.broken(saved, "%s released version %d, which nobody asked for", r.Box, v.Version)
+			s.broken(saved, "%s erased version %d, which nobody asked for", r.Box, v.Version)
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (s *sim) checkAdoption(r *run, v *version) {
 	var since object.Version
 	place, isOwnName := strings.CutPrefix(string(v.Name), fmt.Sprintf("%s/%s@", object.LostFound, v.name))
 	_, err := fmt.Sscanf(place, "%d-", &since)
-	elected, _ := r.ledger.Tenure(v.Version)
+	elected, _ := r.ledger.HistoryID(v.Version)
 	if v.became != 0 || v.refused || !isOwnName || err != nil || elected <= since {
 		s.broken(exact, "version %d is %s: its upload was for %s, and became version %d, and the last election was at %d", v.Version, v.Name, v.name, v.became, elected)
 	}
@@ -222,7 +222,7 @@ func (s *sim) checkRemoval(r *run, path string, remove func() error) error {
 	_, listed := r.ledger.Lookup(v.Version)
 	switch {
 	case v.released || v.releaseAsked && !listed:
-		s.counts["floor files removed: released"]++
+		s.counts["floor files removed: erased"]++
 	case !intact:
 		s.counts["floor files removed: rotten"]++
 	default:

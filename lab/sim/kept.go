@@ -28,13 +28,13 @@ func (v *version) isKeptBy(b *box) bool {
 
 func (s *sim) hasOrdinaryBoxes() bool { return len(s.trusted()) < len(s.boxes) }
 
-// mayKeep reports whether a file outside the floor is one that a keeper should have: a good copy of a live version, or a held one.
+// mayKeep reports whether a file outside the floor is one that a trusted holder should have: a good copy of a live version, or a held one.
 func (s *sim) mayKeep(b *box, path string) bool {
 	isOfLive := slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, keptPath(v)) && v.isKeptBy(b) })
 	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || strings.HasPrefix(path, "released/") && s.mayHold(b, path))
 }
 
-// mayHold reports whether a box missed the end of a held file's upload. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
+// mayHold reports whether a box missed the end of a trash file's upload. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
 func (s *sim) mayHold(b *box, path string) bool {
 	isOf := func(upload object.UploadID) bool { return strings.Contains(path, fmt.Sprintf("%x", upload)) }
 	for _, v := range s.history.order {
@@ -66,12 +66,12 @@ func (r *run) noteOpenUploads() {
 		if !isInFloor {
 			return false
 		}
-		_, outcome := r.ledger.Outcome(upload, ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure})
+		_, outcome := r.ledger.Outcome(upload, ledger.Ticket{Since: label.Since, Until: label.Until, HistoryID: label.HistoryID})
 		return outcome == ledger.Pending || outcome == ledger.Committed
 	})
 }
 
-// keptComplaint looks for a version that roomy keepers have left with too few copies, or that has a kept copy too many.
+// keptComplaint looks for a version that roomy trusted holders have left with too few copies, or that has a kept copy too many.
 func (s *sim) keptComplaint() string {
 	roomy := map[roster.Site]bool{}
 	for _, b := range s.boxes {
@@ -81,24 +81,24 @@ func (s *sim) keptComplaint() string {
 	}
 	for _, v := range s.live() {
 		sites := map[roster.Site]bool{}
-		var keepers []*box
+		var trustedHolders []*box
 		for _, b := range s.boxes {
 			if v.isKeptBy(b) {
-				keepers = append(keepers, b)
+				trustedHolders = append(trustedHolders, b)
 			}
 			if b.Trusted && (v.isKeptBy(b) || v.intactOn(b.disk)) {
 				sites[b.Site] = true
 			}
 		}
 		isShort := len(v.content) > 0 && len(sites) < min(2, len(roomy))
-		if isShort || len(keepers) > 0 && len(sites) > 2 {
-			return fmt.Sprintf("version %d is on trusted boxes in %d sites, and kept by %v", v.Version, len(sites), namesOf(keepers))
+		if isShort || len(trustedHolders) > 0 && len(sites) > 2 {
+			return fmt.Sprintf("version %d is on trusted boxes in %d sites, and kept by %v", v.Version, len(sites), namesOf(trustedHolders))
 		}
 	}
 	return ""
 }
 
-// notePadding is what a box's notes of held files are charged beyond their bytes, since each takes a block.
+// notePadding is what a box's notes of trash files are charged beyond their bytes, since each takes a block.
 func notePadding(b *box) (bytes int64) {
 	for path, note := range b.disk.Files("released/") {
 		if strings.HasSuffix(path, ".txt") {

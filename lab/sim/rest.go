@@ -99,7 +99,7 @@ func (s *sim) floorComplaint(enough func([]*box) bool) string {
 	return ""
 }
 
-// diskComplaint looks for leaks: staged bytes, copies of what never committed or was released, idle demand copies, and reservations.
+// diskComplaint looks for leaks: staged bytes, copies of what never committed or was erased, idle demand copies, and reservations.
 func (s *sim) diskComplaint() string {
 	for _, b := range s.boxes {
 		for _, path := range b.disk.Paths() {
@@ -129,7 +129,7 @@ func (s *sim) catalogueComplaint() string {
 	for _, b := range s.boxes {
 		for _, v := range s.history.order {
 			if rec, ok := b.run.ledger.Lookup(v.Version); ok == v.released || ok && (rec.Name != v.Name || rec.Upload != v.Upload) {
-				return fmt.Sprintf("%s has %+v as version %d, which was %s (released: %v)", b.Box, rec, v.Version, v.Name, v.released)
+				return fmt.Sprintf("%s has %+v as version %d, which was %s (erased: %v)", b.Box, rec, v.Version, v.Name, v.released)
 			}
 		}
 	}

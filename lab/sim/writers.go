@@ -110,7 +110,7 @@ func (s *sim) delete(r *run, name object.Name) {
 func (s *sim) release(r *run, rec object.Record) {
 	s.locked(func() { s.history.versions[rec.Version].releaseAsked = true })
 	become(r.process)
-	deletion, err := r.publisher.Release(r.net.Context(), rec.Name, rec.Version)
+	deletion, err := r.publisher.Erase(r.net.Context(), rec.Name, rec.Version)
 	become(outside)
 	s.locked(func() {
 		s.tell("%s: release %d: deletion %d, %v", r.Box, rec.Version, deletion.Version, err)

@@ -146,8 +146,8 @@ func (b *Box) Delete(_ context.Context, name object.Name, c object.Condition) (o
 	return b.commit(object.Record{Name: name, Deleted: true}, c, nil)
 }
 
-// Release implements api.Publisher.
-func (b *Box) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+// Erase implements api.Publisher.
+func (b *Box) Erase(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
 	newest, _ := b.Newest(name)
 	b.mu.Lock()
 	b.records = slices.DeleteFunc(b.records, func(r object.Record) bool { return r.Name == name && r.Version == v })

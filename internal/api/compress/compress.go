@@ -206,7 +206,7 @@ func (p *publisher) discard(ctx context.Context, name object.Name, e object.Enco
 	var releases sync.WaitGroup
 	for _, v := range []object.Version{e.Brotli, e.Gzip} {
 		if v != 0 {
-			releases.Go(func() { _, _ = p.Release(caller.Itself(context.WithoutCancel(ctx)), name, v) })
+			releases.Go(func() { _, _ = p.Erase(caller.Itself(context.WithoutCancel(ctx)), name, v) })
 		}
 	}
 	releases.Wait()

@@ -66,7 +66,7 @@ func (c *counter) Publish(_ context.Context, u api.Upload) (object.Record, error
 	return object.Record{Version: object.Version(c.staged.Add(1))}, nil
 }
 
-func (c *counter) Release(context.Context, object.Name, object.Version) (object.Record, error) {
+func (c *counter) Erase(context.Context, object.Name, object.Version) (object.Record, error) {
 	c.staged.Add(-1)
 	return object.Record{}, nil
 }

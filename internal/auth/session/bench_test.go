@@ -39,7 +39,7 @@ type steady struct{ ledger }
 
 func (steady) Position() object.Version { return 3e6 }
 
-func (steady) Tenure(object.Version) (object.Version, uint64) { return 1, 0x1234_5678_9abc_def1 }
+func (steady) HistoryID(object.Version) (object.Version, uint64) { return 1, 0x1234_5678_9abc_def1 }
 
 func BenchmarkAReadOfWhatTheClientHasSeen(b *testing.B) { benchmarkRead(b, 0) }
 

@@ -7,13 +7,13 @@ import (
 )
 
 // The lent version, 450, is from before the two ledgers parted.
-func TestABorrowerKnowsAnotherLedgersVersionByTheTenuresThatItsLoanSpans(t *testing.T) {
+func TestABorrowerKnowsAnotherLedgersVersionByTheHistorySpansThatItsLoanSpans(t *testing.T) {
 	behind := ledger{position: 400, elections: []object.Version{100}}
 	lender := ledger{position: 900, elections: []object.Version{100, 500}}
-	var lent []object.Tenure
+	var lent []object.HistorySpan
 	for _, through := range []object.Version{499, 900} {
-		from, id := lender.Tenure(through)
-		lent = append(lent, object.Tenure{ID: id, From: from, Through: through})
+		from, id := lender.HistoryID(through)
+		lent = append(lent, object.HistorySpan{ID: id, From: from, Through: through})
 	}
 	for _, elections := range [][]object.Version{{100}, {100, 550}} {
 		for kind, c := range everyKindOfJar() {

@@ -30,10 +30,10 @@ type History interface {
 	// Recovered reports whether any position was ever given up, and GivenUp whether one was.
 	Recovered() bool
 	GivenUp(object.Version) bool
-	// Tenure gives the first position and the id of the tenure that has a position. The id is zero if that is not known.
-	Tenure(object.Version) (from object.Version, id uint64)
-	// Lent has the tenures of the versions that the box has been lent, ahead of its position.
-	Lent() []object.Tenure
+	// HistorySpan gives the first position and the id of the history span that has a position. The id is zero if that is not known.
+	HistoryID(object.Version) (from object.Version, id uint64)
+	// Lent has the history spans of the versions that the box has been lent, ahead of its position.
+	Lent() []object.HistorySpan
 	// Opening is the first position of another's epoch.
 	Opening(object.Version) object.Version
 	Bucket(name string) object.Bucket

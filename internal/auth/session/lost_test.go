@@ -22,14 +22,14 @@ func (r recovered) Bucket(string) object.Bucket { return object.Bucket{Release: 
 
 func (recovered) Position() object.Version { return 3 * newEpoch }
 
-func (r recovered) Tenure(v object.Version) (from object.Version, id uint64) {
+func (r recovered) HistoryID(v object.Version) (from object.Version, id uint64) {
 	if r.GivenUp(v) {
 		return 0, 0
 	}
 	return r.Opening(v), hash(fmt.Sprint(r.Opening(v)))
 }
 
-func (recovered) Lent() []object.Tenure { return nil }
+func (recovered) Lent() []object.HistorySpan { return nil }
 
 func (recovered) Opening(v object.Version) object.Version {
 	if v < newEpoch {

@@ -7,25 +7,25 @@ import (
 )
 
 // Two ledgers may give the same numbers to different versions, as after two forced recoveries that knew nothing of each other.
-// Two that have the same tenure at a position are the same up to there. So a note names the tenure of its version, and the whole has
-// a mark for each tenure of which it has a position. To a box that has another tenure there, those positions are as good as given up.
+// Two that have the same history span at a position are the same up to there. So a note names the history span of its version, and the whole has
+// a mark for each history span of which it has a position. To a box that has another history span there, those positions are as good as given up.
 
 // maxMarks are kept, the latest. A box can check the older positions only once it has reached one of those, and until then it refuses.
 const maxMarks = 4
 
-// A mark says that in the ledger that a client saw, one tenure lasted from a position through another, at least.
+// A mark says that in the ledger that a client saw, one history span lasted from a position through another, at least.
 type mark struct {
-	object.Tenure
+	object.HistorySpan
 	// isShort is set if an earlier build has left only the head of the id.
 	isShort bool
 }
 
-// differsFrom reports whether a mark is known not to be of the tenure that has an id. Zero is an unknown one's.
+// differsFrom reports whether a mark is known not to be of the history span that has an id. Zero is an unknown one's.
 func (m mark) differsFrom(id uint64) bool {
 	return id != 0 && m.ID != id && !(m.isShort && m.ID>>tailBits == id>>tailBits)
 }
 
-// addMark keeps one mark for each tenure.
+// addMark keeps one mark for each history span.
 func (v *Versions) addMark(m mark) {
 	i := slices.IndexFunc(v.marks, func(known mark) bool { return !m.differsFrom(known.ID) })
 	switch {
@@ -38,8 +38,8 @@ func (v *Versions) addMark(m mark) {
 	}
 }
 
-// tenureAt is zero unless a mark has the position.
-func (v *Versions) tenureAt(position object.Version) uint64 {
+// historyAt is zero unless a mark has the position.
+func (v *Versions) historyAt(position object.Version) uint64 {
 	for _, m := range v.marks {
 		if m.From <= position && position <= m.Through && !m.isShort {
 			return m.ID
@@ -56,21 +56,21 @@ func (n Network) MarkOwn(shown *Versions) {
 	loans := n.History.Lent() // before the position is read, since a loan is dropped once that has reached it
 	reached := n.History.Position()
 	for _, position := range shown.positions() {
-		var own object.Tenure
-		if i := slices.IndexFunc(loans, func(t object.Tenure) bool { return t.From <= position && position <= t.Through }); i >= 0 {
+		var own object.HistorySpan
+		if i := slices.IndexFunc(loans, func(t object.HistorySpan) bool { return t.From <= position && position <= t.Through }); i >= 0 {
 			own = loans[i]
 		} else if position <= reached {
-			own.From, own.ID = n.History.Tenure(position)
+			own.From, own.ID = n.History.HistoryID(position)
 		}
 		own.Through = position
-		if position != 0 && shown.tenureAt(position) == 0 {
-			shown.addMark(mark{Tenure: own})
+		if position != 0 && shown.historyAt(position) == 0 {
+			shown.addMark(mark{HistorySpan: own})
 		}
 	}
 }
 
 // partsAt reports whether a mark is another ledger's, and gives the first position at which the two may differ.
-// A box can't tell until it has got as far as the mark's tenure, or been lent a version from then.
+// A box can't tell until it has got as far as the mark's history span, or been lent a version from then.
 func (j *Jar) partsAt(m mark) (since object.Version, isRivals bool) {
 	history := j.network.History
 	if history == nil {
@@ -78,10 +78,10 @@ func (j *Jar) partsAt(m mark) (since object.Version, isRivals bool) {
 	}
 	position := history.Position()
 	differsAt := func(at object.Version) bool {
-		_, id := history.Tenure(at)
+		_, id := history.HistoryID(at)
 		return m.From <= position && m.differsFrom(id)
 	}
-	overlaps := func(lent object.Tenure) bool {
+	overlaps := func(lent object.HistorySpan) bool {
 		return lent.From <= m.Through && m.From <= lent.Through && m.differsFrom(lent.ID)
 	}
 	j.isAhead = j.isAhead || m.Through > position

@@ -14,8 +14,8 @@ import (
 // A rival is another recovery from the same backup, which began the same epoch.
 type rival struct{ recovered }
 
-func (r rival) Tenure(v object.Version) (from object.Version, id uint64) {
-	from, id = r.recovered.Tenure(v)
+func (r rival) HistoryID(v object.Version) (from object.Version, id uint64) {
+	from, id = r.recovered.HistoryID(v)
 	if v >= newEpoch {
 		id = hash("rival")
 	}
@@ -34,13 +34,13 @@ func (ledger) Recovered() bool { return false }
 
 func (ledger) GivenUp(object.Version) bool { return false }
 
-func (ledger) Lent() []object.Tenure { return nil }
+func (ledger) Lent() []object.HistorySpan { return nil }
 
 func (ledger) Opening(object.Version) object.Version { return 1 }
 
 func (ledger) Bucket(string) object.Bucket { return object.Bucket{} }
 
-func (l ledger) Tenure(v object.Version) (from object.Version, id uint64) {
+func (l ledger) HistoryID(v object.Version) (from object.Version, id uint64) {
 	from = 1
 	for _, election := range l.elections {
 		if election <= min(v, l.position) {
@@ -118,14 +118,14 @@ func TestElectionsAndBoxesThatAreBehindAreNotTakenForAnotherLedger(t *testing.T)
 	}
 }
 
-// A twin is a rival whose tenure has the id that it is given.
+// A twin is a rival whose history span has the id that it is given.
 type twin struct {
 	recovered
 	id uint64
 }
 
-func (w twin) Tenure(v object.Version) (from object.Version, id uint64) {
-	from, id = w.recovered.Tenure(v)
+func (w twin) HistoryID(v object.Version) (from object.Version, id uint64) {
+	from, id = w.recovered.HistoryID(v)
 	if v >= newEpoch {
 		id = w.id
 	}
@@ -134,7 +134,7 @@ func (w twin) Tenure(v object.Version) (from object.Version, id uint64) {
 
 func TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart(t *testing.T) {
 	const saw = newEpoch + 7
-	_, id := recovered(0).Tenure(saw)
+	_, id := recovered(0).HistoryID(saw)
 	for bit := range 64 {
 		for kind, c := range everyKindOfJar() {
 			c.history = recovered(0)
@@ -149,7 +149,7 @@ func TestTwoLedgersWhoseIdsDifferInOneBitAreToldApart(t *testing.T) {
 
 func TestTwoLedgersAreToldApartByANoteWhoseWholeHasBeenOverwritten(t *testing.T) {
 	const saw = newEpoch + 7
-	_, id := recovered(0).Tenure(saw)
+	_, id := recovered(0).HistoryID(saw)
 	for bit := range 64 {
 		c := &client{history: recovered(0)}
 		first := c.ask("app/map", saw)
@@ -169,10 +169,10 @@ func TestTwoLedgersAreToldApartByANoteWhoseWholeHasBeenOverwritten(t *testing.T)
 // A borrower is a box that has been lent versions ahead of its ledger.
 type borrower struct {
 	ledger
-	lent []object.Tenure
+	lent []object.HistorySpan
 }
 
-func (b borrower) Lent() []object.Tenure { return b.lent }
+func (b borrower) Lent() []object.HistorySpan { return b.lent }
 
 // The two ledgers part at 500, beyond the borrower. The lender's has had an election since, or has not.
 func TestALentVersionIsMarkedAsOfItsLendersLedger(t *testing.T) {
@@ -180,9 +180,9 @@ func TestALentVersionIsMarkedAsOfItsLendersLedger(t *testing.T) {
 	putBack := ledger{position: 900, elections: []object.Version{100, 500}}
 	for _, elections := range [][]object.Version{{100}, {100, 550}} {
 		lender := ledger{position: 900, elections: elections}
-		from, id := lender.Tenure(600)
+		from, id := lender.HistoryID(600)
 		for kind, c := range everyKindOfJar() {
-			c.history = borrower{ledger: behind, lent: []object.Tenure{{ID: id, From: from, Through: 700}}}
+			c.history = borrower{ledger: behind, lent: []object.HistorySpan{{ID: id, From: from, Through: 700}}}
 			c.ask("app/map", 600)()
 			c.ask("app/own", 300)()
 			for _, same := range []History{c.history, behind, lender} {
@@ -221,7 +221,7 @@ func TestMarksAreReadAsTheyWereWrittenAndRaiseNoPosition(t *testing.T) {
 		var highest object.Version
 		for range 1 + random.IntN(maxMarks) {
 			through := 1 + object.Version(random.Uint64()>>(1+random.IntN(63)))
-			m := mark{Tenure: object.Tenure{ID: random.Uint64(), From: 1 + through/2, Through: through}}
+			m := mark{HistorySpan: object.HistorySpan{ID: random.Uint64(), From: 1 + through/2, Through: through}}
 			if random.IntN(3) == 0 {
 				m.isShort = true
 				m.ID = m.ID >> tailBits << tailBits
@@ -237,8 +237,8 @@ func TestMarksAreReadAsTheyWereWrittenAndRaiseNoPosition(t *testing.T) {
 	}
 }
 
-// The ledgers part at 500. The client has seen 600, and then something of each later tenure.
-func TestABoxThatHasNotReachedACookiesLatestTenuresGivesNoVersionOfAnotherLedger(t *testing.T) {
+// The ledgers part at 500. The client has seen 600, and then something of each later history span.
+func TestABoxThatHasNotReachedACookiesLatestHistorySpansGivesNoVersionOfAnotherLedger(t *testing.T) {
 	for later := range object.Version(2 * maxMarks) {
 		for kind, c := range everyKindOfJar() {
 			first := ledger{position: 900, elections: []object.Version{100, 500}}
@@ -292,10 +292,10 @@ type growing struct{ History }
 
 func TestABoxThatCatchesUpOrBorrowsDuringAReadFindsOutAnotherLedgersCookie(t *testing.T) {
 	behind := ledger{position: 400, elections: []object.Version{100}}
-	_, id := behind.Tenure(400)
+	_, id := behind.HistoryID(400)
 	for way, then := range map[string]History{
 		"catches up": ledger{position: 700, elections: behind.elections},
-		"borrows":    borrower{ledger: behind, lent: []object.Tenure{{ID: id, From: 100, Through: 700}}},
+		"borrows":    borrower{ledger: behind, lent: []object.HistorySpan{{ID: id, From: 100, Through: 700}}},
 	} {
 		c := &client{history: ledger{position: 900, elections: []object.Version{100, 500}}}
 		c.ask("app/map", 600)()

@@ -7,18 +7,18 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A note's name is the network's prefix, its case digits, a key and a version. Its value is the id of that version's tenure, and a nonce.
+// A note's name is the network's prefix, its case digits, a key and a version. Its value is the id of that version's history span, and a nonce.
 // A seal has sealSign and a group's id in place of the key, and the group's highest version.
 const (
 	notePrefix = "tw"
 	// noteMarkDigits of the network's mark follow that. A browser may have 180 notes, and nginx takes 8 KB of them.
 	noteMarkDigits = 4
 	// caseDigits say which of the letters after them are capitals, since curl takes names that differ only in that for one.
-	caseDigits   = 3
-	caseBits     = 5
-	noteHead     = len(notePrefix) + noteMarkDigits + caseDigits
-	tenureDigits = maxWidth
-	nonceDigits  = 3
+	caseDigits      = 3
+	caseBits        = 5
+	noteHead        = len(notePrefix) + noteMarkDigits + caseDigits
+	historyIDDigits = maxWidth
+	nonceDigits     = 3
 
 	sealSign = "+"
 	idDigits = 6
@@ -67,7 +67,7 @@ func parseNote(name, value string) (n note, ok bool) {
 	if len(name) > noteHead && name[noteHead] == sealSign[0] {
 		keyEnd = noteHead + len(confirmedKey)
 	}
-	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(value) != tenureDigits+nonceDigits || !isNoteName(name) {
+	if len(name) <= keyEnd || len(name) > keyEnd+maxWidth || len(value) != historyIDDigits+nonceDigits || !isNoteName(name) {
 		return n, false
 	}
 	return note{name: name, value: value, key: name[noteHead:keyEnd], version: number(name[keyEnd:])}, true
@@ -111,7 +111,7 @@ func (j *Jar) read(n *note, v *Versions) {
 	default:
 		v.raise(key([]byte(n.key)), n.version)
 	}
-	v.addMark(mark{Tenure: object.Tenure{ID: uint64(number(n.value[:tenureDigits])), From: n.version, Through: n.version}})
+	v.addMark(mark{HistorySpan: object.HistorySpan{ID: uint64(number(n.value[:historyIDDigits])), From: n.version, Through: n.version}})
 }
 
 // idOf stands for a hash in the whole.
@@ -130,11 +130,11 @@ func sealOf(group []note) (seal note) {
 
 // setNote gives the header for a key and a version. A browser that is short of room drops notes before the site's own cookies.
 func (j *Jar) setNote(n note) string {
-	var room [noteHead + len(confirmedKey) + maxWidth + 1 + tenureDigits + nonceDigits]byte
+	var room [noteHead + len(confirmedKey) + maxWidth + 1 + historyIDDigits + nonceDigits]byte
 	text := spell(append(room[:noteHead], n.key...), uint64(n.version), widthOf(n.version))
 	cases := casesOf(string(text[noteHead:]))
 	copy(text[noteHead-caseDigits:], cases[:])
 	copy(text, j.network.notePrefix)
-	text = spell(spell(append(text, '='), j.Seen.tenureAt(n.version), tenureDigits), rand.Uint64(), nonceDigits)
+	text = spell(spell(append(text, '='), j.Seen.historyAt(n.version), historyIDDigits), rand.Uint64(), nonceDigits)
 	return string(text) + j.attributes() + "; Priority=Low"
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // As text, a Versions is fields of fixed width: the width of its numbers, whether it has cells, those, and then pairs of a key and a version.
-// A mark is a run of pairs whose keys no name has. The first two have its positions, and the head of the tenure's id in their keys.
+// A mark is a run of pairs whose keys no name has. The first two have its positions, and the head of the history span's id in their keys.
 // The others have its tail, in their keys and their numbers. An earlier build takes every number for a position, so those stay below the mark's own.
 const (
 	// maxBytes keeps the whole, which goes with every request, within one packet.

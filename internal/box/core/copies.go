@@ -42,14 +42,14 @@ type Config struct {
 
 // Copies are the parts that read, place and keep objects' bytes.
 type Copies struct {
-	Floor     *store.Floor
-	Delivery  *delivery.Delivery
-	Keeper    *keep.Keeper
-	Publisher api.Publisher
-	Linker    publish.Linker
-	Census    *census.Census
-	Repairer  *repair.Repairer
-	Drainer   *drain.Drainer
+	Floor         *store.Floor
+	Delivery      *delivery.Delivery
+	TrustedHolder *keep.TrustedHolder
+	Publisher     api.Publisher
+	Linker        publish.Linker
+	Census        *census.Census
+	Repairer      *repair.Repairer
+	Drainer       *drain.Drainer
 }
 
 // Assemble opens the disk, and wires the read path and custody to it.
@@ -66,7 +66,7 @@ func Assemble(cfg Config, add AddPart) (*Copies, error) {
 	c.wireDelivery(cfg, shelf)
 	c.wireCustody(cfg, shelf)
 	add("delivery", c.Delivery.Run)
-	add("keeper", c.Keeper.Run)
+	add("keeper", c.TrustedHolder.Run)
 	add("repair", c.Repairer.Run)
 	add("drain", c.Drainer.Run)
 	return c, nil
@@ -91,8 +91,8 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 		case change.Successor.Version != 0:
 			engine.Published(change.Successor, change.Previous)
 		case change.Record.Version == 0: // the change is to no object
-		case change.Released:
-			engine.Released(change.Record)
+		case change.Erased:
+			engine.Erased(change.Record)
 		case !change.Record.Staged:
 			engine.Published(change.Record, change.Previous)
 		}
@@ -103,7 +103,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 	engine := c.Delivery.Engine
 	publish.Receive(cfg.Net, c.Floor, cfg.Ledger).PassOnTo(engine.Orders)
 	c.Census = census.New(census.Config{Net: cfg.Net, Ledger: cfg.Ledger, Floor: c.Floor})
-	c.Keeper = keep.New(keep.Config{
+	c.TrustedHolder = keep.New(keep.Config{
 		Net:         cfg.Net,
 		Ledger:      cfg.Ledger,
 		Floor:       c.Floor,
@@ -114,8 +114,8 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
 		Log:         cfg.Log,
 	})
-	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.Keeper.Distrusts})
-	c.Publisher = c.Keeper.Publisher(publisher)
+	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.TrustedHolder.Distrusts})
+	c.Publisher = c.TrustedHolder.Publisher(publisher)
 	c.Linker = publisher.Linker(cfg.Ledger)
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
@@ -129,9 +129,9 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 			}
 			engine.Demote(rec, chunk)
 		},
-		Keepers:      c.Keeper,
-		DemandCopies: c.Delivery,
-		Log:          cfg.Log,
+		TrustedHolders: c.TrustedHolder,
+		DemandCopies:   c.Delivery,
+		Log:            cfg.Log,
 	})
 	c.Delivery.Attach(c.Repairer)
 	c.Drainer = drain.New(drain.Config{
@@ -139,7 +139,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Ledger:        cfg.Ledger,
 		Floor:         c.Floor,
 		Repairer:      c.Repairer,
-		Keeper:        c.Keeper,
+		TrustedHolder: c.TrustedHolder,
 		Budget:        cfg.Budget,
 		RosterChanged: RosterChanges(cfg.Ledger),
 	})

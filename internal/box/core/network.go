@@ -48,7 +48,7 @@ func Connect(cfg NetworkConfig, add AddPart) (_ *Network, err error) {
 	m.Date = n.date
 	m.Position = func() object.Version { return n.Ledger.Position() }
 	m.Met = func(box roster.Box) { n.Ledger.Met(box) }
-	m.Guest = enroller.Receive
+	m.Unenrolled = enroller.Receive
 	n.Mesh = mesh.New(m)
 	moves = moved.New(n.Mesh, addr, members)
 

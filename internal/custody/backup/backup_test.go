@@ -139,7 +139,7 @@ func restored(t *testing.T, store Store) *catalog.Catalog {
 	return c
 }
 
-func TestAVersionThatIsReleasedBeforeItIsCopiedGivesWayToItsSuccessor(t *testing.T) {
+func TestAVersionThatIsErasedBeforeItIsCopiedGivesWayToItsSuccessor(t *testing.T) {
 	for name, forgets := range map[string]bool{"by the log": false, "by a new catalogue": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -151,7 +151,7 @@ func TestAVersionThatIsReleasedBeforeItIsCopiedGivesWayToItsSuccessor(t *testing
 				if r, _ := n.catalogue.Lookup(v); r.Name == "maps/live" && races < 10 {
 					races++
 					newest = n.publish(r.Name, fmt.Sprint(races))
-					n.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: r.Name, Version: v}}, nil)
+					n.do(catalog.Command{Op: catalog.OpErase, Record: object.Record{Name: r.Name, Version: v}}, nil)
 				}
 				return nil
 			}

@@ -71,7 +71,7 @@ func (t *taking) dropCatalogue() {
 	}
 }
 
-// catchUp takes entries until the catalogue has the release of each file that was found gone, or there are no more.
+// catchUp takes entries until the catalogue has the erasure of each file that was found gone, or there are no more.
 // It lists the new files, and those of the failures that are still in the catalogue.
 func (t *taking) catchUp(ctx context.Context, failures []Failure) ([]File, error) {
 	before := t.catalogue.Position()
@@ -108,7 +108,7 @@ func (t *taking) takeEntries(ctx context.Context) (tookAny bool, _ error) {
 	private := ""
 	run, err := archive.Apply(t.catalogue, encoded, func(c catalog.Change) {
 		private = cmp.Or(private, privateBucketOf(t.catalogue, c.Record))
-		if c.Released {
+		if c.Erased {
 			t.churning[c.Record.Name] = true
 		}
 	})

@@ -23,7 +23,7 @@ func (n *network) setPrivate(bucket string, isPrivate bool) {
 }
 
 func (n *network) release(name object.Name, v object.Version) {
-	n.do(catalog.Command{Op: catalog.OpRelease, Record: object.Record{Name: name, Version: v}}, nil)
+	n.do(catalog.Command{Op: catalog.OpErase, Record: object.Record{Name: name, Version: v}}, nil)
 }
 
 // meanwhile has something happen once a backup has its catalogue, and then makes the backup catch up.

@@ -40,10 +40,10 @@ func (s Snapshot) continues(c *catalog.Catalog, other Snapshot) bool {
 	if c.GivenUp(other.Position) {
 		return false
 	}
-	if other.Tenure == 0 { // the dates are all that there is to go by
+	if other.HistoryID == 0 { // the dates are all that there is to go by
 		return other.BeganUnix <= s.BeganUnix
 	}
-	return c.PlaceOf(other.Position).Tenure == other.Tenure
+	return c.PlaceOf(other.Position).HistoryID == other.HistoryID
 }
 
 // standingSnapshots reads all of a store's, but for those that a restore in c's own history has chosen among.
@@ -75,7 +75,7 @@ func standingSnapshots(ctx context.Context, store Store, c *catalog.Catalog) (st
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			standing = append(standing, Snapshot{Name: name, Position: positionIn(name), Tenure: s.Tenure, BeganUnix: s.BeganUnix})
+			standing = append(standing, Snapshot{Name: name, Position: positionIn(name), HistoryID: s.HistoryID, BeganUnix: s.BeganUnix})
 			return nil
 		})
 	}

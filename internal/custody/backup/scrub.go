@@ -19,7 +19,7 @@ import (
 const scrubbedAtOnce = 4
 
 // scrubRest reads every blob that has not been read yet, and names those that are damaged.
-// They are of other snapshots, and may be the only copies of versions that have been released.
+// They are of other snapshots, and may be the only copies of versions that have been erased.
 func scrubRest(ctx context.Context, store Store, isRead map[string]bool) (damaged []string, _ error) {
 	var names []string
 	for _, dir := range []string{filesDir, ledgerDir, snapshotsDir} {

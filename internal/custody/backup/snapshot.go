@@ -45,8 +45,8 @@ type Snapshot struct {
 	Position object.Version   `cbor:"4,keyasint"`
 	// BeganUnix is by the clock of the machine that made it.
 	BeganUnix int64 `cbor:"5,keyasint"`
-	// Tenure says whose history Position is in, as in a catalog.Place. An earlier build left it zero.
-	Tenure uint64 `cbor:"6,keyasint,omitempty"`
+	// HistorySpan says whose history Position is in, as in a catalog.Place. An earlier build left it zero.
+	HistoryID uint64 `cbor:"6,keyasint,omitempty"`
 
 	// isDefault says that nobody named it, so that it must not give up what another snapshot has. See checkRivals.
 	isDefault bool
@@ -168,7 +168,7 @@ func readPart(ctx context.Context, store Store, digest archive.Digest) ([]byte, 
 // build makes the snapshot's catalogue in a new file. isSigned judges each seal.
 func (s Snapshot) build(ctx context.Context, store Store, path string, isSigned func(claim, seal []byte) bool) (*catalog.Catalog, error) {
 	errUnsigned := fmt.Errorf("snapshot %s is not signed by this network's authority", s.Name)
-	if !isSigned(s.Manifest.Claim(), s.Manifest.Seal) {
+	if !isSigned(s.Manifest.Statement(), s.Manifest.Seal) {
 		return nil, errUnsigned
 	}
 	eachPart := func(digests []archive.Digest, use func([]byte) error) error {

@@ -19,18 +19,18 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A backup holds nothing up, so a version may be released before its turn comes. To leave it out would lose its name, since what
+// A backup holds nothing up, so a version may be erased before its turn comes. To leave it out would lose its name, since what
 // replaced it came after the catalogue. So the backup then takes the entries since, and their files, until it has every file of one position.
 
 const (
 	// maxRounds bounds that. Each round has only what was published during the last, so they soon take no longer than one read.
 	maxRounds = 200
-	// maxTries is how often a version that is still in the catalogue is asked for. tryPause lets a release that is on its way arrive.
+	// maxTries is how often a version that is still in the catalogue is asked for. tryPause lets an erasure that is on its way arrive.
 	maxTries = 4
 	tryPause = 500 * time.Millisecond
 )
 
-// ErrGone is a Source's error for a version that has been released, or for entries that its log has forgotten.
+// ErrGone is a Source's error for a version that has been erased, or for entries that its log has forgotten.
 var ErrGone = errors.New("it is no longer there")
 
 // A Source is a running network. An error that is wrapped by Fatal ends the backup.
@@ -78,7 +78,7 @@ type taking struct {
 	// scratch has the catalogue, which is as of the snapshot.
 	scratch   string
 	catalogue *catalog.Catalog
-	// churning has the names that have had a version released during the backup.
+	// churning has the names that have had a version erased during the backup.
 	churning map[object.Name]bool
 
 	mu sync.Mutex
@@ -88,7 +88,7 @@ type taking struct {
 	result Result
 }
 
-// Take adds a snapshot to a store. It has every version that was acknowledged before the call, or else what had replaced that when it was released.
+// Take adds a snapshot to a store. It has every version that was acknowledged before the call, or else what had replaced that when it was erased.
 func Take(ctx context.Context, source Source, store Store, o Options) (Result, error) {
 	t := &taking{Options: o, source: source, store: store, sound: map[string]bool{}, churning: map[object.Name]bool{}}
 	t.result.Snapshot.BeganUnix = time.Now().Unix()
@@ -110,7 +110,7 @@ func Take(ctx context.Context, source Source, store Store, o Options) (Result, e
 	}
 	end := t.catalogue.Summary().Here()
 	t.result.Snapshot.Position = end.Position
-	t.result.Snapshot.Tenure = end.Tenure
+	t.result.Snapshot.HistoryID = end.HistoryID
 	err = t.result.Snapshot.save(ctx, store)
 	if err == nil && o.Verify {
 		t.result.Damaged, err = scrubRest(ctx, store, t.sound)
@@ -161,7 +161,7 @@ func (t *taking) copyUntilWhole(ctx context.Context) error {
 			break
 		}
 		if round == maxRounds {
-			return fmt.Errorf("versions were released faster than they could be copied, in each of %d rounds; run it again, and it goes on from what has been copied", maxRounds)
+			return fmt.Errorf("versions were erased faster than they could be copied, in each of %d rounds; run it again, and it goes on from what has been copied", maxRounds)
 		}
 		if !slices.ContainsFunc(failures, func(f Failure) bool { return tries[f.Version] == 1 }) {
 			sleep.For(ctx, tryPause)
@@ -171,7 +171,7 @@ func (t *taking) copyUntilWhole(ctx context.Context) error {
 	return err
 }
 
-// churningFirst puts first the files that are the likeliest to be released before their turn.
+// churningFirst puts first the files that are the likeliest to be erased before their turn.
 func (t *taking) churningFirst(files []File) []File {
 	var first, rest []File
 	for _, f := range files {

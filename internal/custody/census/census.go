@@ -37,7 +37,7 @@ const (
 	thoroughRoundTimeout = hashTime + 5*time.Minute
 	thoroughTimeout      = 12 * time.Hour
 	// Of the copies that it then has no time for, it vouches only for those that it hashed on receiving them, at most recentlyHashed ago.
-	// So a release of any size can be made, by uploading the rest.
+	// So an erasure of any size can be made, by uploading the rest.
 	recentlyHashed = 24 * time.Hour
 	// hashThem is no version. At the head of a question it asks for that reading.
 	// A second one asks the holder to vouch for nothing that it has not read.

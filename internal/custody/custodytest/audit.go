@@ -111,7 +111,7 @@ func (d audited) takeAway(path string, change func() error) error {
 	return err
 }
 
-// excused reports whether a version has been released meanwhile.
+// excused reports whether a version has been erased meanwhile.
 func (n *Network) excused(rec object.Record) bool {
 	return !slices.ContainsFunc(n.Log.Records(), func(live object.Record) bool { return live.Version == rec.Version })
 }

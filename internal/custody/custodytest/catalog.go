@@ -57,7 +57,7 @@ func (t *tables) applyNextLocked(l *Log) []ledger.Change {
 	switch {
 	case isCustody:
 		return t.changeCustody(change)
-	case c.Released:
+	case c.Erased:
 		c.Record, _ = t.lookup(c.Record.Version)
 		t.leave(c.Record)
 	case c.Record.Version != 0:

@@ -46,7 +46,7 @@ func (n *Network) Follow(log *Log, names ...roster.Box) {
 	}
 }
 
-// Elect begins a new tenure. A log may have one election.
+// Elect begins a new history span. A log may have one election.
 func (l *Log) Elect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -54,28 +54,28 @@ func (l *Log) Elect() {
 	l.elected.Store(uint64(len(l.changes)))
 }
 
-// The network's own log is one tenure, and a fork or an election adds another.
+// The network's own log is one history span, and a fork or an election adds another.
 const (
-	firstTenure = iota + 1
-	forksTenure
-	electedTenure
+	firstHistoryID = iota + 1
+	forksHistoryID
+	electedHistoryID
 )
 
 func (v *view) PlaceOf(position object.Version) ledger.Place {
 	if elected := v.log.elected.Load(); elected != 0 && uint64(position) >= elected {
-		return ledger.Place{Position: position, Tenure: electedTenure}
+		return ledger.Place{Position: position, HistoryID: electedHistoryID}
 	}
 	if v.log.forked != 0 && position >= v.log.forked {
-		return ledger.Place{Position: position, Tenure: forksTenure}
+		return ledger.Place{Position: position, HistoryID: forksHistoryID}
 	}
-	return ledger.Place{Position: position, Tenure: firstTenure}
+	return ledger.Place{Position: position, HistoryID: firstHistoryID}
 }
 
 func (v *view) Here() ledger.Place { return v.PlaceOf(v.Position()) }
 
-// Shares doesn't wait, since a view knows its log's tenures from the start.
+// Shares doesn't wait, since a view knows its log's history spans from the start.
 func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
-	return theirs.Tenure == 0 || v.PlaceOf(theirs.Position) == theirs
+	return theirs.HistoryID == 0 || v.PlaceOf(theirs.Position) == theirs
 }
 
 func (v *view) MayHaveGivenUp(object.UploadID) bool { return v.log.forked != 0 }

@@ -25,7 +25,7 @@ type Log struct {
 	keepsReserve atomic.Bool
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
-	// These are what keepers see of its format, its buckets and its time.
+	// These are what trusted holders see of its format, its buckets and its time.
 	keeps, isUpgrading, allowsUnkept atomic.Bool
 	skipped                          atomic.Int64
 	members                          *roster.Roster
@@ -60,13 +60,13 @@ func (l *Log) Edit(edit func([]roster.Member) []roster.Member) {
 	l.changes = append(l.changes, ledger.Change{Roster: true})
 }
 
-// Records lists the versions that were committed and not released.
+// Records lists the versions that were committed and not erased.
 func (l *Log) Records() []object.Record {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var records []object.Record
 	for _, c := range l.changes {
-		if c.Released {
+		if c.Erased {
 			records = slices.DeleteFunc(records, func(r object.Record) bool { return r.Version == c.Record.Version })
 		} else if c.Record.Version != 0 {
 			records = append(records, c.Record)
@@ -174,7 +174,7 @@ func (v *view) AwaitFresh(context.Context) bool { return true }
 
 func (v *view) Ticket(lifetime time.Duration) ledger.Ticket {
 	here := v.Here()
-	return ledger.Ticket{Since: here.Position, Tenure: here.Tenure, Until: ledgerTime() + uint64(lifetime.Seconds())}
+	return ledger.Ticket{Since: here.Position, HistoryID: here.HistoryID, Until: ledgerTime() + uint64(lifetime.Seconds())}
 }
 
 func (v *view) Commit(_ context.Context, draft object.Record, c object.Condition, t ledger.Ticket) (object.Record, error) {
@@ -213,10 +213,10 @@ func (v *view) Delete(context.Context, object.Name, object.Condition) (object.Re
 	return object.Record{}, object.Refuse(object.NotNow, "a deletion has no bytes, so custody's tests need none")
 }
 
-func (v *view) Release(_ context.Context, _ object.Name, version object.Version) (object.Record, error) {
+func (v *view) Erase(_ context.Context, _ object.Name, version object.Version) (object.Record, error) {
 	v.log.mu.Lock()
 	defer v.log.mu.Unlock()
-	v.log.changes = append(v.log.changes, ledger.Change{Record: v.log.changes[version-1].Record, Released: true})
+	v.log.changes = append(v.log.changes, ledger.Change{Record: v.log.changes[version-1].Record, Erased: true})
 	return object.Record{}, nil
 }
 

@@ -57,16 +57,16 @@ type Network struct {
 
 // A Box is one run of a box.
 type Box struct {
-	Net       *peertest.Box
-	Disk      *storetest.Disk
-	Floor     *store.Floor
-	Repairer  *repair.Repairer
-	Publisher *publish.Publisher
-	Keeper    *keep.Keeper
-	Census    *census.Census
-	Shelf     *keep.Shelf
-	view      *view
-	demand    *demandCopy
+	Net           *peertest.Box
+	Disk          *storetest.Disk
+	Floor         *store.Floor
+	Repairer      *repair.Repairer
+	Publisher     *publish.Publisher
+	TrustedHolder *keep.TrustedHolder
+	Census        *census.Census
+	Shelf         *keep.Shelf
+	view          *view
+	demand        *demandCopy
 }
 
 // A Backup is a box's whole disk: its files, and how far its catalogue had come.
@@ -135,9 +135,9 @@ func (n *Network) start(m roster.Member, from Backup) {
 		b.demand = from.demand
 		cfg.DemandCopies = from.demand
 	}
-	b.wireKeeper(&cfg, disk, budget)
+	b.wireTrustedHolder(&cfg, disk, budget)
 	b.Repairer = repair.New(cfg)
-	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view, Distrusts: b.Keeper.Distrusts})
+	b.Publisher = publish.New(publish.Config{Net: b.Net, Ledger: b.view, Distrusts: b.TrustedHolder.Distrusts})
 	publish.Receive(b.Net, b.Floor, b.view)
 	b.Net.Handle(peer.KindAskChunks, n.overUplink(m.Box, b.serve))
 	n.mu.Lock()
@@ -145,7 +145,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	n.mu.Unlock()
 	ctx := b.Net.Context()
 	n.running.Go(func() { _ = b.Repairer.Run(ctx) })
-	n.running.Go(func() { _ = b.Keeper.Run(ctx) })
+	n.running.Go(func() { _ = b.TrustedHolder.Run(ctx) })
 	n.running.Go(func() {
 		for wait := catchUpDelay; ; wait = followInterval {
 			select {

@@ -43,16 +43,16 @@ func (v *view) Outcomes(uploads []ledger.Provenance) []ledger.Fate {
 	for i, p := range uploads {
 		version, wasCommitted := versions[p.Upload]
 		rec, isLive := v.lookup(version)
-		given := ledger.Place{Position: max(p.Version, p.Ticket.Since), Tenure: p.Ticket.Tenure}
+		given := ledger.Place{Position: max(p.Version, p.Ticket.Since), HistoryID: p.Ticket.HistoryID}
 		switch {
 		case isLive:
 			fates[i] = ledger.Fate{Outcome: ledger.Committed, Record: rec}
 		case wasCommitted:
 			fates[i].Outcome = ledger.Never
-		case v.position < p.Version && v.heardAt > 0 && v.log.forked != 0 && v.PlaceOf(v.position).Tenure != given.Tenure:
+		case v.position < p.Version && v.heardAt > 0 && v.log.forked != 0 && v.PlaceOf(v.position).HistoryID != given.HistoryID:
 			fates[i].Outcome = ledger.Orphaned
 		case v.position < p.Version || v.heardAt <= p.Ticket.Until:
-		case v.PlaceOf(given.Position) != given || v.PlaceOf(v.position).Tenure != given.Tenure:
+		case v.PlaceOf(given.Position) != given || v.PlaceOf(v.position).HistoryID != given.HistoryID:
 			fates[i].Outcome = ledger.Orphaned
 		default:
 			fates[i].Outcome = ledger.Never

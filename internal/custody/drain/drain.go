@@ -30,12 +30,12 @@ const (
 
 // Config is the box's parts that a drain goes through.
 type Config struct {
-	Net      peer.Network
-	Ledger   *ledger.Ledger
-	Floor    *store.Floor
-	Repairer *repair.Repairer
-	Keeper   *keep.Keeper
-	Budget   *store.Budget
+	Net           peer.Network
+	Ledger        *ledger.Ledger
+	Floor         *store.Floor
+	Repairer      *repair.Repairer
+	TrustedHolder *keep.TrustedHolder
+	Budget        *store.Budget
 	// RosterChanged has a value whenever the roster has changed since it was last read.
 	RosterChanged <-chan struct{}
 }
@@ -91,7 +91,7 @@ func (d *Drainer) finish(ctx context.Context) error {
 	if err := d.awaitRepairOfLacking(ctx); err != nil {
 		return err
 	}
-	if err := d.cfg.Keeper.HandOn(ctx); err != nil {
+	if err := d.cfg.TrustedHolder.HandOn(ctx); err != nil {
 		return err
 	}
 	return d.leave(ctx)
@@ -110,7 +110,7 @@ func (d *Drainer) awaitRepairOfLacking(ctx context.Context) error {
 			return nil
 		}
 		if look == lackingLooks || !sleep.For(ctx, lackingPause) {
-			const advice = "see that its disk is mounted, wait for their repair or release those that `tidewater fsck` lists as lost, and drain it again"
+			const advice = "see that its disk is mounted, wait for their repair or erase those that `tidewater fsck` lists as lost, and drain it again"
 			return object.Refuse(object.NotNow, "%s has not left, because it lacks %d versions that are below their floor; %s", d.self.Box, lacking, advice)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A keeper has the bytes, so it need take no holder's word. It challenges a version's holders when a reader comes to it, when a box reports
+// A trusted holder has the bytes, so it need take no holder's word. It challenges a version's holders when a reader comes to it, when a box reports
 // the floor lost, and now and then at random. If none can show a copy, or one lies, it becomes a holder itself, and repair does the rest.
 
 const (
@@ -26,7 +26,7 @@ const (
 	confirmAfter = 5 * time.Second
 	// clearedFor is how long a floor that has passed is not audited again.
 	clearedFor = 30 * time.Second
-	// spotCheckInterval has ten keepers ask each of 4,000 boxes about three times an hour. The version is one of the next spotCheckPage.
+	// spotCheckInterval has ten trusted holders ask each of 4,000 boxes about three times an hour. The version is one of the next spotCheckPage.
 	spotCheckInterval = 10 * time.Second
 	spotCheckPage     = 64
 )
@@ -43,7 +43,7 @@ type suspicion struct {
 	by        roster.Box
 	next      time.Time
 	isCleared bool
-	// isRenewed says that this keeper has had a new reason since the last audit began, which that one can't answer.
+	// isRenewed says that this trusted holder has had a new reason since the last audit began, which that one can't answer.
 	isRenewed bool
 	// unprovedSince is when no holder could last be shown to have a copy, and failed are those that failed the last challenge.
 	unprovedSince time.Time
@@ -56,7 +56,7 @@ func (a *audits) init() {
 }
 
 // suspect has a version's floor audited, on some box's word.
-func (k *Keeper) suspect(v object.Version, by roster.Box) (isTaken bool) {
+func (k *TrustedHolder) suspect(v object.Version, by roster.Box) (isTaken bool) {
 	a := &k.audits
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -71,17 +71,19 @@ func (k *Keeper) suspect(v object.Version, by roster.Box) (isTaken bool) {
 	return a.suspected[v] != nil
 }
 
-func (k *Keeper) hasBytes(rec object.Record) bool { return k.shelf.Has(rec) || k.cfg.Floor.Has(rec) }
+func (k *TrustedHolder) hasBytes(rec object.Record) bool {
+	return k.shelf.Has(rec) || k.cfg.Floor.Has(rec)
+}
 
 // auditIfDistrusted looks into a version that names a box which has been caught before.
-func (k *Keeper) auditIfDistrusted(rec object.Record) {
+func (k *TrustedHolder) auditIfDistrusted(rec object.Record) {
 	if slices.ContainsFunc(rec.Holders, k.Distrusts) && k.hasBytes(rec) && !k.suspect(rec.Version, k.self.Box) {
 		k.needsSweep.Store(true)
 	}
 }
 
 // ReportLost implements repair.Keepers. Any version may have kept copies, since its holders may be standing in for ordinary ones.
-func (k *Keeper) ReportLost(records []object.Record) {
+func (k *TrustedHolder) ReportLost(records []object.Record) {
 	if len(records) == 0 {
 		return
 	}
@@ -89,14 +91,14 @@ func (k *Keeper) ReportLost(records []object.Record) {
 	for _, rec := range records {
 		versions = append(versions, rec.Version)
 	}
-	for _, m := range custody.Keepers(k.cfg.Ledger.Roster()) {
+	for _, m := range custody.TrustedHolders(k.cfg.Ledger.Roster()) {
 		if !k.cfg.Net.Link(m.Box).Suspect {
 			k.cfg.Net.Send(m.Box, peer.Message{Kind: peer.KindFloorLost, Class: peer.Background, Body: wire.Encode(versions)})
 		}
 	}
 }
 
-func (k *Keeper) hearOfLoss(_ context.Context, from roster.Member, versions []object.Version) (struct{}, error) {
+func (k *TrustedHolder) hearOfLoss(_ context.Context, from roster.Member, versions []object.Version) (struct{}, error) {
 	k.lossReports.Store(from.Box, time.Now())
 	for _, v := range versions[:min(len(versions), sweepPage)] {
 		rec, found := k.cfg.Ledger.Lookup(v)
@@ -107,7 +109,7 @@ func (k *Keeper) hearOfLoss(_ context.Context, from roster.Member, versions []ob
 	return struct{}{}, nil
 }
 
-func (k *Keeper) auditFloors(ctx context.Context) {
+func (k *TrustedHolder) auditFloors(ctx context.Context) {
 	const readers = roster.Box("") // their questions may have been relayed, so all share one allowance
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -127,7 +129,7 @@ func (k *Keeper) auditFloors(ctx context.Context) {
 }
 
 // spotCheck suspects the next version that this box has, and returns where to go on from.
-func (k *Keeper) spotCheck(after object.Version) object.Version {
+func (k *TrustedHolder) spotCheck(after object.Version) object.Version {
 	page := k.cfg.Ledger.Scan(after, spotCheckPage)
 	for _, rec := range page {
 		if k.hasBytes(rec) && custody.IsExposed(rec, k.cfg.Ledger.Roster()) {
@@ -178,7 +180,7 @@ func (a *audits) finish(s *suspicion, isCleared bool) {
 }
 
 // audit challenges a version's holders once, and reports whether that is the end of it.
-func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isCleared bool) {
+func (k *TrustedHolder) audit(ctx context.Context, v object.Version, s *suspicion) (isCleared bool) {
 	rec, found := k.cfg.Ledger.Lookup(v)
 	if !found || rec.Size == 0 {
 		return true
@@ -213,7 +215,7 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 	}
 	off := liars
 	if isLost {
-		off = slices.Concat(e.failed, e.lack, e.busy) // a thief may say that to a keeper, and the opposite to other holders
+		off = slices.Concat(e.failed, e.lack, e.busy) // a thief may say that to a trusted holder, and the opposite to other holders
 	}
 	trusted := custody.Boxes(custody.TrustedAmong(off, k.cfg.Ledger.Roster())) // one may be making its own copy this moment
 	err = k.rebuild(ctx, rec, slices.DeleteFunc(off, func(box roster.Box) bool { return slices.Contains(trusted, box) }))
@@ -224,7 +226,7 @@ func (k *Keeper) audit(ctx context.Context, v object.Version, s *suspicion) (isC
 }
 
 // rebuild has this box named in place of some holders, and then makes its floor copy. The other way round, that would be a stray, and give way to them.
-func (k *Keeper) rebuild(ctx context.Context, rec object.Record, off []roster.Box) error {
+func (k *TrustedHolder) rebuild(ctx context.Context, rec object.Record, off []roster.Box) error {
 	var err error
 	if len(off) > 0 || slices.Index(rec.Holders, k.self.Box) != 0 { // or an earlier try has done that much
 		err = k.cfg.Ledger.ReplaceHolders(ctx, rec, off)

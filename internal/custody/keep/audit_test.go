@@ -10,7 +10,7 @@ import (
 
 func TestASuspicionThatIsRaisedDuringAnAuditOutlastsThatAuditsAllClear(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &Keeper{self: roster.Member{Box: "keeper"}}
+		k := &TrustedHolder{self: roster.Member{Box: "keeper"}}
 		k.audits.init()
 		k.suspect(7, k.self.Box)
 		underWay := k.audits.due()[7]

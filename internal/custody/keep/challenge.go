@@ -30,7 +30,7 @@ func (c challenge) digest(chunk []byte) object.Hash {
 	return object.Sum(slices.Concat(c.Nonce[:], chunk))
 }
 
-func (k *Keeper) answerChallenge(_ context.Context, c challenge) (response, error) {
+func (k *TrustedHolder) answerChallenge(_ context.Context, c challenge) (response, error) {
 	chunk, err := k.cfg.Floor.Chunk(c.Record, c.Chunk)
 	if err != nil || !k.cfg.Floor.Has(c.Record) { // a rotten copy still yields its good chunks
 		return response{}, nil
@@ -45,7 +45,7 @@ type evidence struct {
 }
 
 // challengeHolders fails if this box has no copy to compare theirs with.
-func (k *Keeper) challengeHolders(ctx context.Context, rec object.Record) (e evidence, err error) {
+func (k *TrustedHolder) challengeHolders(ctx context.Context, rec object.Record) (e evidence, err error) {
 	c := challenge{Record: object.Record{Version: rec.Version, Upload: rec.Upload, Size: rec.Size, Root: rec.Root}, Chunk: mathrand.IntN(rec.Chunks())}
 	rand.Read(c.Nonce[:])
 	chunk, err := k.shelf.Chunk(rec, c.Chunk)

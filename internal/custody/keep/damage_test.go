@@ -31,10 +31,10 @@ func TestAKeptCopyCountsAsALastCopyOnceItsFloorHasGone(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
-		keeper := n.Keeping(rec)[0]
+		trustedHolder := n.Keeping(rec)[0]
 		expectLast := func(want int) {
 			t.Helper()
-			last, err := n.Box(without(keepers, keeper)[0]).Repairer.LastCopies(t.Context(), keeper)
+			last, err := n.Box(without(trustedHolders, trustedHolder)[0]).Repairer.LastCopies(t.Context(), trustedHolder)
 			if err != nil || last != want {
 				t.Errorf("it has %d last copies, want %d: %v", last, want, err)
 			}
@@ -44,7 +44,7 @@ func TestAKeptCopyCountsAsALastCopyOnceItsFloorHasGone(t *testing.T) {
 			n.Crash(box)
 		}
 		expectLast(1)
-		n.Crash(keeper)
+		n.Crash(trustedHolder)
 		expectLast(1)
 	})
 }
@@ -55,10 +55,10 @@ func TestNothingIsDeletedForTheRoomOfFloorFilesWhoseSizesCannotBeRead(t *testing
 		publishUntil(t, n, 2, 2000)
 		time.Sleep(soon)
 		for _, rec := range records {
-			n.Log.Release(rec, true)
+			n.Log.Erase(rec, true)
 		}
 		time.Sleep(soon)
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			n.Box(box).Disk.Spoil("floor/", syscall.EACCES)
 			n.LoseLedger(box) // so that no record gives the sizes for some seconds
 		}
@@ -67,23 +67,23 @@ func TestNothingIsDeletedForTheRoomOfFloorFilesWhoseSizesCannotBeRead(t *testing
 	})
 }
 
-func TestWhatARuleReleasedOutlastsACutOfPowerWithItsNote(t *testing.T) {
+func TestWhatARuleErasedOutlastsACutOfPowerWithItsNote(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 2, 2000)
 		time.Sleep(soon)
 		content, _ := n.Box(rec.Holders[0]).Disk.Durable(custodytest.Path(rec))
-		n.Log.Release(rec, true)
+		n.Log.Erase(rec, true)
 		time.Sleep(soon)
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			n.Box(box).Disk.LosePower(true)
 		}
-		if !slices.EqualFunc(held(n)[rec.Name], [][]byte{content, content}, bytes.Equal) {
+		if !slices.EqualFunc(trash(n)[rec.Name], [][]byte{content, content}, bytes.Equal) {
 			t.Error("two boxes don't hold it under its name")
 		}
 	})
 }
 
-func TestAGivenUpVersionThatOnlyAKeeperHasIsAdoptedIntoLostAndFound(t *testing.T) {
+func TestAGivenUpVersionThatOnlyATrustedHolderHasIsAdoptedIntoLostAndFound(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		fork := n.Fork()
 		fork.BeginKeeping()
@@ -92,10 +92,10 @@ func TestAGivenUpVersionThatOnlyAKeeperHasIsAdoptedIntoLostAndFound(t *testing.T
 		for range rec.Version { // so that the fork has gone past it
 			fork.Edit(slices.Clone)
 		}
-		n.Follow(fork, keepers...)
+		n.Follow(fork, trustedHolders...)
 		time.Sleep(later)
 		if !slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root }) {
-			t.Errorf("it was not adopted, and its keeper has %v", n.Box(keepers[0]).Disk.Paths())
+			t.Errorf("it was not adopted, and its trusted holder has %v", n.Box(trustedHolders[0]).Disk.Paths())
 		}
 	})
 }
@@ -111,22 +111,22 @@ func TestAFloorFileThatCannotBeReadAsARuleReleasesItIsHeld(t *testing.T) {
 			}
 		}
 		time.Sleep(soon)
-		n.Log.Release(rec, true)
+		n.Log.Erase(rec, true)
 		time.Sleep(soon)
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			n.Box(box).Disk.Spoil("", nil)
 		}
 		time.Sleep(later)
-		if count := len(held(n)[rec.Name]); count != 2 {
+		if count := len(trash(n)[rec.Name]); count != 2 {
 			t.Errorf("%d boxes hold it", count)
 		}
 	})
 }
 
-func TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent(t *testing.T) {
-	for _, survivor := range keepers {
+func TestAThirdHolderHoldsWhatARuleErasedIfTheOtherTwoAreSilent(t *testing.T) {
+	for _, survivor := range trustedHolders {
 		t.Run(string(survivor), func(t *testing.T) {
-			scenarioOf(t, members(roomy, roomy, roomy)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+			scenarioOf(t, members(roomy, roomy, roomy)[:len(trustedHolders)], func(t *testing.T, n *custodytest.Network) {
 				n.Log.BeginKeeping()
 				time.Sleep(soon)
 				rec := publish(t, n, 2000)
@@ -134,9 +134,9 @@ func TestAThirdHolderHoldsWhatARuleReleasedIfTheOtherTwoAreSilent(t *testing.T) 
 					n.Crash(box)
 				}
 				time.Sleep(soon)
-				n.Log.Release(rec, true)
+				n.Log.Erase(rec, true)
 				time.Sleep(soon)
-				if len(held(n)[rec.Name]) == 0 {
+				if len(trash(n)[rec.Name]) == 0 {
 					t.Error("it deleted the last copy")
 				}
 			})
@@ -148,9 +148,9 @@ func TestAFloorIsRebuiltFromAKeptCopyWithNoLeaderAndUndoneIfItsHoldersReturn(t *
 	rebuildWithNoLeader(t, func(_ *custodytest.Network, dead []roster.Box) []roster.Box { return dead })
 }
 
-func TestAFloorIsRebuiltWithNoLeaderThoughItsKeeperHasRestartedAndAHolderIsEmpty(t *testing.T) {
+func TestAFloorIsRebuiltWithNoLeaderThoughItsTrustedHolderHasRestartedAndAHolderIsEmpty(t *testing.T) {
 	rebuildWithNoLeader(t, func(n *custodytest.Network, dead []roster.Box) []roster.Box {
-		n.Restart(keepers[0])
+		n.Restart(trustedHolders[0])
 		n.Wipe(dead[0])
 		return dead[1:]
 	})
@@ -160,7 +160,7 @@ func rebuildWithNoLeader(t *testing.T, then func(n *custodytest.Network, dead []
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
-		dead := slices.Concat(rec.Holders, keepers[1:])
+		dead := slices.Concat(rec.Holders, trustedHolders[1:])
 		n.Log.SetLeader(false)
 		for _, box := range dead {
 			n.Crash(box)
@@ -187,7 +187,7 @@ func TestAGivenUpVersionIsAdoptedOnlyUnderItsNameThoughItsTicketHadYetToEnd(t *t
 		fork.BeginKeeping()
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(time.Second)
-		n.Follow(fork, keepers...)
+		n.Follow(fork, trustedHolders...)
 		time.Sleep(55 * time.Second) // as long as a real ticket keeps its holders waiting
 		n.Follow(fork, ordinary(n)...)
 		time.Sleep(repairTime)

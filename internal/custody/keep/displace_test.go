@@ -13,90 +13,90 @@ import (
 
 const displacedDisk = 1_000_000
 
-// withHeldFiles has three trusted boxes, each with about a third of its disk held.
-func withHeldFiles(t *testing.T, play func(*testing.T, *custodytest.Network, []object.Record)) {
-	scenarioOf(t, members(displacedDisk, displacedDisk, displacedDisk)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+// withTrashFiles has three trusted boxes, each with about a third of its disk held.
+func withTrashFiles(t *testing.T, play func(*testing.T, *custodytest.Network, []object.Record)) {
+	scenarioOf(t, members(displacedDisk, displacedDisk, displacedDisk)[:len(trustedHolders)], func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		play(t, n, releaseByRule(t, n, 6, displacedDisk/20))
 	})
 }
 
-func TestAnUploadThatIsRefusedDeletesNothingThatARuleReleased(t *testing.T) {
-	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, released []object.Record) {
+func TestAnUploadThatIsRefusedDeletesNothingThatARuleErased(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
 		for _, tenths := range []int{6, 9} {
 			upload := n.Upload(displacedDisk / 10 * tenths)
 			upload.Condition.Present = true
-			_, err := n.PublishKept(keepers[0], upload)
+			_, err := n.PublishKept(trustedHolders[0], upload)
 			if err == nil {
 				t.Fatal("it was published")
 			}
-			stage, err := n.Box(keepers[0]).Floor.Stage(upload.Size) // as the parts of an S3 upload reserve
+			stage, err := n.Box(trustedHolders[0]).Floor.Stage(upload.Size) // as the parts of an S3 upload reserve
 			if err == nil {
 				stage.Discard()
 			}
 		}
 		time.Sleep(time.Second)
-		expectHeld(t, n, released)
+		expectHeld(t, n, erased)
 	})
 }
 
-func TestWhatARuleReleasedMakesWayForVersionsUntilTheDisksAreNearlyFull(t *testing.T) {
-	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+func TestWhatARuleErasedMakesWayForVersionsUntilTheDisksAreNearlyFull(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
 		for range 8 {
 			publish(t, n, displacedDisk/10)
 			time.Sleep(time.Second) // for its holders to hear of the record
 		}
-		if len(held(n)) > 0 {
-			t.Errorf("%d versions are still held, in the room of demand copies", len(held(n)))
+		if len(trash(n)) > 0 {
+			t.Errorf("%d versions are still held, in the room of demand copies", len(trash(n)))
 		}
 	})
 }
 
-// needsHeldRoom is the size of an upload that fits on those disks only without their held files.
+// needsHeldRoom is the size of an upload that fits on those disks only without their trash files.
 const needsHeldRoom = displacedDisk / 10 * 8
 
-func blamesHeldFiles(err error) bool {
+func blamesTrashFiles(err error) bool {
 	return err != nil && object.AsRefusal(err).Reason == object.NoRoom && strings.Contains(err.Error(), "released/")
 }
 
-func TestARefusalNamesHeldFilesOnlyIfTheyAreInTheWay(t *testing.T) {
-	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, released []object.Record) {
+func TestARefusalNamesTrashFilesOnlyIfTheyAreInTheWay(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
 		for _, declared := range []int64{needsHeldRoom, -1} {
 			upload := n.Upload(needsHeldRoom)
 			upload.Size = declared
-			_, err := n.PublishKept(keepers[0], upload)
-			if !blamesHeldFiles(err) || !strings.Contains(err.Error(), string(keepers[1])) {
+			_, err := n.PublishKept(trustedHolders[0], upload)
+			if !blamesTrashFiles(err) || !strings.Contains(err.Error(), string(trustedHolders[1])) {
 				t.Errorf("a publish of declared length %d got: %v", declared, err)
 			}
 		}
-		_, err := n.Box(keepers[0]).Floor.Stage(needsHeldRoom) // as the parts of an S3 upload reserve
-		if !blamesHeldFiles(err) {
+		_, err := n.Box(trustedHolders[0]).Floor.Stage(needsHeldRoom) // as the parts of an S3 upload reserve
+		if !blamesTrashFiles(err) {
 			t.Errorf("a reservation got: %v", err)
 		}
-		_, err = n.Box(keepers[0]).Floor.Stage(2 * displacedDisk)
-		if err == nil || blamesHeldFiles(err) {
+		_, err = n.Box(trustedHolders[0]).Floor.Stage(2 * displacedDisk)
+		if err == nil || blamesTrashFiles(err) {
 			t.Errorf("a reservation of more than the disk got: %v", err)
 		}
-		expectHeld(t, n, released)
+		expectHeld(t, n, erased)
 	})
 }
 
-func TestAPublishThatNeedsTheRoomOfHeldFilesIsSaved(t *testing.T) {
-	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
-		_, err := n.PublishKept(keepers[0], n.Upload(needsHeldRoom))
-		if err != nil && !blamesHeldFiles(err) {
+func TestAPublishThatNeedsTheRoomOfTrashFilesIsSaved(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		_, err := n.PublishKept(trustedHolders[0], n.Upload(needsHeldRoom))
+		if err != nil && !blamesTrashFiles(err) {
 			t.Fatal(err)
 		}
 		knownbug.Expect(t, "held-files-refuse-a-publish-that-fits", err)
 	})
 }
 
-func TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleReleased(t *testing.T) {
+func TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleErased(t *testing.T) {
 	scenarioOf(t, members(displacedDisk, displacedDisk, displacedDisk), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		publishUntil(t, n, 0, displacedDisk/50)
 		releaseByRule(t, n, 4, displacedDisk/100)
-		box := n.Box(keepers[0])
+		box := n.Box(trustedHolders[0])
 		before := len(box.Disk.Files("released/"))
 		for {
 			part, err := box.Floor.Stage(displacedDisk / 200)
@@ -112,9 +112,9 @@ func TestAnUploadThatFillsABoxAndIsAbortedDeletesNothingThatARuleReleased(t *tes
 	})
 }
 
-func TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleReleased(t *testing.T) {
-	withHeldFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
-		box := n.Box(keepers[0])
+func TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleErased(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		box := n.Box(trustedHolders[0])
 		before := len(box.Disk.Files("released/"))
 		usage := box.Floor.Usage()
 		const copyBytes = displacedDisk / 50
@@ -131,7 +131,7 @@ func TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleReleased(t *te
 		publish(t, n, copyBytes)
 		time.Sleep(soon)
 		expectAllHeld("after a publish")
-		box.Keeper.MakeWay(t.Context(), 3*copyBytes)
+		box.TrustedHolder.MakeWay(t.Context(), 3*copyBytes)
 		expectAllHeld("after a repair has asked for room")
 		time.Sleep(keep.ShortageGrace + soon)
 		expectAllHeld("once the upload has outlasted the grace")

@@ -38,13 +38,13 @@ func (c *catches) all() map[roster.Box]int64 {
 	return nil
 }
 
-// distrust records that this keeper has caught a box.
-func (k *Keeper) distrust(ctx context.Context, box roster.Box) error {
+// distrust records that this trusted holder has caught a box.
+func (k *TrustedHolder) distrust(ctx context.Context, box roster.Box) error {
 	defer k.readCatches()
 	return k.cfg.Ledger.Set(ctx, caughtPrefix+string(box), strconv.AppendInt(nil, k.ledgerMs(), 10))
 }
 
-func (k *Keeper) followCatches(ctx context.Context) {
+func (k *TrustedHolder) followCatches(ctx context.Context) {
 	for isAlive := true; isAlive; isAlive = sleep.Tick(ctx, readCatchesEvery) {
 		for _, box := range k.readCatches() {
 			if k.shelf != nil && k.cfg.Ledger.HasLeader() {
@@ -55,7 +55,7 @@ func (k *Keeper) followCatches(ctx context.Context) {
 }
 
 // readCatches lists the recorded boxes that have left.
-func (k *Keeper) readCatches() (gone []roster.Box) {
+func (k *TrustedHolder) readCatches() (gone []roster.Box) {
 	k.catches.reading.Lock()
 	defer k.catches.reading.Unlock()
 	found := map[roster.Box]int64{}
@@ -75,13 +75,13 @@ func (k *Keeper) readCatches() (gone []roster.Box) {
 }
 
 // Distrusts implements repair.Keepers.
-func (k *Keeper) Distrusts(box roster.Box) bool {
+func (k *TrustedHolder) Distrusts(box roster.Box) bool {
 	_, isCaught := k.catches.all()[box]
 	return isCaught
 }
 
 // Shuns implements repair.Keepers.
-func (k *Keeper) Shuns(box roster.Box) bool {
+func (k *TrustedHolder) Shuns(box roster.Box) bool {
 	atMs, isCaught := k.catches.all()[box]
 	return isCaught && k.cfg.Ledger.Age(object.Record{ElapsedMs: atMs}) < shunFor
 }

@@ -14,17 +14,17 @@ import (
 // A file goes between floor/ and kept/ by being renamed. So that needs no room, and the box is never without the bytes.
 
 // Candidates implements repair.Keepers. Kept copies may outlast the last ordinary box, so it lists none only where trusted boxes are too many to ask.
-func (k *Keeper) Candidates() []roster.Box {
+func (k *TrustedHolder) Candidates() []roster.Box {
 	const mostAsked = 32
-	keepers := k.membership().keepers
-	if len(keepers) > mostAsked && !k.membership().hasOrdinary() {
+	trustedHolders := k.membership().trustedHolders
+	if len(trustedHolders) > mostAsked && !k.membership().hasOrdinary() {
 		return nil
 	}
-	return custody.Boxes(keepers)
+	return custody.Boxes(trustedHolders)
 }
 
 // KeptState implements repair.Keepers.
-func (k *Keeper) KeptState(rec object.Record) custody.CopyState {
+func (k *TrustedHolder) KeptState(rec object.Record) custody.CopyState {
 	c, found := k.shelf.look(rec.Upload)
 	switch {
 	case !found:
@@ -36,7 +36,7 @@ func (k *Keeper) KeptState(rec object.Record) custody.CopyState {
 }
 
 // UnverifiedChunk implements repair.Keepers.
-func (k *Keeper) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
+func (k *TrustedHolder) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
 	if k.KeptState(rec) == custody.Lacks || index < 0 || index >= rec.Chunks() {
 		return nil, errAbsent
 	}
@@ -44,7 +44,7 @@ func (k *Keeper) UnverifiedChunk(rec object.Record, index int) ([]byte, error) {
 }
 
 // Promote implements repair.Keepers.
-func (k *Keeper) Promote(rec object.Record, as store.Label, intent []byte) error {
+func (k *TrustedHolder) Promote(rec object.Record, as store.Label, intent []byte) error {
 	if !k.shelf.Has(rec) {
 		return errAbsent
 	}
@@ -58,7 +58,7 @@ func (k *Keeper) Promote(rec object.Record, as store.Label, intent []byte) error
 }
 
 // Retire implements repair.Keepers. The floor copy may have counted as one of the two, and so becomes a kept copy.
-func (k *Keeper) Retire(rec object.Record) error {
+func (k *TrustedHolder) Retire(rec object.Record) error {
 	present, found := k.cfg.Ledger.Lookup(rec.Version)
 	if !found {
 		return object.Refuse(object.NotFound, "version %d has left the catalogue", rec.Version) // so its file goes by Discard, if at all
@@ -102,23 +102,23 @@ func isMissing(floor *store.Floor, upload object.UploadID) bool {
 	return errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
 }
 
-// Discard implements repair.Keepers. A trusted box holds the file, unless it saw that no rule released it.
-func (k *Keeper) Discard(was object.Record, wasSeen bool) (err error) {
-	k.releases.mu.Lock()
-	byRule, isByRule := k.releases.onFloor[was.Upload]
-	k.releases.mu.Unlock()
+// Discard implements repair.Keepers. A trusted box trashes the file, unless it saw that no rule erased it.
+func (k *TrustedHolder) Discard(was object.Record, wasSeen bool) (err error) {
+	k.erasures.mu.Lock()
+	byRule, isByRule := k.erasures.onFloor[was.Upload]
+	k.erasures.mu.Unlock()
 	switch {
 	case isByRule:
-		err = k.shelf.holdFloorCopy(k.cfg.Floor, byRule, k.ledgerMs())
-	case !wasSeen && k.isWorthHolding(was):
-		err = k.shelf.holdFloorCopy(k.cfg.Floor, was, k.ledgerMs())
+		err = k.shelf.trashFloorCopy(k.cfg.Floor, byRule, k.ledgerMs())
+	case !wasSeen && k.isWorthTrashing(was):
+		err = k.shelf.trashFloorCopy(k.cfg.Floor, was, k.ledgerMs())
 	default:
 		err = k.cfg.Floor.Remove(was.Upload)
 	}
 	if err == nil {
-		k.releases.mu.Lock()
-		defer k.releases.mu.Unlock()
-		delete(k.releases.onFloor, was.Upload)
+		k.erasures.mu.Lock()
+		defer k.erasures.mu.Unlock()
+		delete(k.erasures.onFloor, was.Upload)
 	}
 	return err
 }

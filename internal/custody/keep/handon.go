@@ -25,8 +25,8 @@ import (
 // drainPatience is how long a drain waits for the next of its kept copies to be taken over by two sites, before it settles for one.
 const drainPatience = 20 * time.Second
 
-// HandOn returns nil, on a box that is being drained, once other keepers have all that it keeps and holds.
-func (k *Keeper) HandOn(ctx context.Context) error {
+// HandOn returns nil, on a box that is being drained, once other trusted holders have all that it keeps, and its trash.
+func (k *TrustedHolder) HandOn(ctx context.Context) error {
 	if k.shelf == nil {
 		return nil
 	}
@@ -34,10 +34,10 @@ func (k *Keeper) HandOn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return k.handOnHeld(ctx)
+	return k.handOnTrash(ctx)
 }
 
-func (k *Keeper) handOnKept(ctx context.Context) error {
+func (k *TrustedHolder) handOnKept(ctx context.Context) error {
 	left := k.shelf.Count()
 	for progressed := time.Now(); left > 0; {
 		k.needsSweep.Store(true)
@@ -59,8 +59,8 @@ func (k *Keeper) handOnKept(ctx context.Context) error {
 	return nil
 }
 
-// evictAll has one other keeper make a copy of each kept version, if none has, and then gives up this box's.
-func (k *Keeper) evictAll(ctx context.Context) {
+// evictAll has one other trusted holder make a copy of each kept version, if none has, and then gives up this box's.
+func (k *TrustedHolder) evictAll(ctx context.Context) {
 	var evictions errgroup.Group
 	evictions.SetLimit(evictionWave)
 	for page := range slices.Chunk(k.shelf.versions(), batch) {
@@ -75,8 +75,8 @@ func (k *Keeper) evictAll(ctx context.Context) {
 	_ = evictions.Wait() // none fails
 }
 
-// A heldPart is a KindHold request, by which a box offers one of its held files, and a KindReadHeld request, for the chunk at an offset of that.
-type heldPart struct {
+// A trashPart is a KindOfferTrash request, by which a box offers one of its trash files, and a KindReadTrash request, for the chunk at an offset of that.
+type trashPart struct {
 	From    roster.Box      `cbor:"1,keyasint,omitempty"`
 	Upload  object.UploadID `cbor:"2,keyasint"`
 	Size    int64           `cbor:"3,keyasint"`
@@ -87,18 +87,18 @@ type heldPart struct {
 	IsSpare bool `cbor:"7,keyasint,omitempty"`
 }
 
-func (p heldPart) file() heldFile {
-	return heldFile{upload: p.Upload, size: p.Size, sinceMs: p.SinceMs}
+func (p trashPart) file() trashFile {
+	return trashFile{upload: p.Upload, size: p.Size, sinceMs: p.SinceMs}
 }
 
-// handOnHeld deletes nothing, so a drain that is called off has cost only room.
-func (k *Keeper) handOnHeld(ctx context.Context) error {
+// handOnTrash deletes nothing, so a drain that is called off has cost only room.
+func (k *TrustedHolder) handOnTrash(ctx context.Context) error {
 	var left atomic.Int64
 	var offers errgroup.Group
 	offers.SetLimit(maxFetching)
-	for _, h := range k.shelf.listHeld() {
+	for _, h := range k.shelf.listTrash() {
 		offers.Go(func() error {
-			if ctx.Err() != nil || !k.offerHeld(ctx, h, nil, nil) && k.shelf.holds(h.upload) {
+			if ctx.Err() != nil || !k.offerTrash(ctx, h, nil, nil) && k.shelf.hasTrash(h.upload) {
 				left.Add(1)
 			}
 			return nil
@@ -107,40 +107,40 @@ func (k *Keeper) handOnHeld(ctx context.Context) error {
 	_ = offers.Wait() // none fails
 	if left.Load() > 0 {
 		const advice = "see that the other trusted boxes are running, upgraded and have room, or delete the files in its released/ folder to do without them; then drain it again"
-		return object.Refuse(object.NotNow, "%s has not left, because it could not hand on %d files that a rule released; %s", k.self.Box, left.Load(), advice)
+		return object.Refuse(object.NotNow, "%s has not left, because it could not hand on %d files that a rule erased; %s", k.self.Box, left.Load(), advice)
 	}
 	return nil
 }
 
-// offerHeld reports whether keepers in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
+// offerTrash reports whether trusted holders in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
 // counted are known to hold it already, and unsound have files that it should replace.
-func (k *Keeper) offerHeld(ctx context.Context, h heldFile, counted, unsound []roster.Member) bool {
+func (k *TrustedHolder) offerTrash(ctx context.Context, h trashFile, counted, unsound []roster.Member) bool {
 	_, err := k.shelf.disk.Stat(h.path())
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	offer := heldPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h), IsSpare: !k.isLeaving()}
+	offer := trashPart{From: k.self.Box, Upload: h.upload, Size: h.size, SinceMs: h.sinceMs, Note: k.shelf.readNote(h), IsSpare: !k.isLeaving()}
 	isUnsure := false
 	key := object.Version(binary.BigEndian.Uint64(h.upload[len(h.upload)-8:]))
-	for place, m := range slices.Concat(unsound, custody.RankKeepers(k.membership().keepers, key)) {
+	for place, m := range slices.Concat(unsound, custody.RankTrustedHolders(k.membership().trustedHolders, key)) {
 		wouldCount := len(counted) < custody.KeptSites && custody.AddsASite(counted, m)
 		if m.Box == k.self.Box || !wouldCount && place >= len(unsound) || k.peers.get(m.Box).isGivenUp {
 			continue
 		}
-		isHeld, err := call[bool](ctx, k.cfg.Net, m.Box, peer.KindHold, offer, backgroundFactor*(fetchTimeout+transferTime(h.size)))
+		isInTrash, err := call[bool](ctx, k.cfg.Net, m.Box, peer.KindOfferTrash, offer, backgroundFactor*(fetchTimeout+transferTime(h.size)))
 		isUnsure = isUnsure || err != nil
-		if isHeld && wouldCount {
+		if isInTrash && wouldCount {
 			counted = append(counted, m)
 		}
 	}
 	if isUnsure {
-		_ = k.verifyHeld(h) // which may be why
+		_ = k.verifyTrash(h) // which may be why
 	}
 	return len(counted) == custody.KeptSites || (len(counted) > 0 || offer.IsSpare) && !isUnsure
 }
 
 // readNote gives nothing if a file has none that can be read.
-func (s *Shelf) readNote(h heldFile) []byte {
+func (s *Shelf) readNote(h trashFile) []byte {
 	stamp, err := s.disk.Stat(h.path() + noteSuffix)
 	note := make([]byte, min(stamp.Bytes, noteBytes))
 	if err != nil || store.ReadFull(s.disk, h.path()+noteSuffix, note, 0) != nil {
@@ -149,10 +149,10 @@ func (s *Shelf) readNote(h heldFile) []byte {
 	return note
 }
 
-// takeHeld reports whether this box holds an offered file, synced. False means that it has no room or is leaving too,
-// or that a publisher may have released the file, which is then not spread.
-func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err error) {
-	ownNote, _ := k.releases.recent.Peek(offer.Upload)
+// takeTrash reports whether this box holds an offered file, synced. False means that it has no room or is leaving too,
+// or that a publisher may have erased the file, which is then not spread.
+func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTrash bool, err error) {
+	ownNote, _ := k.erasures.recent.Peek(offer.Upload)
 	if isByRule(ownNote) {
 		offer.Note = ownNote
 	}
@@ -160,38 +160,38 @@ func (k *Keeper) takeHeld(ctx context.Context, offer heldPart) (isHeld bool, err
 		return false, nil
 	}
 	if !offer.IsSpare { // its box will leave on this word
-		for _, own := range k.shelf.heldFilesOf(offer.Upload) {
-			if err := k.verifyHeld(own); err != nil {
+		for _, own := range k.shelf.trashFilesOf(offer.Upload) {
+			if err := k.verifyTrash(own); err != nil {
 				return false, err
 			}
 		}
 	}
 	if k.shelf.conditionOf(offer.Upload) < conditionBy(offer.Note) {
-		err = k.fetchHeld(ctx, offer)
+		err = k.fetchTrash(ctx, offer)
 	}
 	if errors.Is(err, errNoRoom) {
 		return false, nil
 	}
 	if err == nil {
-		err = k.shelf.disk.SyncDir(heldDir)
+		err = k.shelf.disk.SyncDir(trashDir)
 	}
 	return err == nil && !k.isLeaving(), err
 }
 
-func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
-	if offer.IsSpare && k.shelf.heldSize()+k.shelf.chargeOf(offer.file())+noteBytes > k.room()/2 {
+func (k *TrustedHolder) fetchTrash(ctx context.Context, offer trashPart) error {
+	if offer.IsSpare && k.shelf.trashSize()+k.shelf.chargeOf(offer.file())+noteBytes > k.room()/2 {
 		return errNoRoom
 	}
 	if !offer.IsSpare && offer.Size+noteBytes <= k.room() {
-		k.shelf.dropHeld(func(room store.SettledRoom) int64 { return offer.Size + noteBytes - max(0, room.Kept) })
+		k.shelf.dropTrash(func(room store.SettledRoom) int64 { return offer.Size + noteBytes - max(0, room.Kept) })
 	}
 	st := k.stage(offer.Size + noteBytes)
 	defer st.discard()
 	for st.err == nil && st.size < offer.Size {
-		part := heldPart{Upload: offer.Upload, Size: offer.Size, SinceMs: offer.SinceMs, Offset: st.size}
-		chunk, err := call[[]byte](ctx, k.cfg.Net, offer.From, peer.KindReadHeld, part, fetchTimeout)
+		part := trashPart{Upload: offer.Upload, Size: offer.Size, SinceMs: offer.SinceMs, Offset: st.size}
+		chunk, err := call[[]byte](ctx, k.cfg.Net, offer.From, peer.KindReadTrash, part, fetchTimeout)
 		if err != nil || len(chunk) == 0 {
-			return fmt.Errorf("fetch the held file %s from %s: %w", offer.file().name(), offer.From, cmp.Or(err, io.ErrUnexpectedEOF))
+			return fmt.Errorf("fetch the trash file %s from %s: %w", offer.file().name(), offer.From, cmp.Or(err, io.ErrUnexpectedEOF))
 		}
 		_, _ = st.Write(chunk) // the stage remembers its failure
 	}
@@ -205,29 +205,29 @@ func (k *Keeper) fetchHeld(ctx context.Context, offer heldPart) error {
 	case isProved || !isGiven:
 		atBest = sound
 	case offer.IsSpare:
-		return fmt.Errorf("fetch the held file %s from %s: its bytes don't match their hash", offer.file().name(), offer.From)
-	case k.shelf.holds(offer.Upload): // a drain's damaged file is taken only for want of any other
+		return fmt.Errorf("fetch the trash file %s from %s: its bytes don't match their hash", offer.file().name(), offer.From)
+	case k.shelf.hasTrash(offer.Upload): // a drain's damaged file is taken only for want of any other
 		return nil
 	}
-	err := k.shelf.installHeld(offer.file(), offer.Note, atBest, st.rename)
-	if err == nil && isProved && k.shelf.disk.SyncDir(heldDir) == nil {
-		k.shelf.dropHeldOf(offer.Upload, conditionBy(offer.Note)-1)
+	err := k.shelf.installTrash(offer.file(), offer.Note, atBest, st.rename)
+	if err == nil && isProved && k.shelf.disk.SyncDir(trashDir) == nil {
+		k.shelf.dropTrashOf(offer.Upload, conditionBy(offer.Note)-1)
 	}
 	return err
 }
 
-// installHeld is moveToHeld, unless as good a file has come meanwhile.
-func (s *Shelf) installHeld(h heldFile, note []byte, atBest condition, rename renamer) error {
+// installTrash is moveToTrash, unless as good a file has come meanwhile.
+func (s *Shelf) installTrash(h trashFile, note []byte, atBest condition, rename renamer) error {
 	defer s.lockFiles()()
 	if s.conditionOf(h.upload) >= min(atBest, conditionBy(note)) {
 		return nil
 	}
-	return s.moveToHeld(h, note, atBest, rename)
+	return s.moveToTrash(h, note, atBest, rename)
 }
 
-func (k *Keeper) readHeld(_ context.Context, part heldPart) ([]byte, error) {
+func (k *TrustedHolder) readTrash(_ context.Context, part trashPart) ([]byte, error) {
 	if part.Offset < 0 || part.Offset >= part.Size {
-		return nil, object.Refuse(object.Unsatisfiable, "a held file of %d bytes has no offset %d", part.Size, part.Offset)
+		return nil, object.Refuse(object.Unsatisfiable, "a trash file of %d bytes has no offset %d", part.Size, part.Offset)
 	}
 	chunk := make([]byte, min(part.Size-part.Offset, object.ChunkBytes))
 	return chunk, store.ReadFull(k.shelf.disk, part.file().path(), chunk, part.Offset)

@@ -20,17 +20,17 @@ import (
 
 const (
 	roomy = 100 << 20
-	// soon is the time for a survey and a copy. later also covers a keeper's grace, or a repair.
+	// soon is the time for a survey and a copy. later also covers a trusted holder's grace, or a repair.
 	soon  = 10 * time.Second
 	later = 2 * time.Minute
 )
 
-// keepers are the trusted boxes of every scenario, each in a site of its own. Nine more sites have an ordinary box each.
-var keepers = []roster.Box{"t0-0", "t1-0", "t2-0"}
+// trustedHolders are the trusted boxes of every scenario, each in a site of its own. Nine more sites have an ordinary box each.
+var trustedHolders = []roster.Box{"t0-0", "t1-0", "t2-0"}
 
-func members(keeperBytes ...int64) (all []roster.Member) {
-	for i, box := range keepers {
-		all = append(all, roster.Member{Box: box, Site: roster.Site(fmt.Sprint("t", i)), Trusted: true, DiskBytes: keeperBytes[i]})
+func members(trustedHolderBytes ...int64) (all []roster.Member) {
+	for i, box := range trustedHolders {
+		all = append(all, roster.Member{Box: box, Site: roster.Site(fmt.Sprint("t", i)), Trusted: true, DiskBytes: trustedHolderBytes[i]})
 	}
 	for i := range 9 {
 		all = append(all, roster.Member{Box: roster.Box(fmt.Sprintf("s%d-0", i)), Site: roster.Site(fmt.Sprint("s", i)), DiskBytes: roomy})
@@ -53,11 +53,11 @@ func scenario(t *testing.T, play func(*testing.T, *custodytest.Network)) {
 	})
 }
 
-func isKeeper(box roster.Box) bool { return slices.Contains(keepers, box) }
+func isTrustedHolder(box roster.Box) bool { return slices.Contains(trustedHolders, box) }
 
 func publish(t *testing.T, n *custodytest.Network, size int) object.Record {
 	t.Helper()
-	rec, err := n.PublishKept(keepers[0], n.Upload(size))
+	rec, err := n.PublishKept(trustedHolders[0], n.Upload(size))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,10 +77,10 @@ func publishUntil(t *testing.T, n *custodytest.Network, trusted, size int) objec
 	t.Helper()
 	for range 200 {
 		rec := publish(t, n, size)
-		if len(slices.DeleteFunc(slices.Clone(rec.Holders), isKeeper)) == len(rec.Holders)-trusted {
+		if len(slices.DeleteFunc(slices.Clone(rec.Holders), isTrustedHolder)) == len(rec.Holders)-trusted {
 			return rec
 		}
-		n.Log.Release(rec, false)
+		n.Log.Erase(rec, false)
 	}
 	t.Fatalf("no floor had %d trusted boxes", trusted)
 	return object.Record{}
@@ -89,7 +89,7 @@ func publishUntil(t *testing.T, n *custodytest.Network, trusted, size int) objec
 // outOfReach lists the trusted boxes that have a copy of either kind, once for each copy.
 func outOfReach(n *custodytest.Network, rec object.Record, except ...roster.Box) []roster.Box {
 	all := slices.Concat(n.Holding(rec), n.Keeping(rec))
-	return slices.DeleteFunc(all, func(box roster.Box) bool { return !isKeeper(box) || slices.Contains(except, box) })
+	return slices.DeleteFunc(all, func(box roster.Box) bool { return !isTrustedHolder(box) || slices.Contains(except, box) })
 }
 
 func expectTwoCopies(t *testing.T, n *custodytest.Network, records []object.Record, except ...roster.Box) {
@@ -105,14 +105,14 @@ func expectTwoCopies(t *testing.T, n *custodytest.Network, records []object.Reco
 
 func unkept(n *custodytest.Network, except ...roster.Box) (count int) {
 	for _, box := range n.Names(except...) {
-		count += n.Box(box).Keeper.Status().Unkept
+		count += n.Box(box).TrustedHolder.Status().Unkept
 	}
 	return count
 }
 
 func expectHonestBudgets(t *testing.T, n *custodytest.Network) {
 	t.Helper()
-	for _, box := range keepers {
+	for _, box := range trustedHolders {
 		var onDisk int64
 		for _, content := range n.Box(box).Disk.Files("kept/") {
 			onDisk += int64(len(content))
@@ -131,7 +131,7 @@ func TestATrustedBoxHasEachVersionBeforeItIsAcknowledgedAndASecondSoonAfter(t *t
 			if i%3 == 0 {
 				upload.Size = -1
 			}
-			rec, err := n.PublishKept(keepers[i%len(keepers)], upload)
+			rec, err := n.PublishKept(trustedHolders[i%len(trustedHolders)], upload)
 			if err != nil || len(outOfReach(n, rec)) == 0 {
 				t.Fatalf("version %d is on no trusted box, and its publish ended with %v", rec.Version, err)
 			}
@@ -153,9 +153,9 @@ func TestARefusedPublishLeavesNoKeptCopy(t *testing.T) {
 		unmet.Condition = object.Condition{Present: true}
 		short := n.Upload(200_000)
 		short.Body = io.LimitReader(short.Body, 100_000)
-		_, errUnmet := n.PublishKept(keepers[0], unmet)
-		_, errShort := n.PublishKept(keepers[0], short)
-		if files := n.Box(keepers[0]).Disk.Files("kept/"); errUnmet == nil || errShort == nil || len(files) > 0 {
+		_, errUnmet := n.PublishKept(trustedHolders[0], unmet)
+		_, errShort := n.PublishKept(trustedHolders[0], short)
+		if files := n.Box(trustedHolders[0]).Disk.Files("kept/"); errUnmet == nil || errShort == nil || len(files) > 0 {
 			t.Errorf("the errors are %v and %v, and %d files are left", errUnmet, errShort, len(files))
 		}
 		expectHonestBudgets(t, n)
@@ -195,7 +195,7 @@ func TestVersionsFromBeforeKeepingBeganAreKeptInTheBackground(t *testing.T) {
 	})
 }
 
-func TestAnotherKeeperTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *testing.T) {
+func TestAnotherTrustedHolderTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		rec := publishUntil(t, n, 0, 1_000_000)
@@ -208,14 +208,14 @@ func TestAnotherKeeperTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *testing.
 // dropCopiesAtEachCommit has every ordinary holder throw its copy away, just after it has said that it has one.
 func dropCopiesAtEachCommit(n *custodytest.Network) {
 	n.Log.Refuse(func() (commit bool, err error) {
-		for _, box := range n.Names(keepers...) {
+		for _, box := range n.Names(trustedHolders...) {
 			n.Box(box).Disk.Delete("floor/")
 		}
 		return true, nil
 	})
 }
 
-func TestAPublisherWithNoRoomGivesASmallVersionToAKeeperWithoutItsHoldersHelp(t *testing.T) {
+func TestAPublisherWithNoRoomGivesASmallVersionToATrustedHolderWithoutItsHoldersHelp(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		dropCopiesAtEachCommit(n)
@@ -226,12 +226,12 @@ func TestAPublisherWithNoRoomGivesASmallVersionToAKeeperWithoutItsHoldersHelp(t 
 	})
 }
 
-func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromAKeeperWithRoom(t *testing.T) {
+func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromATrustedHolderWithRoom(t *testing.T) {
 	scenarioOf(t, members(10_000, roomy, roomy), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		dropCopiesAtEachCommit(n)
 		for range 50 {
-			rec, err := n.PublishKept(keepers[0], n.Upload(1_000_000)) // too large for the publisher to send
+			rec, err := n.PublishKept(trustedHolders[0], n.Upload(1_000_000)) // too large for the publisher to send
 			if err == nil && len(outOfReach(n, rec)) == 0 {
 				t.Fatalf("version %d was acknowledged, and no box has it", rec.Version)
 			}
@@ -243,7 +243,7 @@ func TestAPublishIsNotAcknowledgedWhileItsHoldersWithholdItFromAKeeperWithRoom(t
 	})
 }
 
-func TestFullKeepersRefuseNoPublishThatMayGoUnkeptLeaveDemandItsRoomAndCountWhatIsUnkept(t *testing.T) {
+func TestFullTrustedHoldersRefuseNoPublishThatMayGoUnkeptLeaveDemandItsRoomAndCountWhatIsUnkept(t *testing.T) {
 	const small = 800_000
 	scenarioOf(t, members(small, small, small), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
@@ -252,16 +252,16 @@ func TestFullKeepersRefuseNoPublishThatMayGoUnkeptLeaveDemandItsRoomAndCountWhat
 		time.Sleep(later)
 		short := slices.DeleteFunc(slices.Clone(records), func(rec object.Record) bool { return len(outOfReach(n, rec)) >= 2 })
 		if said := unkept(n); said != len(short) || said < 30 {
-			t.Errorf("%d versions are unkept, and the keepers say %d", len(short), said)
+			t.Errorf("%d versions are unkept, and the trusted holders say %d", len(short), said)
 		}
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			const offered = small / 8 // the rest of so small a disk is for demand
 			if usage := n.Box(box).Floor.Usage(); usage.Kept+usage.Floor != offered {
 				t.Errorf("%s uses %+v", box, usage)
 			}
 		}
 		for _, rec := range records[:55] {
-			n.Log.Release(rec, false)
+			n.Log.Erase(rec, false)
 		}
 		time.Sleep(later)
 		expectTwoCopies(t, n, records[55:])
@@ -276,8 +276,8 @@ func TestKeptCopiesMakeWayForAFloorCopyAndAreMadeAgainElsewhere(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		records := publishMany(t, n, 30, 20_000)
 		time.Sleep(soon)
-		b := n.Box(keepers[0])
-		b.Keeper.MakeWay(t.Context(), roomy)
+		b := n.Box(trustedHolders[0])
+		b.TrustedHolder.MakeWay(t.Context(), roomy)
 		stage, err := b.Floor.Stage(roomy - b.Floor.Usage().Floor)
 		if err != nil || len(b.Disk.Files("kept/")) > 0 {
 			t.Fatalf("the floor got its room with %v, and %d kept copies are left", err, len(b.Disk.Files("kept/")))
@@ -301,8 +301,8 @@ func TestAFloorCopyThatLeavesATrustedBoxIsKeptWithoutAGap(t *testing.T) {
 				t.Errorf("%s removes its floor copy, with only %v out of reach", box, outOfReach(n, rec))
 			}
 		})
-		others := slices.DeleteFunc(n.Names(rec.Holders...), isKeeper)
-		for i, from := range slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool { return !isKeeper(box) }) {
+		others := slices.DeleteFunc(n.Names(rec.Holders...), isTrustedHolder)
+		for i, from := range slices.DeleteFunc(slices.Clone(rec.Holders), func(box roster.Box) bool { return !isTrustedHolder(box) }) {
 			if err := n.Box(from).Repairer.HandOn(t.Context(), rec, others[i]); err != nil {
 				t.Fatal(err)
 			}
@@ -315,7 +315,7 @@ func TestAKeptCopyGoesWhenAFloorCopyComesToATrustedBox(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
-		for i, to := range keepers[1:] {
+		for i, to := range trustedHolders[1:] {
 			if err := n.Box(rec.Holders[i]).Repairer.HandOn(t.Context(), rec, to); err != nil {
 				t.Fatal(err)
 			}
@@ -327,15 +327,15 @@ func TestAKeptCopyGoesWhenAFloorCopyComesToATrustedBox(t *testing.T) {
 	})
 }
 
-func TestKeepersRepairEachOther(t *testing.T) {
+func TestTrustedHoldersRepairEachOther(t *testing.T) {
 	for name, harm := range map[string]func(*custodytest.Network){
-		"a wiped disk":     func(n *custodytest.Network) { n.Wipe(keepers[0]) },
-		"rot":              func(n *custodytest.Network) { n.Box(keepers[0]).Disk.Rot("kept/", 70_000) },
-		"missing files":    func(n *custodytest.Network) { n.Box(keepers[0]).Disk.Delete("kept/") },
-		"unreadable files": func(n *custodytest.Network) { n.Box(keepers[0]).Disk.Spoil("kept/", syscall.EIO) },
+		"a wiped disk":     func(n *custodytest.Network) { n.Wipe(trustedHolders[0]) },
+		"rot":              func(n *custodytest.Network) { n.Box(trustedHolders[0]).Disk.Rot("kept/", 70_000) },
+		"missing files":    func(n *custodytest.Network) { n.Box(trustedHolders[0]).Disk.Delete("kept/") },
+		"unreadable files": func(n *custodytest.Network) { n.Box(trustedHolders[0]).Disk.Spoil("kept/", syscall.EIO) },
 		"a cut of power": func(n *custodytest.Network) {
-			n.Crash(keepers[0])
-			n.Restart(keepers[0])
+			n.Crash(trustedHolders[0])
+			n.Restart(trustedHolders[0])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -358,59 +358,59 @@ func TestKeepersRepairEachOther(t *testing.T) {
 	}
 }
 
-func TestADeadKeeperIsReplacedAfterItsGraceAndTheSurplusGoesWhenItReturns(t *testing.T) {
+func TestADeadTrustedHolderIsReplacedAfterItsGraceAndTheSurplusGoesWhenItReturns(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		records := append(publishMany(t, n, 20, 2000), rec)
 		time.Sleep(soon)
 		before := n.Keeping(rec)
-		n.Crash(keepers[0])
+		n.Crash(trustedHolders[0])
 		time.Sleep(3 * soon)
 		if now := n.Keeping(rec); !slices.Equal(now, before) {
 			t.Errorf("a short silence moved a version from %v to %v", before, now)
 		}
 		time.Sleep(later)
-		expectTwoCopies(t, n, records, keepers[0])
+		expectTwoCopies(t, n, records, trustedHolders[0])
 		n.BeforeStep(func(box roster.Box, op, path string) {
 			if op == "remove" && len(outOfReach(n, rec)) < 2 {
 				t.Errorf("only %v are left", outOfReach(n, rec))
 			}
 		})
-		n.Restart(keepers[0])
+		n.Restart(trustedHolders[0])
 		time.Sleep(2 * later)
 		expectTwoCopies(t, n, records)
 	})
 }
 
-func TestADrainedKeeperHandsOnWhatItKeeps(t *testing.T) {
+func TestADrainedTrustedHolderHandsOnWhatItKeeps(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		records := publishMany(t, n, 20, 2000)
 		time.Sleep(soon)
 		n.Log.Edit(func(all []roster.Member) []roster.Member {
 			for i := range all {
-				all[i].Draining = all[i].Box == keepers[0]
+				all[i].Draining = all[i].Box == trustedHolders[0]
 			}
 			return all
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), later)
 		defer cancel()
-		b := n.Box(keepers[0])
+		b := n.Box(trustedHolders[0])
 		if err := b.Repairer.Drain(ctx); err != nil {
 			t.Fatal(err)
 		}
-		if err := b.Keeper.HandOn(ctx); err != nil || b.Shelf.Count() > 0 {
+		if err := b.TrustedHolder.HandOn(ctx); err != nil || b.Shelf.Count() > 0 {
 			t.Errorf("%d copies are left, and the error is %v", b.Shelf.Count(), err)
 		}
 		for _, rec := range records {
-			if on := outOfReach(n, rec, keepers[0]); custodytest.Sites(on) < 2 {
+			if on := outOfReach(n, rec, trustedHolders[0]); custodytest.Sites(on) < 2 {
 				t.Errorf("version %d is left on %v", rec.Version, on)
 			}
 		}
 	})
 }
 
-// held returns the contents of the files under released/, by the names in their notes.
-func held(n *custodytest.Network) map[object.Name][][]byte {
+// trash returns the contents of the files under released/, by the names in their notes.
+func trash(n *custodytest.Network) map[object.Name][][]byte {
 	found := map[object.Name][][]byte{}
 	for _, box := range n.Names() {
 		files := n.Box(box).Disk.Files("released/")
@@ -425,7 +425,7 @@ func held(n *custodytest.Network) map[object.Name][][]byte {
 	return found
 }
 
-func TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherReleasedIsNot(t *testing.T) {
+func TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherErasedIsNot(t *testing.T) {
 	for trusted := range 3 {
 		t.Run(fmt.Sprint(trusted, " trusted holders"), func(t *testing.T) {
 			scenario(t, func(t *testing.T, n *custodytest.Network) {
@@ -433,15 +433,15 @@ func TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherReleasedIsNot(t *t
 				byHand := publishUntil(t, n, trusted, 100_000)
 				time.Sleep(soon)
 				content, _ := n.Box(byRule.Holders[0]).Disk.Durable(custodytest.Path(byRule))
-				n.Log.Release(byRule, true)
-				n.Log.Release(byHand, false)
+				n.Log.Erase(byRule, true)
+				n.Log.Erase(byHand, false)
 				time.Sleep(soon)
-				for _, box := range keepers {
+				for _, box := range trustedHolders {
 					n.Restart(box)
 				}
-				n.Log.Skip(keep.HoldFor - time.Hour)
+				n.Log.Skip(keep.TrashLifetime - time.Hour)
 				time.Sleep(later)
-				files := held(n)
+				files := trash(n)
 				if len(files) != 1 || !slices.EqualFunc(files[byRule.Name], [][]byte{content, content}, bytes.Equal) {
 					t.Errorf("%d names are held, and %s twice? %d", len(files), byRule.Name, len(files[byRule.Name]))
 				}
@@ -454,7 +454,7 @@ func TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherReleasedIsNot(t *t
 	}
 }
 
-func TestWhatARuleReleasedMakesWayForKeptCopies(t *testing.T) {
+func TestWhatARuleErasedMakesWayForKeptCopies(t *testing.T) {
 	const small = 800_000
 	scenarioOf(t, members(small, small, small), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
@@ -463,27 +463,27 @@ func TestWhatARuleReleasedMakesWayForKeptCopies(t *testing.T) {
 			time.Sleep(2 * soon)
 			expectTwoCopies(t, n, records)
 			for _, rec := range records {
-				n.Log.Release(rec, true)
+				n.Log.Erase(rec, true)
 			}
 			time.Sleep(soon)
-			if files := held(n); len(files[records[5].Name]) == 0 {
+			if files := trash(n); len(files[records[5].Name]) == 0 {
 				t.Errorf("the latest release is not among the %d that are held", len(files))
 			}
 		}
 	})
 }
 
-func TestWhatARuleReleasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
+func TestWhatARuleErasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
 	const small = 800_000
 	scenarioOf(t, members(small, small, small), func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		for range 30 {
 			rec := publish(t, n, 10_000)
 			time.Sleep(soon)
-			n.Log.Release(rec, true)
+			n.Log.Erase(rec, true)
 		}
 		time.Sleep(soon)
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			const offered = small / 8
 			if kept := n.Box(box).Floor.Usage().Kept; kept == 0 || kept > offered/2 {
 				t.Errorf("%s holds %d bytes", box, kept)
@@ -499,13 +499,13 @@ func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
 				n.Log.SetUpgrading(isUpgrading)
 				rec := publishUntil(t, n, 0, 2000)
 				time.Sleep(soon)
-				before := n.Back(keepers[0])
-				n.Log.Release(rec, false)
-				n.Restore(keepers[0], before.WithSnapshot())
+				before := n.Back(trustedHolders[0])
+				n.Log.Erase(rec, false)
+				n.Restore(trustedHolders[0], before.WithSnapshot())
 				time.Sleep(later)
-				disk := n.Box(keepers[0]).Disk
-				if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 || len(held(n)[""]) != 1 {
-					t.Errorf("the keeper has %v, and %d boxes hold it", disk.Paths(), len(held(n)[""]))
+				disk := n.Box(trustedHolders[0]).Disk
+				if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 || len(trash(n)[""]) != 1 {
+					t.Errorf("the trusted holder has %v, and %d boxes hold it", disk.Paths(), len(trash(n)[""]))
 				}
 			})
 		})
@@ -521,12 +521,12 @@ func TestACopyOfAVersionThatWasGivenUpUnseenIsAdoptedAtEitherFormat(t *testing.T
 				fork.BeginKeeping()
 				rec := publishUntil(t, n, 0, 2000)
 				time.Sleep(soon)
-				n.Follow(fork, keepers[0])
+				n.Follow(fork, trustedHolders[0])
 				time.Sleep(later)
-				b := n.Box(keepers[0])
+				b := n.Box(trustedHolders[0])
 				isAdopted := slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root && b.Floor.Verify(found) == nil })
 				if len(b.Disk.Files("kept/")) != 0 || !isAdopted {
-					t.Errorf("the keeper has %v", b.Disk.Paths())
+					t.Errorf("the trusted holder has %v", b.Disk.Paths())
 				}
 			})
 		})

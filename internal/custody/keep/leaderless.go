@@ -11,7 +11,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// With no leader, only a box that has a floor copy finds stand-ins. So a keeper makes one of each kept copy whose holders have all gone silent, or lost their disks.
+// With no leader, only a box that has a floor copy finds stand-ins. So a trusted holder makes one of each kept copy whose holders have all gone silent, or lost their disks.
 // That is a rename. If they were only cut off, it becomes a kept copy again at the heal.
 
 // promotionsPerTick bounds that, and so what the small side of a cut goes on to copy. probesPerTick bounds the connections that the search opens.
@@ -20,7 +20,7 @@ const (
 	probesPerTick     = 8
 )
 
-func (k *Keeper) rebuildWithNoLeader(ctx context.Context) {
+func (k *TrustedHolder) rebuildWithNoLeader(ctx context.Context) {
 	var left []object.Version
 	var passBegan time.Time
 	hasMet := false
@@ -44,7 +44,7 @@ func (k *Keeper) rebuildWithNoLeader(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) meetAllRecords(ctx context.Context) {
+func (k *TrustedHolder) meetAllRecords(ctx context.Context) {
 	page := k.cfg.Ledger.Scan(0, sweepPage)
 	for len(page) > 0 && sleep.For(ctx, sweepRest) {
 		for _, rec := range page {
@@ -55,13 +55,13 @@ func (k *Keeper) meetAllRecords(ctx context.Context) {
 }
 
 // hasLostFloors reports whether a box has lately said that it can find no copy of some versions that it should hold.
-func (k *Keeper) hasLostFloors(box roster.Box) bool {
+func (k *TrustedHolder) hasLostFloors(box roster.Box) bool {
 	at, hasReported := k.lossReports.Load(box)
 	return hasReported && time.Since(at.(time.Time)) < custody.GraceWithNoneLeft
 }
 
 // promoteSome does one tick's work, and says how many of the versions it has been through.
-func (k *Keeper) promoteSome(ctx context.Context, versions []object.Version, probed map[roster.Box]bool) int {
+func (k *TrustedHolder) promoteSome(ctx context.Context, versions []object.Version, probed map[roster.Box]bool) int {
 	promotions := 0
 	mostProbed := len(probed) + probesPerTick
 	mayHold := func(m roster.Member) bool {

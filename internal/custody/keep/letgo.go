@@ -31,7 +31,7 @@ const (
 
 // deleteOnProof is the only path by which a kept copy of a live version leaves the disk. It reports whether it has.
 // Deletions whose proofs lapse in the queue for a slow disk are proved again one at a time, so that they don't form that queue again.
-func (k *Keeper) deleteOnProof(ctx context.Context, rec object.Record, prove func() bool) bool {
+func (k *TrustedHolder) deleteOnProof(ctx context.Context, rec object.Record, prove func() bool) bool {
 	isGone, hasLapsed := k.proveAndDelete(rec, prove)
 	if !hasLapsed {
 		return isGone
@@ -48,7 +48,7 @@ func (k *Keeper) deleteOnProof(ctx context.Context, rec object.Record, prove fun
 	return isGone
 }
 
-func (k *Keeper) proveAndDelete(rec object.Record, prove func() bool) (isGone, hasLapsed bool) {
+func (k *TrustedHolder) proveAndDelete(rec object.Record, prove func() bool) (isGone, hasLapsed bool) {
 	made, stepForward := k.shelf.stepBack(rec.Upload)
 	if stepForward == nil {
 		return false, false
@@ -60,22 +60,22 @@ func (k *Keeper) proveAndDelete(rec object.Record, prove func() bool) (isGone, h
 	return k.shelf.removeUnlessRenewed(rec.Upload, made)
 }
 
-// vouches reports whether a keeper has just read its copy again, and has not stepped back.
-func (k *Keeper) vouches(ctx context.Context, box roster.Box, rec object.Record) bool {
+// vouches reports whether a trusted holder has just read its copy again, and has not stepped back.
+func (k *TrustedHolder) vouches(ctx context.Context, box roster.Box, rec object.Record) bool {
 	reply, err := k.ask(ctx, box, survey{Verify: object.Record{Version: rec.Version, Upload: rec.Upload, Size: rec.Size, Root: rec.Root}})
 	return err == nil && new(big.Int).SetBytes(slices.Concat(reply.Floor, reply.Kept)).Sign() != 0
 }
 
-// letGo deletes a surplus copy, if the keepers that count all vouch for theirs.
-func (k *Keeper) letGo(ctx context.Context, rec object.Record, counted []roster.Member) bool {
+// letGo deletes a surplus copy, if the trusted holders that count all vouch for theirs.
+func (k *TrustedHolder) letGo(ctx context.Context, rec object.Record, counted []roster.Member) bool {
 	return k.deleteOnProof(ctx, rec, func() bool {
 		return !slices.ContainsFunc(counted, func(m roster.Member) bool { return !k.vouches(ctx, m.Box, rec) })
 	})
 }
 
-// evict deletes a copy that is wanted, for the sake of its room. That takes a whole floor, and one of some other keepers
+// evict deletes a copy that is wanted, for the sake of its room. That takes a whole floor, and one of some other trusted holders
 // unless the version may go unkept.
-func (k *Keeper) evict(ctx context.Context, rec object.Record, others []roster.Member) bool {
+func (k *TrustedHolder) evict(ctx context.Context, rec object.Record, others []roster.Member) bool {
 	isWitness := func(m roster.Member) bool { return !m.Draining && k.vouches(ctx, m.Box, rec) }
 	isGone := k.deleteOnProof(ctx, rec, func() bool {
 		isSpare := k.cfg.Ledger.HasLeader() && k.mayGoUnkept(rec) || slices.ContainsFunc(others, isWitness)
@@ -88,15 +88,15 @@ func (k *Keeper) evict(ctx context.Context, rec object.Record, others []roster.M
 }
 
 // MakeWay implements repair.Keepers.
-func (k *Keeper) MakeWay(ctx context.Context, bytes int64) bool {
+func (k *TrustedHolder) MakeWay(ctx context.Context, bytes int64) bool {
 	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
-	return k.shelf.dropHeldFor(bytes) || k.evictFor(ctx, bytes)
+	return k.shelf.dropTrashFor(bytes) || k.evictFor(ctx, bytes)
 }
 
 // evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has deleted any.
-func (k *Keeper) evictFor(ctx context.Context, bytes int64) bool {
+func (k *TrustedHolder) evictFor(ctx context.Context, bytes int64) bool {
 	var freed atomic.Int64
 	for range evictionWaves {
 		records := k.lookUp(slices.Values(k.shelf.pickToEvict(bytes - freed.Load())))
@@ -130,8 +130,8 @@ func (s *Shelf) pickToEvict(bytes int64) (versions []object.Version) {
 	return versions
 }
 
-// yieldToDemand gives demand copies their room back when the floor has grown into it. That may be by an upload which then fails, so no held file goes.
-func (k *Keeper) yieldToDemand(ctx context.Context) {
+// yieldToDemand gives demand copies their room back when the floor has grown into it. That may be by an upload which then fails, so no trash file goes.
+func (k *TrustedHolder) yieldToDemand(ctx context.Context) {
 	for sleep.Tick(ctx, tick) {
 		excess := -k.shelf.room()
 		if excess > 0 && (!k.shelf.budget.IsExact() || !k.evictFor(ctx, excess)) {

@@ -8,10 +8,10 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// rememberedLosses covers the ten seconds between two checks of a full keeper whose floor grows by 3,000 copies a second.
+// rememberedLosses covers the ten seconds between two checks of a full trusted holder whose floor grows by 3,000 copies a second.
 const rememberedLosses = 1 << 15
 
-// A lossLog has the versions whose copies have lately rotted or made way, so that the other keepers need look only at those.
+// A lossLog has the versions whose copies have lately rotted or made way, so that the other trusted holders need look only at those.
 // Losses are numbered from a random start, so a number from an earlier run is none of this one's.
 type lossLog struct {
 	mu       sync.Mutex

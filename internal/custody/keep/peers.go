@@ -15,22 +15,22 @@ import (
 )
 
 const (
-	// checkInterval is the least time between two checks of one keeper. Only one is checked in a tick, however many there are.
+	// checkInterval is the least time between two checks of one trusted holder. Only one is checked in a tick, however many there are.
 	checkInterval = 3 * time.Second
 	// askTimeout ends a call to a box that answers pings and nothing else.
 	askTimeout = 15 * time.Second
-	// grace is how long a keeper may be silent before its copies are made again. It covers a reboot.
+	// grace is how long a trusted holder may be silent before its copies are made again. It covers a reboot.
 	grace = time.Minute
-	// behindGrace is how long a keeper may be behind the ledger before others take charge of its versions. It covers an election.
+	// behindGrace is how long a trusted holder may be behind the ledger before others take charge of its versions. It covers an election.
 	behindGrace = 10 * time.Second
 )
 
-// A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only how the keeper is.
+// A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only how the trusted holder is.
 type survey struct {
 	Uploads []object.UploadID `cbor:"1,keyasint,omitempty"`
 	// Verify, in their place, asks for one version's copy to be read again and hashed.
 	Verify object.Record `cbor:"2,keyasint,omitzero"`
-	// Losses is what the keeper last gave the asker as its own.
+	// Losses is what the trusted holder last gave the asker as its own.
 	Losses uint64 `cbor:"122,keyasint,omitempty"`
 	// Awaited, in a regular check, is where the asker's ledger was at the one before.
 	Awaited object.Version `cbor:"3,keyasint,omitempty"`
@@ -41,20 +41,20 @@ type surveyReply struct {
 	Floor []byte `cbor:"1,keyasint,omitempty"`
 	Kept  []byte `cbor:"2,keyasint,omitempty"`
 	Room  int64  `cbor:"3,keyasint,omitempty"`
-	// Losses changes whenever the keeper restarts, or loses a copy.
+	// Losses changes whenever the trusted holder restarts, or loses a copy.
 	Losses uint64 `cbor:"4,keyasint,omitempty"`
 	// Lost has the versions that it has lost since the survey's Losses, if it can list them all.
 	Lost []object.Version `cbor:"122,keyasint,omitempty"`
 	// Number 5 is retired.
 
-	// Held is the set of those that it holds as released, and Unsound of those whose held files don't count.
-	Held    []byte `cbor:"7,keyasint,omitempty"`
+	// Trash is the set of those that it has in its trash, and Unsound of those whose trash files don't count.
+	Trash   []byte `cbor:"7,keyasint,omitempty"`
 	Unsound []byte `cbor:"8,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
 }
 
-// peers is what this keeper has last heard from each, itself included.
+// peers is what this trusted holder has last heard from each, itself included.
 type peers struct {
 	mu sync.Mutex
 	of map[roster.Box]peerState
@@ -92,8 +92,8 @@ func (p *peers) edit(box roster.Box, change func(*peerState)) {
 
 func (s peerState) isSilent() bool { return !s.silentSince.IsZero() }
 
-// roomAt is what a keeper is believed to have. One that has yet to be asked may have any.
-func (k *Keeper) roomAt(box roster.Box) int64 {
+// roomAt is what a trusted holder is believed to have. One that has yet to be asked may have any.
+func (k *TrustedHolder) roomAt(box roster.Box) int64 {
 	state := k.peers.get(box)
 	switch {
 	case box == k.self.Box:
@@ -104,7 +104,7 @@ func (k *Keeper) roomAt(box roster.Box) int64 {
 	return state.room
 }
 
-func (k *Keeper) room() int64 {
+func (k *TrustedHolder) room() int64 {
 	if k.cfg.Floor.Stalled() || k.isLeaving() {
 		return 0
 	}
@@ -112,39 +112,39 @@ func (k *Keeper) room() int64 {
 }
 
 // isLeaving reports whether this box is being drained, or has been.
-func (k *Keeper) isLeaving() bool {
+func (k *TrustedHolder) isLeaving() bool {
 	self := k.membership().self
 	return self.Draining || self.Box == ""
 }
 
-// inReach lists the keepers that are not silent.
-func (k *Keeper) inReach() []roster.Member {
-	return slices.DeleteFunc(slices.Clone(k.membership().keepers), func(m roster.Member) bool { return k.peers.get(m.Box).isSilent() })
+// inReach lists the trusted holders that are not silent.
+func (k *TrustedHolder) inReach() []roster.Member {
+	return slices.DeleteFunc(slices.Clone(k.membership().trustedHolders), func(m roster.Member) bool { return k.peers.get(m.Box).isSilent() })
 }
 
 // atWork lists those of them that follow the ledger, and are not leaving.
-func (k *Keeper) atWork() []roster.Member {
+func (k *TrustedHolder) atWork() []roster.Member {
 	return slices.DeleteFunc(k.inReach(), func(m roster.Member) bool { return m.Draining || k.peers.get(m.Box).isIdle })
 }
 
-// isUnsure reports whether some keeper's copies can't be seen, and can't yet be given up for lost.
-func (k *Keeper) isUnsure() bool {
-	return slices.ContainsFunc(k.membership().keepers, func(m roster.Member) bool {
+// isUnsure reports whether some trusted holder's copies can't be seen, and can't yet be given up for lost.
+func (k *TrustedHolder) isUnsure() bool {
+	return slices.ContainsFunc(k.membership().trustedHolders, func(m roster.Member) bool {
 		state := k.peers.get(m.Box)
 		return state.isSilent() && time.Since(state.silentSince) < grace
 	})
 }
 
-// watchPeers checks the keepers in turn, to learn their room, and of any loss among them.
-func (k *Keeper) watchPeers(ctx context.Context) {
+// watchPeers checks the trusted holders in turn, to learn their room, and of any loss among them.
+func (k *TrustedHolder) watchPeers(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	for k.awaitActive(ctx) {
-		keepers := k.membership().keepers
-		if len(keepers) == 0 {
+		trustedHolders := k.membership().trustedHolders
+		if len(trustedHolders) == 0 {
 			continue
 		}
-		next := slices.MinFunc(keepers, func(a, b roster.Member) int { return k.peers.get(a.Box).checked.Compare(k.peers.get(b.Box).checked) })
+		next := slices.MinFunc(trustedHolders, func(a, b roster.Member) int { return k.peers.get(a.Box).checked.Compare(k.peers.get(b.Box).checked) })
 		if time.Since(k.peers.get(next.Box).checked) >= checkInterval {
 			k.peers.edit(next.Box, func(s *peerState) { s.checked = time.Now() })
 			checks.Go(func() { k.check(ctx, next.Box) })
@@ -152,8 +152,8 @@ func (k *Keeper) watchPeers(ctx context.Context) {
 	}
 }
 
-// check asks how a keeper is, and notes whether it still hears of new versions. ask notes the rest.
-func (k *Keeper) check(ctx context.Context, box roster.Box) {
+// check asks how a trusted holder is, and notes whether it still hears of new versions. ask notes the rest.
+func (k *TrustedHolder) check(ctx context.Context, box roster.Box) {
 	position := k.cfg.Ledger.Position()
 	reply, err := k.ask(ctx, box, survey{Awaited: min(position, k.peers.get(box).awaited)})
 	if err != nil {
@@ -172,8 +172,8 @@ func (k *Keeper) check(ctx context.Context, box roster.Box) {
 	})
 }
 
-// ask puts a survey to a keeper, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
-func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
+// ask puts a survey to a trusted holder, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
+func (k *TrustedHolder) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
 	question.Losses = k.peers.get(box).losses
 	if box == k.self.Box {
 		reply, err = k.answerSurvey(ctx, question)
@@ -181,7 +181,7 @@ func (k *Keeper) ask(ctx context.Context, box roster.Box, question survey) (repl
 		reply, err = call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, askTimeout+transferTime(question.Verify.Size))
 	}
 	if err != nil && ctx.Err() != nil {
-		return reply, err // which says nothing of the keeper
+		return reply, err // which says nothing of the trusted holder
 	}
 	for _, v := range reply.Lost {
 		k.lookSoon(v, changed)
@@ -223,7 +223,7 @@ func call[Reply any](ctx context.Context, net peer.Network, to roster.Box, kind 
 	return wire.Ask[Reply](ctx, net, to, kind, peer.Bulk, request)
 }
 
-func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, error) {
+func (k *TrustedHolder) answerSurvey(_ context.Context, question survey) (surveyReply, error) {
 	if k.cfg.Floor.Stalled() {
 		return surveyReply{}, object.Refuse(object.NotNow, "this box's disk has stopped answering")
 	}
@@ -233,7 +233,7 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 	}
 	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
-	var floor, kept, held, unsound big.Int
+	var floor, kept, trash, unsound big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
 		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
@@ -241,12 +241,12 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 		} else if found && !c.bad && !c.steppedBack {
 			kept.SetBit(&kept, i, 1)
 		} else if k.shelf.conditionOf(upload) == sound {
-			held.SetBit(&held, i, 1)
-		} else if k.shelf.holds(upload) {
+			trash.SetBit(&trash, i, 1)
+		} else if k.shelf.hasTrash(upload) {
 			unsound.SetBit(&unsound, i, 1)
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Held: held.Bytes(), Unsound: unsound.Bytes(), Room: k.room()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: trash.Bytes(), Unsound: unsound.Bytes(), Room: k.room()}
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()
@@ -255,39 +255,39 @@ func (k *Keeper) answerSurvey(_ context.Context, question survey) (surveyReply, 
 }
 
 // reread reports whether this box's copy, of either kind, has just been hashed and is right.
-func (k *Keeper) reread(rec object.Record) bool {
+func (k *TrustedHolder) reread(rec object.Record) bool {
 	return k.cfg.Floor.Verify(rec) == nil || k.shelf.Has(rec) && k.shelf.verify(rec) == nil
 }
 
 // whereabouts are the trusted boxes that have one version, by their kind of copy.
-type whereabouts struct{ floor, kept, held, unsound []roster.Member }
+type whereabouts struct{ floor, kept, trash, unsound []roster.Member }
 
-// surveyAll asks each keeper in reach about some versions, in one message. The answers are in the same order.
-func (k *Keeper) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
+// surveyAll asks each trusted holder in reach about some versions, in one message. The answers are in the same order.
+func (k *TrustedHolder) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
 	var question survey
 	for _, rec := range records {
 		question.Uploads = append(question.Uploads, rec.Upload)
 	}
-	keepers := k.inReach()
-	replies := make([]surveyReply, len(keepers))
+	trustedHolders := k.inReach()
+	replies := make([]surveyReply, len(trustedHolders))
 	var asks sync.WaitGroup
-	for i, m := range keepers {
+	for i, m := range trustedHolders {
 		asks.Go(func() { replies[i], _ = k.ask(ctx, m.Box, question) })
 	}
 	asks.Wait()
 	found := make([]whereabouts, len(records))
-	for i, m := range keepers {
+	for i, m := range trustedHolders {
 		floor := new(big.Int).SetBytes(replies[i].Floor)
 		kept := new(big.Int).SetBytes(replies[i].Kept)
-		held := new(big.Int).SetBytes(replies[i].Held)
+		trash := new(big.Int).SetBytes(replies[i].Trash)
 		unsound := new(big.Int).SetBytes(replies[i].Unsound)
 		for place := range found {
 			if floor.Bit(place) == 1 {
 				found[place].floor = append(found[place].floor, m)
 			} else if kept.Bit(place) == 1 {
 				found[place].kept = append(found[place].kept, m)
-			} else if held.Bit(place) == 1 {
-				found[place].held = append(found[place].held, m)
+			} else if trash.Bit(place) == 1 {
+				found[place].trash = append(found[place].trash, m)
 			} else if unsound.Bit(place) == 1 {
 				found[place].unsound = append(found[place].unsound, m)
 			}

@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// FloorPublisher is what a Keeper needs of *publish.Publisher.
+// FloorPublisher is what a Trusted holder needs of *publish.Publisher.
 type FloorPublisher interface {
 	api.Publisher
 	PublishIf(ctx context.Context, in api.Upload, check func(draft object.Record) error) (object.Record, error)
@@ -17,13 +17,13 @@ type FloorPublisher interface {
 // Publisher wraps one so that it acknowledges a version only once a trusted box has it, unless it may go unkept.
 //
 // The bytes pass through this box anyway. So it writes them to its own disk while the holders write theirs, and no link carries them again.
-func (k *Keeper) Publisher(floor FloorPublisher) api.Publisher {
+func (k *TrustedHolder) Publisher(floor FloorPublisher) api.Publisher {
 	return publisher{FloorPublisher: floor, k: k}
 }
 
 type publisher struct {
 	FloorPublisher
-	k *Keeper
+	k *TrustedHolder
 }
 
 // Publish implements api.Publisher.
@@ -47,7 +47,7 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 	if err != nil || !isBare || body.install(rec) {
 		return rec, err
 	}
-	err = k.keepFirst(ctx, order{Record: rec, Urgent: true, Bytes: body.whole(rec.Size)}, body.isLate)
+	err = k.keepFirst(ctx, copyRequest{Record: rec, Urgent: true, Bytes: body.whole(rec.Size)}, body.isLate)
 	if err != nil {
 		// The record is committed, so there is nothing to settle.
 		return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}

@@ -15,7 +15,7 @@ func TestFloorsWhoseHoldersHaveAllDiedAreRebuiltWithinNinetySeconds(t *testing.T
 		n.Log.BeginKeeping()
 		records := publishMany(t, n, 600, 1000)
 		time.Sleep(soon)
-		dead := slices.DeleteFunc(n.Names(), isKeeper)[:6]
+		dead := slices.DeleteFunc(n.Names(), isTrustedHolder)[:6]
 		records = slices.DeleteFunc(records, func(rec object.Record) bool { return len(without(rec.Holders, dead...)) > 0 })
 		for _, box := range dead {
 			n.Crash(box)

@@ -51,12 +51,12 @@ type Shelf struct {
 
 	mu     sync.Mutex // never held across I/O
 	copies map[object.UploadID]*keptCopy
-	held   []heldFile // oldest first
+	trash  []trashFile // oldest first
 	// unsynced are the paths of their latest notes.
 	unsynced []string
-	// newlyHeld are those that have yet to be looked for on other keepers.
-	newlyHeld []heldFile
-	// findings has one for each held file, by upload.
+	// newlyTrashed are those that have yet to be looked for on other trusted holders.
+	newlyTrashed []trashFile
+	// findings has one for each trash file, by upload.
 	findings map[object.UploadID][]finding
 }
 
@@ -105,7 +105,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 			_ = s.disk.Remove(keptDir + "/" + name) // if it stays, its name is used again
 		}
 	}
-	s.loadHeld()
+	s.loadTrash()
 	return s
 }
 
@@ -116,10 +116,10 @@ func fileName(upload object.UploadID, size int64) string { return fmt.Sprintf("%
 const placeFormat = "%d-%x"
 
 func (c keptCopy) path(upload object.UploadID) string {
-	if c.place.Tenure == 0 {
+	if c.place.HistoryID == 0 {
 		return keptDir + "/" + fileName(upload, c.size)
 	}
-	return fmt.Sprintf("%s/%x@"+placeFormat+".%d", keptDir, upload, c.place.Position, c.place.Tenure, c.size)
+	return fmt.Sprintf("%s/%x@"+placeFormat+".%d", keptDir, upload, c.place.Position, c.place.HistoryID, c.size)
 }
 
 func (s *Shelf) pathOf(upload object.UploadID) string {
@@ -131,7 +131,7 @@ func parseKeptName(name string) (upload object.UploadID, c keptCopy, ok bool) {
 	stem, size, _ := strings.Cut(name, ".")
 	id, place, _ := strings.Cut(stem, "@")
 	upload, c.size, ok = parseFileName(id + "." + size)
-	_, _ = fmt.Sscanf(place, placeFormat, &c.place.Position, &c.place.Tenure) // the comparison shows any fault
+	_, _ = fmt.Sscanf(place, placeFormat, &c.place.Position, &c.place.HistoryID) // the comparison shows any fault
 	return upload, c, ok && c.path(upload) == keptDir+"/"+name
 }
 
@@ -140,7 +140,7 @@ func (s *Shelf) label(upload object.UploadID, place ledger.Place) (isRenamed boo
 	defer s.lockFiles()()
 	c, found := s.look(upload)
 	labelled := keptCopy{size: c.size, place: place}
-	isRenamed = found && c.place.Tenure == 0 && place.Tenure != 0 && s.disk.Rename(c.path(upload), labelled.path(upload)) == nil
+	isRenamed = found && c.place.HistoryID == 0 && place.HistoryID != 0 && s.disk.Rename(c.path(upload), labelled.path(upload)) == nil
 	if isRenamed {
 		s.edit(upload, func(c *keptCopy) { c.place = place })
 	}
@@ -182,7 +182,7 @@ func (s *Shelf) Has(rec object.Record) bool {
 	return found && !c.bad
 }
 
-// Seek is Has for a reader whom the floor has failed. The keeper then looks into that floor.
+// Seek is Has for a reader whom the floor has failed. The trusted holder then looks into that floor.
 func (s *Shelf) Seek(rec object.Record) bool {
 	has := s.Has(rec)
 	if has {
@@ -228,8 +228,8 @@ func (s *Shelf) versions() (versions []object.Version) {
 	return versions
 }
 
-// room is how many more bytes could be kept. What a rule released makes way for those.
-func (s *Shelf) room() int64 { return s.heldSize() + s.budget.KeptRoom() }
+// room is how many more bytes could be kept. What a rule erased makes way for those.
+func (s *Shelf) room() int64 { return s.trashSize() + s.budget.KeptRoom() }
 
 func (s *Shelf) lockFiles() (unlock func()) {
 	s.changing <- struct{}{}

@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// New, moved and lost copies are seen to one by one. But nothing records what a keeper had, so when one comes, goes or restarts,
+// New, moved and lost copies are seen to one by one. But nothing records what a trusted holder had, so when one comes, goes or restarts,
 // the others sweep the catalogue. However often that happens, sweeping takes only a small share of their time.
 
 const (
@@ -18,13 +18,13 @@ const (
 	// After a sweep comes a rest of restFactor times its length, and of shortestRest at least.
 	restFactor   = 10
 	shortestRest = 3 * time.Second
-	// A page counts for longestPage at most. Beyond a few far round trips, the time went on a pause or a silent keeper, and not on work.
+	// A page counts for longestPage at most. Beyond a few far round trips, the time went on a pause or a silent trusted holder, and not on work.
 	longestPage = 500 * time.Millisecond
-	// longestRest is for what no keeper notices, such as a floor copy that has rotted on one of them and been made again elsewhere.
+	// longestRest is for what no trusted holder notices, such as a floor copy that has rotted on one of them and been made again elsewhere.
 	longestRest = 24 * time.Hour
 )
 
-func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
+func (k *TrustedHolder) sweepWhenNeeded(ctx context.Context) {
 	var last time.Time
 	for k.awaitActive(ctx) {
 		if k.isUnsure() || !k.needsSweep.Swap(false) && time.Since(last) < longestRest {
@@ -41,7 +41,7 @@ func (k *Keeper) sweepWhenNeeded(ctx context.Context) {
 }
 
 // sweep goes over the catalogue, a page at a time. The copies are made later, by workOn.
-func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
+func (k *TrustedHolder) sweep(ctx context.Context) (pages int, sawAll bool) {
 	began := time.Now()
 	catalogue := k.catalogues.Load()
 	position := k.cfg.Ledger.Position()
@@ -67,9 +67,9 @@ func (k *Keeper) sweep(ctx context.Context) (pages int, sawAll bool) {
 }
 
 // followCopysets looks at the versions of each large copyset that has new holders, at a sweep's pace.
-func (k *Keeper) followCopysets(ctx context.Context) {
+func (k *TrustedHolder) followCopysets(ctx context.Context) {
 	for k.awaitActive(ctx) {
-		var page []object.Record // of many copysets, since each page is a question to every keeper
+		var page []object.Record // of many copysets, since each page is a question to every trusted holder
 		for rec := range k.takeReassigned {
 			k.auditIfDistrusted(rec)
 			page = append(page, rec)
@@ -86,7 +86,7 @@ func (k *Keeper) followCopysets(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) takeReassigned(yield func(object.Record) bool) {
+func (k *TrustedHolder) takeReassigned(yield func(object.Record) bool) {
 	for id := range k.reassigned.Range {
 		k.reassigned.Delete(id)
 		for _, file := range k.cfg.Ledger.Contents(id.(object.CopysetID)) {

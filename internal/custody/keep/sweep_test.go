@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// countSurveyed counts the versions that keepers ask each other about from now on.
+// countSurveyed counts the versions that trusted holders ask each other about from now on.
 func countSurveyed(n *custodytest.Network) *atomic.Int64 {
 	type survey struct {
 		Uploads []object.UploadID `cbor:"1,keyasint"`
@@ -29,7 +29,7 @@ func countSurveyed(n *custodytest.Network) *atomic.Int64 {
 	return &count
 }
 
-// publishAndAwaitQuiet returns just after the keepers' scrubs, which ask about every copy, so that 20 s pass before the next.
+// publishAndAwaitQuiet returns just after the trusted holders' scrubs, which ask about every copy, so that 20 s pass before the next.
 func publishAndAwaitQuiet(t *testing.T, n *custodytest.Network, count int) ([]object.Record, *atomic.Int64) {
 	records := publishMany(t, n, count, 2000)
 	surveyed := countSurveyed(n)
@@ -46,7 +46,7 @@ func publishAndAwaitQuiet(t *testing.T, n *custodytest.Network, count int) ([]ob
 	return records, surveyed
 }
 
-func TestAChangeToAnOrdinaryBoxCostsTheKeepersNoSurvey(t *testing.T) {
+func TestAChangeToAnOrdinaryBoxCostsTheTrustedHoldersNoSurvey(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		_, surveyed := publishAndAwaitQuiet(t, n, 30)
 		n.Log.Edit(func(all []roster.Member) []roster.Member {
@@ -64,12 +64,12 @@ func TestAChangeToAnOrdinaryBoxCostsTheKeepersNoSurvey(t *testing.T) {
 	})
 }
 
-func TestAFullKeeperThatLosesCopiesOneByOneHasOnlyThoseLookedInto(t *testing.T) {
+func TestAFullTrustedHolderThatLosesCopiesOneByOneHasOnlyThoseLookedInto(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		const versions = 100
 		records, surveyed := publishAndAwaitQuiet(t, n, versions)
-		b := n.Box(keepers[0])
-		copies := b.Keeper.Status().Copies
+		b := n.Box(trustedHolders[0])
+		copies := b.TrustedHolder.Status().Copies
 		used := b.Floor.Usage()
 		spare := used.Limit - used.Floor - used.Kept - custody.DemandRoom(roster.New(members(roomy, roomy, roomy)), roomy)
 		for _, bytes := range []int64{spare, 2000, 2000, 2000} {
@@ -82,8 +82,8 @@ func TestAFullKeeperThatLosesCopiesOneByOneHasOnlyThoseLookedInto(t *testing.T) 
 		}
 		time.Sleep(soon)
 		expectTwoCopies(t, n, records)
-		if lost := copies - b.Keeper.Status().Copies; lost != 3 || surveyed.Load() >= versions {
-			t.Errorf("for %d lost copies, the keepers asked about %d versions", lost, surveyed.Load())
+		if lost := copies - b.TrustedHolder.Status().Copies; lost != 3 || surveyed.Load() >= versions {
+			t.Errorf("for %d lost copies, the trusted holders asked about %d versions", lost, surveyed.Load())
 		}
 	})
 }

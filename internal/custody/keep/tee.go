@@ -14,15 +14,15 @@ const (
 	discardPatience = 100 * time.Millisecond
 	// queuedWrites is how many reads of the body, each of a chunk at most, may wait for the disk.
 	queuedWrites = 4
-	// A box that can't keep a version sends up to carriedBytes to another keeper itself, which fit one message. To fetch them from the holders
-	// that keeper would first have to wait for those to hear of the record.
+	// A box that can't keep a version sends up to carriedBytes to another trusted holder itself, which fit one message. To fetch them from the holders
+	// that trusted holder would first have to wait for those to hear of the record.
 	carriedBytes = 12 * object.ChunkBytes
 )
 
 // A tee stages a kept copy of what is read through it. A goroutine of its own makes every call to the disk,
 // so a stage that fails or hangs only costs the publish this copy.
 type tee struct {
-	k    *Keeper
+	k    *TrustedHolder
 	in   io.Reader
 	size int64
 	// carried has the bytes so far, while they are few, and read counts them all.

@@ -35,9 +35,9 @@ func steal(n *custodytest.Network, boxes ...roster.Box) {
 // A theft is played on a version whose holders are all ordinary. It returns the boxes that are stolen or dead by its end.
 type theft func(t *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) (gone []roster.Box)
 
-// tinyKeepers have room for a kept copy or a floor copy, but so little that no repair chooses them while there are others.
+// tinyTrustedHolders have room for a kept copy or a floor copy, but so little that no repair chooses them while there are others.
 // Thieves therefore have the odds that they would have among thousands of boxes.
-func tinyKeepers(sites, boxes int) []roster.Member {
+func tinyTrustedHolders(sites, boxes int) []roster.Member {
 	all := members(100_000, 100_000, 100_000)[:2]
 	for i := range sites * boxes {
 		site := roster.Site(fmt.Sprint("s", i/boxes))
@@ -46,15 +46,15 @@ func tinyKeepers(sites, boxes int) []roster.Member {
 	return all
 }
 
-// playThefts plays a theft many times, with keepers and without. It fails unless thieves can leave fewer
+// playThefts plays a theft many times, with trusted holders and without. It fails unless thieves can leave fewer
 // than so many real floor copies without them, and never leave fewer than three with them.
 func playThefts(t *testing.T, all []roster.Member, runs, fewerThan int, play theft) {
 	t.Parallel()
 	var won atomic.Int32
 	t.Cleanup(func() {
-		t.Logf("without keepers, thieves left fewer than %d real copies in %d runs of %d", fewerThan, won.Load(), runs)
+		t.Logf("without trusted holders, thieves left fewer than %d real copies in %d runs of %d", fewerThan, won.Load(), runs)
 		if won.Load() == 0 {
-			t.Error("this theft can't succeed, so it shows nothing of keepers")
+			t.Error("this theft can't succeed, so it shows nothing of trusted holders")
 		}
 	})
 	for run := range 2 * runs {
@@ -82,11 +82,11 @@ func playThefts(t *testing.T, all []roster.Member, runs, fewerThan int, play the
 }
 
 func ordinary(n *custodytest.Network, except ...roster.Box) []roster.Box {
-	return without(n.Names(except...), keepers...)
+	return without(n.Names(except...), trustedHolders...)
 }
 
-func TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutKeepers(t *testing.T) {
-	playThefts(t, tinyKeepers(8, 1), 50, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
+func TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutTrustedHolders(t *testing.T) {
+	playThefts(t, tinyTrustedHolders(8, 1), 50, 1, func(_ *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
 		thief := rec.Holders[0]
 		others := ordinary(n, rec.Holders...)
 		order := random.Perm(len(others))
@@ -104,8 +104,8 @@ func TestThreeStolenBoxesOfEightLoseAVersionOnlyWithoutKeepers(t *testing.T) {
 }
 
 // One thief draws a copy by claiming demand, and another is given one by chance, when an honest holder dies.
-func TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutKeepers(t *testing.T) {
-	playThefts(t, tinyKeepers(10, 1), 30, 1, func(t *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
+func TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutTrustedHolders(t *testing.T) {
+	playThefts(t, tinyTrustedHolders(10, 1), 30, 1, func(t *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
 		others := ordinary(n, rec.Holders...)
 		random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		stolen := others[:4]
@@ -122,8 +122,8 @@ func TestThievesThatDrawACopyAndWaitForAnotherLoseAVersionOnlyWithoutKeepers(t *
 	})
 }
 
-func TestAStolenSiteOfThreeStandsInForItselfOnlyWithoutKeepers(t *testing.T) {
-	playThefts(t, tinyKeepers(3, 3), 6, 2, func(_ *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
+func TestAStolenSiteOfThreeStandsInForItselfOnlyWithoutTrustedHolders(t *testing.T) {
+	playThefts(t, tinyTrustedHolders(3, 3), 6, 2, func(_ *testing.T, n *custodytest.Network, rec object.Record, random *rand.Rand) []roster.Box {
 		order := random.Perm(len(rec.Holders))
 		thief := rec.Holders[order[0]]
 		honest := rec.Holders[order[1]]
@@ -178,12 +178,12 @@ func TestNoVersionIsLostThoughEveryOrdinaryBoxIsStolen(t *testing.T) {
 		steal(n, stolen...)
 		time.Sleep(repairTime)
 		var named []roster.Box
-		for _, box := range keepers {
-			named = append(named, n.Box(box).Keeper.Status().Distrusted...)
+		for _, box := range trustedHolders {
+			named = append(named, n.Box(box).TrustedHolder.Status().Distrusted...)
 		}
 		slices.Sort(named)
 		if !slices.Equal(slices.Compact(named), stolen) {
-			t.Errorf("the keepers distrust %v", named)
+			t.Errorf("the trusted holders distrust %v", named)
 		}
 		for _, rec := range records {
 			n.ExpectFloor(rec, stolen...)
@@ -191,23 +191,23 @@ func TestNoVersionIsLostThoughEveryOrdinaryBoxIsStolen(t *testing.T) {
 	})
 }
 
-func TestEveryKeeperDistrustsAThiefThatOneHasCaughtUntilItIsRevoked(t *testing.T) {
+func TestEveryTrustedHolderDistrustsAThiefThatOneHasCaughtUntilItIsRevoked(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		expectDistrusted := func(when string, want ...roster.Box) {
-			for _, box := range keepers {
-				if got := n.Box(box).Keeper.Status().Distrusted; !slices.Equal(got, want) {
+			for _, box := range trustedHolders {
+				if got := n.Box(box).TrustedHolder.Status().Distrusted; !slices.Equal(got, want) {
 					t.Errorf("%s, %s distrusts %v, want %v", when, box, got, want)
 				}
 			}
 		}
-		rec := publishUntil(t, n, 0, 2000) // so one keeper has no copy, and can challenge nobody
+		rec := publishUntil(t, n, 0, 2000) // so one trusted holder has no copy, and can challenge nobody
 		time.Sleep(soon)
 		thief := rec.Holders[0]
 		steal(n, thief)
 		time.Sleep(later)
 		expectDistrusted("after the theft", thief)
-		n.Crash(keepers[0])
-		n.Restart(keepers[0])
+		n.Crash(trustedHolders[0])
+		n.Restart(trustedHolders[0])
 		time.Sleep(time.Hour - later)
 		expectDistrusted("after a restart, and just within the hour", thief)
 		time.Sleep(later)
@@ -230,8 +230,8 @@ func TestHonestHoldersThatRestartOrRotAreNotDistrusted(t *testing.T) {
 			n.Restart(rec.Holders[1])
 			time.Sleep(soon)
 		}
-		for _, box := range keepers {
-			if s := n.Box(box).Keeper.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
+		for _, box := range trustedHolders {
+			if s := n.Box(box).TrustedHolder.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
 				t.Errorf("%s says %+v", box, s)
 			}
 		}
@@ -242,7 +242,7 @@ func TestAHolderThatIsTooBusyForAChallengeIsNotTakenForAThief(t *testing.T) {
 	expectNoCatch(t, peer.ErrBusy)
 }
 
-func TestAHolderIsNotTakenForAThiefBecauseTheKeepersOwnQueueIsFull(t *testing.T) {
+func TestAHolderIsNotTakenForAThiefBecauseTheTrustedHoldersOwnQueueIsFull(t *testing.T) {
 	expectNoCatch(t, peer.ErrQueueFull)
 }
 
@@ -253,8 +253,8 @@ func expectNoCatch(t *testing.T, refusal error) {
 		steal(n, busy)
 		n.Box(busy).Net.Handle(peer.KindChallenge, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, refusal })
 		time.Sleep(repairTime)
-		for _, box := range keepers {
-			if s := n.Box(box).Keeper.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
+		for _, box := range trustedHolders {
+			if s := n.Box(box).TrustedHolder.Status(); len(s.Distrusted) > 0 || s.Rebuilt > 0 {
 				t.Errorf("%s says %+v", box, s)
 			}
 		}
@@ -265,7 +265,7 @@ func TestAnOrdinaryBoxCanNeitherOrderNorSurveyKeptCopies(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		for _, kind := range []peer.Kind{peer.KindKeep, peer.KindKeptSurvey, peer.KindChallenge} {
-			_, err := n.Box(rec.Holders[0]).Net.Call(t.Context(), keepers[1], peer.Message{Kind: kind, Body: wire.Encode(map[int]any{})})
+			_, err := n.Box(rec.Holders[0]).Net.Call(t.Context(), trustedHolders[1], peer.Message{Kind: kind, Body: wire.Encode(map[int]any{})})
 			if err == nil || object.AsRefusal(err).Reason != object.Forbidden {
 				t.Errorf("a message of kind %d got %v", kind, err)
 			}
@@ -292,7 +292,7 @@ func TestAPublisherGivesNoCopyToABoxThatWasCaught(t *testing.T) {
 func TestABoxThatWasCaughtLongAgoIsNoStandInWithALeaderOrWithout(t *testing.T) {
 	for _, hasLeader := range []bool{true, false} {
 		t.Run(fmt.Sprint("leader ", hasLeader), func(t *testing.T) {
-			scenarioOf(t, tinyKeepers(5, 1), func(t *testing.T, n *custodytest.Network) {
+			scenarioOf(t, tinyTrustedHolders(5, 1), func(t *testing.T, n *custodytest.Network) {
 				n.Log.BeginKeeping()
 				thief := publishUntil(t, n, 0, 2000).Holders[0]
 				time.Sleep(soon)

@@ -12,25 +12,25 @@ import (
 
 // heldOfAnUploadThatNeverCommitted counts the files that a trusted holder is left with, if it is off for a while just after the seal.
 func heldOfAnUploadThatNeverCommitted(t *testing.T, off time.Duration) (files int) {
-	scenarioOf(t, members(roomy, roomy, roomy)[:len(keepers)], func(t *testing.T, n *custodytest.Network) {
+	scenarioOf(t, members(roomy, roomy, roomy)[:len(trustedHolders)], func(t *testing.T, n *custodytest.Network) {
 		n.Log.BeginKeeping()
 		time.Sleep(soon)
 		n.Log.Refuse(func() (bool, error) { return false, errors.New("the leader was cut off") })
-		_, err := n.Try(keepers[0], n.Upload(2000))
-		if err == nil || n.Box(keepers[1]).Floor.Count() != 1 {
-			t.Fatalf("the upload gave %v, and left %v", err, n.Box(keepers[1]).Disk.Paths())
+		_, err := n.Try(trustedHolders[0], n.Upload(2000))
+		if err == nil || n.Box(trustedHolders[1]).Floor.Count() != 1 {
+			t.Fatalf("the upload gave %v, and left %v", err, n.Box(trustedHolders[1]).Disk.Paths())
 		}
-		n.Crash(keepers[1])
+		n.Crash(trustedHolders[1])
 		time.Sleep(off)
-		n.Restart(keepers[1])
+		n.Restart(trustedHolders[1])
 		time.Sleep(later)
-		for _, keeper := range keepers {
-			b := n.Box(keeper)
-			if b.Floor.Count() != 0 || keeper != keepers[1] && len(b.Disk.Files("released/")) != 0 {
-				t.Errorf("%s still has %v", keeper, b.Disk.Paths())
+		for _, trustedHolder := range trustedHolders {
+			b := n.Box(trustedHolder)
+			if b.Floor.Count() != 0 || trustedHolder != trustedHolders[1] && len(b.Disk.Files("released/")) != 0 {
+				t.Errorf("%s still has %v", trustedHolder, b.Disk.Paths())
 			}
 		}
-		files = len(n.Box(keepers[1]).Disk.Files("released/"))
+		files = len(n.Box(trustedHolders[1]).Disk.Files("released/"))
 	})
 	return files
 }

@@ -15,14 +15,14 @@ const orphanWait = 90 * time.Second
 
 // settleUnrecorded sees to the copies whose records a whole sweep has not met, and reports whether that is the end of them all.
 // They went while the box was away, or in a recovery.
-func (k *Keeper) settleUnrecorded(sweptFrom time.Time) (areSettled bool) {
-	k.collect() // those whose releases it did hear of
+func (k *TrustedHolder) settleUnrecorded(sweptFrom time.Time) (areSettled bool) {
+	k.collect() // those whose erasures it did hear of
 	var unrecorded []ledger.Provenance
 	position := k.cfg.Ledger.Position()
 	k.shelf.each(func(upload object.UploadID, c *keptCopy) bool {
 		isAhead := c.version > position
 		if c.seen.Before(sweptFrom) && !isAhead {
-			unrecorded = append(unrecorded, ledger.Provenance{Upload: upload, Version: c.place.Position, Ticket: ledger.Ticket{Tenure: c.place.Tenure}})
+			unrecorded = append(unrecorded, ledger.Provenance{Upload: upload, Version: c.place.Position, Ticket: ledger.Ticket{HistoryID: c.place.HistoryID}})
 		}
 		return true
 	})
@@ -33,20 +33,20 @@ func (k *Keeper) settleUnrecorded(sweptFrom time.Time) (areSettled bool) {
 	return areSettled
 }
 
-// settle holds a copy that was released, since it can't tell whether a rule did that. One that was given up goes to lost+found.
-func (k *Keeper) settle(p ledger.Provenance, outcome ledger.UploadOutcome) (isSettled bool) {
+// settle trashes a copy that was erased, since it can't tell whether a rule did that. One that was given up goes to lost+found.
+func (k *TrustedHolder) settle(p ledger.Provenance, outcome ledger.UploadOutcome) (isSettled bool) {
 	switch {
 	case outcome == ledger.Pending || outcome == ledger.Committed:
 		return false
-	case outcome == ledger.Orphaned && (p.Ticket.Tenure != 0 || k.cfg.Ledger.MayHaveGivenUp(p.Upload)):
+	case outcome == ledger.Orphaned && (p.Ticket.HistoryID != 0 || k.cfg.Ledger.MayHaveGivenUp(p.Upload)):
 		return k.offerAsOrphan(p)
 	}
-	k.shelf.hold(object.Record{Upload: p.Upload}, k.ledgerMs())
+	k.shelf.moveCopyToTrash(object.Record{Upload: p.Upload}, k.ledgerMs())
 	return true
 }
 
 // offerAsOrphan moves a copy into the floor, once it has waited, and reports whether it has. The repairer has it adopted from there.
-func (k *Keeper) offerAsOrphan(p ledger.Provenance) bool {
+func (k *TrustedHolder) offerAsOrphan(p ledger.Provenance) bool {
 	k.shelf.edit(p.Upload, func(c *keptCopy) { c.orphaned = cmp.Or(c.orphaned, time.Now()) })
 	c, found := k.shelf.look(p.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(p.Upload)
@@ -57,16 +57,16 @@ func (k *Keeper) offerAsOrphan(p ledger.Provenance) bool {
 	if err != nil {
 		return false
 	}
-	as := store.Label{Upload: p.Upload, Version: p.Version, Tenure: p.Ticket.Tenure}
+	as := store.Label{Upload: p.Upload, Version: p.Version, HistoryID: p.Ticket.HistoryID}
 	return k.Promote(object.Record{Upload: p.Upload, Size: c.size, Root: hashes.Root()}, as, nil) == nil
 }
 
 // labelCopies gives a place to each of these versions' copies that came before its record, or from an earlier build.
-func (k *Keeper) labelCopies(records []object.Record) {
+func (k *TrustedHolder) labelCopies(records []object.Record) {
 	anyRenamed := false
 	for _, rec := range records {
 		c, found := k.shelf.look(rec.Upload)
-		if found && c.place.Tenure == 0 && k.shelf.label(rec.Upload, k.placeOf(rec)) {
+		if found && c.place.HistoryID == 0 && k.shelf.label(rec.Upload, k.placeOf(rec)) {
 			anyRenamed = true
 		}
 	}

@@ -17,102 +17,102 @@ const (
 	scrubBytesPerS = 2_000_000
 	// leastScrubBytes stands for the cost of opening a file, however small.
 	leastScrubBytes = 32_000
-	// scrubRest keeps a nearly empty keeper from hashing the same few files over and over.
+	// scrubRest keeps a nearly empty trusted holder from hashing the same few files over and over.
 	scrubRest = 30 * time.Second
-	// recentReleases is some seconds of the fastest expiry.
-	recentReleases = 4096
+	// recentErasures is some seconds of the fastest expiry.
+	recentErasures = 4096
 )
 
-// releases are those that the ledger has told of, and whose files are still to be seen to.
-type releases struct {
+// erasures are those that the ledger has told of, and whose files are still to be seen to.
+type erasures struct {
 	mu   sync.Mutex
-	kept []release
-	// onFloor has the floor copies here that are to be held.
+	kept []erasure
+	// onFloor has the floor copies here that are to be trashed.
 	onFloor map[object.UploadID]object.Record
-	// recent has the latest, for a copy that was still on its way in or whose keeper missed the entry. Only those that are to be held have a note.
+	// recent has the latest, for a copy that was still on its way in or whose trusted holder missed the entry. Only those that are to be trashed have a note.
 	recent *lru.Cache[object.UploadID, []byte]
 }
 
-type release struct {
-	rec    object.Record
-	isHeld bool
+type erasure struct {
+	rec       object.Record
+	isInTrash bool
 }
 
-func (k *Keeper) noteRelease(c ledger.Change) {
+func (k *TrustedHolder) noteErasure(c ledger.Change) {
 	rec := c.Record
 	if c.IsCauseUnknown {
 		rec.PublishedUnixMs = 0 // see isByRule
 	}
-	isHeld := c.ByRule && k.isWorthHolding(rec)
+	isInTrash := c.ByRule && k.isWorthTrashing(rec)
 	var note []byte
-	if isHeld {
+	if isInTrash {
 		note = noteOf(rec)
 	}
 	if !c.IsCauseUnknown {
-		k.releases.recent.Add(rec.Upload, note) // before the shelf is looked at, so that a copy which that misses finds this
+		k.erasures.recent.Add(rec.Upload, note) // before the shelf is looked at, so that a copy which that misses finds this
 	}
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	_, isOnFloor := k.cfg.Floor.Label(rec.Upload) // even if it can't be read just now
-	k.releases.mu.Lock()
-	defer k.releases.mu.Unlock()
-	_, wasToBeHeld := k.releases.onFloor[rec.Upload] // on the leader's word, ahead of this entry
-	delete(k.releases.onFloor, rec.Upload)
-	if isKeptHere || wasToBeHeld || k.shelf.holds(rec.Upload) {
-		k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
+	k.erasures.mu.Lock()
+	defer k.erasures.mu.Unlock()
+	_, wasToBeTrashed := k.erasures.onFloor[rec.Upload] // on the leader's word, ahead of this entry
+	delete(k.erasures.onFloor, rec.Upload)
+	if isKeptHere || wasToBeTrashed || k.shelf.hasTrash(rec.Upload) {
+		k.erasures.kept = append(k.erasures.kept, erasure{rec: rec, isInTrash: isInTrash})
 	}
-	if isHeld && rec.HasFile() && isOnFloor {
-		k.releases.onFloor[rec.Upload] = rec
+	if isInTrash && rec.HasFile() && isOnFloor {
+		k.erasures.onFloor[rec.Upload] = rec
 	}
 }
 
-// releaseLate sees to a copy whose record went before it was on the shelf. It is held, unless it is known that no rule released it.
-func (k *Keeper) releaseLate(rec object.Record) {
-	note, isKnown := k.releases.recent.Peek(rec.Upload)
-	isHeld := note != nil
+// eraseLate sees to a copy whose record went before it was on the shelf. It is trashed, unless it is known that no rule erased it.
+func (k *TrustedHolder) eraseLate(rec object.Record) {
+	note, isKnown := k.erasures.recent.Peek(rec.Upload)
+	isInTrash := note != nil
 	if !isKnown {
-		isHeld = k.isWorthHolding(rec)
+		isInTrash = k.isWorthTrashing(rec)
 		rec.PublishedUnixMs = 0 // see isByRule
 	}
-	k.releases.mu.Lock()
-	defer k.releases.mu.Unlock()
-	k.releases.kept = append(k.releases.kept, release{rec: rec, isHeld: isHeld})
+	k.erasures.mu.Lock()
+	defer k.erasures.mu.Unlock()
+	k.erasures.kept = append(k.erasures.kept, erasure{rec: rec, isInTrash: isInTrash})
 }
 
-// isWorthHolding is false of what can be had again: a compressed variant, and an origin's object.
-func (k *Keeper) isWorthHolding(was object.Record) bool {
+// isWorthTrashing is false of what can be had again: a compressed variant, and an origin's object.
+func (k *TrustedHolder) isWorthTrashing(was object.Record) bool {
 	return k.shelf != nil && was.Origin == nil && !was.Upload.IsEncoded()
 }
 
 // ledgerMs is the ledger's own time, which no one box's clock can move.
-func (k *Keeper) ledgerMs() int64 { return k.cfg.Ledger.Age(object.Record{}).Milliseconds() }
+func (k *TrustedHolder) ledgerMs() int64 { return k.cfg.Ledger.Age(object.Record{}).Milliseconds() }
 
-// collect deletes the copies that a publisher has released, and holds those that a rule has. If the disk won't, the next call tries again.
-func (k *Keeper) collect() {
-	k.releases.mu.Lock()
-	released := k.releases.kept
-	k.releases.kept = nil
-	k.releases.mu.Unlock()
-	var left []release
-	for _, r := range released {
-		if r.isHeld {
-			k.shelf.hold(r.rec, k.ledgerMs())
+// collect deletes the copies that a publisher has erased, and trashes those that a rule has. If the disk won't, the next call tries again.
+func (k *TrustedHolder) collect() {
+	k.erasures.mu.Lock()
+	erased := k.erasures.kept
+	k.erasures.kept = nil
+	k.erasures.mu.Unlock()
+	var left []erasure
+	for _, r := range erased {
+		if r.isInTrash {
+			k.shelf.moveCopyToTrash(r.rec, k.ledgerMs())
 		} else {
 			k.shelf.remove(r.rec.Upload)
-			k.shelf.dropHeldOf(r.rec.Upload, sound)
+			k.shelf.dropTrashOf(r.rec.Upload, sound)
 		}
-		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft || !r.isHeld && k.shelf.holds(r.rec.Upload) {
+		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft || !r.isInTrash && k.shelf.hasTrash(r.rec.Upload) {
 			left = append(left, r)
 		}
 	}
-	k.releases.mu.Lock()
-	defer k.releases.mu.Unlock()
-	k.releases.kept = append(k.releases.kept, left...)
+	k.erasures.mu.Lock()
+	defer k.erasures.mu.Unlock()
+	k.erasures.kept = append(k.erasures.kept, left...)
 }
 
-// tidy frees what has been released or held long enough, or is held in room that demand copies should have.
-func (k *Keeper) tidy(ctx context.Context) {
-	hasServed := func(h heldFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= HoldFor }
-	share := heldShare{at: time.Now(), bytes: k.shelf.heldSize()}
+// tidy frees what has been erased or been in the trash long enough, or is trash in room that demand copies should have.
+func (k *TrustedHolder) tidy(ctx context.Context) {
+	hasServed := func(h trashFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= TrashLifetime }
+	share := trashShare{at: time.Now(), bytes: k.shelf.trashSize()}
 	for sleep.Tick(ctx, tick) {
 		k.collect()
 		k.shelf.syncNotes()
@@ -129,8 +129,8 @@ func (k *Keeper) tidy(ctx context.Context) {
 	}
 }
 
-// scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no entry tells when other keepers make one a surplus.
-func (k *Keeper) scrub(ctx context.Context) {
+// scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no entry tells when other trusted holders make one a surplus.
+func (k *TrustedHolder) scrub(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
 		for _, v := range k.shelf.versions() {
 			rec, found := k.cfg.Ledger.Lookup(v)

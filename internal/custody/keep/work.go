@@ -13,13 +13,13 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Each version has one keeper in charge: the first in reach that follows the ledger, in the version's own order. That one sees that it has its two copies, and counts it
+// Each version has one trusted holder in charge: the first in reach that follows the ledger, in the version's own order. That one sees that it has its two copies, and counts it
 // if it has not. A box lets go only of its own copy.
 
 const (
 	// batch is how many versions one survey is about, when there is work to do on them.
 	batch = 256
-	// maxWorking is how many versions a keeper works on at once. That is a few hundred small copies a second over the longest link.
+	// maxWorking is how many versions a trusted holder works on at once. That is a few hundred small copies a second over the longest link.
 	maxWorking = 64
 	// maxSoon bounds the versions that wait to be looked at. Beyond it they are left to a sweep.
 	maxSoon = 1 << 16
@@ -38,9 +38,9 @@ const (
 type cause uint8
 
 const (
-	changed       cause = iota // a silent keeper may have it
-	justPublished              // no silent keeper has
-	retried                    // it was found short while every keeper could be seen, or had been given up
+	changed       cause = iota // a silent trusted holder may have it
+	justPublished              // no silent trusted holder has
+	retried                    // it was found short while every trusted holder could be seen, or had been given up
 )
 
 type lookout struct {
@@ -121,7 +121,7 @@ func (w *work) edit(change func()) {
 	change()
 }
 
-func (k *Keeper) lookSoon(v object.Version, why cause) {
+func (k *TrustedHolder) lookSoon(v object.Version, why cause) {
 	k.work.edit(func() {
 		earlier := k.work.soon[v]
 		if len(k.work.soon) < maxSoon {
@@ -133,7 +133,7 @@ func (k *Keeper) lookSoon(v object.Version, why cause) {
 }
 
 // due takes a batch of versions: first those that have just changed, and then any tasks for which there is room.
-func (k *Keeper) due() map[object.Version]cause {
+func (k *TrustedHolder) due() map[object.Version]cause {
 	roomIn := map[roster.Site]int64{}
 	for _, m := range k.inReach() {
 		roomIn[m.Site] = max(roomIn[m.Site], k.roomAt(m.Box))
@@ -176,7 +176,7 @@ func (k *Keeper) due() map[object.Version]cause {
 }
 
 // workOn has copies made and let go, for as long as there are any.
-func (k *Keeper) workOn(ctx context.Context) {
+func (k *TrustedHolder) workOn(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	slots := make(chan struct{}, maxWorking)
@@ -197,7 +197,7 @@ func (k *Keeper) workOn(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) lookUp(versions iter.Seq[object.Version]) (records []object.Record) {
+func (k *TrustedHolder) lookUp(versions iter.Seq[object.Version]) (records []object.Record) {
 	for v := range versions {
 		rec, found := k.cfg.Ledger.Lookup(v)
 		if found {
@@ -218,7 +218,7 @@ type job struct {
 }
 
 // examine surveys those of some versions that concern this box, and brings their tasks up to date.
-func (k *Keeper) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
+func (k *TrustedHolder) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
 	k.labelCopies(records)
 	candidates := k.atWork()
 	isInCharge := func(rec object.Record) bool {
@@ -240,7 +240,7 @@ func (k *Keeper) examine(ctx context.Context, records []object.Record, causes ma
 	found := k.surveyAll(ctx, records)
 	isUnsure := k.isUnsure()
 	for i, rec := range records {
-		j := job{rec: rec, have: slices.Concat(found[i].floor, custody.RankKeepers(found[i].kept, rec.Version))}
+		j := job{rec: rec, have: slices.Concat(found[i].floor, custody.RankTrustedHolders(found[i].kept, rec.Version))}
 		j.counted = custody.Counted(j.have)
 		isShort := len(j.counted) < custody.KeptSites
 		switch {
@@ -257,13 +257,13 @@ func (k *Keeper) examine(ctx context.Context, records []object.Record, causes ma
 }
 
 // isSurplus reports whether this box has a kept copy that the counted boxes can do without.
-func (k *Keeper) isSurplus(rec object.Record, counted []roster.Member) bool {
+func (k *TrustedHolder) isSurplus(rec object.Record, counted []roster.Member) bool {
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	return isKeptHere && (k.cfg.Floor.Has(rec) || !slices.Contains(custody.Boxes(counted), k.self.Box))
 }
 
 // begin reports whether a job is not already under way.
-func (k *Keeper) begin(j job) (isFree bool) {
+func (k *TrustedHolder) begin(j job) (isFree bool) {
 	k.work.edit(func() {
 		isFree = !j.busy
 		j.busy = true
@@ -271,7 +271,7 @@ func (k *Keeper) begin(j job) (isFree bool) {
 	return isFree
 }
 
-func (k *Keeper) carryOut(ctx context.Context, j job) {
+func (k *TrustedHolder) carryOut(ctx context.Context, j job) {
 	var isDone bool
 	if len(j.counted) == custody.KeptSites {
 		isDone = k.letGo(ctx, j.rec, j.counted)

@@ -41,7 +41,7 @@ type disks struct {
 
 func (d *disks) observe(c ledger.Change) {
 	bytes := c.Record.Size
-	if c.Released {
+	if c.Erased {
 		bytes = -bytes
 	}
 	d.mu.Lock()
@@ -120,7 +120,7 @@ func (p *Publisher) checkRoom(in api.Upload, bytes int64) error {
 		return object.ErrRoomForRepair(bytes)
 	}
 	return object.Refuse(object.NotNow, "some boxes are down, and the rest need their room for repairs, so %d bytes were not published: "+
-		"start those that `tidewater status` shows as down, release old versions, or add disks", bytes)
+		"start those that `tidewater status` shows as down, erase old versions, or add disks", bytes)
 }
 
 func (d *disks) correct(box roster.Box, r receipt) {

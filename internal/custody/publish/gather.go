@@ -257,9 +257,9 @@ func (u *upload) refusal(bytes int64) error {
 func (u *upload) adviceOnRoom() string {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.fullOfHeld) == 0 {
-		return "release old versions, or add disks"
+	if len(u.fullOfTrash) == 0 {
+		return "erase old versions, or add disks"
 	}
-	boxes := slices.Compact(slices.Sorted(slices.Values(u.fullOfHeld)))
-	return fmt.Sprintf("on %v the room is taken by files that are held since a rule released them; on all of those boxes %s, then restart them one at a time", boxes, store.HeldAdvice)
+	boxes := slices.Compact(slices.Sorted(slices.Values(u.fullOfTrash)))
+	return fmt.Sprintf("on %v the room is taken by files that are held since a rule erased them; on all of those boxes %s, then restart them one at a time", boxes, store.TrashAdvice)
 }

@@ -11,8 +11,8 @@ import (
 // onePieceBytes leaves room in a message for the seal and the label.
 const onePieceBytes = 12 * object.ChunkBytes
 
-// Orders is what publishing needs of *orders.Orders, which describes each method.
-type Orders interface {
+// StandingOrders is what publishing needs of *orders.Orders, which describes each method.
+type StandingOrders interface {
 	Mark(draft object.Record) object.UploadID
 	FloorCost(draft object.Record) (_ func(roster.Site) int, maxBytes int64)
 	Dispatch(draft object.Record, intent []byte, hashes object.ChunkHashes, chunks [][]byte, holders []roster.Member) (label []byte)
@@ -68,10 +68,10 @@ func (u *upload) labelFor(holder roster.Box, p piece) []byte {
 // A Receiver is a holder's end of publishing.
 type Receiver interface {
 	// PassOnTo has a holder pass on the chunks that others have ordered, as they come to be saved.
-	PassOnTo(Orders)
+	PassOnTo(StandingOrders)
 }
 
-func (r *receiver) PassOnTo(orders Orders) { r.orders = orders }
+func (r *receiver) PassOnTo(orders StandingOrders) { r.orders = orders }
 
 func (r *receiver) passOn(p piece) {
 	if r.orders == nil || len(p.Label) == 0 {

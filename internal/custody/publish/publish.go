@@ -32,7 +32,7 @@ type Ledger interface {
 	Outcome(object.UploadID, ledger.Ticket) (object.Record, ledger.UploadOutcome)
 	Commit(context.Context, object.Record, object.Condition, ledger.Ticket) (object.Record, error)
 	Delete(context.Context, object.Name, object.Condition) (object.Record, error)
-	Release(context.Context, object.Name, object.Version) (object.Record, error)
+	Erase(context.Context, object.Name, object.Version) (object.Record, error)
 }
 
 // Config is what a Publisher is made of.
@@ -40,7 +40,7 @@ type Config struct {
 	Net    peer.Network
 	Ledger Ledger
 	// Orders may be nil.
-	Orders Orders
+	Orders StandingOrders
 	// Distrusts, if set, says which boxes have claimed a copy that they could not show. Those are asked last.
 	Distrusts func(roster.Box) bool
 }
@@ -146,9 +146,9 @@ func (p *Publisher) Delete(ctx context.Context, name object.Name, c object.Condi
 	return p.cfg.Ledger.Delete(ctx, name, c)
 }
 
-// Release implements api.Publisher. The holders free the bytes when they hear of it from the ledger.
-func (p *Publisher) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
-	return p.cfg.Ledger.Release(ctx, name, v)
+// Erase implements api.Publisher. The holders free the bytes when they hear of it from the ledger.
+func (p *Publisher) Erase(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+	return p.cfg.Ledger.Erase(ctx, name, v)
 }
 
 func errTooLarge() error {

@@ -32,7 +32,7 @@ type receiver struct {
 	net     peer.Network
 	floor   *store.Floor
 	history History
-	orders  Orders // may be nil
+	orders  StandingOrders // may be nil
 
 	mu       sync.Mutex
 	arrivals map[object.UploadID]*arrival
@@ -120,7 +120,7 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	}
 	first := r.end(a, err)
 	if object.AsRefusal(first).Reason == object.NoRoom {
-		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, HeldInTheWay: errors.Is(first, store.ErrHeldInTheWay)})
+		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, TrashInTheWay: errors.Is(first, store.ErrTrashInTheWay)})
 	}
 	if r.floor.Fault() != nil {
 		return cbor.Marshal(receipt{FloorBytes: r.floor.Usage().Floor, Full: true, Fault: err.Error()})
@@ -133,7 +133,7 @@ func (r *receiver) seal(ctx context.Context, upload object.UploadID, stage *stor
 	if !r.history.Shares(ctx, s.Ticket.Place()) {
 		return object.Refuse(object.NotNow, "this box follows another ledger than the publisher's, or is too far behind to tell")
 	}
-	label := store.Label{Upload: upload, Since: s.Ticket.Since, Until: s.Ticket.Until, Tenure: s.Ticket.Tenure}
+	label := store.Label{Upload: upload, Since: s.Ticket.Since, Until: s.Ticket.Until, HistoryID: s.Ticket.HistoryID}
 	stage.Attach(s.Intent)
 	return stage.Seal(label, s.Size, s.Root)
 }

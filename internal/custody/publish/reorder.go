@@ -46,6 +46,6 @@ func (u *upload) reorder(ctx context.Context, rec object.Record) error {
 func (p *Publisher) intentAfter(previous object.Version, file object.Record, until uint64) (peer.Message, error) {
 	file.Version = 0 // or that would be its position
 	place := p.cfg.Ledger.PlaceOf(previous)
-	intent, err := p.cfg.Ledger.SignIntent(file, ledger.Ticket{Since: place.Position, Tenure: place.Tenure, Until: until})
+	intent, err := p.cfg.Ledger.SignIntent(file, ledger.Ticket{Since: place.Position, HistoryID: place.HistoryID, Until: until})
 	return peer.Message{Kind: peer.KindStage, Class: peer.Bulk, Body: wire.Encode(piece{Upload: file.Upload, Intent: intent})}, err
 }

@@ -26,7 +26,7 @@ func TestOneReleaseMakesRoomForOnePublishOnceOnlyTheRoomForARepairIsLeft(t *test
 			t.Fatal(err)
 		}
 		rec := n.Log.Records()[0]
-		if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+		if _, err := n.Box("s0-0").Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)

@@ -60,8 +60,8 @@ type upload struct {
 
 	mu       sync.Mutex
 	outcomes map[roster.Member]error // of every box that was asked: nil so long as it hasn't failed
-	// fullOfHeld are the boxes that would have had room but for their held files. One may be listed twice.
-	fullOfHeld []roster.Box
+	// fullOfTrash are the boxes that would have had room but for their trash files. One may be listed twice.
+	fullOfTrash []roster.Box
 }
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
@@ -183,9 +183,9 @@ func (u *upload) deliver(ctx context.Context, to roster.Box, encoded []byte) (r 
 	if r.Fault != "" {
 		return r, fmt.Errorf("%w: %.200q", errFaulty, r.Fault)
 	}
-	if r.HeldInTheWay && holder.Trusted { // no other box holds any
+	if r.TrashInTheWay && holder.Trusted { // no other box holds any
 		u.mu.Lock()
-		u.fullOfHeld = append(u.fullOfHeld, to)
+		u.fullOfTrash = append(u.fullOfTrash, to)
 		u.mu.Unlock()
 	}
 	if r.Full {

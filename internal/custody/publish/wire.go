@@ -59,8 +59,8 @@ type receipt struct {
 	Fault string `cbor:"4,keyasint,omitempty"`
 	// Took is how long the holder had the piece, which is no fault of the link's.
 	Took time.Duration `cbor:"5,keyasint,omitempty"`
-	// HeldInTheWay says that the box is Full only for the files that it holds since a rule released them.
-	HeldInTheWay bool `cbor:"6,keyasint,omitempty"`
+	// TrashInTheWay says that the box is Full only for the files that it holds since a rule erased them.
+	TrashInTheWay bool `cbor:"6,keyasint,omitempty"`
 }
 
 // An unstage is a KindUnstage request.

@@ -42,8 +42,8 @@ func (rp *Repairer) answer(ctx context.Context, _ roster.Box, asked copyReport) 
 
 // await finds the record of a version that another box has named, catching up with the ledger if need be.
 func (rp *Repairer) await(ctx context.Context, v object.Version) (object.Record, bool) {
-	rec, found, released := rp.lookup(v)
-	if !found && !released {
+	rec, found, erased := rp.lookup(v)
+	if !found && !erased {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		if rp.cfg.Ledger.Await(ctx, v) == nil {

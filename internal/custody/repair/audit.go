@@ -211,7 +211,7 @@ func (rp *Repairer) answerInventory(_ context.Context, _ roster.Box, versions []
 			continue
 		}
 		reply.Lacks = append(reply.Lacks, v)
-		kept := rp.cfg.Keepers.KeptState(rec)
+		kept := rp.cfg.TrustedHolders.KeptState(rec)
 		if kept != custody.Lacks || rp.mayHave(v) {
 			reply.Unsure = append(reply.Unsure, v)
 		}

@@ -12,30 +12,30 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// collectInterval is how often a box looks into the files that have no record, and tries again to remove those that were released.
+// collectInterval is how often a box looks into the files that have no record, and tries again to remove those that were erased.
 const collectInterval = 5 * time.Second
 
-func (rp *Repairer) observeRelease(rec object.Record) {
+func (rp *Repairer) observeErasure(rec object.Record) {
 	rp.losses.forget(rec.Version)
 	if rp.hasFile(rec.Upload) {
 		rp.mu.Lock()
 		defer rp.mu.Unlock()
-		rp.released = append(rp.released, rec)
+		rp.erased = append(rp.erased, rec)
 		wake(rp.collectWake)
 	}
 }
 
-// collectReleased deletes the files that were released.
-func (rp *Repairer) collectReleased(ctx context.Context) {
+// collectErased deletes the files that were erased.
+func (rp *Repairer) collectErased(ctx context.Context) {
 	for sleep.OrWake(ctx, collectInterval, rp.collectWake) {
 		rp.mu.Lock()
-		released := rp.released
-		rp.released = nil
+		erased := rp.erased
+		rp.erased = nil
 		rp.mu.Unlock()
-		for _, rec := range released {
+		for _, rec := range erased {
 			if rp.discard(rec, true) != nil {
 				rp.mu.Lock()
-				rp.released = append(rp.released, rec) // the proof may not be found again
+				rp.erased = append(rp.erased, rec) // the proof may not be found again
 				rp.mu.Unlock()
 			}
 		}
@@ -45,16 +45,16 @@ func (rp *Repairer) collectReleased(ctx context.Context) {
 func (rp *Repairer) resolveUnbound(ctx context.Context) {
 	for sleep.OrWake(ctx, collectInterval, rp.resolveWake) {
 		rp.resolve(rp.unboundFiles())
-		tenure := rp.cfg.Ledger.Here().Tenure
-		isOfThisTenure := func(label store.Label) bool { return label.Tenure == tenure }
-		rp.undecided.Store(uint32(len(slices.DeleteFunc(rp.unboundFiles(), isOfThisTenure))))
+		historyID := rp.cfg.Ledger.Here().HistoryID
+		isOfThisHistoryID := func(label store.Label) bool { return label.HistoryID == historyID }
+		rp.undecided.Store(uint32(len(slices.DeleteFunc(rp.unboundFiles(), isOfThisHistoryID))))
 		rp.verifyAdoptions()
 		rp.cfg.Floor.Tidy()
 	}
 }
 
 func (rp *Repairer) discard(was object.Record, wasSeen bool) error {
-	err := rp.cfg.Keepers.Discard(was, wasSeen)
+	err := rp.cfg.TrustedHolders.Discard(was, wasSeen)
 	if err == nil {
 		rp.forgetOrphan(was.Upload)
 	}
@@ -117,7 +117,7 @@ func (rp *Repairer) dispose(label store.Label, fate ledger.Fate) {
 }
 
 func provenanceOf(label store.Label) ledger.Provenance {
-	ticket := ledger.Ticket{Since: label.Since, Until: label.Until, Tenure: label.Tenure}
+	ticket := ledger.Ticket{Since: label.Since, Until: label.Until, HistoryID: label.HistoryID}
 	return ledger.Provenance{Upload: label.Upload, Version: label.Version, Ticket: ticket}
 }
 

@@ -25,7 +25,7 @@ const (
 
 var (
 	errNotStored = errors.New("this box's disk did not take the copy")
-	errReleased  = object.Refuse(object.NotFound, "the version was released, or given up")
+	errErased    = object.Refuse(object.NotFound, "the version was erased, or given up")
 	errSpareRoom = object.Refuse(object.NoRoom, "this box keeps the rest of its disk for copies that are needed for certain")
 )
 
@@ -99,7 +99,7 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 	if !rp.isIntentOf(rec, s.intent) {
 		s.intent = rp.intentOf(rec) // before a corrupt copy makes way, and takes its own with it
 	}
-	if rp.cfg.Keepers.Promote(rec, label, s.intent) != nil {
+	if rp.cfg.TrustedHolders.Promote(rec, label, s.intent) != nil {
 		err = rp.write(ctx, rec, label, s, t)
 	}
 	if err != nil {
@@ -108,10 +108,10 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 	present, found, _ := rp.lookup(rec.Version)
 	if !found || present.Upload != rec.Upload { // the record went while the bytes were on their way
 		wake(rp.resolveWake)
-		return errReleased
+		return errErased
 	}
 	rp.counts.adopted.Add(1)
-	rp.cfg.Keepers.NoteCopy(rec)
+	rp.cfg.TrustedHolders.NoteCopy(rec)
 	rp.losses.forget(rec.Version)
 	rp.observeRecord(present, false)
 	return nil
@@ -162,13 +162,13 @@ func (w diskWriter) Write(p []byte) (int, error) {
 	return n, notStored(err)
 }
 
-// labelFor names a new file of a version. The label of a history that lacks the record would pass for proof of its release.
+// labelFor names a new file of a version. The label of a history that lacks the record would pass for proof of its erasure.
 func (rp *Repairer) labelFor(rec object.Record) (store.Label, error) {
-	tenure := rp.cfg.Ledger.PlaceOf(rec.Version).Tenure
+	historyID := rp.cfg.Ledger.PlaceOf(rec.Version).HistoryID
 	if now, _ := rp.cfg.Ledger.Lookup(rec.Version); now.Upload != rec.Upload {
-		return store.Label{}, errReleased
+		return store.Label{}, errErased
 	}
-	return store.Label{Upload: rec.Upload, Version: rec.Version, Tenure: tenure}, nil
+	return store.Label{Upload: rec.Upload, Version: rec.Version, HistoryID: historyID}, nil
 }
 
 // freeRoomOfBadCopy reports whether this box's own copy has made room for its replacement.
@@ -200,5 +200,5 @@ func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sourc
 func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record) bool {
 	usage := rp.cfg.Floor.Usage()
 	bytes := rp.cfg.Floor.Footprint(rec.Size)
-	return usage.Floor+bytes <= usage.Limit && rp.cfg.Keepers.MakeWay(ctx, bytes)
+	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, bytes)
 }

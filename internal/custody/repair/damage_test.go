@@ -56,7 +56,7 @@ func TestABoxThatHasNotHeardOfAReleaseDoesNotCallTheVersionLost(t *testing.T) {
 	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
 		n.Blind("s2-0")
-		n.Log.Release(rec, false)
+		n.Log.Erase(rec, false)
 		time.Sleep(time.Second)
 		n.Box("s2-0").Disk.Delete("floor/")
 		n.Restart("s2-0")

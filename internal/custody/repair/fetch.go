@@ -129,7 +129,7 @@ func (rp *Repairer) fetchEach(ctx context.Context, wanted []wantedCopy, f fetchi
 	}
 	_ = copies.Wait() // none fails
 	for _, err := range errs {
-		if !errors.Is(err, errReleased) {
+		if !errors.Is(err, errErased) {
 			failure = worse(failure, err)
 		}
 	}
@@ -143,7 +143,7 @@ var (
 
 // fetchCopy makes a copy, if by now it is still wanted.
 func (rp *Repairer) fetchCopy(ctx context.Context, rec object.Record, s source, t terms) error {
-	hasBytes := rp.cfg.Keepers.KeptState(rec) == custody.Holds || rp.hasFile(rec.Upload) // with a corrupt file, its good chunks may yet do
+	hasBytes := rp.cfg.TrustedHolders.KeptState(rec) == custody.Holds || rp.hasFile(rec.Upload) // with a corrupt file, its good chunks may yet do
 	if len(s.from) == 0 && rec.Size > 0 && !hasBytes {
 		return errNoSource
 	}

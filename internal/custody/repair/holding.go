@@ -83,7 +83,7 @@ func brief(f object.FloorFile) object.Record {
 	return object.Record{Version: f.Version, Upload: f.Upload, Size: f.Size}
 }
 
-// recordsOf leaves out any that has been released.
+// recordsOf leaves out any that has been erased.
 func (rp *Repairer) recordsOf(files []object.FloorFile) (records []object.Record) {
 	for _, f := range files {
 		rec, found, _ := rp.lookup(f.Version)

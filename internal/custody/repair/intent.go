@@ -10,8 +10,8 @@ func (rp *Repairer) intentOf(rec object.Record) []byte {
 	if kept := rp.cfg.Floor.Intent(rec.Upload); kept != nil || !rp.self.Trusted {
 		return kept
 	}
-	ticket := ledger.Ticket{Tenure: rp.cfg.Ledger.PlaceOf(rec.Version).Tenure}
-	whole, _ := rp.cfg.Ledger.Lookup(rec.Version) // after the tenure, so that both are of one history
+	ticket := ledger.Ticket{HistoryID: rp.cfg.Ledger.PlaceOf(rec.Version).HistoryID}
+	whole, _ := rp.cfg.Ledger.Lookup(rec.Version) // after the history span, so that both are of one history
 	if whole.Upload != rec.Upload {
 		return nil
 	}

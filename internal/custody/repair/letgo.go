@@ -121,7 +121,7 @@ func (rp *Repairer) letGo(ctx context.Context, set object.Copyset, records []obj
 			failure = errNotVouched
 			continue
 		}
-		err := rp.cfg.Keepers.Retire(rec)
+		err := rp.cfg.TrustedHolders.Retire(rec)
 		if err != nil {
 			return fmt.Errorf("version %d: %w: %w", rec.Version, errStuck, err)
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 // A holder that lacks a version, and can't find it, shows that. If all of its holders are silent, their stand-ins do. The advice for a
-// lost version is to release it. So none is called that while a box that may have it is silent, a keeper has it, or it may have been released already.
+// lost version is to erase it. So none is called that while a box that may have it is silent, a trusted holder has it, or it may have been erased already.
 
 const (
 	// lossInterval is how often a box looks for the copies of such versions. While there are none it sends nothing.
@@ -111,7 +111,7 @@ func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
 	return versions
 }
 
-// needsCopies is false of a deletion, of a release's link to another version's bytes, and of what has no bytes.
+// needsCopies is false of a deletion, of an erasure's link to another version's bytes, and of what has no bytes.
 func needsCopies(rec object.Record) bool { return !rec.Deleted && rec.Stored == 0 && rec.Size > 0 }
 
 // isMissing reports whether it falls to this box to show that a version is lost, if it is.
@@ -143,8 +143,8 @@ func (rp *Repairer) findLost(ctx context.Context) (damaged []object.Record, _ er
 	logged := 0
 	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
 		unfound := rp.findFloors(ctx, rp.stillMissing(page))
-		found := rp.survey(ctx, unfound, rp.holdersAndKeepers, askTimeout)
-		isCurrent := len(unfound) > 0 && rp.cfg.Ledger.CatchUp(ctx) == nil // other holders may have heard of a release first
+		found := rp.survey(ctx, unfound, rp.holdersAndTrustedHolders, askTimeout)
+		isCurrent := len(unfound) > 0 && rp.cfg.Ledger.CatchUp(ctx) == nil // other holders may have heard of an erasure first
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -159,7 +159,7 @@ func (rp *Repairer) findLost(ctx context.Context) (damaged []object.Record, _ er
 				damaged = append(damaged, rec)
 			}
 		}
-		rp.cfg.Keepers.ReportLost(unfound)
+		rp.cfg.TrustedHolders.ReportLost(unfound)
 	}
 	return damaged, nil
 }
@@ -177,11 +177,11 @@ func (rp *Repairer) findFloors(ctx context.Context, missing []object.Record) (un
 	return unfound
 }
 
-// plightOfUnfound goes by what a version's holders and the keepers have said. isCurrent is whether the ledger has caught up since.
+// plightOfUnfound goes by what a version's holders and the trusted holders have said. isCurrent is whether the ledger has caught up since.
 func (rp *Repairer) plightOfUnfound(rec object.Record, where whereabouts, isCurrent bool) plight {
 	members := rp.cfg.Ledger.Roster()
 	mayHave := func(box roster.Box) bool {
-		hasOrdinary := len(members.Members()) > len(rp.cfg.Keepers.Candidates())
+		hasOrdinary := len(members.Members()) > len(rp.cfg.TrustedHolders.Candidates())
 		return hasOrdinary || slices.Contains(rp.cfg.Ledger.FloorHolders(rec), box)
 	}
 	present, _, _ := rp.lookup(rec.Version)
@@ -322,7 +322,7 @@ func (rp *Repairer) takeStockOf(ctx context.Context, in *inquiry) (int, error) {
 			}
 		}
 	}
-	// The asking takes seconds, and holders rightly lack what was released meanwhile.
+	// The asking takes seconds, and holders rightly lack what was erased meanwhile.
 	in.unread = slices.DeleteFunc(in.unread, rp.hasLeftTheCatalogue)
 	return len(slices.DeleteFunc(lost, rp.hasLeftTheCatalogue)), ctx.Err()
 }
@@ -365,7 +365,7 @@ func (rp *Repairer) atStakeWith(ctx context.Context, box roster.Box) (held []obj
 	return held, err
 }
 
-// mayBeKeptBy lists those of some versions that a trusted box says that it keeps. If it is silent, that may be any that needs a keeper.
+// mayBeKeptBy lists those of some versions that a trusted box says that it keeps. If it is silent, that may be any that needs a trusted holder.
 func (rp *Repairer) mayBeKeptBy(ctx context.Context, box roster.Box, records []object.Record) []object.Record {
 	found := rp.survey(ctx, records, func(object.Record) []roster.Box { return []roster.Box{box} }, askTimeout)
 	return slices.DeleteFunc(records, func(rec object.Record) bool {

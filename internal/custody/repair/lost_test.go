@@ -32,7 +32,7 @@ func expectLost(t *testing.T, n *custodytest.Network, box roster.Box, records ..
 	}
 }
 
-func TestAVersionWhoseDisksAreAllLostIsShownUntilItIsReleased(t *testing.T) {
+func TestAVersionWhoseDisksAreAllLostIsShownUntilItIsErased(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
 		for _, box := range rec.Holders {
@@ -47,7 +47,7 @@ func TestAVersionWhoseDisksAreAllLostIsShownUntilItIsReleased(t *testing.T) {
 		time.Sleep(deadline)
 		expectLost(t, n, rec.Holders[0], rec)
 
-		if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+		if _, err := n.Box("s0-0").Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(deadline)
@@ -296,7 +296,7 @@ func TestACopyThatWasReadCountsOnlyWhileItsHolderAnswers(t *testing.T) {
 	}
 }
 
-func TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy(t *testing.T) {
+func TestAVersionThatIsErasedWhileItsHoldersAreAskedHasNoLastCopy(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := n.Publish(1, 2000)[0]
 		time.Sleep(deadline)
@@ -305,13 +305,13 @@ func TestAVersionThatIsReleasedWhileItsHoldersAreAskedHasNoLastCopy(t *testing.T
 		n.Pause(dead)
 		defer n.Resume(dead)
 		for _, box := range rec.Holders[1:] {
-			n.Wipe(box) // so they lack it, as they do once it is released
+			n.Wipe(box) // so they lack it, as they do once it is erased
 		}
 		var release sync.WaitGroup
 		defer release.Wait()
 		release.Go(func() {
 			time.Sleep(time.Second)
-			if _, err := asker.Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+			if _, err := asker.Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 				t.Error(err)
 			}
 		})
@@ -329,7 +329,7 @@ func TestACheckDoesNotFindAVersionShortThatOnlyItsBoxHasYetToRelease(t *testing.
 		time.Sleep(deadline)
 		behind := rec.Holders[0]
 		n.Crash(behind)
-		if _, err := n.Box(rec.Holders[1]).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+		if _, err := n.Box(rec.Holders[1]).Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(deadline)
@@ -350,7 +350,7 @@ func TestACheckDoesNotFindAVersionLostThatOnlyItsBoxHasYetToRelease(t *testing.T
 		behind := rec.Holders[0]
 		n.Crash(behind)
 		n.Box(behind).Disk.Delete(custodytest.Path(rec))
-		if _, err := n.Box(rec.Holders[1]).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+		if _, err := n.Box(rec.Holders[1]).Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(deadline)

@@ -72,7 +72,7 @@ func (rp *Repairer) recordMove(ctx context.Context, from roster.Box, request mov
 	to, _ := members.Lookup(request.To)
 	a, isAllowed := custody.Move(rp.copyset(rec.Copyset), rec.Version, from, to, members)
 	isOutdated := request.Seen != 0 && request.Seen != a.Seen
-	if !isAllowed || isOutdated || rp.cfg.Keepers.Distrusts(to.Box) {
+	if !isAllowed || isOutdated || rp.cfg.TrustedHolders.Distrusts(to.Box) {
 		return nothing{}, object.Refuse(object.NotNow, "%s may not hand its copy of version %d to %s", from, request.Version, request.To)
 	}
 	// An honest sender has asked the box itself. The leader goes by the catalogue, and so dials nobody.
@@ -132,7 +132,7 @@ func (rp *Repairer) CheckDrain() error {
 		silent[m.Box] = m.Box != rp.self.Box && (isDown || slices.Contains(recorded, m.Box))
 	}
 	stranded, leavesAFloor := custody.Stranded(rp.cfg.Ledger.Copysets(), rp.cfg.Ledger.Roster(), rp.self.Box, silent)
-	const advice = "first start any box that is down, join another, or release old versions"
+	const advice = "first start any box that is down, join another, or erase old versions"
 	if stranded > 0 {
 		return object.Refuse(object.NoRoom, "%s can't be drained: for %d bytes of its copies, no other box has room and would keep them in two sites; %s", rp.self.Box, stranded, advice)
 	}

@@ -136,11 +136,11 @@ func (p *planner) isUnwilling(box roster.Box) bool {
 	p.mu.Lock()
 	isSilent := p.coHolders[box].silent()
 	p.mu.Unlock()
-	return isSilent || p.cfg.Keepers.Shuns(box)
+	return isSilent || p.cfg.TrustedHolders.Shuns(box)
 }
 
 func (p *planner) isReluctant(box roster.Box) bool {
-	return time.Since(p.gaveUp[box]) < reluctantFor || p.cfg.Keepers.Distrusts(box)
+	return time.Since(p.gaveUp[box]) < reluctantFor || p.cfg.TrustedHolders.Distrusts(box)
 }
 
 // acceptResignations gives the assignments that take former holders off, and lists the holders that have given up.

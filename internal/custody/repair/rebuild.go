@@ -10,12 +10,12 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// Keepers is what a Repairer tells package keep, and asks of it. A sound file leaves the floor only by Retire or Discard,
+// TrustedHolders is what a Repairer tells package keep, and asks of it. A sound file leaves the floor only by Retire or Discard,
 // since on a trusted box it may have to stay on the disk.
-type Keepers interface {
+type TrustedHolders interface {
 	// Retire takes a live version's copy out of the floor, once its holders have vouched for theirs.
 	Retire(object.Record) error
-	// Discard takes the file of an upload that was released or refused out of the floor. wasSeen is false if the box may have
+	// Discard takes the file of an upload that was erased or refused out of the floor. wasSeen is false if the box may have
 	// missed the entry that says why. The record may then have only its Upload.
 	Discard(was object.Record, wasSeen bool) error
 	// Candidates lists the boxes that may have kept copies.

@@ -114,7 +114,7 @@ func TestARestartOfEveryBoxCopiesNothingAndMovedCopiesCanBeLocated(t *testing.T)
 	})
 }
 
-func TestAnOldDiskLosesWhatWasReleasedOrMovedAndGainsWhatItMissed(t *testing.T) {
+func TestAnOldDiskLosesWhatWasErasedOrMovedAndGainsWhatItMissed(t *testing.T) {
 	scenario(t, 3, 3, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(30, 2000)
 		victim := records[0].Holders[0]
@@ -123,7 +123,7 @@ func TestAnOldDiskLosesWhatWasReleasedOrMovedAndGainsWhatItMissed(t *testing.T) 
 			if i%3 == 0 {
 				moveAll(t, n, rec)
 			} else if i%3 == 1 {
-				if _, err := n.Box("s0-0").Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+				if _, err := n.Box("s0-0").Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 					t.Fatal(err)
 				}
 			}

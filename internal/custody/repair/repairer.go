@@ -67,8 +67,8 @@ type Config struct {
 	DemandCopies DemandCopies
 	Log          *slog.Logger
 	// Census is needed only by LastCopies.
-	Census  Census
-	Keepers Keepers
+	Census         Census
+	TrustedHolders TrustedHolders
 }
 
 // A Repairer answers for one box's floor copies.
@@ -92,7 +92,7 @@ type Repairer struct {
 	rotFound               atomic.Bool // rot was found, and it seldom comes alone
 	counts                 struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 	losses                 *losses
-	// undecided counts the files from other tenures of whose fate the ledger can say nothing yet. They may prove to be orphans.
+	// undecided counts the files from other history spans of whose fate the ledger can say nothing yet. They may prove to be orphans.
 	undecided atomic.Uint32
 	// arrived is when any transfer last brought bytes.
 	arrived arrival
@@ -115,7 +115,7 @@ type Repairer struct {
 	// Each unbound file has the count of catalogues at which its fate was last seen to be open, or zero.
 	unbound      map[object.UploadID]int64
 	orphans      map[object.UploadID]*orphan
-	released     []object.Record // whose files are still to be removed
+	erased       []object.Record // whose files are still to be removed
 	newlyAdopted []object.Record // whose files are still to be hashed
 
 	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
@@ -191,7 +191,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.keepStock,
 		rp.makePasses,
 		rp.mendRot,
-		rp.collectReleased,
+		rp.collectErased,
 		rp.resolveUnbound,
 		rp.offerOrphans,
 		rp.watch,

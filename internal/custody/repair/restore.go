@@ -69,7 +69,7 @@ func (rp *Repairer) Restore(ctx context.Context, rec object.Record, bytes io.Rea
 	for {
 		present, found, _ := rp.lookup(rec.Version)
 		if !found {
-			return errReleased
+			return errErased
 		}
 		set := rp.copyset(present.Copyset)
 		err = rp.offerToHolders(ctx, present, set)

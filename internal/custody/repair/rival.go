@@ -9,7 +9,7 @@ import (
 )
 
 // Boxes that follow two different ledgers have one roster, and use the same numbers for different objects. Neither may
-// take a copy from the other, or count the other's as a reason to let its own go: the other's ledger may release it.
+// take a copy from the other, or count the other's as a reason to let its own go: the other's ledger may erase it.
 
 // A subject says what the sender of a request means by a version's number.
 type subject struct {

@@ -43,7 +43,7 @@ func TestARivalsCopyIsNoReasonToLetGo(t *testing.T) {
 			time.Sleep(deadline)
 		}
 		if !slices.Contains(n.Holding(rec), rec.Holders[0]) {
-			t.Errorf("it is on %v, and the other ledger may release it from %v", n.Holding(rec), rec.Holders[1:])
+			t.Errorf("it is on %v, and the other ledger may erase it from %v", n.Holding(rec), rec.Holders[1:])
 		}
 	})
 }
@@ -54,7 +54,7 @@ func TestWhatARivalReleasesIsMadeAgainOnThisSide(t *testing.T) {
 		rival := rec.Holders[2]
 		n.Follow(n.Fork(), rival)
 		time.Sleep(5 * time.Second)
-		if _, err := n.Box(rival).Publisher.Release(t.Context(), rec.Name, rec.Version); err != nil {
+		if _, err := n.Box(rival).Publisher.Erase(t.Context(), rec.Name, rec.Version); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(2 * deadline)

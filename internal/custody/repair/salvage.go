@@ -49,11 +49,11 @@ func (rp *Repairer) readPart(rec object.Record, index int) ([]byte, error) {
 	case rp.hasFile(rec.Upload):
 		return rp.cfg.Floor.UnverifiedChunk(rec, index)
 	}
-	return rp.cfg.Keepers.UnverifiedChunk(rec, index)
+	return rp.cfg.TrustedHolders.UnverifiedChunk(rec, index)
 }
 
 func (rp *Repairer) presentHashes(rec object.Record) (hashes object.ChunkHashes, _ error) {
-	if !rp.hasFile(rec.Upload) && rp.cfg.Keepers.KeptState(rec) == custody.Lacks {
+	if !rp.hasFile(rec.Upload) && rp.cfg.TrustedHolders.KeptState(rec) == custody.Lacks {
 		return nil, store.ErrAbsent
 	}
 	for index := range rec.Chunks() {
@@ -63,7 +63,7 @@ func (rp *Repairer) presentHashes(rec object.Record) (hashes object.ChunkHashes,
 	return hashes, nil
 }
 
-// A salvager reads one version's damaged copies: this box's, its other holders' and the keepers'.
+// A salvager reads one version's damaged copies: this box's, its other holders' and the trusted holders'.
 type salvager struct {
 	*Repairer
 	rec   object.Record
@@ -72,7 +72,7 @@ type salvager struct {
 
 // newSalvager also finds the version's chunk hashes. They are nil if it can't.
 func (rp *Repairer) newSalvager(rec object.Record) (*salvager, object.ChunkHashes) {
-	others := slices.DeleteFunc(rp.holdersAndKeepers(rec), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
+	others := slices.DeleteFunc(rp.holdersAndTrustedHolders(rec), func(box roster.Box) bool { return box == rp.self.Box || rp.isOutOfReach(box) })
 	s := &salvager{Repairer: rp, rec: rec, boxes: append([]roster.Box{rp.self.Box}, others...)}
 	hashes := s.find(chunkHashesIndex, func(part []byte) bool { return rec.Matches(part) })
 	if hashes != nil {
@@ -137,10 +137,10 @@ func (rp *Repairer) patch(rec object.Record) bool {
 	return hashes != nil && rp.cfg.Floor.Patch(rec, hashes, func(index int) []byte { return s.findChunk(hashes, index) }) == nil
 }
 
-// holdersAndKeepers lists the boxes that may have a copy of either kind.
-func (rp *Repairer) holdersAndKeepers(rec object.Record) []roster.Box {
+// holdersAndTrustedHolders lists the boxes that may have a copy of either kind.
+func (rp *Repairer) holdersAndTrustedHolders(rec object.Record) []roster.Box {
 	boxes := rp.listedBut(rp.isGone)(rec)
-	for _, box := range rp.cfg.Keepers.Candidates() {
+	for _, box := range rp.cfg.TrustedHolders.Candidates() {
 		if !slices.Contains(boxes, box) {
 			boxes = append(boxes, box)
 		}

@@ -46,7 +46,7 @@ func (rp *Repairer) needsSecondOpinion(box roster.Box) bool {
 }
 
 func (rp *Repairer) askSecondOpinions(ctx context.Context, box roster.Box) (health, error) {
-	others := slices.DeleteFunc(custody.Keepers(rp.cfg.Ledger.Roster()), func(m roster.Member) bool {
+	others := slices.DeleteFunc(custody.TrustedHolders(rp.cfg.Ledger.Roster()), func(m roster.Member) bool {
 		return m.Box == box || m.Box == rp.self.Box || rp.isOutOfReach(m.Box)
 	})
 	answers := make(chan health, secondOpinions)

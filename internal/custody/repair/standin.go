@@ -109,7 +109,7 @@ func (rp *Repairer) scout() {
 // choices lists a copyset's stand-ins, and those that would follow if they refused, for so many rounds or until this box is one.
 func (rp *Repairer) choices(layout custody.Layout, set object.Copyset, rounds int) (boxes []roster.Box) {
 	layout.Unwilling = func(box roster.Box) bool { return slices.Contains(boxes, box) || rp.cannotStandIn(box) }
-	layout.Reluctant = rp.cfg.Keepers.Distrusts
+	layout.Reluctant = rp.cfg.TrustedHolders.Distrusts
 	for ; rounds > 0 && !slices.Contains(boxes, rp.self.Box); rounds-- {
 		boxes = append(boxes, layout.StandIns(set)...)
 	}
@@ -117,7 +117,7 @@ func (rp *Repairer) choices(layout custody.Layout, set object.Copyset, rounds in
 }
 
 func (rp *Repairer) cannotStandIn(box roster.Box) bool {
-	return rp.isOutOfReach(box) || rp.cfg.Keepers.Shuns(box)
+	return rp.isOutOfReach(box) || rp.cfg.TrustedHolders.Shuns(box)
 }
 
 func (rp *Repairer) recruitStandIns(ctx context.Context) {
@@ -133,7 +133,7 @@ func (rp *Repairer) recruitStandIns(ctx context.Context) {
 	for range maxRecruitRounds {
 		wanted := map[roster.Box][]object.CopysetID{}
 		for _, set := range short {
-			layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: fill, Silent: silent, Reluctant: rp.cfg.Keepers.Distrusts}
+			layout := custody.Layout{Roster: rp.cfg.Ledger.Roster(), Fill: fill, Silent: silent, Reluctant: rp.cfg.TrustedHolders.Distrusts}
 			layout.Unwilling = func(box roster.Box) bool {
 				took, wasAsked := answers[part{copyset: set.ID, box: box}]
 				return wasAsked && !took || rp.cannotStandIn(box)

@@ -144,7 +144,7 @@ func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
 	}
 	found.BelowFloor = slices.DeleteFunc(found.BelowFloor, rp.losses.isLost)
 	if len(found.BelowFloor)+len(found.Unconfirmed)+len(lost) > 0 {
-		// Other holders may have heard of a release first. With no leader in reach, the findings stand.
+		// Other holders may have heard of an erasure first. With no leader in reach, the findings stand.
 		_ = rp.cfg.Ledger.CatchUp(ctx)
 		found.BelowFloor = slices.DeleteFunc(found.BelowFloor, rp.hasLeftTheCatalogue)
 		found.Unconfirmed = slices.DeleteFunc(found.Unconfirmed, rp.hasLeftTheCatalogue)

@@ -30,8 +30,8 @@ func (rp *Repairer) observe(c ledger.Change) {
 	case c.Renamed.Version != 0:
 		rp.observeRecord(c.Renamed, true)
 	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep
-	case c.Released:
-		rp.observeRelease(c.Record)
+	case c.Erased:
+		rp.observeErasure(c.Record)
 	default:
 		rp.observeRecord(c.Record, false)
 	}

@@ -83,7 +83,7 @@ func storm(t *testing.T, seed uint64) {
 			work.Go(func() { _, _ = n.Try(name, upload) })
 		case 8:
 			if random.IntN(3) == 0 {
-				_, _ = box.Publisher.Release(t.Context(), rec.Name, rec.Version)
+				_, _ = box.Publisher.Erase(t.Context(), rec.Name, rec.Version)
 			}
 		default:
 			for _, holder := range n.Holding(rec) { // all at once, to the same box

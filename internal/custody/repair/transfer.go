@@ -53,7 +53,7 @@ func (t transfer) isAlive() bool {
 	return t.own.isWithin(transferSilence) || isQueued
 }
 
-// beginTransfer wraps w for a Pull. The context lasts while bytes come and the version is not released. The caller must end it.
+// beginTransfer wraps w for a Pull. The context lasts while bytes come and the version is not erased. The caller must end it.
 func (rp *Repairer) beginTransfer(v object.Version, w io.Writer) (ctx context.Context, watched io.Writer, end func()) {
 	t := transfer{w: w, own: new(arrival), all: &rp.arrived}
 	t.own.note()

@@ -11,14 +11,14 @@ import (
 // KeptSites is how many sites should have a copy of each version on a trusted box.
 const KeptSites = 2
 
-// Keepers lists the trusted boxes.
-func Keepers(r *roster.Roster) (keepers []roster.Member) {
+// TrustedHolders lists the trusted boxes.
+func TrustedHolders(r *roster.Roster) (trustedHolders []roster.Member) {
 	for _, m := range r.Members() {
 		if m.Trusted {
-			keepers = append(keepers, m)
+			trustedHolders = append(trustedHolders, m)
 		}
 	}
-	return keepers
+	return trustedHolders
 }
 
 // TrustedAmong lists those of some boxes that are trusted, in the same order.
@@ -32,7 +32,7 @@ func TrustedAmong(boxes []roster.Box, r *roster.Roster) (trusted []roster.Member
 	return trusted
 }
 
-// IsExposed reports whether a version's floor rests in part on the word of a box that is not trusted. Only then does it need keepers.
+// IsExposed reports whether a version's floor rests in part on the word of a box that is not trusted. Only then does it need trusted holders.
 // A compressed variant never does, since its plain version can be served in its place.
 func IsExposed(rec object.Record, r *roster.Roster) bool {
 	hasOwnBytes := !rec.Deleted && rec.Stored == 0 && rec.Size > 0 && !rec.Upload.IsEncoded()
@@ -40,20 +40,20 @@ func IsExposed(rec object.Record, r *roster.Roster) bool {
 	return hasOwnBytes && !allTrusted
 }
 
-// RankKeepers puts keepers in a version's own order, the same on every box. A larger disk comes first more often, so that all fill alike.
+// RankTrustedHolders puts trusted holders in a version's own order, the same on every box. A larger disk comes first more often, so that all fill alike.
 // Metered ones come last.
-func RankKeepers(keepers []roster.Member, v object.Version) []roster.Member {
-	return slices.SortedFunc(slices.Values(keepers), func(a, b roster.Member) int { return compareKeepers(a, b, v) })
+func RankTrustedHolders(trustedHolders []roster.Member, v object.Version) []roster.Member {
+	return slices.SortedFunc(slices.Values(trustedHolders), func(a, b roster.Member) int { return compareTrustedHolders(a, b, v) })
 }
 
-func compareKeepers(a, b roster.Member, v object.Version) int {
+func compareTrustedHolders(a, b roster.Member, v object.Version) int {
 	return cmp.Or(before(!a.Metered, !b.Metered), cmp.Compare(diskScore(b, uint64(v)), diskScore(a, uint64(v))))
 }
 
-// RanksFirst reports whether a box would head RankKeepers. Every keeper asks that of every version, and most find out in a step or two.
-func RanksFirst(box roster.Box, keepers []roster.Member, v object.Version) bool {
-	place := slices.IndexFunc(keepers, func(m roster.Member) bool { return m.Box == box })
-	return place >= 0 && !slices.ContainsFunc(keepers, func(m roster.Member) bool { return compareKeepers(m, keepers[place], v) < 0 })
+// RanksFirst reports whether a box would head RankTrustedHolders. Every trusted holder asks that of every version, and most find out in a step or two.
+func RanksFirst(box roster.Box, trustedHolders []roster.Member, v object.Version) bool {
+	place := slices.IndexFunc(trustedHolders, func(m roster.Member) bool { return m.Box == box })
+	return place >= 0 && !slices.ContainsFunc(trustedHolders, func(m roster.Member) bool { return compareTrustedHolders(m, trustedHolders[place], v) < 0 })
 }
 
 // Counted picks, from trusted boxes that have a version, the first of each site, until there are KeptSites. It passes over those that are leaving.
@@ -66,7 +66,7 @@ func Counted(have []roster.Member) (counted []roster.Member) {
 	return counted
 }
 
-// AddsASite reports whether a copy on a keeper would count beside some that do.
+// AddsASite reports whether a copy on a trusted holder would count beside some that do.
 func AddsASite(counted []roster.Member, m roster.Member) bool {
 	return !m.Draining && !shares(counted, m, siteOf)
 }

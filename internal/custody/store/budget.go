@@ -26,8 +26,8 @@ type Budget struct {
 	reclaim  func(needBytes int64)
 	// demandRoom is what no kept copy may take for good.
 	demandRoom int64
-	// held is the part of the kept bytes that a rule has released.
-	held int64
+	// trash is the part of the kept bytes that a rule has released.
+	trash int64
 	// pending is the part of the floor's and the kept bytes that is still on its way in.
 	pending int64
 }
@@ -89,11 +89,11 @@ func (b *Budget) ReserveFloor(n int64) error {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit in the %d that floor copies leave free", n, max(0, room))
 	}
 	lacking := b.usage.Floor + b.usage.Kept + n - b.usage.Limit
-	if lacking > b.held {
+	if lacking > b.trash {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)
 	}
 	if lacking > 0 {
-		return ErrHeldInTheWay
+		return ErrTrashInTheWay
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.
 	b.usage.Floor += n

@@ -196,7 +196,7 @@ func (d *Dir) Rename(from, to string) error {
 }
 
 // Remove also takes away a folder that stands where a file should. It works while the Dir is displaced, or a
-// released file would be left to take room for which nobody accounts.
+// erased file would be left to take room for which nobody accounts.
 func (d *Dir) Remove(path string) error {
 	err := d.anywhere("remove", path, func(dir int) error { return unix.Unlinkat(dir, path, 0) })
 	if errors.Is(err, unix.EISDIR) {

@@ -27,7 +27,7 @@ func displace(t *testing.T, data string) (putBack func()) {
 	}
 }
 
-// volumeWithAFile has one, "released".
+// volumeWithAFile has one, "erased".
 func volumeWithAFile(t *testing.T) (dir *store.Dir, data string) {
 	data = filepath.Join(t.TempDir(), "data")
 	if err := errors.Join(os.Mkdir(data, 0o700), os.WriteFile(data+"/released", []byte("ours"), 0o600)); err != nil {

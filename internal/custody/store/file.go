@@ -11,9 +11,9 @@ import (
 // It takes 64 bytes, and has no pointer for the collector to follow.
 type file struct {
 	// These are its Label. position is its Version or its Since.
-	upload        object.UploadID
-	position      object.Version
-	until, tenure uint64
+	upload           object.UploadID
+	position         object.Version
+	until, historyID uint64
 	// chargedBytes is what it is charged to the budget: see footprintOf.
 	chargedBytes uint32
 	// stamp is a hash of its Stamp when it was last hashed, or first found.
@@ -54,7 +54,7 @@ func (c *file) setLabel(l Label) {
 	}
 	c.mark(committed, l.Version != 0)
 	c.until = l.Until
-	c.tenure = l.Tenure
+	c.historyID = l.HistoryID
 }
 
 func (c *file) mark(which flags, isSet bool) {
@@ -77,9 +77,9 @@ func (c file) condemned() bool { return c.is(rotten | unreadable) }
 
 func (c file) label() Label {
 	if c.is(committed) {
-		return Label{Upload: c.upload, Version: c.position, Tenure: c.tenure}
+		return Label{Upload: c.upload, Version: c.position, HistoryID: c.historyID}
 	}
-	return Label{Upload: c.upload, Since: c.position, Until: c.until, Tenure: c.tenure}
+	return Label{Upload: c.upload, Since: c.position, Until: c.until, HistoryID: c.historyID}
 }
 
 func (c file) path() string { return c.dir() + "/" + c.label().String() }

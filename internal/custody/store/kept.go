@@ -30,13 +30,13 @@ func (b *Budget) demandRoomLocked() int64 {
 	return b.demandRoom
 }
 
-// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once held files have made way.
+// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once trash files have made way.
 // Until they have, it borrows from the room of demand copies.
 func (b *Budget) ReserveKept(n int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.usage.Kept += n
-	if b.keptRoomLocked()+b.held < 0 || b.usage.Floor+b.usage.Kept > b.usage.Limit || !b.reclaimLocked() {
+	if b.keptRoomLocked()+b.trash < 0 || b.usage.Floor+b.usage.Kept > b.usage.Limit || !b.reclaimLocked() {
 		b.usage.Kept -= n
 		return false
 	}
@@ -50,24 +50,24 @@ func (b *Budget) AddKept(n int64) {
 	b.usage.Kept += n
 }
 
-// HeldAdvice is the way out for an upload that needs the room of held files. Either takes a restart.
-const HeldAdvice = "raise --disk-mb or move files out of released/ in the data folder"
+// TrashAdvice is the way out for an upload that needs the room of trash files. Either takes a restart.
+const TrashAdvice = "raise --disk-mb or move files out of released/ in the data folder"
 
-// ErrHeldInTheWay refuses bytes that would fit but for held files. An upload may yet fail, so none is deleted for it.
-var ErrHeldInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule released them: %s, then restart the box", HeldAdvice)
+// ErrTrashInTheWay refuses bytes that would fit but for trash files. An upload may yet fail, so none is deleted for it.
+var ErrTrashInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule erased them: %s, then restart the box", TrashAdvice)
 
-// MarkHeld says that n more of the kept bytes, or fewer if it is negative, are held files: versions that a rule has released.
-func (b *Budget) MarkHeld(n int64) {
+// MarkTrash says that n more of the kept bytes, or fewer if it is negative, are trash files: versions that a rule has erased.
+func (b *Budget) MarkTrash(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.held += n
+	b.trash += n
 }
 
-// Held is how many of the kept bytes those are.
-func (b *Budget) Held() int64 {
+// Trash is how many of the kept bytes those are.
+func (b *Budget) Trash() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.held
+	return b.trash
 }
 
 // Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.

@@ -18,8 +18,8 @@ type Label struct {
 	// Since and Until are set otherwise. They are the ledger's ticket, outside which the publish can't commit.
 	Since object.Version
 	Until uint64
-	// Tenure says which history Version or Since is a position in. Where it is zero, as before data format 3, a position proves nothing.
-	Tenure uint64
+	// HistorySpan says which history Version or Since is a position in. Where it is zero, as before data format 3, a position proves nothing.
+	HistoryID uint64
 }
 
 func (l Label) String() string {
@@ -31,22 +31,22 @@ func (l Label) String() string {
 		name = strconv.AppendUint(append(name, ".t"...), uint64(l.Since), 10)
 		name = strconv.AppendUint(append(name, '-'), l.Until, 10)
 	}
-	if l.Tenure != 0 {
-		name = strconv.AppendUint(append(name, ".h"...), l.Tenure, 16)
+	if l.HistoryID != 0 {
+		name = strconv.AppendUint(append(name, ".h"...), l.HistoryID, 16)
 	}
 	return string(name)
 }
 
 func parseLabel(name string) (l Label, ok bool) {
 	id, mark, _ := strings.Cut(name, ".")
-	mark, tenure, _ := strings.Cut(mark, ".h")
+	mark, historyID, _ := strings.Cut(mark, ".h")
 	upload, err := hex.DecodeString(id)
 	if err != nil || len(upload) != len(l.Upload) || mark == "" {
 		return Label{}, false
 	}
 	l.Upload = object.UploadID(upload)
 	// Whatever is wrong with the rest shows in the round trip below.
-	l.Tenure, _ = strconv.ParseUint(tenure, 16, 64)
+	l.HistoryID, _ = strconv.ParseUint(historyID, 16, 64)
 	first, second, ticketed := strings.Cut(mark[1:], "-")
 	number, _ := strconv.ParseUint(first, 10, 64)
 	if ticketed {

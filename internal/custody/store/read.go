@@ -20,7 +20,7 @@ func (f *Floor) Chunk(rec object.Record, index int) ([]byte, error) {
 // A Check reports whether some bytes are a version's chunk, as ChunkHashes.Verify does.
 type Check func(hashes object.ChunkHashes, index int, chunk []byte) bool
 
-// CheckedChunk is Chunk for a caller that has a check of its own, and will release the bytes.
+// CheckedChunk is Chunk for a caller that has a check of its own, and will erase the bytes.
 func (f *Floor) CheckedChunk(rec object.Record, index int, check Check) (buffer.Bytes, error) {
 	if index < 0 || index >= rec.Chunks() {
 		return buffer.Bytes{}, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)

@@ -172,7 +172,7 @@ func TestOfTwoFilesOfOneUploadOneGoesOnlyWhenTheOtherHasHashedRight(t *testing.T
 	}
 }
 
-func TestFilesThatAnEarlierFormatKeptApartJoinTheFloorWithTheirNamesAndNoTenure(t *testing.T) {
+func TestFilesThatAnEarlierFormatKeptApartJoinTheFloorWithTheirNamesAndNoHistoryID(t *testing.T) {
 	disk := storetest.New(1 << 20)
 	aside, content := version(1, 1000)
 	path := fmt.Sprintf("set-aside/%x.v7.h9f", aside.Upload)
@@ -186,12 +186,12 @@ func TestFilesThatAnEarlierFormatKeptApartJoinTheFloorWithTheirNamesAndNoTenure(
 	if err != nil || described.Name != "maps/a b" || described.Root != aside.Root {
 		t.Fatalf("it is described as %+v: %v", described, err)
 	}
-	if len(disk.Files("floor/")) != 2 || floor.Usage().Floor != disk.Used() || slices.ContainsFunc(floor.Labels(), func(l store.Label) bool { return l.Tenure != 0 }) {
+	if len(disk.Files("floor/")) != 2 || floor.Usage().Floor != disk.Used() || slices.ContainsFunc(floor.Labels(), func(l store.Label) bool { return l.HistoryID != 0 }) {
 		t.Fatalf("the disk has %v, and %d bytes are charged", disk.Paths(), floor.Usage().Floor)
 	}
 
 	described.Upload = object.UploadID{3}
-	err = floor.Relabel(aside.Upload, store.Label{Upload: described.Upload, Version: 20, Tenure: 1}, described)
+	err = floor.Relabel(aside.Upload, store.Label{Upload: described.Upload, Version: 20, HistoryID: 1}, described)
 	if err != nil || floor.Verify(described) != nil || floor.Count() != 2 || floor.Usage().Floor != disk.Used() {
 		t.Errorf("after its adoption the disk has %v: %v", disk.Paths(), err)
 	}

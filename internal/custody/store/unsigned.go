@@ -84,7 +84,7 @@ func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMove
 const nameSuffix = ".name"
 
 // takeInFormerFolders moves into the floor the files that data format 3 kept apart for want of proof.
-// Their new labels have no tenure, so that no position in the ledger can pass for one.
+// Their new labels have no history span, so that no position in the ledger can pass for one.
 func (f *Floor) takeInFormerFolders() (err error) {
 	for i, dir := range []string{"set-aside", "in-doubt"} {
 		names, unlisted := f.disk.List(dir)

@@ -42,7 +42,7 @@ func (f *Fabric) SetCable(box string, cable Cable) error {
 	if !ok {
 		return fmt.Errorf("links: no box is named %q", box)
 	}
-	return f.tellAll(order{Cable: &hostCable{Host: host, Cable: cable}})
+	return f.tellAll(shardMessage{Cable: &hostCable{Host: host, Cable: cable}})
 }
 
 // passCables adds the delay of the cables at both ends to a packet that has crossed its last hop, once.

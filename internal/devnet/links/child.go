@@ -32,8 +32,8 @@ func init() {
 	syscall.Exit(0)
 }
 
-// An order goes from the Fabric to a shard, as JSON. One field is set.
-type order struct {
+// A shardMessage goes from the Fabric to a shard, as JSON. One field is set.
+type shardMessage struct {
 	Listen   *ingress      `json:",omitempty"`
 	Register *registration `json:",omitempty"`
 	Cut      []bool        `json:",omitempty"` // which side each site is on
@@ -109,7 +109,7 @@ func startChild(memory *os.File, p plan) (*child, error) {
 	return c, nil
 }
 
-func (c *child) ask(o order) (reply, error) {
+func (c *child) ask(o shardMessage) (reply, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var r reply
@@ -148,7 +148,7 @@ func runShard(in io.Reader, out io.Writer, memoryFD int) error {
 	go func() { done <- s.run() }()
 	go func() {
 		for {
-			var o order
+			var o shardMessage
 			if orders.Decode(&o) != nil || replies.Encode(s.obey(o)) != nil {
 				done <- nil
 				return

@@ -83,7 +83,7 @@ func (f *Fabric) start() error {
 		f.shards = append(f.shards, c)
 	}
 	for _, i := range here {
-		r, err := f.shardOf(i).ask(order{Listen: &ingress{From: i, SOCKS: true}})
+		r, err := f.shardOf(i).ask(shardMessage{Listen: &ingress{From: i, SOCKS: true}})
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (f *Fabric) Register(box, addr string) error {
 	if err != nil {
 		return err
 	}
-	return f.tellAll(order{Register: &registration{addr, to}})
+	return f.tellAll(shardMessage{Register: &registration{addr, to}})
 }
 
 // Forward opens a plain port, for programs that speak no SOCKS. A connection to it is
@@ -130,7 +130,7 @@ func (f *Fabric) Forward(from, to, target string) (addr string, err error) {
 	if err != nil {
 		return "", err
 	}
-	r, err := f.shardOf(source).ask(order{Listen: &ingress{From: source, To: dest}})
+	r, err := f.shardOf(source).ask(shardMessage{Listen: &ingress{From: source, To: dest}})
 	return r.Addr, err
 }
 
@@ -144,14 +144,14 @@ func (f *Fabric) Cut(sites []string) error {
 		}
 		apart[i] = true
 	}
-	return f.tellAll(order{Cut: apart})
+	return f.tellAll(shardMessage{Cut: apart})
 }
 
 // Heal ends the cut. Stalled connections go on from where they were.
 func (f *Fabric) Heal() error { return f.Cut(nil) }
 
 // SetCapped turns the caps on or off. Delays and cuts apply either way.
-func (f *Fabric) SetCapped(capped bool) error { return f.tellAll(order{Capped: &capped}) }
+func (f *Fabric) SetCapped(capped bool) error { return f.tellAll(shardMessage{Capped: &capped}) }
 
 // Counts gives the bytes carried between sites since the start.
 func (f *Fabric) Counts() Counts {
@@ -201,7 +201,7 @@ func (f *Fabric) tally() (tally, error) {
 	sum := tally{In: make([]int64, len(f.plan.Sites)), Out: make([]int64, len(f.plan.Sites)), Dials: map[int]int64{}}
 	var errs []error
 	for _, c := range f.shards {
-		r, err := c.ask(order{Tally: true})
+		r, err := c.ask(shardMessage{Tally: true})
 		if err != nil {
 			errs = append(errs, err)
 			continue
@@ -227,7 +227,7 @@ func (f *Fabric) tally() (tally, error) {
 // shardOf deals hosts out in turn, which spreads a busy site over all the shards.
 func (f *Fabric) shardOf(host int) *child { return f.shards[f.turns[host]%len(f.shards)] }
 
-func (f *Fabric) tellAll(o order) error {
+func (f *Fabric) tellAll(o shardMessage) error {
 	for _, c := range f.shards {
 		if _, err := c.ask(o); err != nil {
 			return err

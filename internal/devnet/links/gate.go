@@ -18,7 +18,7 @@ func (f *Fabric) OpenGate(box, target string, port int) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.shardOf(to.Host).ask(order{Listen: &ingress{From: outside, To: to, Port: port}})
+	_, err = f.shardOf(to.Host).ask(shardMessage{Listen: &ingress{From: outside, To: to, Port: port}})
 	return err
 }
 
@@ -30,7 +30,7 @@ func (f *Fabric) RegisterGate(box, addr, gate string) error {
 		return err
 	}
 	to.Gate = through.Addr
-	return f.tellAll(order{Register: &registration{addr, to}})
+	return f.tellAll(shardMessage{Register: &registration{addr, to}})
 }
 
 // route is where a host's connection really goes. Inside a site it avoids the gate, which would charge it to the uplink.

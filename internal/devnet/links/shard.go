@@ -199,7 +199,7 @@ func (s *shard) trouble(what string, err error) {
 	}
 }
 
-func (s *shard) obey(o order) reply {
+func (s *shard) obey(o shardMessage) reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

@@ -67,7 +67,7 @@ type Status struct {
 	Rollout  diagnosis.Rollout   `json:"rollout"`
 	// Upgrading says that the ledger keeps to its former rules, until every box runs this build or the operator finishes the upgrade.
 	Upgrading bool `json:"upgrading,omitempty"`
-	// Fork is a box that has proved a fork. No version is made or released until that is dismissed.
+	// Fork is a box that has proved a fork. No version is made or erased until that is dismissed.
 	Fork roster.Box `json:"fork,omitempty"`
 	// Following is the box that this one gets the ledger from. WaitingFor says why it is holding back its vote, if it is.
 	Following  roster.Box `json:"following,omitempty"`

@@ -171,7 +171,7 @@ func (fe *Frontend) recordIn(r *http.Request) (object.Record, error) {
 	}
 	rec, found := fe.cfg.Recovery.Ledger.Lookup(v)
 	if !found || !rec.HasFile() {
-		return rec, object.Refuse(object.NotFound, "there is no version %d with bytes of its own; it may have been released", v)
+		return rec, object.Refuse(object.NotFound, "there is no version %d with bytes of its own; it may have been erased", v)
 	}
 	return rec, nil
 }

@@ -138,7 +138,7 @@ func TestARetriedCompletionPublishesOnce(t *testing.T) {
 		refusal, want     string
 	}{
 		"the first try committed":              {commits: true, want: "later"},
-		"its version has been released since":  {commits: true, released: true, refusal: "NoSuchUpload", want: "later"},
+		"its version has been erased since":    {commits: true, released: true, refusal: "NoSuchUpload", want: "later"},
 		"the first try never reached a leader": {want: "upload"},
 	} {
 		t.Run(scenario, func(t *testing.T) {
@@ -157,7 +157,7 @@ func TestARetriedCompletionPublishesOnce(t *testing.T) {
 					}
 					box.writeElsewhere("clips/clip", "later")
 					if c.released {
-						box.unheard = append(box.unheard, func() { must(box.Release(r.ctx, "clips/clip", version)) })
+						box.unheard = append(box.unheard, func() { must(box.Erase(r.ctx, "clips/clip", version)) })
 					}
 					box.cutOff = true
 				}

@@ -82,7 +82,7 @@ func (c *call) completeUpload() error {
 		}
 		rec, done = c.completed(id, order.Part)
 	}
-	if done && c.Keepers != nil && c.Keepers.Withheld(c.ctx, []object.Version{rec.Version})[rec.Version] {
+	if done && c.TrustedHolders != nil && c.TrustedHolders.Withheld(c.ctx, []object.Version{rec.Version})[rec.Version] {
 		return api.ErrWithheld(rec.Version)
 	}
 	if done {
@@ -115,7 +115,7 @@ func (c *call) dispelDoubt(plan *parts.Plan) error {
 	return nil
 }
 
-// mayHaveMade reports whether any of the name's versions after a position is the upload's, or has been released and so might have been.
+// mayHaveMade reports whether any of the name's versions after a position is the upload's, or has been erased and so might have been.
 func (c *call) mayHaveMade(id string, since object.Version) bool {
 	rec, _ := c.Catalog.Newest(c.name)
 	for range maxVersionsSearched {
@@ -214,7 +214,7 @@ func (c *call) refuseMiscut(chosen []parts.Part) error {
 	return nil
 }
 
-// mayHaveHadSize reports whether a version or any before it is of a size, or has been released and so might have been.
+// mayHaveHadSize reports whether a version or any before it is of a size, or has been erased and so might have been.
 func (c *call) mayHaveHadSize(name object.Name, version object.Version, size int64) bool {
 	for range maxVersionsSearched {
 		if version == 0 {

@@ -56,7 +56,7 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 		marker, err = c.Publisher.Delete(c.ctx, name, condition)
 	} else {
 		marker, _ = c.Catalog.At(name, version)
-		_, err = c.Publisher.Release(c.ctx, name, version)
+		_, err = c.Publisher.Erase(c.ctx, name, version)
 	}
 	c.Tally.Write(err, time.Since(began))
 	if err != nil && object.AsRefusal(err).Reason != object.NotFound {

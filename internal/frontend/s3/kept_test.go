@@ -14,9 +14,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-type keepers struct{ areDenied atomic.Bool }
+type trustedHolders struct{ areDenied atomic.Bool }
 
-func (k *keepers) Withheld(_ context.Context, versions []object.Version) map[object.Version]bool {
+func (k *trustedHolders) Withheld(_ context.Context, versions []object.Version) map[object.Version]bool {
 	return map[object.Version]bool{versions[0]: k.areDenied.Load()}
 }
 
@@ -29,9 +29,9 @@ func (r rig) uploadOnePart() *sdk.CompleteMultipartUploadInput {
 	return &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
 }
 
-func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
-	trusted := new(keepers)
-	r := newRig(t, func(cfg *s3.Config) { cfg.Keepers = trusted })
+func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForATrustedHolder(t *testing.T) {
+	trusted := new(trustedHolders)
+	r := newRig(t, func(cfg *s3.Config) { cfg.TrustedHolders = trusted })
 	completion := r.uploadOnePart()
 	first := must(r.CompleteMultipartUpload(r.ctx, completion)) // which leaves only the record, as another box would have
 
@@ -43,7 +43,7 @@ func TestACompletionRepeatedAtABoxWithoutItsPartsWaitsForAKeeper(t *testing.T) {
 	}
 }
 
-// A withholder records each publish, and gives no keeper its bytes.
+// A withholder records each publish, and gives no trusted holder its bytes.
 type withholder struct {
 	api.Publisher
 	publishes atomic.Int32
@@ -55,12 +55,12 @@ func (w *withholder) Publish(ctx context.Context, u api.Upload) (object.Record, 
 	return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}
 }
 
-func TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForAKeeperAndPublishesOnce(t *testing.T) {
-	trusted := new(keepers)
+func TestACompletionRepeatedAtTheBoxWithItsPartsWaitsForATrustedHolderAndPublishesOnce(t *testing.T) {
+	trusted := new(trustedHolders)
 	trusted.areDenied.Store(true)
 	holders := new(withholder)
 	r := newRig(t, func(cfg *s3.Config) {
-		cfg.Keepers = trusted
+		cfg.TrustedHolders = trusted
 		holders.Publisher = cfg.Publisher
 		cfg.Publisher = holders
 	})

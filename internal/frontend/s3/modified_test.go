@@ -25,7 +25,7 @@ func statusByDate(t *testing.T, began []int64, release bool, header string, sinc
 		earlier, _ := r.box.Newest("clips/fares")
 		must(r.box.Publish(r.ctx, api.Upload{Name: "clips/fares", Body: strings.NewReader("x"), BeganUnixMs: (start + second) * 1000}))
 		if release && earlier.Version != 0 {
-			must(r.box.Release(r.ctx, "clips/fares", earlier.Version))
+			must(r.box.Erase(r.ctx, "clips/fares", earlier.Version))
 		}
 	}
 	date := time.Unix(start+since, 0)
@@ -41,7 +41,7 @@ func statusByDate(t *testing.T, began []int64, release bool, header string, sinc
 
 const afterTheCommits = -1
 
-func TestAnEarlierVersionsDateDoesNotPassForTheNewestsEvenOnceItIsReleased(t *testing.T) {
+func TestAnEarlierVersionsDateDoesNotPassForTheNewestsEvenOnceItIsErased(t *testing.T) {
 	for scenario, c := range map[string]struct {
 		began     []int64
 		date      int64
@@ -64,7 +64,7 @@ func TestAnEarlierVersionsDateDoesNotPassForTheNewestsEvenOnceItIsReleased(t *te
 		for header, status := range want {
 			for _, release := range []bool{false, true} {
 				if got := statusByDate(t, c.began, release, header, c.date); got != status {
-					t.Errorf("%s, by %s, released %t: got %d, want %d", scenario, header, release, got, status)
+					t.Errorf("%s, by %s, erased %t: got %d, want %d", scenario, header, release, got, status)
 				}
 			}
 		}

@@ -38,7 +38,7 @@ func TestAnyBoxRefusesABareLaterRangeHoweverLongAgoItsNameWasOverwritten(t *test
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, anyVersion))
 }
 
-func TestABareLaterRangeIsRefusedThoughTheEarlierVersionWasReleased(t *testing.T) {
+func TestABareLaterRangeIsRefusedThoughTheEarlierVersionWasErased(t *testing.T) {
 	r, old, _ := overwritten(t, time.Minute)
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("tiles"), VersionId: old.VersionId}))
 	must(r.DeleteObject(r.ctx, &sdk.DeleteObjectInput{Bucket: r.bucket, Key: new("tiles")}))

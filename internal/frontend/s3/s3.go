@@ -35,8 +35,8 @@ type Config struct {
 	Keyring  *access.Keyring
 	Parts    *parts.Store
 	Tally    *tally.Tally
-	// Keepers may be nil.
-	Keepers api.Keepers
+	// TrustedHolders may be nil.
+	TrustedHolders api.TrustedHolders
 	// Uploads admits every write. It may be nil.
 	Uploads *intake.Door
 	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.

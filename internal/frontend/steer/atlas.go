@@ -24,8 +24,8 @@ const (
 	declared
 )
 
-// A claim is a site's title to a range. It has no site if several have the same, as behind one carrier's NAT.
-type claim struct {
+// A rangeOwner is a site's title to a range. It has no site if several have the same, as behind one carrier's NAT.
+type rangeOwner struct {
 	site   roster.Site
 	ground ground
 }
@@ -33,7 +33,7 @@ type claim struct {
 // An atlas says which addresses are which site's, in one roster.
 type atlas struct {
 	of     *roster.Roster
-	claims map[netip.Prefix]claim
+	claims map[netip.Prefix]rangeOwner
 	// ranges are the keys of claims, by their first addresses, and lengths their distinct lengths, shortest first.
 	ranges  []netip.Prefix
 	lengths []int
@@ -59,10 +59,10 @@ func (d *Directory) atlas() *atlas {
 }
 
 func newAtlas(members *roster.Roster) *atlas {
-	a := &atlas{of: members, claims: map[netip.Prefix]claim{}, observedAt: map[netip.Prefix][]roster.Site{}, isSplit: map[roster.Site]bool{}}
+	a := &atlas{of: members, claims: map[netip.Prefix]rangeOwner{}, observedAt: map[netip.Prefix][]roster.Site{}, isSplit: map[roster.Site]bool{}}
 	for site, venue := range members.Venues() {
 		for _, riders := range venue.Riders {
-			a.add(riders, claim{site: site, ground: declared})
+			a.add(riders, rangeOwner{site: site, ground: declared})
 		}
 	}
 	first := map[roster.Site]netip.Prefix{}
@@ -78,10 +78,10 @@ func newAtlas(members *roster.Roster) *atlas {
 		}
 		switch {
 		case m.Hidden():
-			a.add(network, claim{site: m.Site, ground: observed})
+			a.add(network, rangeOwner{site: m.Site, ground: observed})
 			a.observedAt[network] = slices.Compact(append(a.observedAt[network], m.Site)) // the members are in order of site
 		case !isPrivate(ip): // or a thief could name another venue's resolver, and be sent all of that venue's riders
-			a.add(network, claim{site: m.Site, ground: advertised})
+			a.add(network, rangeOwner{site: m.Site, ground: advertised})
 		}
 	}
 	a.ranges = slices.SortedFunc(maps.Keys(a.claims), netip.Prefix.Compare)
@@ -90,7 +90,7 @@ func newAtlas(members *roster.Roster) *atlas {
 	return a
 }
 
-func (a *atlas) add(addresses netip.Prefix, c claim) {
+func (a *atlas) add(addresses netip.Prefix, c rangeOwner) {
 	rival := a.claims[addresses]
 	if rival.ground == c.ground && rival.site != c.site {
 		c.site = ""
@@ -103,7 +103,7 @@ func (a *atlas) add(addresses netip.Prefix, c claim) {
 
 // claimOn finds the narrowest claim to the whole of a subnet. A box's own word counts only if there is no other.
 // A subnet that merely has a site's address in it has that site's neighbours too, who can't reach its private addresses.
-func (a *atlas) claimOn(subnet netip.Prefix) (best claim) {
+func (a *atlas) claimOn(subnet netip.Prefix) (best rangeOwner) {
 	for _, bits := range a.lengths {
 		if bits > subnet.Bits() {
 			break

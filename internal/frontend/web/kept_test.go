@@ -38,7 +38,7 @@ func (s *stagedPage) Withheld(_ context.Context, versions []object.Version) map[
 	return map[object.Version]bool{versions[0]: s.isWithheld}
 }
 
-func TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheKeepers(t *testing.T) {
+func TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheTrustedHolders(t *testing.T) {
 	root := object.Sum([]byte("hi"))
 	manifest := fmt.Sprintf(`{"files": [{"key": "page", "bytes": 2, "root": "%x"}]}`, root[:])
 	for isWithheld, want := range map[bool]string{true: `"missing"`, false: `"release"`} {
@@ -46,7 +46,7 @@ func TestADeployAsksAgainForAFileThatItsHoldersWithholdFromTheKeepers(t *testing
 		frontend := frontendOf(apitest.New(), func(cfg *web.Config) {
 			cfg.Releaser = network
 			cfg.Census = network
-			cfg.Keepers = network
+			cfg.TrustedHolders = network
 		})
 		request := httptest.NewRequest("POST", "/-/deploy/site", strings.NewReader(manifest))
 		request.Header.Set("Authorization", "Bearer "+access.Root([]byte(secret)).Token)

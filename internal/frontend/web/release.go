@@ -127,7 +127,7 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
 	for _, file := range files {
-		if err := settings.Powers.CheckReleased(file.Key); err != nil {
+		if err := settings.Powers.CheckReleaseKey(file.Key); err != nil {
 			return done, err
 		}
 	}
@@ -158,7 +158,7 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 	return done, err
 }
 
-// chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, and not withheld from the keepers, or else zero.
+// chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, and not withheld from the trusted holders, or else zero.
 func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record) []object.Version {
 	var variants []object.Version
 	for _, rec := range slices.Concat(candidates...) {
@@ -166,8 +166,8 @@ func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Recor
 	}
 	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
 	var withheld map[object.Version]bool
-	if fe.cfg.Keepers != nil {
-		withheld = fe.cfg.Keepers.Withheld(ctx, slices.DeleteFunc(variants, func(v object.Version) bool { return unsaved[v] }))
+	if fe.cfg.TrustedHolders != nil {
+		withheld = fe.cfg.TrustedHolders.Withheld(ctx, slices.DeleteFunc(variants, func(v object.Version) bool { return unsaved[v] }))
 	}
 	isSaved := func(rec object.Record) bool {
 		return !slices.ContainsFunc(variantsOf(rec), func(v object.Version) bool { return unsaved[v] || withheld[v] })

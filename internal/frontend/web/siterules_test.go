@@ -130,9 +130,9 @@ func (allGivenUp) GivenUp(v object.Version) bool { return v != 0 }
 
 func (allGivenUp) Position() object.Version { return 0 }
 
-func (allGivenUp) Tenure(object.Version) (object.Version, uint64) { return 0, 0 }
+func (allGivenUp) HistoryID(object.Version) (object.Version, uint64) { return 0, 0 }
 
-func (allGivenUp) Lent() []object.Tenure { return nil }
+func (allGivenUp) Lent() []object.HistorySpan { return nil }
 
 func (allGivenUp) Opening(object.Version) object.Version { return 1 }
 

@@ -37,8 +37,8 @@ type Config struct {
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network
-	// Keepers may be nil.
-	Keepers api.Keepers
+	// TrustedHolders may be nil.
+	TrustedHolders api.TrustedHolders
 	// Gate makes signed links. It is Reader that checks them.
 	Gate *private.Gate
 	// Services answers everything under /-/run/ and /-/stderr/. It may be nil.

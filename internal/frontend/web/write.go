@@ -140,7 +140,7 @@ func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.R
 	if order.version == 0 {
 		return fe.cfg.Publisher.Delete(ctx, order.name, order.condition)
 	}
-	return fe.cfg.Publisher.Release(ctx, order.name, order.version)
+	return fe.cfg.Publisher.Erase(ctx, order.name, order.version)
 }
 
 func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload, permit func(*intake.Pass) error) (_ object.Record, err error) {

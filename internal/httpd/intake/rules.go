@@ -49,8 +49,8 @@ func addTo(sums map[string]int64, key string, more int64) {
 	}
 }
 
-// A claim is what one upload needs while it is being read.
-type claim struct {
+// An uploadNeed is what one upload needs while it is being read.
+type uploadNeed struct {
 	token, bucket          string
 	memoryBytes, diskBytes int64
 	// quotaBytes is what was left of the bucket's quota when the upload came.
@@ -62,14 +62,14 @@ type claim struct {
 }
 
 // waitsBehind reports whether c must wait for whatever an earlier claim does.
-func (c *claim) waitsBehind(earlier *claim) bool {
+func (c *uploadNeed) waitsBehind(earlier *uploadNeed) bool {
 	sameDisk := c.bucket == earlier.bucket && (c.diskBytes > 0) == (earlier.diskBytes > 0)
 	return sameDisk && c.token == earlier.token && c.isShort() == earlier.isShort()
 }
 
-func (c *claim) isShort() bool { return c.memoryBytes < memoryFor(-1) }
+func (c *uploadNeed) isShort() bool { return c.memoryBytes < memoryFor(-1) }
 
-func (c *claim) isAdmitted() bool {
+func (c *uploadNeed) isAdmitted() bool {
 	select {
 	case <-c.admitted:
 		return true
@@ -80,7 +80,7 @@ func (c *claim) isAdmitted() bool {
 
 // memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
 // own, or a playlist would wait for as long as the token's long uploads took over their slow links.
-func (c *claim) memoryShare() string {
+func (c *uploadNeed) memoryShare() string {
 	if c.isShort() {
 		return c.token + " short"
 	}
@@ -99,7 +99,7 @@ func memoryFor(size int64) int64 {
 type books struct {
 	memory, disk pool
 	byBucket     map[string]int64 // disk
-	waiting      []*claim         // in order of arrival
+	waiting      []*uploadNeed    // in order of arrival
 }
 
 func newBooks(diskBytes int64) books {
@@ -107,19 +107,19 @@ func newBooks(diskBytes int64) books {
 }
 
 // join admits a claim, or puts it in line.
-func (b *books) join(c *claim) {
+func (b *books) join(c *uploadNeed) {
 	b.waiting = append(b.waiting, c)
 	b.advance()
 }
 
-func (b *books) meet(c *claim) {
+func (b *books) meet(c *uploadNeed) {
 	b.memory.add(c.memoryShare(), c.memoryBytes)
 	b.addDisk(c, c.diskBytes)
 	close(c.admitted)
 }
 
 // leave ends a claim, whether it was met or not. Call advance next.
-func (b *books) leave(c *claim) {
+func (b *books) leave(c *uploadNeed) {
 	if i := slices.Index(b.waiting, c); i >= 0 {
 		b.waiting = slices.Delete(b.waiting, i, i+1)
 	} else {
@@ -130,7 +130,7 @@ func (b *books) leave(c *claim) {
 
 // shrink lowers the memory of a claim that has been met, and admits whoever then can be.
 // A long one stays as it is, or it would move into the share that playlists need.
-func (b *books) shrink(c *claim, toBytes int64) {
+func (b *books) shrink(c *uploadNeed, toBytes int64) {
 	if !c.isShort() {
 		return
 	}
@@ -141,13 +141,13 @@ func (b *books) shrink(c *claim, toBytes int64) {
 }
 
 // grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads still fit the quota.
-func (b *books) grow(c *claim, toBytes int64) bool {
+func (b *books) grow(c *uploadNeed, toBytes int64) bool {
 	b.addDisk(c, toBytes-c.diskBytes)
 	c.diskBytes = toBytes
 	return b.byBucket[c.bucket] <= c.quotaBytes
 }
 
-func (b *books) addDisk(c *claim, more int64) {
+func (b *books) addDisk(c *uploadNeed, more int64) {
 	b.disk.add(c.token, more)
 	addTo(b.byBucket, c.bucket, more)
 }
@@ -155,9 +155,9 @@ func (b *books) addDisk(c *claim, more int64) {
 // advance admits whoever can be. Nobody passes an earlier upload that waits for the same thing, or a large one would never have its turn.
 func (b *books) advance() {
 	short := shortages{}
-	var stuck *claim
+	var stuck *uploadNeed
 	var moving []string // tokens
-	b.waiting = slices.DeleteFunc(b.waiting, func(c *claim) bool {
+	b.waiting = slices.DeleteFunc(b.waiting, func(c *uploadNeed) bool {
 		isMoving := slices.Contains(moving, c.token)
 		if stuck != nil && c.waitsBehind(stuck) || !b.canMeet(c, short) { // the first spares a long line the reckoning
 			stuck = c
@@ -187,7 +187,7 @@ func (s shortages) lacks(of, whose string, enough bool) bool {
 	return s[shortage{of, whose}]
 }
 
-func (b *books) canMeet(c *claim, short shortages) bool {
+func (b *books) canMeet(c *uploadNeed, short shortages) bool {
 	if c.diskBytes > 0 {
 		isFirst := b.disk.byToken[c.token] == 0 // and then may be of any size
 		if short.lacks("quota", c.bucket, b.byBucket[c.bucket]+c.diskBytes <= c.quotaBytes) {

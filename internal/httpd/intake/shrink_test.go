@@ -5,9 +5,9 @@ import "testing"
 func TestShortUploadsThatAreSavedAndInLineKeepNoOthersAtTheGate(t *testing.T) {
 	for _, size := range []int64{100, 32 << 10} {
 		b := newBooks(1 << 30)
-		claims := make([]*claim, 1000)
+		claims := make([]*uploadNeed, 1000)
 		for i := range claims {
-			claims[i] = &claim{token: "encoder", memoryBytes: memoryFor(size), admitted: make(chan struct{})}
+			claims[i] = &uploadNeed{token: "encoder", memoryBytes: memoryFor(size), admitted: make(chan struct{})}
 			b.join(claims[i])
 		}
 		for i, c := range claims {

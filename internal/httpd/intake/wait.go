@@ -12,7 +12,7 @@ type entry struct {
 	// placeBytes is its share of the port's memory.
 	placeBytes int64
 	// claim is set once it stands at the gate.
-	claim *claim
+	claim *uploadNeed
 	// stood is how long it took to be let in.
 	stood time.Duration
 
@@ -74,7 +74,7 @@ func (p *Pass) takePlace(bytes int64) bool {
 
 func (p *Pass) goToGate() (err error) {
 	u := p.upload
-	c := &claim{token: u.Token, bucket: u.Bucket, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
+	c := &uploadNeed{token: u.Token, bucket: u.Bucket, memoryBytes: memoryFor(u.Size) + u.DecodedBytes, admitted: make(chan struct{})}
 	if u.Bucket != "" && u.Size >= 0 && u.Size+u.PartsBytes > smallBytes {
 		c.diskBytes = u.Size
 		c.quotaBytes, err = p.door.gate.quotaFor(u, u.Size)

@@ -28,8 +28,8 @@ type Manifest struct {
 	Seal  chain.Seal `cbor:"3,keyasint"`
 }
 
-// Claim is what the Seal is on.
-func (m Manifest) Claim() chain.Claim {
+// Statement is what the Seal is on.
+func (m Manifest) Statement() chain.Statement {
 	digest := sha256.New()
 	for _, page := range m.Pages {
 		digest.Write(page[:])
@@ -52,7 +52,7 @@ func Write(to io.Writer, c *catalog.Catalog, signer chain.Signer) (err error) {
 		return frame(page)
 	})
 	if err == nil {
-		m.Seal, err = signer.Sign(m.Claim())
+		m.Seal, err = signer.Sign(m.Statement())
 	}
 	if err != nil {
 		return fmt.Errorf("export the catalogue: %w", err)

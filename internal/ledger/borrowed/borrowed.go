@@ -53,9 +53,9 @@ type Store struct {
 	register Register
 	lostUpTo object.Version
 
-	dir   string
-	home  durable.Home
-	added chan struct{} // has an element if a loan has been kept since Run last looked
+	dir    string
+	anchor durable.Anchor
+	added  chan struct{} // has an element if a loan has been kept since Run last looked
 
 	writing   chan struct{}                        // is full across changes to the disk, for which lookups don't wait
 	busySince atomic.Pointer[time.Time]            // nil unless a loan is being written
@@ -65,8 +65,8 @@ type Store struct {
 
 	mu    sync.RWMutex // changing names takes writing too
 	names map[object.Name]entry
-	// tenures has one for each election that the loans span. It is replaced, and never changed.
-	tenures []object.Tenure
+	// historySpans has one for each election that the loans span. It is replaced, and never changed.
+	historySpans []object.HistorySpan
 }
 
 type entry struct {
@@ -83,7 +83,7 @@ func Open(dir string, register Register) (*Store, error) {
 	s := &Store{
 		register:  register,
 		dir:       dir,
-		home:      durable.HomeOf(dir),
+		anchor:    durable.AnchorOf(dir),
 		added:     make(chan struct{}, 1),
 		writing:   make(chan struct{}, 1),
 		writeFile: durable.WriteFile,
@@ -154,11 +154,11 @@ func (s *Store) Of(name object.Name) []object.Loan {
 	return s.names[name].Loans
 }
 
-// Tenures gives those that the loans span, each as far as the furthest. Do not modify them.
-func (s *Store) Tenures() []object.Tenure {
+// HistorySpans gives those that the loans span, each as far as the furthest. Do not modify them.
+func (s *Store) HistorySpans() []object.HistorySpan {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.tenures
+	return s.historySpans
 }
 
 // Keep returns nil once a loan, or a later one of its name, is on disk. A disk that hangs holds up one goroutine, and no caller for long.
@@ -259,7 +259,7 @@ func (s *Store) dropUpTo(position object.Version) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.names, isReached)
-	s.tenures = slices.DeleteFunc(slices.Clone(s.tenures), func(t object.Tenure) bool { return t.Through <= position })
+	s.historySpans = slices.DeleteFunc(slices.Clone(s.historySpans), func(t object.HistorySpan) bool { return t.Through <= position })
 }
 
 func (s *Store) put(e entry, fileBytes int) {
@@ -269,23 +269,23 @@ func (s *Store) put(e entry, fileBytes int) {
 	defer s.mu.Unlock()
 	s.names[e.Name] = e
 	for _, loan := range e.Loans {
-		s.tenures = withTenure(s.tenures, loan.Tenure)
-		for _, tenure := range loan.Spanned {
-			s.tenures = withTenure(s.tenures, tenure)
+		s.historySpans = withHistorySpan(s.historySpans, loan.HistorySpan)
+		for _, span := range loan.Spanned {
+			s.historySpans = withHistorySpan(s.historySpans, span)
 		}
 	}
 }
 
-func withTenure(tenures []object.Tenure, added object.Tenure) []object.Tenure {
-	isSame := func(t object.Tenure) bool { return t.ID == added.ID }
-	if i := slices.IndexFunc(tenures, isSame); added.ID == 0 || i >= 0 && tenures[i].Through >= added.Through {
-		return tenures
+func withHistorySpan(historySpans []object.HistorySpan, added object.HistorySpan) []object.HistorySpan {
+	isSame := func(t object.HistorySpan) bool { return t.ID == added.ID }
+	if i := slices.IndexFunc(historySpans, isSame); added.ID == 0 || i >= 0 && historySpans[i].Through >= added.Through {
+		return historySpans
 	}
-	return append(slices.DeleteFunc(slices.Clone(tenures), isSame), added)
+	return append(slices.DeleteFunc(slices.Clone(historySpans), isSame), added)
 }
 
 func (s *Store) write(name object.Name, data []byte) error {
-	if err := s.home.Check(); err != nil {
+	if err := s.anchor.Check(); err != nil {
 		return err
 	}
 	if len(s.names) == 0 {
@@ -299,7 +299,7 @@ func (s *Store) write(name object.Name, data []byte) error {
 	if err := s.writeFile(s.pathOf(name), data); err != nil {
 		return err
 	}
-	return s.home.Check() // again, since a read will be answered on the strength of this
+	return s.anchor.Check() // again, since a read will be answered on the strength of this
 }
 
 func (s *Store) pathOf(name object.Name) string {

@@ -184,8 +184,8 @@ func (s *step) request(c Command, newest object.Record) Result {
 		return s.deploy(c)
 	case OpTransact:
 		return s.transact(c)
-	case OpRelease:
-		return Result{Refused: s.release(c.Record)}
+	case OpErase:
+		return Result{Refused: s.erase(c.Record)}
 	case OpForget:
 		return Result{Refused: s.forget(c.Record)}
 	case OpConfigure:
@@ -262,7 +262,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	return r
 }
 
-func (s *step) release(which object.Record) object.Reason {
+func (s *step) erase(which object.Record) object.Reason {
 	r, ok := at(&s.View, which.Name, which.Version)
 	mayBeStaged := !ok || r.Deleted && s.Format >= Format5 // a deletion that made way for it has the same number
 	if mayBeStaged && s.discard(which.Name, which.Version) {
@@ -329,7 +329,7 @@ func (s *step) unstore(r object.Record) {
 	s.Records--
 	s.Bytes -= r.Size
 	s.count(r, -1)
-	s.changes = append(s.changes, Change{Record: r, Released: true})
+	s.changes = append(s.changes, Change{Record: r, Erased: true})
 	if e := r.Encoded; e != (object.Encoded{}) {
 		s.unrefer(r.Name, e.Brotli)
 		s.unrefer(r.Name, e.Gzip)

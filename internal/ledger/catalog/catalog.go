@@ -15,24 +15,24 @@ import (
 )
 
 const (
-	records    tables.Table = 'R' // version → Record
-	names      tables.Table = 'n' // name, zero byte, inverted version → present, or a link's Record; so a name's newest comes first
-	results    tables.Table = 'q' // Until, RequestID → Result
-	boxes      tables.Table = 'b' // box → enrolment
-	settings   tables.Table = 's' // key → value
-	summary    tables.Table = 'h' // "" → Summary
-	horizons   tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
-	buckets    tables.Table = 'k' // bucket → object.Bucket
-	staged     tables.Table = 'g' // as names → how many records refer to that staged version
-	due        tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
-	releases   tables.Table = 'l' // bucket → history; bucket, zero byte, release → the formerRules that it ended
-	usages     tables.Table = 'u' // bucket → Usage
-	pulled     tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
-	withheld   tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
-	tenures    tables.Table = 't' // its last position → Tenure, for each but the present one
-	joinTokens tables.Table = 'j' // a join token's ID → tokenUse
-	adoptions  tables.Table = 'a' // upload → the version that it became in object.LostFound
-	verdicts   tables.Table = 'v' // as results, for expired requests that an election may have interrupted
+	records      tables.Table = 'R' // version → Record
+	names        tables.Table = 'n' // name, zero byte, inverted version → present, or a link's Record; so a name's newest comes first
+	results      tables.Table = 'q' // Until, RequestID → Result
+	boxes        tables.Table = 'b' // box → enrolment
+	settings     tables.Table = 's' // key → value
+	summary      tables.Table = 'h' // "" → Summary
+	horizons     tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
+	buckets      tables.Table = 'k' // bucket → object.Bucket
+	staged       tables.Table = 'g' // as names → how many records refer to that staged version
+	due          tables.Table = 'd' // the ledger's time, a key of names or staged → present, until then
+	releases     tables.Table = 'l' // bucket → history; bucket, zero byte, release → the formerRules that it ended
+	usages       tables.Table = 'u' // bucket → Usage
+	pulled       tables.Table = 'p' // bucket, zero byte, version → present, for each record that came from the origin
+	withheld     tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
+	historySpans tables.Table = 't' // its last position → History span, for each but the present one
+	joinTokens   tables.Table = 'j' // a join token's ID → tokenUse
+	adoptions    tables.Table = 'a' // upload → the version that it became in object.LostFound
+	verdicts     tables.Table = 'v' // as results, for expired requests that an election may have interrupted
 
 	allTables = "RSabcdefghijklmnopqstuvwz"
 	present   = "\x01"
@@ -57,14 +57,14 @@ type Summary struct {
 	Forks []Fork `cbor:"68,keyasint,omitempty"`
 	// Format says which rules the next entry has.
 	Format Format `cbor:"60,keyasint,omitempty"`
-	// Tenure is the present one. Gaps has one for each forced recovery, and is never modified.
-	Tenure Tenure `cbor:"20,keyasint,omitzero"`
-	Gaps   []Gap  `cbor:"21,keyasint,omitempty"`
+	// HistorySpan is the present one. Gaps has one for each forced recovery, and is never modified.
+	HistorySpan HistorySpan `cbor:"20,keyasint,omitzero"`
+	Gaps        []Gap       `cbor:"21,keyasint,omitempty"`
 	// RecoveredUnixMs is a date by which the last recovery had been made, or zero. An earlier build kept none, so only Vet goes by it.
 	RecoveredUnixMs int64 `cbor:"23,keyasint,omitempty"`
-	// TenureTick is the tick at which the present tenure began, if that was in Format4. Verdicts counts that table's rows.
-	TenureTick uint64 `cbor:"76,keyasint,omitempty"`
-	Verdicts   int    `cbor:"77,keyasint,omitempty"`
+	// HistorySpanTick is the tick at which the present history span began, if that was in Format4. Verdicts counts that table's rows.
+	HistorySpanTick uint64 `cbor:"76,keyasint,omitempty"`
+	Verdicts        int    `cbor:"77,keyasint,omitempty"`
 	// Upgraded says that the network ran before Format4, and so may have files with no intent.
 	Upgraded bool `cbor:"78,keyasint,omitempty"`
 	// Ungrouped, unless zero, is the version from which records of before Format4 have yet to be put in copysets.
@@ -122,8 +122,8 @@ type Catalog struct {
 	buckets  atomic.Pointer[bucketIndex]
 	newest   *newestCache
 	versions versionCache
-	// past mirrors the tenures that have ended, and is read again when it is first needed after another has.
-	past atomic.Pointer[pastTenures]
+	// past mirrors the history spans that have ended, and is read again when it is first needed after another has.
+	past atomic.Pointer[pastHistorySpans]
 
 	// Each command and change is a kilobyte, so Apply uses the same room again.
 	commands []Command
@@ -170,7 +170,7 @@ func (c *Catalog) loadMembers(v *tables.View) {
 }
 
 // Close closes the file without flushing. From then on the catalogue is at position
-// zero, so that what can no longer be read is not mistaken for released.
+// zero, so that what can no longer be read is not mistaken for erased.
 func (c *Catalog) Close() error {
 	c.summary.Store(new(Summary))
 	defer c.versions.clear()

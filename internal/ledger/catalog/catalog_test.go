@@ -82,7 +82,7 @@ func TestTheCatalogueAgreesWithAPlainListThroughFlushesAndSnapshots(t *testing.T
 			model = slices.Delete(model, i, i+1)
 			got, _ := c.Lookup(victim.Version)
 			same(t, "a version", got, victim)
-			if changes := c.do(Command{Op: OpRelease, Record: victim}); !changes[len(changes)-1].Released {
+			if changes := c.do(Command{Op: OpErase, Record: victim}); !changes[len(changes)-1].Erased {
 				t.Fatalf("a release was told as %+v", changes)
 			} else if _, ok := c.Lookup(victim.Version); ok {
 				t.Fatalf("version %d is found after its release", victim.Version)

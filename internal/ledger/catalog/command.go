@@ -15,7 +15,7 @@ type Op uint8
 // What boxes ask for. Each takes effect at most once, however often it is proposed.
 const (
 	OpPublish   Op = iota + 1 // Record, if Condition holds; a deletion is a publish too
-	OpRelease                 // Record's Name and Version
+	OpErase                   // Record's Name and Version
 	OpSet                     // Key to Value; no Value deletes it
 	OpEnrol                   // Member, even one that was removed, on the terms of Admission
 	OpAnnounce                // Member says where it is and what disk it has
@@ -41,7 +41,7 @@ const (
 	OpFound  Op = iota + 32 // an epoch opens, with Seat as its only voter
 	OpSeat                  // Seat is added, or promoted
 	OpUnseat                // Seat is removed
-	OpLead                  // Seat has been elected; ID is random, so that no two tenures are alike
+	OpLead                  // Seat has been elected; ID is random, so that no two history spans are alike
 	OpTick                  // a tick passes, and Time's ElapsedMs with it; its UnixMs, unless zero, is the date
 	OpDate                  // Time's UnixMs is the date
 	OpName                  // Namings change versions' holders, before Format4
@@ -150,7 +150,7 @@ func (c Command) Check(from roster.Member) error {
 		return object.Refuse(object.TooLarge, "a name may have at most %d bytes", object.MaxKeyBytes)
 	case c.checkOwnBucket() != nil:
 		return c.checkOwnBucket()
-	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpRelease || c.Op == OpForget:
+	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpErase || c.Op == OpForget:
 		return object.CheckStoredName(c.Record.Name)
 	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
@@ -188,16 +188,16 @@ type Result struct {
 
 // A Change is something that a box may want to act on.
 type Change struct {
-	// Record is a new version or deletion or, if Released, the one that was released.
+	// Record is a new version or deletion or, if Erased, the one that was erased.
 	Record object.Record
 	// Successor is set in Record's place when bytes that were staged earlier begin to be read, or a release's are deleted.
 	Successor object.Record
 	// Previous has the bytes that were read until the new ones came.
 	Previous object.Record
-	Released bool
-	// ByRule is set with Released if a bucket's rule or expiry did it, and no publisher.
+	Erased   bool
+	// ByRule is set with Erased if a bucket's rule or expiry did it, and no publisher.
 	ByRule bool
-	// IsCauseUnknown is set with ByRule for a release that is told of ahead of its entry, and may have been a publisher's.
+	// IsCauseUnknown is set with ByRule for an erasure that is told of ahead of its entry, and may have been a publisher's.
 	IsCauseUnknown bool
 	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of some copysets. Nothing else is set with either.
 	Renamed    object.Record

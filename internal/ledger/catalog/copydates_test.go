@@ -33,7 +33,7 @@ func TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion(t *testing.T) {
 		if later := publish(object.Record{Name: source.Name, BeganUnixMs: 6000, PublishedUnixMs: 9000}); later.DateUnixMs() != 6000 {
 			t.Errorf("an upload during which nothing was copied is dated %d", later.DateUnixMs())
 		}
-		s.order(Command{Op: OpRelease, Record: *source})
+		s.order(Command{Op: OpErase, Record: *source})
 		if _, isKept := s.Setting(source.TagsKey() + "/copied"); isKept || copied.Copied != nil {
 			t.Error("a note of the copy outlives its source")
 		}

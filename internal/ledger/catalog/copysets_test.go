@@ -121,7 +121,7 @@ func TestCopysetsStaySmallCountTheirBlocksAndAreDroppedOnlyWhenEmpty(t *testing.
 	if len(sets) != 2 || sets[0].Bytes != 10*blockBytes || sets[1].Versions != 1 {
 		t.Fatalf("the copysets are %+v", sets)
 	}
-	d.do(Command{Op: OpRelease, Record: last})
+	d.do(Command{Op: OpErase, Record: last})
 	d.do(Command{Op: OpChangeCustody, Custody: &object.CustodyChange{Dropped: []object.CopysetID{sets[0].ID, sets[1].ID}}})
 	if left := d.Copysets(); len(left) != 1 || left[0].Versions != 10 {
 		t.Errorf("the copysets that are left are %+v", left)

@@ -16,7 +16,7 @@ type history struct {
 	RulesBefore object.SiteRules `cbor:"5,keyasint,omitzero"`
 	// Orders are the latest, oldest first. They tell a client's retry, which may come through any box, from a new order.
 	// A first try may also come after its retry, and after later releases, from a box that was paused with it in hand.
-	Orders []order `cbor:"4,keyasint,omitempty"`
+	Orders []keyedDeploy `cbor:"4,keyasint,omitempty"`
 
 	// An earlier build wrote neither of these, so no entry's effect may depend on them.
 
@@ -38,18 +38,18 @@ func (h history) earlier() *pastRelease {
 	return cmp.Or(h.Unlike, &pastRelease{Files: h.Before, Rules: h.RulesBefore})
 }
 
-// rememberedOrders is days of a busy bucket's releases, and takes at most 8 KB.
-const rememberedOrders = 100
+// rememberedDeploys is days of a busy bucket's releases, and takes at most 8 KB.
+const rememberedDeploys = 100
 
-// An order is a request that had an idempotency key, and the release that it made.
-type order struct {
+// A keyedDeploy is a request that had an idempotency key, and the release that it made.
+type keyedDeploy struct {
 	Request string         `cbor:"1,keyasint"`
 	Release object.Version `cbor:"2,keyasint"`
 }
 
 // releaseOf finds the release that a request has made already.
 func (h history) releaseOf(request string) (object.Version, bool) {
-	i := slices.IndexFunc(h.Orders, func(o order) bool { return o.Request == request })
+	i := slices.IndexFunc(h.Orders, func(o keyedDeploy) bool { return o.Request == request })
 	if i < 0 {
 		return 0, false
 	}
@@ -96,7 +96,7 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 	for _, version := range earlier.Files.versions() {
 		file, kept := c.Lookup(version)
 		if !kept {
-			return release, ErrFileReleased
+			return release, ErrFileErased
 		}
 		release.Files = append(release.Files, file)
 		if c.wasRemoved(file) {
@@ -136,8 +136,8 @@ func (c *Catalog) isPublishersDeletion(r object.Record) bool {
 	return hasOwnEntry
 }
 
-// ErrFileReleased refuses a release that needs a version which is gone.
-var ErrFileReleased = object.Refuse(object.ConditionFailed, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
+// ErrFileErased refuses a release that needs a version which is gone.
+var ErrFileErased = object.Refuse(object.ConditionFailed, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
 
 // dating is all of a history that a tick needs to decode.
 type dating struct {
@@ -156,13 +156,13 @@ func (s *step) dateReleases() {
 	}
 }
 
-// noteRelease enters the release at hand in its bucket's history.
+// noteErasure enters the release at hand in its bucket's history.
 func (s *step) noteRelease(was history, plan releasePlan, c Command) {
 	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders}
 	now.CarriedMs = cmp.Or(was.CarriedMs, new(int64)) // nil would pass for an earlier build's release
 	if len(c.Value) > 0 {
-		forgotten := max(0, len(was.Orders)+1-rememberedOrders)
-		now.Orders = append(was.Orders[forgotten:], order{Request: string(c.Value), Release: s.Mark.Position})
+		forgotten := max(0, len(was.Orders)+1-rememberedDeploys)
+		now.Orders = append(was.Orders[forgotten:], keyedDeploy{Request: string(c.Value), Release: s.Mark.Position})
 	}
 	if !plan.expires {
 		now.CarriedMs = new(s.Time.ElapsedMs)

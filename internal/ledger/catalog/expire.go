@@ -13,16 +13,16 @@ func (w *sweep) hasExpired(stampMs int64) bool {
 }
 
 // expire follows a publish or a deletion by the bucket's expiry. If the name has not been published since, it ends.
-// Otherwise what that publish replaced is released, or a playlist that is published for ever would keep all its past.
+// Otherwise what that publish replaced is erased, or a playlist that is published for ever would keep all its past.
 func (w *sweep) expire(r *object.Record) bool {
 	newest, isAlone := w.newestOf(r)
 	if !w.hasExpired(lastPublishMs(newest)) || w.isCarried(newest) {
 		if next, hasPassed := w.replacementOf(r.Name, r.Version, w.Policy.ExpiryMs); hasPassed && !next.IsDeletion {
-			return w.releaseBefore(r.Name, min(r.Version+1, newest.Version))
+			return w.eraseBefore(r.Name, min(r.Version+1, newest.Version))
 		}
-		return r.Deleted && !w.followsReleasedPublish(r) || w.releaseBefore(r.Name, r.Version)
+		return r.Deleted && !w.followsErasedPublish(r) || w.eraseBefore(r.Name, r.Version)
 	}
-	if !isAlone && !w.releaseBefore(r.Name, newest.Version) {
+	if !isAlone && !w.eraseBefore(r.Name, newest.Version) {
 		return false
 	}
 	if newest.Deleted {
@@ -36,8 +36,8 @@ func (w *sweep) expire(r *object.Record) bool {
 	return true
 }
 
-// followsReleasedPublish reports whether there was a publish between a deletion and the record that is now before it.
-func (w *sweep) followsReleasedPublish(deletion *object.Record) bool {
+// followsErasedPublish reports whether there was a publish between a deletion and the record that is now before it.
+func (w *sweep) followsErasedPublish(deletion *object.Record) bool {
 	previous, _ := before(&w.View, deletion.Name, deletion.Version)
 	return deletion.Previous != previous.Version && lastPublishMs(deletion) > lastPublishMs(&previous)
 }
@@ -79,7 +79,7 @@ func (s *step) isServices(link *object.Record) bool {
 	return !isDeployed
 }
 
-// end releases a name's last version. The entry at hand is its deletion, and the bucket's horizon is all the record of that.
+// end erases a name's last version. The entry at hand is its deletion, and the bucket's horizon is all the record of that.
 // Only where a deleted name and an unknown one are answered differently, at an origin or in a release, does the deletion get a row.
 func (w *sweep) end(newest *object.Record) {
 	if !w.Policy.HasOrigin && newest.Stored == 0 {
@@ -111,7 +111,7 @@ func (w *sweep) endRelease() {
 			break // and nor have the others: it was a name that an earlier release had dropped
 		}
 		w.stepsLeft = math.MaxInt32
-		w.releaseBefore(newest.Name, newest.Version)
+		w.eraseBefore(newest.Name, newest.Version)
 		w.end(&newest)
 		stepsLeft--
 	}

@@ -25,7 +25,7 @@ func (t Target) Overlaps(other Target) bool {
 // Target is a name, a whole bucket, or an order's slot.
 func (c Command) Target() Target {
 	switch {
-	case c.Op == OpPublish || c.Op == OpRelease:
+	case c.Op == OpPublish || c.Op == OpErase:
 		return Target{Scope: c.Record.Name.Bucket(), Part: c.Record.Name.Key()}
 	case gates[c.Op].isOrder:
 		return Target{Scope: c.orderKey()}
@@ -143,7 +143,7 @@ func (v fenceView) lastOfName(c *Command) object.Version {
 	return v.lastWrittenGiven(c.Record.Name, &v.replaced)
 }
 
-// lastUseOfVersion matters because releasing a name's newest version deletes the name, from any release that has it.
+// lastUseOfVersion matters because erasing a name's newest version deletes the name, from any release that has it.
 func (v fenceView) lastUseOfVersion(c *Command) object.Version {
 	newest, _ := before(v.View, c.Record.Name, anyVersion)
 	if newest.Version != c.Record.Version {

@@ -9,7 +9,7 @@ import (
 )
 
 // A signed head of another branch of this epoch's history means that version numbers have been given twice, or that a thief has kept
-// one from when they were. Nothing tells the two apart, so the leader records an alarm. No version is then made or released
+// one from when they were. Nothing tells the two apart, so the leader records an alarm. No version is then made or erased
 // until an operator has chosen a branch. Raft goes on, so the operator can revoke the box that showed it.
 
 const (
@@ -68,12 +68,12 @@ func (s *Summary) alarm() roster.Box {
 // Alarm names a box that has proved a fork, for as long as the alarm stands. It is cheap enough for every read.
 func (c *Catalog) Alarm() roster.Box { return c.summary.Load().alarm() }
 
-// ChangesVersions reports whether a request could make or release a version, which an alarm forbids. An abort can do neither.
+// ChangesVersions reports whether a request could make or erase a version, which an alarm forbids. An abort can do neither.
 func (c Command) ChangesVersions() bool {
 	switch c.Op {
 	case OpPublish:
 		return !c.Condition.Absent || !c.Condition.Present
-	case OpStage, OpDeploy, OpRollback, OpRelease, OpForget, OpTransact:
+	case OpStage, OpDeploy, OpRollback, OpErase, OpForget, OpTransact:
 		return true
 	}
 	return false

@@ -140,7 +140,7 @@ func (s *script) trouble(t *testing.T, c *Catalog) *Catalog {
 
 // entry is not held to Command.Check, since an earlier release may have checked less.
 func (s *script) entry() []byte {
-	c := Command{Op: oneOf(s, OpPublish, OpStage, OpDeploy, OpRollback, OpRelease, OpTick, OpStage, OpDeploy, OpConfigure, OpPublish, OpForget, OpPurge, OpName, 0)}
+	c := Command{Op: oneOf(s, OpPublish, OpStage, OpDeploy, OpRollback, OpErase, OpTick, OpStage, OpDeploy, OpConfigure, OpPublish, OpForget, OpPurge, OpName, 0)}
 	if c.Op == 0 {
 		c.Op = Op(s.byte() % 48)
 	}
@@ -157,7 +157,7 @@ func (s *script) entry() []byte {
 		c.Record = s.record()
 		c.Condition = object.Condition{Absent: s.rarely(), Present: s.rarely()}
 		c.DefaultQuota = s.number()
-	case OpRelease, OpForget:
+	case OpErase, OpForget:
 		c.Record = s.record()
 		c.Record.Version = s.version()
 		if newest, ok := s.catalog.Newest(c.Record.Name); ok && !s.rarely() {

@@ -40,7 +40,7 @@ var orderGate = gate{guard: ByWaiting, lastChange: fenceView.lastOrder, fencedFr
 
 var gates = map[Op]gate{
 	OpPublish:       {guard: ByFence, lastChange: fenceView.lastOfName, fencedFrom: Format4},
-	OpRelease:       {guard: ByFence, lastChange: fenceView.lastUseOfVersion, fencedFrom: Format5},
+	OpErase:         {guard: ByFence, lastChange: fenceView.lastUseOfVersion, fencedFrom: Format5},
 	OpPurge:         {guard: ByFence, lastChange: fenceView.lastTakedown, fencedFrom: Format5},
 	OpTransact:      {guard: ByFence, lastChange: fenceView.lastOfTransaction, fencedFrom: Format5},
 	OpDeploy:        {guard: ByWaiting, lastChange: fenceView.lastOfRelease, fencedFrom: Format4},

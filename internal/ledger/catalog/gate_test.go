@@ -93,7 +93,7 @@ var overtakenRequests = map[string]func(*site) (request Command, later func()){
 	"the release of a version, by such a deploy": func(s *site) (Command, func()) {
 		script := s.stage("app.js", 1)
 		link := object.Record{Name: "app/app.js", Version: s.deploy(script).Position}
-		return Command{Op: OpRelease, Record: link}, func() { s.deploy(script, s.stage("page", 2)) }
+		return Command{Op: OpErase, Record: link}, func() { s.deploy(script, s.stage("page", 2)) }
 	},
 	"a write, by a deletion that has been forgotten": func(s *site) (Command, func()) {
 		return Command{Op: OpPublish, Record: object.Record{Name: "app/score", Size: 1}}, func() {

@@ -26,7 +26,7 @@ func TestALargeCatalogueIsPutInCopysetsAFewRecordsAtATimeWhileWritesGoOn(t *test
 	}
 	for _, gone := range []object.Record{all[0], all[len(all)-1]} { // one is in a copyset, and one is not
 		d.expectNames(gone, "abc")
-		d.do(Command{Op: OpRelease, Record: gone})
+		d.do(Command{Op: OpErase, Record: gone})
 	}
 	all = append(all[1:len(all)-1], d.publish("", d.CopysetOn(boxesIn("abc"))))
 

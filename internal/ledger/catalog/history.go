@@ -11,19 +11,19 @@ import (
 )
 
 // A position alone doesn't say whose history it is in: a forced recovery gives positions up, and two recoveries, or voters that
-// are put back from a backup, give them twice. So the log is divided into tenures, in each of which one leader wrote it.
-// As with Raft's terms, two histories that have the same tenure at a position are the same up to there. Unlike a term,
-// a tenure's ID comes from the hash of the history, and the leader puts a random number in that, so none is ever used twice.
+// are put back from a backup, give them twice. So the log is divided into history spans, in each of which one leader wrote it.
+// As with Raft's terms, two histories that have the same history span at a position are the same up to there. Unlike a term,
+// a history span's ID comes from the hash of the history, and the leader puts a random number in that, so none is ever used twice.
 
 // A Place is a position in one history.
 type Place struct {
 	Position object.Version `cbor:"1,keyasint,omitempty"`
-	// Tenure is zero if it was not recorded, as before data format 3.
-	Tenure uint64 `cbor:"2,keyasint,omitempty"`
+	// HistorySpan is zero if it was not recorded, as before data format 3.
+	HistoryID uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// A Tenure is a stretch of the log that lasts until the next begins.
-type Tenure struct {
+// A HistorySpan is a stretch of the log that lasts until the next begins.
+type HistorySpan struct {
 	ID   uint64         `cbor:"1,keyasint"`
 	From object.Version `cbor:"2,keyasint"`
 	// LastTick is the ledger's when it ended.
@@ -59,26 +59,26 @@ func (s *step) recordHistory(previous chain.Mark, op Op) {
 	if op != OpFound && op != OpLead && s.Mark.Term == previous.Term {
 		return
 	}
-	if s.Tenure.ID != 0 {
-		s.Tenure.LastTick = s.Tick
-		s.Put(tenures, numberKey(previous.Position), encodeRow(s.Tenure))
+	if s.HistorySpan.ID != 0 {
+		s.HistorySpan.LastTick = s.Tick
+		s.Put(historySpans, numberKey(previous.Position), encodeRow(s.HistorySpan))
 	}
-	s.Tenure = Tenure{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
+	s.HistorySpan = HistorySpan{ID: binary.BigEndian.Uint64(s.Mark.Hash[:]), From: s.Mark.Position}
 	if s.Format >= Format4 {
-		s.TenureTick = s.Tick
+		s.HistorySpanTick = s.Tick
 	}
 }
 
 // dateRecovery takes the earliest date that any leader has given since the last recovery, so a clock that was fast then does harm only until it is mended.
-// The recovery's own tenure has only the entries that it salvaged, whose dates are from before it.
+// The recovery's own history span has only the entries that it salvaged, whose dates are from before it.
 func (s *step) dateRecovery(unixMs int64) {
-	if s.RecoveredUnixMs != 0 && unixMs != 0 && s.Tenure.From > s.Gaps[len(s.Gaps)-1].Before {
+	if s.RecoveredUnixMs != 0 && unixMs != 0 && s.HistorySpan.From > s.Gaps[len(s.Gaps)-1].Before {
 		s.RecoveredUnixMs = min(s.RecoveredUnixMs, unixMs)
 	}
 }
 
 // Here is the place that the summary is of.
-func (s Summary) Here() Place { return Place{Position: s.Mark.Position, Tenure: s.Tenure.ID} }
+func (s Summary) Here() Place { return Place{Position: s.Mark.Position, HistoryID: s.HistorySpan.ID} }
 
 // GivenUp reports whether a forced recovery gave a position up.
 func (c *Catalog) GivenUp(position object.Version) bool {
@@ -94,45 +94,45 @@ func (s *Summary) recoveredSince(position object.Version) bool {
 	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return position < g.Before })
 }
 
-// Interrupted reports whether the tenure that has a position ended no later than a tick. Histories part only
-// where a tenure ends: at a recovery, or at what looked like any election, if the voters had been put back from a backup.
+// Interrupted reports whether the history span that has a position ended no later than a tick. Histories part only
+// where a history span ends: at a recovery, or at what looked like any election, if the voters had been put back from a backup.
 func (c *Catalog) Interrupted(since object.Version, until uint64) (interrupted bool) {
 	c.store.View(func(v *tables.View) {
-		interrupted = since < c.summary.Load().Tenure.From && c.tenureAt(v, since).LastTick <= until
+		interrupted = since < c.summary.Load().HistorySpan.From && c.historyAt(v, since).LastTick <= until
 	})
 	return interrupted
 }
 
 // PlaceOf is the place of a position that the catalogue has reached.
 func (c *Catalog) PlaceOf(position object.Version) (p Place) {
-	c.store.View(func(v *tables.View) { p = Place{Position: position, Tenure: c.tenureAt(v, position).ID} })
+	c.store.View(func(v *tables.View) { p = Place{Position: position, HistoryID: c.historyAt(v, position).ID} })
 	return p
 }
 
-func (c *Catalog) tenureAt(v *tables.View, position object.Version) Tenure {
-	t := c.summary.Load().Tenure
+func (c *Catalog) historyAt(v *tables.View, position object.Version) HistorySpan {
+	t := c.summary.Load().HistorySpan
 	if position < t.From {
-		v.Ascend(tenures, numberKey(position), func(_ string, value []byte) bool {
-			t = decode[Tenure](value)
+		v.Ascend(historySpans, numberKey(position), func(_ string, value []byte) bool {
+			t = decode[HistorySpan](value)
 			return false
 		})
 	}
 	if position < t.From {
-		return Tenure{}
+		return HistorySpan{}
 	}
 	return t
 }
 
-// pastTenures are all those before one, in order, and the last position of each.
-type pastTenures struct {
-	before  uint64
-	tenures []Tenure
-	lasts   []object.Version
+// pastHistorySpans are all those before one, in order, and the last position of each.
+type pastHistorySpans struct {
+	before       uint64
+	historySpans []HistorySpan
+	lasts        []object.Version
 }
 
-// TenureOf is the tenure of a position that the catalogue has reached, or the zero one. It is cheap enough for every read.
-func (c *Catalog) TenureOf(position object.Version) Tenure {
-	current := c.summary.Load().Tenure
+// HistoryOf is the history span of a position that the catalogue has reached, or the zero one. It is cheap enough for every read.
+func (c *Catalog) HistoryOf(position object.Version) HistorySpan {
+	current := c.summary.Load().HistorySpan
 	if position >= current.From {
 		return current
 	}
@@ -141,18 +141,18 @@ func (c *Catalog) TenureOf(position object.Version) Tenure {
 		past = c.loadPast()
 	}
 	i, _ := slices.BinarySearch(past.lasts, position)
-	if i == len(past.lasts) || position < past.tenures[i].From {
-		return Tenure{}
+	if i == len(past.lasts) || position < past.historySpans[i].From {
+		return HistorySpan{}
 	}
-	return past.tenures[i]
+	return past.historySpans[i]
 }
 
-func (c *Catalog) loadPast() *pastTenures {
-	past := new(pastTenures)
+func (c *Catalog) loadPast() *pastHistorySpans {
+	past := new(pastHistorySpans)
 	c.store.View(func(v *tables.View) {
-		past.before = c.summary.Load().Tenure.ID
-		v.Ascend(tenures, "", func(key string, value []byte) bool {
-			past.tenures = append(past.tenures, decode[Tenure](value))
+		past.before = c.summary.Load().HistorySpan.ID
+		v.Ascend(historySpans, "", func(key string, value []byte) bool {
+			past.historySpans = append(past.historySpans, decode[HistorySpan](value))
 			past.lasts = append(past.lasts, object.Version(binary.BigEndian.Uint64([]byte(key))))
 			return true
 		})
@@ -172,9 +172,9 @@ func (c *Catalog) relate(v *tables.View, p Place) Relation {
 	if p.Position > position || position == 0 {
 		return Ahead
 	}
-	own := c.tenureAt(v, p.Position).ID
-	same := own == p.Tenure
-	if own == 0 || p.Tenure == 0 { // the epoch is all that there is to go by
+	own := c.historyAt(v, p.Position).ID
+	same := own == p.HistoryID
+	if own == 0 || p.HistoryID == 0 { // the epoch is all that there is to go by
 		same = object.Epoch(p.Position) == object.Epoch(position)
 	}
 	if same && !c.GivenUp(p.Position) {

@@ -7,7 +7,7 @@ import (
 )
 
 // Once a bucket's origin is gone, its answer to a query is kept only while it updates its key's own fetched version.
-// The sweep releases the others. It looks at all of them when the origin goes, and at a key's whenever that version is replaced or released.
+// The sweep erases the others. It looks at all of them when the origin goes, and at a key's whenever that version is replaced or erased.
 
 // leftoverPrefix begins the rows of sweeps that say where to look: a prefix of names → the key in names to go on from.
 const leftoverPrefix = "l"
@@ -24,7 +24,7 @@ func (s *step) reviewLeftovers(bucket, prefix string) {
 	}
 }
 
-// beginLeftovers comes as format 5 begins. Format 4 released only so many at each write.
+// beginLeftovers comes as format 5 begins. Format 4 erased only so many at each write.
 func (s *step) beginLeftovers() {
 	var used []string
 	s.Ascend(usages, "", func(bucket string, _ []byte) bool {
@@ -36,15 +36,15 @@ func (s *step) beginLeftovers() {
 	}
 }
 
-// reviewQueriesOf follows a record's replacement or release.
+// reviewQueriesOf follows a record's replacement or erasure.
 func (s *step) reviewQueriesOf(r *object.Record) {
 	if r.Origin != nil && !r.Name.HasQuery() {
 		s.reviewLeftovers(r.Name.Bucket(), string(r.Name)+object.QueryMark)
 	}
 }
 
-// releaseLeftovers goes as far as the steps allow, and returns the time at which to go on, or MaxInt64.
-func (w *sweep) releaseLeftovers() (nextMs int64) {
+// eraseLeftovers goes as far as the steps allow, and returns the time at which to go on, or MaxInt64.
+func (w *sweep) eraseLeftovers() (nextMs int64) {
 	rows := leftoverPrefix + w.bucket + "/"
 	for {
 		var row, from string
@@ -60,13 +60,13 @@ func (w *sweep) releaseLeftovers() (nextMs int64) {
 			return w.Time.ElapsedMs
 		}
 		w.stepsLeft--
-		from = w.releaseSomeLeftovers(row[len(leftoverPrefix):], from)
+		from = w.eraseSomeLeftovers(row[len(leftoverPrefix):], from)
 		w.setRow(sweeps, row, []byte(from), from != "")
 	}
 }
 
-// releaseSomeLeftovers looks at a step's worth of names. It returns the key to go on from, or "" at the end.
-func (w *sweep) releaseSomeLeftovers(prefix, from string) string {
+// eraseSomeLeftovers looks at a step's worth of names. It returns the key to go on from, or "" at the end.
+func (w *sweep) eraseSomeLeftovers(prefix, from string) string {
 	if w.Policy.HasOrigin { // it has been given one again
 		return ""
 	}
@@ -77,15 +77,15 @@ func (w *sweep) releaseSomeLeftovers(prefix, from string) string {
 	})
 	for i, key := range keys {
 		name, _ := splitNameKey(key)
-		if i == keysPerStep || name.HasQuery() && !w.releaseIfLeftOver(name) {
+		if i == keysPerStep || name.HasQuery() && !w.eraseIfLeftOver(name) {
 			return key
 		}
 	}
 	return ""
 }
 
-// releaseIfLeftOver reports false if the steps ran out, and it must be called again.
-func (w *sweep) releaseIfLeftOver(name object.Name) bool {
+// eraseIfLeftOver reports false if the steps ran out, and it must be called again.
+func (w *sweep) eraseIfLeftOver(name object.Name) bool {
 	w.stepsLeft--
 	answer, exists := before(&w.View, name, anyVersion)
 	own, _ := before(&w.View, name.WithoutQuery(), anyVersion)
@@ -93,7 +93,7 @@ func (w *sweep) releaseIfLeftOver(name object.Name) bool {
 	if !exists || isServed {
 		return true
 	}
-	if !w.releaseBefore(name, answer.Version) {
+	if !w.eraseBefore(name, answer.Version) {
 		return false
 	}
 	w.forget(&answer, w.Mark.Position)

@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A file may be deleted only on proof. Where an upload's ticket outlasted its tenure, having no record is none, so the
+// A file may be deleted only on proof. Where an upload's ticket outlasted its history span, having no record is none, so the
 // catalogue keeps the upload's result for longer. An upload of which it knows nothing is adopted into object.LostFound.
 
 const (
@@ -19,7 +19,7 @@ const (
 )
 
 // adopt makes a command's record a version in object.LostFound, unless the upload has had an answer. Adoptions are remembered
-// for good, so that a holder which was away does not bring back what a publisher has released.
+// for good, so that a holder which was away does not bring back what a publisher has erased.
 func (s *step) adopt(c Command) {
 	upload := c.Record.Upload
 	_, isSettled := settlement(&s.View, upload, c.TicketUntil)
@@ -55,7 +55,7 @@ func settlement(v *tables.View, upload object.UploadID, ticketUntil uint64) (obj
 	return result.Position, found
 }
 
-// keepVerdicts saves results that are about to be forgotten, if their tickets may have outlasted a tenure.
+// keepVerdicts saves results that are about to be forgotten, if their tickets may have outlasted a history span.
 func (s *step) keepVerdicts(expired []string) {
 	if s.Format < Format4 {
 		return
@@ -66,7 +66,7 @@ func (s *step) keepVerdicts(expired []string) {
 	}
 	for _, key := range expired {
 		until := binary.BigEndian.Uint64([]byte(key))
-		if until <= s.TenureTick+longest {
+		if until <= s.HistorySpanTick+longest {
 			s.Put(verdicts, key, append([]byte(nil), s.Get(results, key)...))
 			s.Verdicts++
 		}

@@ -27,7 +27,7 @@ const RetentionPrefix = "retention/"
 // keeps it, and a name's newest always stays. A bucket with no rule, or a zero one, keeps everything.
 type Retention struct {
 	// KeepVersions keeps the newest so many of each name, until a day after a publisher deletes it. Deletions don't count
-	// towards it. Releasing the newest version leaves a deletion too, but gives up no other version.
+	// towards it. Erasing the newest version leaves a deletion too, but gives up no other version.
 	KeepVersions int `json:"keep_versions,omitempty"`
 	// KeepDays keeps a version for so long after it was superseded or deleted.
 	KeepDays float64 `json:"keep_days,omitempty"`

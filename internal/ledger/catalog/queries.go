@@ -77,7 +77,7 @@ func (s *step) victims(bucket string, quotaBytes int64) (victims []object.Record
 	case s.mayEvict(bucket):
 		take(true, isOver)
 		take(false, isOver)
-	case s.Format < Format5 && u.Queries.Records > 0 && !s.releasesHeld(): // from Format5 the sweep releases them
+	case s.Format < Format5 && u.Queries.Records > 0 && !s.erasuresFrozen(): // from Format5 the sweep erases them
 		take(true, func() bool { return true })
 	}
 	return victims

@@ -120,7 +120,7 @@ func TestAnAnswerThatOutlastsItsOriginGoesWithItsKeysFile(t *testing.T) {
 	s.delete("ab")
 	s.keepsAnswers(1)
 	last, _ := s.Newest("app/c")
-	s.answers(s.order(Command{Op: OpRelease, Record: last}), 0)
+	s.answers(s.order(Command{Op: OpErase, Record: last}), 0)
 	s.keepsAnswers(0)
 }
 

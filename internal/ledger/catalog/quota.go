@@ -10,7 +10,7 @@ import (
 )
 
 // A quota is tested at the publish's own place in the log, so no number of rival publishers can overshoot it.
-// The same entry releases whatever must make way, which is only ever what the bucket's origin can give again.
+// The same entry erases whatever must make way, which is only ever what the bucket's origin can give again.
 
 const (
 	// leastBytes is about what a record takes in every box's catalogue, so that empty objects aren't free.
@@ -175,7 +175,7 @@ func (s *step) admit(c Command) object.Reason {
 
 // mayEvict reports whether a bucket's pulled records can make way. Once its origin has been taken away, they could not be fetched again.
 func (s *step) mayEvict(bucket string) bool {
-	return s.buckets.byName[bucket].Origin != "" && !s.releasesHeld()
+	return s.buckets.byName[bucket].Origin != "" && !s.erasuresFrozen()
 }
 
 // keepToQuota ends an entry that may have taken a bucket past its quota.
@@ -199,7 +199,7 @@ func (s *step) makeWay(bucket string, quotaBytes int64) {
 	}
 }
 
-// evict releases a pulled record. If that was its name's newest, the next read asks the origin again.
+// evict erases a pulled record. If that was its name's newest, the next read asks the origin again.
 // It leaves no deletion behind unless one must hide a publisher's older record, or a scan would grow the catalogue for ever.
 // A pulled variant stays until its version goes, which is further on, so it may take another entry to make way.
 func (s *step) evict(r object.Record) {

@@ -81,7 +81,7 @@ func TestVariantsAreCountedApartFromTheQuota(t *testing.T) {
 	}
 	s.release("a", variant.Position)
 	if u := s.Usage("app"); u.Bytes != megabyte || u.VariantBytes != 0 {
-		t.Errorf("once it is released, the usage is %+v", u)
+		t.Errorf("once it is erased, the usage is %+v", u)
 	}
 }
 

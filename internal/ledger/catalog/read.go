@@ -177,7 +177,7 @@ func seek(v *tables.View, from string) (name object.Name, version object.Version
 	return name, version, row
 }
 
-// Lookup returns a version's record, staged or not, unless it was released or lies beyond Position. It finds
+// Lookup returns a version's record, staged or not, unless it was erased or lies beyond Position. It finds
 // no link, since those share their versions. Do not modify what it points to.
 func (c *Catalog) Lookup(version object.Version) (object.Record, bool) {
 	if r := c.versions.get(version); r != nil {
@@ -192,7 +192,7 @@ func (c *Catalog) loadVersion(version object.Version) (object.Record, bool) {
 	return valueOf(r)
 }
 
-// rememberVersion gives a version's record, or nil. Remembering it inside a view keeps its release from slipping in between.
+// rememberVersion gives a version's record, or nil. Remembering it inside a view keeps its erasure from slipping in between.
 func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *object.Record {
 	if r := c.versions.get(version); r != nil {
 		return r

@@ -45,11 +45,11 @@ func (s *step) keepReceipts(t *object.Transaction) {
 	s.forgetReceipts(2 * len(t.Receipts))
 }
 
-// forgetReceipts drops about so many of those that have lapsed, and releases their answers.
+// forgetReceipts drops about so many of those that have lapsed, and erases their answers.
 func (s *step) forgetReceipts(most int) {
-	// A release costs as much as several rows.
+	// An erasure costs as much as several rows.
 	const rowsPerRelease = 8
-	if s.releasesHeld() {
+	if s.erasuresFrozen() {
 		return
 	}
 	var lapses []string

@@ -43,7 +43,7 @@ func (s *site) rollback(request string) Result {
 }
 
 func (s *site) release(key string, v object.Version) Result {
-	return s.order(Command{Op: OpRelease, Record: object.Record{Name: "app/" + object.Name(key), Version: v}})
+	return s.order(Command{Op: OpErase, Record: object.Record{Name: "app/" + object.Name(key), Version: v}})
 }
 
 func (s *site) wait(d time.Duration) {
@@ -168,7 +168,7 @@ func TestStagedBytesGoWithTheirLastReferenceOrAfterADayWithNone(t *testing.T) {
 	s.keeps(4)
 	s.release("a", third)
 	s.keeps(2)
-	if len(s.changes) != 2 || !s.changes[0].Released || !s.changes[1].Released {
+	if len(s.changes) != 2 || !s.changes[0].Erased || !s.changes[1].Erased {
 		t.Errorf("the holders of the file and its variant heard %+v", s.changes)
 	}
 	if s.rollback("").Refused == 0 {

@@ -22,7 +22,7 @@ func (r replacement) eventKey(of *object.Record) string {
 	return publishes.prefix(of.Name.Bucket()) + string(eventOf(of, r.AtMs, true))
 }
 
-// noteReplaced comes before a publisher's release of a record.
+// noteReplaced comes before a publisher's erasure of a record.
 func (s *step) noteReplaced(successor *object.Record) {
 	if s.Format < Format5 {
 		return

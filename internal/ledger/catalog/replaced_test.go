@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestReleasingAVersionNeitherProlongsNorShortensTheOneBefore(t *testing.T) {
+func TestErasingAVersionNeitherProlongsNorShortensTheOneBefore(t *testing.T) {
 	for kind, rule := range map[string]Command{
 		"days":   {Op: OpSet, Key: RetentionPrefix + "app", Value: []byte(`{"keep_days": 1}`)},
 		"expiry": {Op: OpConfigure, Key: "app", Bucket: object.BucketChange{ExpireAfterMs: new(int64(dayMs))}},

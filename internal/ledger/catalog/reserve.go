@@ -11,7 +11,7 @@ func (s Summary) TakesRoomForRepair(r object.Record, members *roster.Roster) boo
 	return s.Format >= Format5 && r.Size > 0 && floorBoxes*(s.Bytes+r.Size) > members.RoomForPublishes()
 }
 
-// evictsAsMuch reports whether a bucket's quota would release as many bytes as a command's record has.
+// evictsAsMuch reports whether a bucket's quota would erase as many bytes as a command's record has.
 func (s *step) evictsAsMuch(c Command) bool {
 	bucket := c.Record.Name.Bucket()
 	var bytes int64

@@ -84,7 +84,7 @@ func TestVariedEntriesMakeTheSameChangesHoweverTheyAreBatched(t *testing.T) {
 			for batch := range slices.Chunk(entries, size) {
 				c.Apply(batch, func(change Change) {
 					if change.Record.Version != 0 {
-						changes = append(changes, fmt.Sprint(change.Record.Name, change.Record.Version, change.Released))
+						changes = append(changes, fmt.Sprint(change.Record.Name, change.Record.Version, change.Erased))
 					}
 				})
 			}

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// keysPerStep is how many keys can be passed in the time that a release takes.
+// keysPerStep is how many keys can be passed in the time that an erasure takes.
 const keysPerStep = 32
 
 // versionsBefore lists up to limit of a name's versions below one, newest first. It reads no record.
@@ -46,9 +46,9 @@ func (w *sweep) drop(r *object.Record) {
 	w.stepsLeft--
 }
 
-// releaseBefore releases a name's records below a version, and reports whether it got to the end of them.
-// It releases some even with no steps left, since finding the version may take them all each time.
-func (w *sweep) releaseBefore(name object.Name, below object.Version) (isDone bool) {
+// eraseBefore erases a name's records below a version, and reports whether it got to the end of them.
+// It erases some even with no steps left, since finding the version may take them all each time.
+func (w *sweep) eraseBefore(name object.Name, below object.Version) (isDone bool) {
 	limit := max(w.stepsLeft, sweepSteps/2)
 	versions := w.versionsBefore(name, below, limit+1)
 	isDone = len(versions) <= limit
@@ -70,11 +70,11 @@ func (w *sweep) age(r *object.Record) bool {
 	return w.prune(r)
 }
 
-// prune releases those of a name's records that neither part of the rule keeps.
+// prune erases those of a name's records that neither part of the rule keeps.
 func (w *sweep) prune(r *object.Record) bool {
 	newest, _ := w.newestOf(r)
 	if w.Policy.hasRule() {
-		if below := w.oldestKept(newest); below != 0 && !w.releaseBefore(r.Name, below) {
+		if below := w.oldestKept(newest); below != 0 && !w.eraseBefore(r.Name, below) {
 			return false
 		}
 	}
@@ -115,7 +115,7 @@ func (w *sweep) oldestKept(newest *object.Record) object.Version {
 }
 
 // hasCountEnded reports whether a publisher deleted a name a day ago. What such a deletion followed is still there,
-// while one that stands in for a released version follows one that is gone.
+// while one that stands in for an erased version follows one that is gone.
 func (w *sweep) hasCountEnded(newest *object.Record) bool {
 	return newest.Deleted && w.hasPassed(newest.ElapsedMs, forgetAfterMs) && w.Get(names, nameKey(newest.Name, newest.Previous)) != nil
 }
@@ -126,7 +126,7 @@ func (w *sweep) retireDeletion(r *object.Record) bool {
 	return w.prune(r)
 }
 
-// reviewDeletion follows a publisher's release of a version. The sweep may have passed the name's deletion while it still hid that.
+// reviewDeletion follows a publisher's erasure of a version. The sweep may have passed the name's deletion while it still hid that.
 func (s *step) reviewDeletion(name object.Name) {
 	newest, _ := before(&s.View, name, anyVersion)
 	w := sweep{step: s, bucket: name.Bucket()}
@@ -137,7 +137,7 @@ func (s *step) reviewDeletion(name object.Name) {
 	}
 }
 
-// dropRepeats releases the deletions that come just before another. If there is a version behind them, the first stays, which
+// dropRepeats erases the deletions that come just before another. If there is a version behind them, the first stays, which
 // says when that was deleted, and so does the last, for hasCountEnded.
 func (w *sweep) dropRepeats(deletion *object.Record) {
 	const most = 8 // each deletion comes here in its turn, so there are seldom over three

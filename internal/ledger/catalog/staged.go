@@ -74,7 +74,7 @@ func dueKey(sinceMs int64, r object.Record) string {
 
 // endGrace deletes the names that a release dropped a day ago, and the staged versions that nothing has claimed in a day.
 func (s *step) endGrace() {
-	if s.releasesHeld() {
+	if s.erasuresFrozen() {
 		return
 	}
 	var ended []string

@@ -4,13 +4,13 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// leaveStub links the versions on either side of one that is being released. The oldest needs none.
-func (s *step) leaveStub(released object.Record) {
-	previous, _ := released.Fallback()
-	if s.Format < Format4 || s.Get(names, nameKey(released.Name, previous)) == nil {
+// leaveStub links the versions on either side of one that is being erased. The oldest needs none.
+func (s *step) leaveStub(erased object.Record) {
+	previous, _ := erased.Fallback()
+	if s.Format < Format4 || s.Get(names, nameKey(erased.Name, previous)) == nil {
 		return
 	}
-	successor := s.successorOf(released).Over(released)
+	successor := s.successorOf(erased).Over(erased)
 	key := nameKey(successor.Name, successor.Version)
 	if string(s.Get(names, key)) == present {
 		s.Put(records, numberKey(successor.Version), encodeRow(successor))

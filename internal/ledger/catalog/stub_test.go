@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestAVersionFallsBackOverWhateverWasReleasedButNeverOverADeletion(t *testing.T) {
+func TestAVersionFallsBackOverWhateverWasErasedButNeverOverADeletion(t *testing.T) {
 	const name = "b/map"
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -23,7 +23,7 @@ func TestAVersionFallsBackOverWhateverWasReleasedButNeverOverADeletion(t *testin
 			history = append(history, newest)
 		}
 		for _, i := range random.Perm(len(history) - 1) {
-			c.do(Command{Op: OpRelease, ID: NewRequestID(), Record: history[i]})
+			c.do(Command{Op: OpErase, ID: NewRequestID(), Record: history[i]})
 			for j := range history {
 				checkFallback(t, c, history[:j+1])
 			}

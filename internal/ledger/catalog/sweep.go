@@ -21,7 +21,7 @@ const (
 	queuePrefix    = "q" // the ledger's time, a position, bucket → present
 	progressPrefix = "p" // bucket → progress
 
-	// sweepSteps bounds how long one entry keeps readers waiting, to a few milliseconds. A step is a look at a bucket or an event, or a release.
+	// sweepSteps bounds how long one entry keeps readers waiting, to a few milliseconds. A step is a look at a bucket or an event, or an erasure.
 	sweepSteps = 512
 	// eventsAtOnce are read from a timeline with one search.
 	eventsAtOnce = 64
@@ -121,7 +121,7 @@ func firstDue(v *tables.View, nowMs int64) (found string) {
 
 // NeedsSweep reports whether an OpSweep would have anything to do.
 func (c *Catalog) NeedsSweep() (needs bool) {
-	isHeld := c.ReleasesHeld() || c.Alarm() != "" || c.summary.Load().awaitsFirstAttestation()
+	isHeld := c.ErasuresFrozen() || c.Alarm() != "" || c.summary.Load().awaitsFirstAttestation()
 	c.store.View(func(v *tables.View) {
 		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, c.summary.Load().Time.ElapsedMs) != ""
 	})
@@ -130,7 +130,7 @@ func (c *Catalog) NeedsSweep() (needs bool) {
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.
 func (s *step) sweep() {
-	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.releasesHeld() || s.awaitsFirstAttestation() {
+	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.erasuresFrozen() || s.awaitsFirstAttestation() {
 		return
 	}
 	firstChange := len(s.changes)
@@ -145,7 +145,7 @@ func (s *step) sweep() {
 		stepsLeft = w.stepsLeft
 	}
 	for i := firstChange; i < len(s.changes); i++ {
-		s.changes[i].ByRule = s.changes[i].Released
+		s.changes[i].ByRule = s.changes[i].Erased
 	}
 }
 
@@ -157,7 +157,7 @@ func (w *sweep) run() {
 	for i := range cursors {
 		nextMs = min(nextMs, w.advance(cursors[i], &w.From[i]))
 	}
-	nextMs = min(nextMs, w.releaseLeftovers())
+	nextMs = min(nextMs, w.eraseLeftovers())
 	w.saveHorizon()
 	if w.RestartMs != 0 {
 		nextMs = min(nextMs, w.RestartMs)

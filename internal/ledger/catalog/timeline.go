@@ -17,7 +17,7 @@ const timelines tables.Table = 'e'
 type timeline string
 
 const (
-	// publishes also has each publisher's deletion, at the time of the publish before it, which may have been released.
+	// publishes also has each publisher's deletion, at the time of the publish before it, which may have been erased.
 	publishes timeline = "p"
 	deletions timeline = "d"
 )
@@ -38,7 +38,7 @@ func eventOf(r *object.Record, atMs int64, isLink bool) event {
 
 func (e event) atMs() int64 { return int64(binary.BigEndian.Uint64([]byte(e[:numberKeyBytes]))) }
 
-// record finds the record of one of a bucket's events, unless it has been released since the event was read.
+// record finds the record of one of a bucket's events, unless it has been erased since the event was read.
 func (e event) record(v *tables.View, bucket string) (object.Record, bool) {
 	version := object.Version(binary.BigEndian.Uint64([]byte(e[numberKeyBytes : 2*numberKeyBytes])))
 	if key := string(e[2*numberKeyBytes:]); key != "" {

@@ -12,7 +12,7 @@ import (
 // Like a release, it gives each name a link to a staged version, so a box has all of it or none.
 const OpTransact Op = 72
 
-// transact carries out an OpTransact. One that is refused releases what was staged for it, which would count toward the quota for a day.
+// transact carries out an OpTransact. One that is refused erases what was staged for it, which would count toward the quota for a day.
 func (s *step) transact(c Command) Result {
 	t := c.Transaction
 	if s.Format < Format4 || t == nil {
@@ -20,7 +20,7 @@ func (s *step) transact(c Command) Result {
 	}
 	bucket := c.Key
 	files := filesOf(&s.View, bucket, FilesOf(t.Files))
-	if len(files) != len(t.Files) || !s.mayWrite(bucket, files, t.Removed) || !s.readsHold(bucket, t.Reads) || s.hasAnyReceipt(t.Receipts) {
+	if len(files) != len(t.Files) || !s.mayWrite(bucket, files, t.Removed) || !s.readsFreeze(bucket, t.Reads) || s.hasAnyReceipt(t.Receipts) {
 		s.discardStaged(t)
 		return Result{Refused: object.Conflict}
 	}
@@ -46,7 +46,7 @@ func (s *step) mayWrite(bucket string, files []object.Record, removed []string) 
 	return !slices.ContainsFunc(removed, isOutside) && !slices.ContainsFunc(files, func(r object.Record) bool { return isOutside(r.Name.Key()) })
 }
 
-func (s *step) readsHold(bucket string, reads []object.Read) bool {
+func (s *step) readsFreeze(bucket string, reads []object.Read) bool {
 	left := object.MaxListedInTransaction
 	for _, read := range reads {
 		if s.Format >= Format5 && read.Subject.Aspect == object.FolderUnfilled {
@@ -64,7 +64,7 @@ func (s *step) readsHold(bucket string, reads []object.Read) bool {
 	return true
 }
 
-// discardStaged releases what was staged for a transaction, which may be nil.
+// discardStaged erases what was staged for a transaction, which may be nil.
 func (s *step) discardStaged(t *object.Transaction) {
 	if t == nil {
 		return

@@ -30,8 +30,8 @@ var ErrForgotten = errors.New("the log does not reach back that far")
 
 // A Log is the recent end of the chain, on disk. All that can be read from it is durable.
 type Log struct {
-	dir  string
-	home durable.Home
+	dir    string
+	anchor durable.Anchor
 	// reserves is set once the log keeps room aside for its next runs. It is guarded by writing.
 	reserves    bool
 	isOnReserve atomic.Bool
@@ -65,7 +65,7 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, home: durable.HomeOf(dir)}
+	l := &Log{dir: dir, anchor: durable.AnchorOf(dir)}
 	var starts []object.Version
 	for _, file := range files {
 		if after, err := strconv.ParseUint(file.Name(), 16, 64); err == nil {
@@ -181,7 +181,7 @@ func (l *Log) reserveLocked() bool {
 func (l *Log) IsOnReserve() bool { return l.isOnReserve.Load() }
 
 func (l *Log) beginSegment() error {
-	if err := l.home.Check(); err != nil {
+	if err := l.anchor.Check(); err != nil {
 		return err
 	}
 	if len(l.segments) > 0 {

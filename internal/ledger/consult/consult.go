@@ -101,9 +101,9 @@ type answer struct {
 	HostsSeal []byte              `cbor:"6,keyasint,omitempty"`
 }
 
-func claim(q question, d Digest) []byte { return wire.Encode([]any{"opinion", q.Name, q.Nonce, d}) }
+func statement(q question, d Digest) []byte { return wire.Encode([]any{"opinion", q.Name, q.Nonce, d}) }
 
-func loanClaim(q question, loan []byte) []byte {
+func loanStatement(q question, loan []byte) []byte {
 	return wire.Encode([]any{"loan", q.Name, q.Nonce, q.From, loan})
 }
 
@@ -171,7 +171,7 @@ func (s *Service) ask(ctx context.Context, name object.Name) {
 	defer leavePlace(s.own, asked)
 	q := question{Name: name, Nonce: rand.Text(), From: s.Here(), HostsAfter: s.lastHostGiven()}
 	a, err := s.askParent(ctx, q)
-	if err != nil || !s.Signer.Verify(claim(q, a.Digest), a.Seal) {
+	if err != nil || !s.Signer.Verify(statement(q, a.Digest), a.Seal) {
 		return
 	}
 	s.noteHosts(q, a) // before any read can go by the opinion
@@ -192,7 +192,7 @@ func (s *Service) ask(ctx context.Context, name object.Name) {
 
 // loanIn is the loan that a trusted box has sealed in an answer, or nil.
 func (s *Service) loanIn(q question, a answer) *object.Loan {
-	if a.Loan == nil || !s.Signer.Verify(loanClaim(q, a.Loan), a.LoanSeal) {
+	if a.Loan == nil || !s.Signer.Verify(loanStatement(q, a.Loan), a.LoanSeal) {
 		return nil
 	}
 	loan, err := wire.Decode[object.Loan](a.Loan)
@@ -230,20 +230,20 @@ func (s *Service) answer(ctx context.Context, _ roster.Member, q question) (answ
 // vouch answers from this box's own catalogue.
 func (s *Service) vouch(q question) (a answer, err error) {
 	a.Digest = s.Digest(q.Name)
-	a.Seal, err = s.Signer.Sign(claim(q, a.Digest))
+	a.Seal, err = s.Signer.Sign(statement(q, a.Digest))
 	if err != nil {
 		return answer{}, err
 	}
 	a.Hosts = s.NewHosts(q.From, q.HostsAfter)
 	if len(a.Hosts) > 0 {
-		a.HostsSeal, err = s.Signer.Sign(hostsClaim(q, a.Hosts))
+		a.HostsSeal, err = s.Signer.Sign(hostsStatement(q, a.Hosts))
 		if err != nil {
 			return answer{}, err
 		}
 	}
 	if loan := s.Lend(q.Name, q.From); loan != nil {
 		a.Loan = wire.Encode(loan)
-		a.LoanSeal, err = s.Signer.Sign(loanClaim(q, a.Loan))
+		a.LoanSeal, err = s.Signer.Sign(loanStatement(q, a.Loan))
 	}
 	return a, err
 }

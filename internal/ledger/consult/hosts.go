@@ -9,7 +9,7 @@ import (
 // A box that lacks a host name makes the wrong name of a URL there, and no opinion on that name shows it.
 // So each answer also lists the host names that buckets have been given, and that the asker has not been told of.
 
-func hostsClaim(q question, hosts []catalog.GivenHost) []byte {
+func hostsStatement(q question, hosts []catalog.GivenHost) []byte {
 	return wire.Encode([]any{"hosts", q.Nonce, q.From, q.HostsAfter, hosts})
 }
 
@@ -28,7 +28,7 @@ func (s *Service) lastHostGiven() object.Version {
 
 // noteHosts remembers the host names that a trusted box has sealed in an answer.
 func (s *Service) noteHosts(q question, a answer) {
-	if len(a.Hosts) == 0 || !s.Signer.Verify(hostsClaim(q, a.Hosts), a.HostsSeal) {
+	if len(a.Hosts) == 0 || !s.Signer.Verify(hostsStatement(q, a.Hosts), a.HostsSeal) {
 		return
 	}
 	s.mu.Lock()

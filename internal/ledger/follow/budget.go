@@ -110,7 +110,7 @@ func (b *roundBudget) gap() time.Duration {
 }
 
 func (f *Follower) sampleLag() {
-	now := int64(time.Since(f.notary.began))
+	now := int64(time.Since(f.freshnessProof.began))
 	last := f.lagSampled.Load()
 	if f.lag != nil && now-last >= int64(sampleGap) && f.lagSampled.CompareAndSwap(last, now) {
 		f.NoteLateness(f.lag())
@@ -119,7 +119,7 @@ func (f *Follower) sampleLag() {
 
 // NoteLateness takes how late this box's work runs. Only a trusted box signs, so only its strain counts.
 func (f *Follower) NoteLateness(late time.Duration) {
-	if f.notary.trusted {
+	if f.freshnessProof.trusted {
 		f.budget.noteLateness(max(0, late), time.Now())
 	}
 }
@@ -127,7 +127,7 @@ func (f *Follower) NoteLateness(late time.Duration) {
 // heedBudget takes what a trusted box's answer says of its budget. An ordinary box's word would let a thief hold up those below it.
 func (f *Follower) heedBudget(box roster.Box, a answer) {
 	now := time.Now()
-	if a.Strained && f.notary.trusted {
+	if a.Strained && f.freshnessProof.trusted {
 		f.budget.hearStrain(now)
 	}
 	f.mu.Lock()

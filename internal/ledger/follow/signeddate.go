@@ -33,7 +33,7 @@ type signedDate struct {
 	Seal []byte   `cbor:"2,keyasint"`
 }
 
-func (f *Follower) dateClaim(q dateQuestion, d toldDate) []byte {
+func (f *Follower) dateStatement(q dateQuestion, d toldDate) []byte {
 	return wire.Encode([]any{"date", f.replica.Origin(), q.Nonce, d})
 }
 
@@ -42,7 +42,7 @@ func (f *Follower) fetchDate(ctx context.Context) {
 	asked := time.Now()
 	q := dateQuestion{Nonce: rand.Text()}
 	a, err := f.askUpForDate(ctx, q)
-	if err == nil && f.replica.Signer.Verify(f.dateClaim(q, a.Date), a.Seal) {
+	if err == nil && f.replica.Signer.Verify(f.dateStatement(q, a.Date), a.Seal) {
 		f.borrowDate(a.Date, asked)
 	}
 }
@@ -67,7 +67,7 @@ func (f *Follower) askUpForDate(ctx context.Context, q dateQuestion) (signedDate
 
 func (f *Follower) answerDate(ctx context.Context, _ roster.Member, q dateQuestion) (signedDate, error) {
 	if told := f.tellDate(); told != (toldDate{}) {
-		seal, err := f.replica.Signer.Sign(f.dateClaim(q, told))
+		seal, err := f.replica.Signer.Sign(f.dateStatement(q, told))
 		return signedDate{Date: told, Seal: seal}, err
 	}
 	if !f.mayRelayDate() {

@@ -3,7 +3,7 @@ package frames
 import "syscall"
 
 const (
-	// reserveBytes is room for some hundreds of releases, or some hours of ticks.
+	// reserveBytes is room for some hundreds of erasures, or some hours of ticks.
 	reserveBytes = 256 << 10
 	// topUpBytes of it are used before the file system is asked again.
 	topUpBytes = 8 << 10

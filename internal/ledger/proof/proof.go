@@ -42,10 +42,10 @@ type Statement struct {
 	Challenged time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
-// Claim is what is signed.
-func (s Statement) Claim() []byte {
-	claim, _ := binary.Append([]byte("tidewater ledger freshness\x00"), binary.BigEndian, s) // it fails only for fields of no fixed size
-	return claim
+// Statement is what is signed.
+func (s Statement) Statement() []byte {
+	statement, _ := binary.Append([]byte("tidewater ledger freshness\x00"), binary.BigEndian, s) // it fails only for fields of no fixed size
+	return statement
 }
 
 // A Proof is a signed statement. The zero value is none.

@@ -24,7 +24,7 @@ func (s *Search) askStandings(ctx context.Context, net peer.Network) {
 	})
 	for _, standing := range standings {
 		s.report.othersReached = max(s.report.othersReached, standing.Reached)
-		if s.cfg.Signer.Verify(standing.Halt.Claim(), standing.Halt.Seal) {
+		if s.cfg.Signer.Verify(standing.Halt.Statement(), standing.Halt.Seal) {
 			s.report.LatestEpoch = max(s.report.LatestEpoch, standing.Halt.Opening)
 		}
 	}
@@ -33,7 +33,7 @@ func (s *Search) askStandings(ctx context.Context, net peer.Network) {
 // Halt stops every box that has answered from acknowledging anything more before an epoch, and then takes all that each has.
 func (s *Search) Halt(ctx context.Context, net peer.Network, epoch uint64) (err error) {
 	h := witness.Halt{By: net.Self().Box, Opening: epoch}
-	h.Seal, err = s.cfg.Signer.Sign(h.Claim())
+	h.Seal, err = s.cfg.Signer.Sign(h.Statement())
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ const (
 
 var (
 	errLate      = errors.New("the disk has taken over 2 s to sync the ledger's newest entries")
-	errOnReserve = errors.New("the disk is full, but for the room that was set aside for releases")
+	errOnReserve = errors.New("the disk is full, but for the room that was set aside for erasures")
 	errHung      = errors.New("the disk does not answer a read of the catalogue")
 )
 
@@ -110,18 +110,18 @@ func (r *Replica) retryMissed() {
 	}
 }
 
-// ReserveRoom is for a voter, which must be able to record the releases that would free its disk.
+// ReserveRoom is for a voter, which must be able to record the erasures that would free its disk.
 func (r *Replica) ReserveRoom() { r.log.Reserve() }
 
-// AnnounceRelease tells the watchers of a release that the leader vouches for, ahead of its entry, and reports whether it has.
+// AnnounceErasure tells the watchers of an erasure that the leader vouches for, ahead of its entry, and reports whether it has.
 // It may have been a rule's.
-func (r *Replica) AnnounceRelease(v object.Version) bool {
+func (r *Replica) AnnounceErasure(v object.Version) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rec, isKept := r.Catalog.Lookup(v)
 	if !isKept || !r.IsAgreed() {
 		return false
 	}
-	r.announce(catalog.Change{Record: rec, Released: true, ByRule: true, IsCauseUnknown: true})
+	r.announce(catalog.Change{Record: rec, Erased: true, ByRule: true, IsCauseUnknown: true})
 	return true
 }

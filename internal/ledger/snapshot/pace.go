@@ -33,7 +33,7 @@ type pace struct {
 	window   int
 	quickest time.Duration
 	// prefer is the source to be asked first, if any. home is the one that the box first left for a spare.
-	prefer, home roster.Box
+	prefer, anchor roster.Box
 
 	// bytes have come since the stretch began, of pages that were asked for after the last change of source.
 	changed, began time.Time
@@ -110,11 +110,11 @@ func (p *pace) judge(a arrival, bytesPerS float64, now time.Time) {
 	if now.Before(p.nextTrial) || a.spare == "" {
 		return
 	}
-	if p.home == "" || p.prefer == p.home {
-		p.home = a.source
+	if p.anchor == "" || p.prefer == p.anchor {
+		p.anchor = a.source
 		p.prefer = a.spare
 	} else {
-		p.prefer = p.home
+		p.prefer = p.anchor
 	}
 	p.left = a.source
 	p.changed = now
@@ -124,7 +124,7 @@ func (p *pace) judge(a arrival, bytesPerS float64, now time.Time) {
 
 func (p *pace) endTrial(bytesPerS float64, now time.Time) {
 	enough := min(trialGain*p.usualRate, slowBytesPerS)
-	if p.prefer == p.home {
+	if p.prefer == p.anchor {
 		enough = p.usualRate / 2
 	}
 	if bytesPerS >= enough {

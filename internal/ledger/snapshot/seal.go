@@ -43,23 +43,23 @@ func (o *offer) bars(box roster.Box) bool { return o != nil && slices.Contains(o
 
 func (o offer) position() object.Version { return catalog.CheckpointOf(o.Manifest).Mark.Position }
 
-func claimOf(m tables.Manifest) chain.Claim { return chain.Checkpointed(m.Hash()) }
+func statementOf(m tables.Manifest) chain.Statement { return chain.Checkpointed(m.Hash()) }
 
 // seals has those of a box's own checkpoints, by their claims.
 type seals struct {
-	path    string
-	home    durable.Home
-	signer  chain.Signer
-	byClaim *lru.Cache[string, chain.Seal]
+	path        string
+	anchor      durable.Anchor
+	signer      chain.Signer
+	byStatement *lru.Cache[string, chain.Seal]
 }
 
 func openSeals(dir string, signer chain.Signer, newest tables.Manifest) *seals {
 	path := filepath.Join(dir, sealFile)
-	s := &seals{path: path, home: durable.HomeOf(path), signer: signer}
-	s.byClaim, _ = lru.New[string, chain.Seal](keptSeals) // the size is valid
+	s := &seals{path: path, anchor: durable.AnchorOf(path), signer: signer}
+	s.byStatement, _ = lru.New[string, chain.Seal](keptSeals) // the size is valid
 	seal, err := os.ReadFile(path)
-	if claim := claimOf(newest); err == nil && signer.Verify(claim, seal) {
-		s.byClaim.Add(string(claim), seal)
+	if statement := statementOf(newest); err == nil && signer.Verify(statement, seal) {
+		s.byStatement.Add(string(statement), seal)
 	}
 	_ = os.RemoveAll(filepath.Join(dir, "pages")) // an earlier build kept a snapshot apart from the catalogue
 	return s
@@ -67,22 +67,22 @@ func openSeals(dir string, signer chain.Signer, newest tables.Manifest) *seals {
 
 // offerOf gives one of the box's own checkpoints its seal, if there is one. A trusted box makes its own.
 func (s *seals) offerOf(m tables.Manifest) offer {
-	claim := claimOf(m)
-	if seal, known := s.byClaim.Get(string(claim)); known {
+	statement := statementOf(m)
+	if seal, known := s.byStatement.Get(string(statement)); known {
 		return offer{Manifest: m, Seal: seal}
 	}
-	seal, err := s.signer.Sign(claim)
+	seal, err := s.signer.Sign(statement)
 	if err != nil {
 		return offer{Manifest: m}
 	}
-	s.byClaim.Add(string(claim), seal)
+	s.byStatement.Add(string(statement), seal)
 	return offer{Manifest: m, Seal: seal}
 }
 
 // keep takes a seal that has been verified.
 func (s *seals) keep(o offer) {
-	s.byClaim.Add(string(claimOf(o.Manifest)), o.Seal)
-	if s.home.Check() == nil {
+	s.byStatement.Add(string(statementOf(o.Manifest)), o.Seal)
+	if s.anchor.Check() == nil {
 		_ = os.WriteFile(s.path, o.Seal, 0o600) // one that is lost is asked for again
 	}
 }
@@ -132,7 +132,7 @@ func (s *Service) fetchSeal(ctx context.Context, o offer) bool {
 		if err != nil || a.Seal == nil {
 			continue
 		}
-		if s.Replica.Signer.Verify(claimOf(o.Manifest), a.Seal) {
+		if s.Replica.Signer.Verify(statementOf(o.Manifest), a.Seal) {
 			s.seals.keep(offer{Manifest: o.Manifest, Seal: a.Seal})
 			return true
 		}

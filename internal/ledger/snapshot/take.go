@@ -113,7 +113,7 @@ func (s *Service) askForOffer(ctx context.Context, box roster.Box, after object.
 		return o, err
 	case o.position() <= after:
 		return o, fmt.Errorf("the checkpoint at %d is not beyond %d", o.position(), after)
-	case !s.Replica.Signer.Verify(claimOf(o.Manifest), o.Seal):
+	case !s.Replica.Signer.Verify(statementOf(o.Manifest), o.Seal):
 		return o, fmt.Errorf("no trusted box signed the checkpoint at %d", o.position())
 	case !catalog.CheckpointOf(o.Manifest).MayBeOf(origin):
 		return o, fmt.Errorf("the checkpoint at %d is of another ledger", o.position())

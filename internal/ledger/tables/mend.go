@@ -21,7 +21,7 @@ const (
 func (s *Store) MendFrom(fetch func(Hash) []byte) { s.fetch.Store(&fetch) }
 
 // mend returns once a page can be read: the disk has recovered, or another store has given it. Otherwise it ends the process.
-// Carrying on would report rows as absent, which says that a version was released, and its copies would be deleted.
+// Carrying on would report rows as absent, which says that a version was erased, and its copies would be deleted.
 func (s *Store) mend(page Hash) {
 	s.mending.Lock()
 	defer s.mending.Unlock()

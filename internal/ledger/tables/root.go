@@ -39,7 +39,7 @@ func (s *Store) commit(c checkpoint) error {
 		if err := durable.WriteFile(s.path, slices.Concat([]byte(rootMagic), sum[:], body)); err != nil {
 			return err
 		}
-		return s.home.Check() // or the root that counts is still the old one
+		return s.anchor.Check() // or the root that counts is still the old one
 	})
 }
 

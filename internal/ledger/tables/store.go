@@ -22,9 +22,9 @@ type Table byte
 
 // A Store is some tables. They are in a folder of packs, beside a small root file that names the pages in use.
 type Store struct {
-	path string
-	home durable.Home
-	disk segment.Disk
+	path   string
+	anchor durable.Anchor
+	disk   segment.Disk
 
 	mending sync.Mutex
 	fetch   atomic.Pointer[func(Hash) []byte]
@@ -49,7 +49,7 @@ func Open(path string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{path: path, home: durable.HomeOf(path), halt: exit}
+	s := &Store{path: path, anchor: durable.AnchorOf(path), halt: exit}
 	s.disk.Packs = folder
 	s.disk.Failed = s.mend
 	found, err := s.load()

@@ -21,10 +21,10 @@ type leavers struct {
 	added replica.Signal
 
 	mu     sync.Mutex
-	orders map[order]int
+	orders map[departure]int
 }
 
-type order struct {
+type departure struct {
 	box roster.Box
 	op  catalog.Op
 }
@@ -34,9 +34,9 @@ func (l *leavers) add(box roster.Box, op catalog.Op) (done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.orders == nil {
-		l.orders = map[order]int{}
+		l.orders = map[departure]int{}
 	}
-	o := order{box: box, op: op}
+	o := departure{box: box, op: op}
 	l.orders[o]++
 	l.added.Raise()
 	return func() {
@@ -54,7 +54,7 @@ func (l *leavers) orderFor(box roster.Box) catalog.Op {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, op := range []catalog.Op{catalog.OpRevoke, catalog.OpRemove} {
-		if l.orders[order{box: box, op: op}] > 0 {
+		if l.orders[departure{box: box, op: op}] > 0 {
 			return op
 		}
 	}

@@ -34,7 +34,7 @@ func awaitingRival(rival roster.Box) string {
 
 // heedEvidence ends a seat's work if its history is contradicted, and a leader's office if more was committed than it knows of.
 func (n *node) heedEvidence() error {
-	e := n.voter.Court.Evidence()
+	e := n.voter.ForkDetector.Evidence()
 	if e.Rival != "" {
 		return fmt.Errorf("%s keeps another history", e.Rival)
 	}

@@ -289,7 +289,7 @@ func (n *node) receive(from roster.Box, body []byte) {
 func (n *node) allows(m raftpb.Message) bool {
 	if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgPreVote {
 		end := logEnd{Term: m.LogTerm, Index: m.Index}
-		shown := n.voter.Court.Evidence().Beyond // first, since it lapses as the replica moves on
+		shown := n.voter.ForkDetector.Evidence().Beyond // first, since it lapses as the replica moves on
 		return end.mayHold(shown) && end.mayHold(n.voter.Replica.Catalog.Summary().Mark)
 	}
 	return true

@@ -46,7 +46,7 @@ func (v *Voter) seekRejoinTerms(ctx context.Context) (rejoinTerms, string) {
 	var showed []roster.Box
 	var asking sync.WaitGroup
 	ordinary := v.ordinaryWitnesses()
-	asking.Go(func() { showed = v.Court.Ask(ctx, ordinary) })
+	asking.Go(func() { showed = v.ForkDetector.Ask(ctx, ordinary) })
 	answers := v.askStatuses(ctx, boxes)
 	asking.Wait()
 	answers[v.Net.Self().Box] = own
@@ -83,7 +83,7 @@ func (v *Voter) weigh(summary catalog.Summary, answers map[roster.Box]voterStatu
 	if waitingFor == "" && own.Short && !mayVoteThoughShort(len(summary.VoterSet.Voters()), own, c, v.Replica.Reached()) {
 		waitingFor = "entries that it had before its disk was replaced, and that no voter has shown"
 	}
-	evidence := v.Court.Evidence()
+	evidence := v.ForkDetector.Evidence()
 	if evidence.Rival != "" {
 		return c, awaitingRival(evidence.Rival)
 	}

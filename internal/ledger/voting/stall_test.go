@@ -79,7 +79,7 @@ func openVoters(t *testing.T, count int) []*hangingVoter {
 		v := &hangingVoter{world: world}
 		net := world.Add(m)
 		v.Voter, err = Open(Config{
-			Dir: dir, Net: net, Replica: r, Court: witness.New(net, r), Wall: time.Now, Log: log,
+			Dir: dir, Net: net, Replica: r, ForkDetector: witness.New(net, r), Wall: time.Now, Log: log,
 			Barrier:       func(context.Context) error { return errors.New("nobody forwards proposals") },
 			OnRaftMessage: func(roster.Box) {},
 		})

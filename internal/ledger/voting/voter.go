@@ -38,11 +38,11 @@ const awaitingAnswers = "the other voters to answer"
 
 // Config is what a Voter needs.
 type Config struct {
-	Dir     string
-	Net     peer.Network
-	Replica *replica.Replica
-	Seeds   []roster.Member
-	Court   *witness.Court
+	Dir          string
+	Net          peer.Network
+	Replica      *replica.Replica
+	Seeds        []roster.Member
+	ForkDetector *witness.ForkDetector
 	// Recovered says that this is the very start that follows a forced recovery, which vouches for the disk.
 	Recovered bool
 	// NoteDir is a folder in memory, which outlasts the process and not the boot. With none, every restart is taken for a reboot.
@@ -136,7 +136,7 @@ func (v *Voter) WaitingFor() string {
 	if n := v.node.Load(); n != nil && n.isStalled() {
 		return "its disk to answer"
 	} else if n != nil && n.leader.Load() == 0 {
-		return awaitedHead(v.Court.Evidence(), n.disk.end())
+		return awaitedHead(v.ForkDetector.Evidence(), n.disk.end())
 	}
 	// The catalogue may list the box before Run has noticed, and the box must not pass for seated meanwhile.
 	if _, listed := v.Replica.Catalog.Summary().VoterSet.SeatOf(v.Net.Self().Box); listed && v.node.Load() == nil {
@@ -212,7 +212,7 @@ func (v *Voter) attend(ctx context.Context) error {
 		v.wait("")
 		return nil
 	}
-	if rival := v.Court.Evidence().Rival; rival != "" {
+	if rival := v.ForkDetector.Evidence().Rival; rival != "" {
 		v.barrier.drop()
 		v.wait(awaitingRival(rival))
 		return nil

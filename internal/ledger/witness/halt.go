@@ -31,8 +31,8 @@ type Halt struct {
 	Seal []byte `cbor:"3,keyasint,omitempty"`
 }
 
-// Claim is what a trusted box signs.
-func (h Halt) Claim() []byte { return fmt.Appendf(nil, "tidewater halt\x00%d", h.Opening) }
+// Statement is what a trusted box signs.
+func (h Halt) Statement() []byte { return fmt.Appendf(nil, "tidewater halt\x00%d", h.Opening) }
 
 // A Standing is a box's answer to a recovery.
 type Standing struct {
@@ -68,7 +68,7 @@ func ReadHalt(dir string, position object.Version) (Halt, error) {
 }
 
 // TakeHalts has the Court obey recoveries, and keep their order in the ledger's directory. Call it before Run.
-func (c *Court) TakeHalts(dir string) error {
+func (c *ForkDetector) TakeHalts(dir string) error {
 	c.dir = dir
 	wire.Handle(c.net, peer.KindLedgerHalt, c.answerHalt)
 	h, err := ReadHalt(dir, c.replica.Position())
@@ -77,7 +77,7 @@ func (c *Court) TakeHalts(dir string) error {
 }
 
 // HaltedBy names the box whose recovery has halted this one, if any has.
-func (c *Court) HaltedBy() roster.Box {
+func (c *ForkDetector) HaltedBy() roster.Box {
 	h := c.halt.Load()
 	if h == nil || object.Epoch(c.replica.Position()) >= h.Opening {
 		return ""
@@ -85,7 +85,7 @@ func (c *Court) HaltedBy() roster.Box {
 	return h.By
 }
 
-func (c *Court) answerHalt(_ context.Context, from roster.Member, request haltRequest) (Standing, error) {
+func (c *ForkDetector) answerHalt(_ context.Context, from roster.Member, request haltRequest) (Standing, error) {
 	if !from.Trusted {
 		return Standing{}, object.Refuse(object.Forbidden, "halt from %s: only a trusted box makes a recovery", from.Box)
 	}
@@ -100,7 +100,7 @@ func (c *Court) answerHalt(_ context.Context, from roster.Member, request haltRe
 }
 
 // forgetSpentHalt removes the file of one that has ended.
-func (c *Court) forgetSpentHalt() {
+func (c *ForkDetector) forgetSpentHalt() {
 	c.halting.Lock()
 	defer c.halting.Unlock()
 	if c.halt.Load() != nil && c.HaltedBy() == "" && os.RemoveAll(filepath.Join(c.dir, haltFile)) == nil {

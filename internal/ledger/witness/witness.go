@@ -68,8 +68,8 @@ type Evidence struct {
 	Rival roster.Box
 }
 
-// A Court shows this box's head to others and, on a trusted box, weighs theirs.
-type Court struct {
+// A ForkDetector shows this box's head to others and, on a trusted box, weighs theirs.
+type ForkDetector struct {
 	// OnProof is told of a head that proves a fork, again and again until the ledger knows of that. Set it before Run.
 	OnProof func(ctx context.Context, witness roster.Box, head chain.Mark)
 
@@ -88,8 +88,8 @@ type Court struct {
 }
 
 // New makes a Court, and registers its handler.
-func New(net peer.Network, r *replica.Replica) *Court {
-	c := &Court{net: net, replica: r, summons: make(chan roster.Box, maxWitnesses), exhibits: map[roster.Box]exhibit{}}
+func New(net peer.Network, r *replica.Replica) *ForkDetector {
+	c := &ForkDetector{net: net, replica: r, summons: make(chan roster.Box, maxWitnesses), exhibits: map[roster.Box]exhibit{}}
 	wire.Handle(net, peer.KindLedgerHead, func(_ context.Context, from roster.Member, t testimony) (testimony, error) {
 		c.hear(from.Box, t)
 		if from.Trusted {
@@ -102,12 +102,12 @@ func New(net peer.Network, r *replica.Replica) *Court {
 	return c
 }
 
-func (c *Court) testify() testimony {
+func (c *ForkDetector) testify() testimony {
 	run := c.replica.SealedHead()
 	return testimony{Origin: c.replica.Origin(), Head: run.Head, Seal: run.Seal, Fresh: c.isFresh()}
 }
 
-func (c *Court) isFresh() bool {
+func (c *ForkDetector) isFresh() bool {
 	fresh := c.replica.Lease.Within(replica.LeaseTime)
 	if fresh {
 		c.wasFresh.Store(true)
@@ -116,7 +116,7 @@ func (c *Court) isFresh() bool {
 }
 
 // Summon has heads exchanged with a box soon, if either of the two is trusted. It does not block.
-func (c *Court) Summon(box roster.Box) {
+func (c *ForkDetector) Summon(box roster.Box) {
 	member, _ := c.replica.Catalog.Roster().Lookup(box)
 	if !member.Trusted && !c.net.Self().Trusted {
 		return
@@ -128,11 +128,11 @@ func (c *Court) Summon(box roster.Box) {
 }
 
 // Ask exchanges heads with some boxes now, and returns those that showed one.
-func (c *Court) Ask(ctx context.Context, boxes []roster.Box) []roster.Box {
+func (c *ForkDetector) Ask(ctx context.Context, boxes []roster.Box) []roster.Box {
 	return c.exchange(ctx, boxes, c.testify())
 }
 
-func (c *Court) exchange(ctx context.Context, boxes []roster.Box, own testimony) (showed []roster.Box) {
+func (c *ForkDetector) exchange(ctx context.Context, boxes []roster.Box, own testimony) (showed []roster.Box) {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	var mu sync.Mutex
@@ -152,7 +152,7 @@ func (c *Court) exchange(ctx context.Context, boxes []roster.Box, own testimony)
 }
 
 // hear takes a box's head in place of any that it showed before, and reports whether it is a signed head of this ledger.
-func (c *Court) hear(box roster.Box, t testimony) bool {
+func (c *ForkDetector) hear(box roster.Box, t testimony) bool {
 	if !c.net.Self().Trusted {
 		return false
 	}
@@ -175,12 +175,12 @@ func (c *Court) hear(box roster.Box, t testimony) bool {
 }
 
 // isGenuine reports whether a head is a signed one of this ledger. An origin is only a box's word, but the term is signed.
-func (c *Court) isGenuine(head chain.Mark, seal chain.Seal) bool {
+func (c *ForkDetector) isGenuine(head chain.Mark, seal chain.Seal) bool {
 	return !c.replica.Catalog.Summary().Mark.Disowns(head.Term) && c.replica.Signer.Verify(chain.Committed(head), seal)
 }
 
 // weigh compares an exhibit with this box's ledger, and reports whether it is still unaccounted for.
-func (c *Court) weigh(box roster.Box, e *exhibit) bool {
+func (c *ForkDetector) weigh(box roster.Box, e *exhibit) bool {
 	confirmed := c.replica.Lease.Proven()
 	summary := c.replica.Catalog.Summary() // after the lease, which it must cover, and before the comparison
 	position := summary.Mark.Position
@@ -194,7 +194,7 @@ func (c *Court) weigh(box roster.Box, e *exhibit) bool {
 }
 
 // Evidence is what stands against this box's ledger now. It touches no disk.
-func (c *Court) Evidence() Evidence {
+func (c *ForkDetector) Evidence() Evidence {
 	position := c.replica.Position()
 	fresh := c.isFresh()
 	found := Evidence{Rival: c.HaltedBy()}
@@ -214,7 +214,7 @@ func (c *Court) Evidence() Evidence {
 }
 
 // Run asks those who were summoned, and reviews what stands, until ctx ends.
-func (c *Court) Run(ctx context.Context) {
+func (c *ForkDetector) Run(ctx context.Context) {
 	for {
 		c.forgetSpentHalt()
 		var boxes []roster.Box
@@ -246,14 +246,14 @@ func (c *Court) Run(ctx context.Context) {
 	}
 }
 
-func (c *Court) otherVoters() []roster.Box {
+func (c *ForkDetector) otherVoters() []roster.Box {
 	voters := c.replica.Catalog.Summary().VoterSet.Voters()
 	return slices.DeleteFunc(voters, func(box roster.Box) bool { return box == c.net.Self().Box })
 }
 
 // review drops the exhibits that are accounted for, and reports those that prove a fork. It returns the boxes whose exhibits
 // stand, and those whose proof has yet to have its alarm. While there are any of those, this box is not fresh.
-func (c *Court) review(ctx context.Context) (standing, damning []roster.Box) {
+func (c *ForkDetector) review(ctx context.Context) (standing, damning []roster.Box) {
 	c.isFresh() // for wasFresh, which a box with no seat must keep too
 	c.mu.Lock()
 	exhibits := maps.Clone(c.exhibits)
@@ -281,7 +281,7 @@ func (c *Court) review(ctx context.Context) (standing, damning []roster.Box) {
 }
 
 // replace records what became of an exhibit, unless its box has shown another meanwhile.
-func (c *Court) replace(box roster.Box, was, now exhibit, stands bool) {
+func (c *ForkDetector) replace(box roster.Box, was, now exhibit, stands bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {

@@ -85,7 +85,7 @@ const (
 	upstream
 	behind
 	full
-	keepersFull
+	trustedHoldersFull
 	fillingUp
 	corrupt
 	wrongClock
@@ -148,7 +148,7 @@ func Diagnose(v View) Diagnosis {
 	d.findTooFewVoters()
 	d.findLiars()
 	d.findUnkept()
-	d.findKeepersFull()
+	d.findTrustedHoldersFull()
 	d.findBelowFloor()
 	d.findUnconfirmedRecovery()
 	d.findUpstream()
@@ -207,7 +207,7 @@ func (d *diagnosing) votersAmong(among func(Box) bool, format string) string {
 func (d *diagnosing) findLost() {
 	d.findMissed(lost, func(h *Health) int { return h.Lost }, Finding{
 		Title:  "no floor copy to be found",
-		Advice: "Run `tidewater fsck` there for their names. Restore them from a backup, or publish them again and release the lost versions.",
+		Advice: "Run `tidewater fsck` there for their names. Restore them from a backup, or publish them again and erase the lost versions.",
 	})
 	d.findMissed(unreachable, outOfReachOf, Finding{
 		Title:  "no copy on any box that answers",
@@ -215,7 +215,7 @@ func (d *diagnosing) findLost() {
 	})
 }
 
-// outOfReachOf takes no word from a box that is behind the ledger, since the versions may have been released or moved.
+// outOfReachOf takes no word from a box that is behind the ledger, since the versions may have been erased or moved.
 func outOfReachOf(h *Health) int {
 	if !h.Fresh {
 		return 0

@@ -15,7 +15,7 @@ type Health struct {
 	DiskBytes   int64 `cbor:"4,keyasint" json:"disk_bytes"`
 	FloorBytes  int64 `cbor:"5,keyasint" json:"floor_bytes"`
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
-	// KeptBytes is what a trusted box keeps outside the floor, for now or after a rule has released it.
+	// KeptBytes is what a trusted box keeps outside the floor, for now or after a rule has erased it.
 	KeptBytes int64 `cbor:"80,keyasint,omitempty" json:"kept_bytes,omitempty"`
 	// KeptRoomBytes is how much more it could keep, of the KeptCapacityBytes that its floor and kept copies may have.
 	KeptRoomBytes     int64 `cbor:"84,keyasint,omitempty" json:"kept_room_bytes,omitempty"`
@@ -23,15 +23,15 @@ type Health struct {
 	// Unkept is how many of the versions in its charge lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	Unkept int `cbor:"81,keyasint,omitempty" json:"unkept,omitempty"`
 	Bare   int `cbor:"82,keyasint,omitempty" json:"kept_nowhere,omitempty"`
-	// Distrusted are the boxes that have claimed a floor copy, and could not show it to a keeper.
+	// Distrusted are the boxes that have claimed a floor copy, and could not show it to a trusted holder.
 	Distrusted []roster.Box `cbor:"83,keyasint,omitempty" json:"distrusted,omitempty"`
 	// BelievedBytes is the disk that the roster gives it, if that is less than it was started with.
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
 	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
-	// Undialable is whether other sites can't dial it, and Homes are the boxes through which they now reach it instead.
+	// Undialable is whether other sites can't dial it, and NAT relays are the boxes through which they now reach it instead.
 	Undialable bool         `cbor:"135,keyasint,omitempty" json:"undialable,omitempty"`
-	Homes      []roster.Box `cbor:"136,keyasint,omitempty" json:"homes,omitempty"`
+	NATRelays  []roster.Box `cbor:"136,keyasint,omitempty" json:"homes,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
@@ -49,8 +49,8 @@ type Health struct {
 	VoteWithheld bool `cbor:"9,keyasint,omitempty" json:"vote_withheld,omitempty"`
 	// ClockAheadS is how far its wall clock is ahead of the voters', if it is the odd one out.
 	ClockAheadS int64 `cbor:"30,keyasint,omitempty" json:"clock_ahead_s,omitempty"`
-	// ReleasesHeld is whether its ledger has a recovery that has not been confirmed.
-	ReleasesHeld bool `cbor:"72,keyasint,omitempty" json:"releases_held,omitempty"`
+	// ErasuresFrozen is whether its ledger has a recovery that has not been confirmed.
+	ErasuresFrozen bool `cbor:"72,keyasint,omitempty" json:"releases_held,omitempty"`
 	// HaltedBy is the box whose forced recovery has halted it.
 	HaltedBy roster.Box `cbor:"39,keyasint,omitempty" json:"halted_by,omitempty"`
 	// Rival is a box that has lately shown it a different ledger.

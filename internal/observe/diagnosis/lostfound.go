@@ -9,7 +9,7 @@ func (d *diagnosing) findAdopted() {
 		d.report(adopted, Finding{
 			Title:  "lost+found is not empty",
 			Detail: "It has uploads that an election cut short, or versions that a recovery gave up.",
-			Advice: "See them with `tidewater ls lost+found/`, publish again those that you want, and release them all: docs/guides/lost-and-found.md.",
+			Advice: "See them with `tidewater ls lost+found/`, publish again those that you want, and erase them all: docs/guides/lost-and-found.md.",
 		})
 	}
 }

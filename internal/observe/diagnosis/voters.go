@@ -12,7 +12,7 @@ func (d *diagnosing) findTooFewVoters() {
 	}
 	d.report(tooFewVoters, Finding{
 		Title:  "The ledger has only " + count(len(d.Voters), "voter", "voters"),
-		Detail: "No version is published or released until it has three.",
+		Detail: "No version is published or erased until it has three.",
 		Advice: "Join trusted boxes, with `tidewater invite --trusted`, until three are running in at least two sites.",
 	})
 }

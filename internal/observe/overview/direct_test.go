@@ -59,7 +59,7 @@ func TestTheForecastCountsANamesVersionsUntilItsRuleBeginsToReleaseThem(t *testi
 		t.Errorf("with every version kept, the floor grows by %d a day", got)
 	}
 	if got := growth(records[1:]); got != 0 {
-		t.Errorf("once the first has been released, the floor grows by %d a day", got)
+		t.Errorf("once the first has been erased, the floor grows by %d a day", got)
 	}
 }
 

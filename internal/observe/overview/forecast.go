@@ -30,7 +30,7 @@ type Forecast struct {
 
 // NewForecast works out a Forecast from the unreleased records, oldest first.
 // retained says whether a bucket has a retention rule or an expiry. There a name's new version displaces an old one,
-// but only once the rule has begun to release that name's, which may be after the disks are full.
+// but only once the rule has begun to erase that name's, which may be after the disks are full.
 func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object.Record], retained func(bucket string) bool) Forecast {
 	var f Forecast
 	for _, m := range members {

@@ -64,8 +64,8 @@ func TestSilenceIsShownAndNotGuessedAt(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		sites := view.Look("", "").Sites
-		if home := sites[0]; home.Unreachable || len(home.Silent) > 0 || home.Reads[api.FromBox] < 1.9 || home.Reads[api.FromBox] > 2.1 {
-			t.Errorf("the healthy site, which reads twice a second, is %+v", home)
+		if natRelay := sites[0]; natRelay.Unreachable || len(natRelay.Silent) > 0 || natRelay.Reads[api.FromBox] < 1.9 || natRelay.Reads[api.FromBox] > 2.1 {
+			t.Errorf("the healthy site, which reads twice a second, is %+v", natRelay)
 		}
 		if paused := sites[1]; paused.Unreachable || !slices.Equal(paused.Silent, []roster.Box{"stop001-0"}) {
 			t.Errorf("the site with a paused box is %+v", paused)

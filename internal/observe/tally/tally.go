@@ -60,7 +60,7 @@ func isMissing(err error) bool {
 	return refusal.Reason == object.NotFound || refusal.Redirect != nil
 }
 
-// Write counts the outcome of a publish, deletion or release.
+// Write counts the outcome of a publish, deletion or erasure.
 func (t *Tally) Write(err error, took time.Duration) {
 	switch {
 	case t == nil:

@@ -26,13 +26,13 @@ const (
 // files is a folder with a file for each hour in which something was read. A file is a series of sheets, which add up.
 // Each second's is appended with no sync, and now and then their sum atomically takes their place.
 type files struct {
-	dir  string
-	home durable.Home
+	dir    string
+	anchor durable.Anchor
 	// roomBytes is how much may be appended to the open hour's file. It is zero while that may end in half a frame.
 	roomBytes int
 }
 
-func newFiles(dir string) *files { return &files{dir: dir, home: durable.HomeOf(dir)} }
+func newFiles(dir string) *files { return &files{dir: dir, anchor: durable.AnchorOf(dir)} }
 
 func (f *files) path(h hour) string { return filepath.Join(f.dir, strconv.FormatInt(int64(h), 10)) }
 
@@ -100,7 +100,7 @@ func (f *files) append(h hour, s sheet) error {
 
 func (f *files) rewrite(h hour, s sheet) error {
 	f.roomBytes = 0
-	if err := f.home.Check(); err != nil {
+	if err := f.anchor.Check(); err != nil {
 		return err
 	}
 	if err := os.Mkdir(f.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

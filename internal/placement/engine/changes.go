@@ -5,10 +5,10 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 )
 
-// A change is a version that was published or released.
+// A change is a version that was published or erased.
 type change struct {
 	rec, previous object.Record
-	released      bool
+	erased        bool
 }
 
 func (e *Engine) tell(c change) {
@@ -21,8 +21,8 @@ func (e *Engine) tell(c change) {
 // Published hears of a new version or a deletion, and of the version that it follows, if any. It doesn't block.
 func (e *Engine) Published(rec, previous object.Record) { e.tell(change{rec: rec, previous: previous}) }
 
-// Released hears that a version is gone for good. It doesn't block.
-func (e *Engine) Released(rec object.Record) { e.tell(change{rec: rec, released: true}) }
+// Erased hears that a version is gone for good. It doesn't block.
+func (e *Engine) Erased(rec object.Record) { e.tell(change{rec: rec, erased: true}) }
 
 func (e *Engine) apply(c change) {
 	var wanted []placement.Prefetch
@@ -34,15 +34,15 @@ func (e *Engine) apply(c change) {
 			wanted = append(wanted, prefetch)
 		}
 	}
-	isOrdered := !c.released && e.Orders.Covers(&c.rec)
+	isOrdered := !c.erased && e.Orders.Covers(&c.rec)
 	e.mu.Lock()
 	now := e.now()
 	inherited := false
-	for piece := 0; c.released && piece < c.rec.Pieces(); piece++ {
-		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was released")
+	for piece := 0; c.erased && piece < c.rec.Pieces(); piece++ {
+		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was erased")
 		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
 	}
-	for piece := 0; !c.released && piece < c.rec.Pieces(); piece++ {
+	for piece := 0; !c.erased && piece < c.rec.Pieces(); piece++ {
 		e.table.Reinstate(object.Piece{Version: c.rec.Version, Index: piece})
 	}
 	for piece := range c.previous.Pieces() {
@@ -53,7 +53,7 @@ func (e *Engine) apply(c change) {
 			consider(f.Piece)
 		}
 	}
-	if !c.released && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 {
+	if !c.erased && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 {
 		if f := e.facts(c.rec, 0); f.Lead {
 			e.table.Expect(f, placement.NewSibling, 0, now)
 			consider(f.Piece)

@@ -120,7 +120,7 @@ func (e *Engine) review(reads int) (quiet bool) {
 	e.mu.Unlock()
 
 	for _, c := range reminders {
-		isLent := c.Piece.Version > e.Catalog.Position() // so the catalogue lacks it, but not for having released it
+		isLent := c.Piece.Version > e.Catalog.Position() // so the catalogue lacks it, but not for having erased it
 		rec, ok := e.Catalog.Lookup(c.Piece.Version)
 		e.mu.Lock()
 		if !ok && !isLent || e.Cache.OnFloor(rec) {

@@ -68,7 +68,7 @@ type Config struct {
 	Scent   *scent.Scent
 	Locator Locator
 	// Orders may be nil.
-	Orders *orders.Orders
+	Orders *orders.StandingOrders
 	// Overloaded reports whether the box is short of CPU. Readers who are here come before those who may be.
 	Overloaded func() bool
 	// Lag is how long work has lately waited for the CPU.

@@ -21,7 +21,7 @@ const (
 )
 
 // committedLocked takes a record from the ledger. It is the only way by which a parcel's bytes come to be read.
-func (o *Orders) committedLocked(rec object.Record) *parcel {
+func (o *StandingOrders) committedLocked(rec object.Record) *parcel {
 	p := o.parcels[rec.Upload]
 	if p == nil && o.orders[rec.Series()] != nil {
 		// Even the word that it is coming is late, so waiting would only keep its readers.
@@ -40,7 +40,7 @@ func (o *Orders) committedLocked(rec object.Record) *parcel {
 }
 
 // missLocked has a version fetched, if readers here are expected to want it.
-func (o *Orders) missLocked(rec object.Record) {
+func (o *StandingOrders) missLocked(rec object.Record) {
 	r := o.orders[rec.Series()]
 	if r == nil || len(o.unsent) >= maxOrders {
 		return
@@ -52,7 +52,7 @@ func (o *Orders) missLocked(rec object.Record) {
 	}
 }
 
-func (o *Orders) deliverSoonLocked(p *parcel) {
+func (o *StandingOrders) deliverSoonLocked(p *parcel) {
 	if p.rec.Version != 0 && len(p.undelivered) > 0 {
 		o.ready = append(o.ready, p)
 		o.nudge()
@@ -60,7 +60,7 @@ func (o *Orders) deliverSoonLocked(p *parcel) {
 }
 
 // deliver gives the host the chunks that have their records, and has it fetch the versions that were not sent.
-func (o *Orders) deliver() {
+func (o *StandingOrders) deliver() {
 	o.mu.Lock()
 	ready := o.ready
 	unsent := o.unsent
@@ -75,7 +75,7 @@ func (o *Orders) deliver() {
 	}
 }
 
-func (o *Orders) deliverParcel(p *parcel) {
+func (o *StandingOrders) deliverParcel(p *parcel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for len(p.undelivered) > 0 {
@@ -97,7 +97,7 @@ func (o *Orders) deliverParcel(p *parcel) {
 }
 
 // reviewParcelLocked is how a tree mends: the ledger shows what a parent should have sent, whether it is dead, cut off or lying.
-func (o *Orders) reviewParcelLocked(p *parcel) {
+func (o *StandingOrders) reviewParcelLocked(p *parcel) {
 	now := o.now()
 	if p.rec.Version != 0 && !p.isSettled && now-p.moved >= stallTime {
 		p.isSettled = true
@@ -116,7 +116,7 @@ func (o *Orders) reviewParcelLocked(p *parcel) {
 
 // blameParentLocked renews an order at once, in case the parent has forgotten it. The fault may be higher up, where it
 // is being mended, so the box leaves only a parent that goes on failing. The deeper it is, the longer it waits.
-func (o *Orders) blameParentLocked(r *order) {
+func (o *StandingOrders) blameParentLocked(r *standingOrder) {
 	now := o.now()
 	if r.owed == 0 {
 		r.firstMissed = now
@@ -135,7 +135,7 @@ func (o *Orders) blameParentLocked(r *order) {
 
 // Feeder is the box from which a committed version's chunks are arriving, or "" if they are not.
 // It is this box if all are here, and have only to be delivered.
-func (o *Orders) Feeder(rec *object.Record) roster.Box {
+func (o *StandingOrders) Feeder(rec *object.Record) roster.Box {
 	if o == nil {
 		return ""
 	}
@@ -155,7 +155,7 @@ func (o *Orders) Feeder(rec *object.Record) roster.Box {
 }
 
 // Chunk gives what has arrived for a committed version: its hashes, and one of its chunks or else nil.
-func (o *Orders) Chunk(rec *object.Record, index int) (object.ChunkHashes, []byte) {
+func (o *StandingOrders) Chunk(rec *object.Record, index int) (object.ChunkHashes, []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p := o.parcels[rec.Upload]

@@ -24,18 +24,18 @@ const (
 )
 
 // startCalls has each order that is due renewed, or placed.
-func (o *Orders) startCalls(ctx context.Context, calls *sync.WaitGroup) {
+func (o *StandingOrders) startCalls(ctx context.Context, calls *sync.WaitGroup) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, r := range o.unplaced {
 		s := &search{
-			Orders:  o,
-			order:   r,
-			request: request{Series: r.id, Speed: uint64(o.speed), Below: r.sitesBelow()},
-			asked:   map[roster.Box]bool{},
-			parent:  r.parent(),
-			above:   r.above,
-			size:    r.series.size,
+			StandingOrders: o,
+			order:          r,
+			request:        request{Series: r.id, Speed: uint64(o.speed), Below: r.sitesBelow()},
+			asked:          map[roster.Box]bool{},
+			parent:         r.parent(),
+			above:          r.above,
+			size:           r.series.size,
 		}
 		for box := range r.shunned {
 			s.asked[box] = true
@@ -52,8 +52,8 @@ func (o *Orders) startCalls(ctx context.Context, calls *sync.WaitGroup) {
 
 // A search finds an order a parent, or confirms the one that it has. It runs without the lock.
 type search struct {
-	*Orders
-	order   *order
+	*StandingOrders
+	order   *standingOrder
 	request request
 	parent  roster.Box
 	above   []roster.Box

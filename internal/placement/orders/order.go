@@ -20,8 +20,8 @@ const (
 	shunTime = 30 * time.Second
 )
 
-// An order is this box's place in one series' tree.
-type order struct {
+// A standingOrder is this box's place in one series' tree.
+type standingOrder struct {
 	id     object.Series
 	root   roster.Member
 	series *series
@@ -55,7 +55,7 @@ type child struct {
 	below   []roster.Site
 }
 
-func (r *order) parent() roster.Box {
+func (r *standingOrder) parent() roster.Box {
 	if len(r.path) == 0 {
 		return ""
 	}
@@ -63,12 +63,12 @@ func (r *order) parent() roster.Box {
 }
 
 // openLocked begins an order. It returns nil if the box has too many, or the series' publisher is unknown.
-func (o *Orders) openLocked(id object.Series, reason string) *order {
+func (o *StandingOrders) openLocked(id object.Series, reason string) *standingOrder {
 	root, ok := o.rootOfLocked(id)
 	if !ok || len(o.orders) >= maxOrders {
 		return nil
 	}
-	r := &order{id: id, root: root, series: o.seriesLocked(id), opened: o.now(), shunned: map[roster.Box]time.Duration{}}
+	r := &standingOrder{id: id, root: root, series: o.seriesLocked(id), opened: o.now(), shunned: map[roster.Box]time.Duration{}}
 	r.after = r.series.newest.version
 	o.orders[id] = r
 	o.decideLocked(placement.Order, r, reason)
@@ -77,12 +77,12 @@ func (o *Orders) openLocked(id object.Series, reason string) *order {
 	return r
 }
 
-func (o *Orders) decideLocked(rule placement.Rule, r *order, reason string) {
+func (o *StandingOrders) decideLocked(rule placement.Rule, r *standingOrder, reason string) {
 	newest := r.series.newest
 	o.host.Note(placement.Decision{At: time.Now(), Rule: rule, Name: newest.name, Version: newest.version, Reason: reason})
 }
 
-func (o *Orders) callSoonLocked(r *order) {
+func (o *StandingOrders) callSoonLocked(r *standingOrder) {
 	if !r.isCalling && r.root.Box != o.self.Box {
 		r.isCalling = true
 		o.unplaced = append(o.unplaced, r)
@@ -92,7 +92,7 @@ func (o *Orders) callSoonLocked(r *order) {
 
 // isNeededLocked reports whether an order should stay, or else why not. Only the publisher keeps one for other sites'
 // sake alone, so no box can make another site's uplink take in what nobody there reads.
-func (o *Orders) isNeededLocked(r *order) (isNeeded bool, reason string) {
+func (o *StandingOrders) isNeededLocked(r *standingOrder) (isNeeded bool, reason string) {
 	now := o.now()
 	if !r.series.isGoing(now) && now-r.opened >= renewEvery { // a site-mate may have had the ledger's news first
 		return false, "nothing more is being published"
@@ -103,7 +103,7 @@ func (o *Orders) isNeededLocked(r *order) (isNeeded bool, reason string) {
 	return r.series.credit.Stands(now)
 }
 
-func (o *Orders) reviewOrderLocked(r *order) {
+func (o *StandingOrders) reviewOrderLocked(r *standingOrder) {
 	now := o.now()
 	r.children = slices.DeleteFunc(r.children, func(c child) bool { return now-c.renewed >= leaseTime })
 	maps.DeleteFunc(r.shunned, func(_ roster.Box, since time.Duration) bool { return now-since >= shunTime })
@@ -118,7 +118,7 @@ func (o *Orders) reviewOrderLocked(r *order) {
 }
 
 // closeLocked leaves the parent first, so that it has room for one of the children.
-func (o *Orders) closeLocked(r *order, reason string) {
+func (o *StandingOrders) closeLocked(r *standingOrder, reason string) {
 	delete(o.orders, r.id)
 	o.decideLocked(placement.Lapse, r, reason)
 	o.sendEnd(r.id, r.parent())
@@ -127,7 +127,7 @@ func (o *Orders) closeLocked(r *order, reason string) {
 	}
 }
 
-func (o *Orders) sendEnd(id object.Series, to roster.Box) {
+func (o *StandingOrders) sendEnd(id object.Series, to roster.Box) {
 	if to != "" {
 		o.net.Send(to, peer.Message{Kind: peer.KindOrderEnd, Body: wire.Encode(end{Series: id})})
 	}

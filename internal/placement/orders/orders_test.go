@@ -239,7 +239,7 @@ func TestADeepBoxLeavesASilentParentAsSoonAsOneUnderThreeRelaysDoes(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		w := newTown(t, 8, 1)
 		o := w.boxes[7].orders
-		r := &order{root: w.boxes[0].net.Self(), shunned: map[roster.Box]time.Duration{}, isCalling: true}
+		r := &standingOrder{root: w.boxes[0].net.Self(), shunned: map[roster.Box]time.Duration{}, isCalling: true}
 		for _, above := range w.boxes[:7] {
 			r.path = append(r.path, above.name())
 		}

@@ -48,7 +48,7 @@ type parcel struct {
 }
 
 // receive takes a part. Nothing is kept or passed on unless a trusted box has signed for it, and it comes from a box that may send it.
-func (o *Orders) receive(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
+func (o *StandingOrders) receive(_ context.Context, from roster.Member, m peer.Message) ([]byte, error) {
 	p, err := wire.Question[part](m)
 	if err == nil {
 		o.take(from, p)
@@ -56,7 +56,7 @@ func (o *Orders) receive(_ context.Context, from roster.Member, m peer.Message) 
 	return nil, err
 }
 
-func (o *Orders) take(from roster.Member, p part) {
+func (o *StandingOrders) take(from roster.Member, p part) {
 	if !o.isOpen(p.Upload) {
 		o.open(from, p)
 	}
@@ -84,7 +84,7 @@ func (o *Orders) take(from roster.Member, p part) {
 	o.send(p, to...)
 }
 
-func (o *Orders) send(p part, to ...roster.Box) {
+func (o *StandingOrders) send(p part, to ...roster.Box) {
 	if len(to) == 0 {
 		return
 	}
@@ -97,14 +97,14 @@ func (o *Orders) send(p part, to ...roster.Box) {
 	}
 }
 
-func (o *Orders) isOpen(upload object.UploadID) bool {
+func (o *StandingOrders) isOpen(upload object.UploadID) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.parcels[upload] != nil && o.parcels[upload].label != nil
 }
 
 // check reads a part's label, if a trusted box signed it for an upload that can still commit.
-func (o *Orders) check(p part) (_ *label, draft object.Record, ok bool) {
+func (o *StandingOrders) check(p part) (_ *label, draft object.Record, ok bool) {
 	l, err := wire.Decode[label](p.Label)
 	if err != nil || len(p.Label) > maxLabelBytes {
 		return nil, draft, false
@@ -116,7 +116,7 @@ func (o *Orders) check(p part) (_ *label, draft object.Record, ok bool) {
 }
 
 // open makes room for a parcel, and tells the boxes below that it is coming.
-func (o *Orders) open(from roster.Member, p part) {
+func (o *StandingOrders) open(from roster.Member, p part) {
 	l, draft, ok := o.check(p)
 	if !ok {
 		return
@@ -149,7 +149,7 @@ func (o *Orders) open(from roster.Member, p part) {
 }
 
 // takesFromLocked reports whether a box may send this one a parcel. With no order, it is taken only as the site's one copy.
-func (o *Orders) takesFromLocked(from roster.Member, r *order, l *label) bool {
+func (o *StandingOrders) takesFromLocked(from roster.Member, r *standingOrder, l *label) bool {
 	isMate := from.Site == o.self.Site
 	if r == nil {
 		return isMate && !slices.Contains(l.Saved, o.self.Site)
@@ -158,7 +158,7 @@ func (o *Orders) takesFromLocked(from roster.Member, r *order, l *label) bool {
 }
 
 // routeLocked lists the boxes to which a parcel's chunks go from here. Not among them are children that have a holder in their own site.
-func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site) (to []roster.Box) {
+func (o *StandingOrders) routeLocked(r *standingOrder, draft object.Record, saved []roster.Site) (to []roster.Box) {
 	if r == nil {
 		return nil
 	}
@@ -179,13 +179,13 @@ func (o *Orders) routeLocked(r *order, draft object.Record, saved []roster.Site)
 }
 
 // isSiteLead reports whether a box is the one to which its site's holders pass a series' chunks. One that has shunned that box gets none from them.
-func (o *Orders) isSiteLead(c child, id object.Series) bool {
+func (o *StandingOrders) isSiteLead(c child, id object.Series) bool {
 	lead, _ := o.leadIn(c.Site, object.LeadKey(id.Key()), nil)
 	return lead == c.Box
 }
 
 // parcelLocked finds an upload's parcel, or begins one. It returns nil if there are too many.
-func (o *Orders) parcelLocked(rec object.Record) *parcel {
+func (o *StandingOrders) parcelLocked(rec object.Record) *parcel {
 	if o.parcels[rec.Upload] == nil && len(o.parcels) < maxParcels {
 		o.parcels[rec.Upload] = &parcel{rec: rec, born: o.now(), moved: o.now()}
 		if len(o.parcels) == 1 {
@@ -195,7 +195,7 @@ func (o *Orders) parcelLocked(rec object.Record) *parcel {
 	return o.parcels[rec.Upload]
 }
 
-func (o *Orders) emptyLocked(p *parcel) {
+func (o *StandingOrders) emptyLocked(p *parcel) {
 	if p.chunks != nil {
 		o.parcelBytes -= p.rec.Size
 	}

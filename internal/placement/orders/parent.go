@@ -24,7 +24,7 @@ const (
 )
 
 // answerOrder takes a box as a child, or keeps it, or refers it to the other children.
-func (o *Orders) answerOrder(_ context.Context, from roster.Member, q request) (answer, error) {
+func (o *StandingOrders) answerOrder(_ context.Context, from roster.Member, q request) (answer, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := o.orderForLocked(from, q.Series)
@@ -47,7 +47,7 @@ func (o *Orders) answerOrder(_ context.Context, from roster.Member, q request) (
 }
 
 // orderForLocked finds the order that a request may join. Only a site-mate can make this box begin one, unless it is the publisher.
-func (o *Orders) orderForLocked(from roster.Member, id object.Series) *order {
+func (o *StandingOrders) orderForLocked(from roster.Member, id object.Series) *standingOrder {
 	switch {
 	case o.orders[id] != nil:
 		return o.orders[id]
@@ -60,7 +60,7 @@ func (o *Orders) orderForLocked(from roster.Member, id object.Series) *order {
 }
 
 // admitLocked makes room for a child, or lists the others to ask instead. One that is sent on is still fed until it has another parent.
-func (o *Orders) admitLocked(r *order, c child, insists bool) (others []referral, admitted bool) {
+func (o *StandingOrders) admitLocked(r *standingOrder, c child, insists bool) (others []referral, admitted bool) {
 	r.children = slices.DeleteFunc(r.children, func(c child) bool { return o.net.Link(c.Box).Suspect })
 	at := slices.IndexFunc(r.children, func(known child) bool { return known.Box == c.Box })
 	if at >= 0 {
@@ -87,7 +87,7 @@ func (o *Orders) admitLocked(r *order, c child, insists bool) (others []referral
 }
 
 // rivalsLocked lists the children that share a link with one in some site, and says how many that link should feed.
-func (o *Orders) rivalsLocked(r *order, site roster.Site) (rivals []placement.Branch, fanout int) {
+func (o *StandingOrders) rivalsLocked(r *standingOrder, site roster.Site) (rivals []placement.Branch, fanout int) {
 	isMate := site == o.self.Site
 	for _, c := range r.children {
 		if (c.Site == o.self.Site) == isMate {
@@ -103,18 +103,18 @@ func (o *Orders) rivalsLocked(r *order, site roster.Site) (rivals []placement.Br
 	return rivals, placement.Fanout(o.speed, r.series.size, rivals)
 }
 
-func (r *order) dropChild(box roster.Box) {
+func (r *standingOrder) dropChild(box roster.Box) {
 	r.children = slices.DeleteFunc(r.children, func(c child) bool { return c.Box == box })
 }
 
-func (o *Orders) knownSites(sites []roster.Site) []roster.Site {
+func (o *StandingOrders) knownSites(sites []roster.Site) []roster.Site {
 	members := o.ledger.Roster()
 	sites = slices.Clone(sites[:min(len(sites), maxBelow)])
 	return slices.DeleteFunc(sites, func(site roster.Site) bool { return len(members.In(site)) == 0 })
 }
 
 // sitesBelow lists some of the sites that an order feeds, the children's own first.
-func (r *order) sitesBelow() (sites []roster.Site) {
+func (r *standingOrder) sitesBelow() (sites []roster.Site) {
 	add := func(site roster.Site) {
 		if len(sites) < maxBelow && !slices.Contains(sites, site) {
 			sites = append(sites, site)
@@ -131,7 +131,7 @@ func (r *order) sitesBelow() (sites []roster.Site) {
 	return sites
 }
 
-func (o *Orders) hearEnd(_ context.Context, from roster.Member, e end) (struct{}, error) {
+func (o *StandingOrders) hearEnd(_ context.Context, from roster.Member, e end) (struct{}, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if r := o.orders[e.Series]; r != nil && r.parent() == from.Box {
@@ -151,7 +151,7 @@ type registration struct {
 }
 
 // register introduces a box to those that asked before it. The first to ask are kept, since they are nearest the root.
-func (o *Orders) register(_ context.Context, from roster.Member, q request) (a answer, _ error) {
+func (o *StandingOrders) register(_ context.Context, from roster.Member, q request) (a answer, _ error) {
 	if len(q.Series.Path) > maxPathBytes || q.Level < 0 || q.Level >= maxLevels {
 		return a, object.Refuse(object.Malformed, "bad registration for a series")
 	}

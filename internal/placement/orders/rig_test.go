@@ -44,7 +44,7 @@ type town struct {
 // A box is a Ledger and a Host.
 type box struct {
 	*town
-	orders  *Orders
+	orders  *StandingOrders
 	net     *peertest.Box
 	watcher func(ledger.Change)
 

@@ -45,7 +45,7 @@ func (s *series) isGoing(now time.Duration) bool {
 }
 
 // seriesLocked finds a series, or begins one.
-func (o *Orders) seriesLocked(id object.Series) *series {
+func (o *StandingOrders) seriesLocked(id object.Series) *series {
 	s, ok := o.known.Get(id)
 	if ok {
 		return s
@@ -58,14 +58,14 @@ func (o *Orders) seriesLocked(id object.Series) *series {
 	return s
 }
 
-// isOrderable reports whether a version, or a draft, is one that orders carry. A release's files are not read until it is.
+// isOrderable reports whether a version, or a draft, is one that orders carry. An erasure's files are not read until it is.
 func isOrderable(rec *object.Record) bool {
 	return rec.Size > 0 && rec.Size <= MaxBytes && (!rec.Staged || rec.Upload.IsEncoded())
 }
 
-func (o *Orders) noteChange(c ledger.Change) {
+func (o *StandingOrders) noteChange(c ledger.Change) {
 	rec := &c.Record
-	if rec.Version == 0 || c.Released || !isOrderable(rec) {
+	if rec.Version == 0 || c.Erased || !isOrderable(rec) {
 		return
 	}
 	id := rec.Series()
@@ -99,7 +99,7 @@ func (s *series) add(rec *object.Record, now time.Duration) {
 }
 
 // Read counts a client's read of a version's start. Nil Orders count nothing.
-func (o *Orders) Read(rec *object.Record) {
+func (o *StandingOrders) Read(rec *object.Record) {
 	if o == nil {
 		return
 	}
@@ -129,7 +129,7 @@ func (o *Orders) Read(rec *object.Record) {
 
 // Covers reports whether a version goes where it is ordered, so that guessing would only waste bytes.
 // That is so where an order stood before it was published, and everywhere for the segments of a stream.
-func (o *Orders) Covers(rec *object.Record) bool {
+func (o *StandingOrders) Covers(rec *object.Record) bool {
 	if o == nil || !isOrderable(rec) {
 		return false
 	}

@@ -52,7 +52,7 @@ type Cache struct {
 
 // copyOf is what is held of one version.
 type copyOf struct {
-	pieces []heldPiece // in order. Most versions have one, for which a map would take ten times the room
+	pieces []cachedPiece // in order. Most versions have one, for which a map would take ten times the room
 	// hashesRoom is the budget that its ChunkHashes take, if they have a file of their own.
 	hashesRoom int32
 	// root is that of the record that it was last put for. It is zero if all of it was found on the disk, and so is verified when it is read.
@@ -62,7 +62,7 @@ type copyOf struct {
 	saving     *saving
 }
 
-type heldPiece struct {
+type cachedPiece struct {
 	index, room int32
 	held        object.ChunkSet
 	// files has, for each chunk, those that are in its file. It is empty until the file is about to be written.
@@ -74,7 +74,7 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 	if c == nil {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(c.pieces, index, func(p heldPiece, index int) int { return int(p.index) - index })
+	return slices.BinarySearchFunc(c.pieces, index, func(p cachedPiece, index int) int { return int(p.index) - index })
 }
 
 // Open finds the demand copies on a disk, and charges them to the budget. On a disk that fails, it finds none and keeps none.
@@ -207,12 +207,12 @@ func (c *Cache) NoteChunkHashes(rec object.Record, hashes object.ChunkHashes) {
 	c.memory.keep(chunkKey{rec.Version, hashesChunk}, remembered{chunk: buffer.Bytes{Data: hashes}, root: rec.Root})
 }
 
-func (c *Cache) pieceLocked(p object.Piece) heldPiece {
+func (c *Cache) pieceLocked(p object.Piece) cachedPiece {
 	held := c.versions[p.Version]
 	if at, ok := held.find(p.Index); ok {
 		return held.pieces[at]
 	}
-	return heldPiece{}
+	return cachedPiece{}
 }
 
 // Held is the chunks of a piece that are in a demand copy.
@@ -277,7 +277,7 @@ func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes obje
 }
 
 // noteLocked enters chunks in the index.
-func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (*copyOf, *heldPiece) {
+func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (*copyOf, *cachedPiece) {
 	held := c.versions[p.Version]
 	if held == nil {
 		held = new(copyOf)
@@ -285,7 +285,7 @@ func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (
 	}
 	at, ok := held.find(p.Index)
 	if !ok {
-		held.pieces = slices.Insert(held.pieces, at, heldPiece{index: int32(p.Index)})
+		held.pieces = slices.Insert(held.pieces, at, cachedPiece{index: int32(p.Index)})
 	}
 	piece := &held.pieces[at]
 	piece.held = piece.held | chunks

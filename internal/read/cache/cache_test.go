@@ -131,7 +131,7 @@ func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	}
 }
 
-// Every buffer here is released as soon as its owner may, and so is soon filled with another chunk.
+// Every buffer here is erased as soon as its owner may, and so is soon filled with another chunk.
 func TestAChunkStaysRightForItsReaderWhileItIsWrittenEvictedAndDropped(t *testing.T) {
 	c, _ := open(t, t.TempDir(), 1e8)
 	v := newVersion(1, 4*object.PieceBytes)

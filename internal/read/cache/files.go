@@ -155,7 +155,7 @@ func (c *Cache) assignLocked() (files []file) {
 	return files
 }
 
-func (p *heldPiece) file(chunks object.ChunkSet) {
+func (p *cachedPiece) file(chunks object.ChunkSet) {
 	for i := range p.files {
 		if chunks.Has(i) {
 			p.files[i] = chunks

@@ -50,7 +50,7 @@ type Config struct {
 	Kept      *keep.Shelf
 	IdleAfter time.Duration
 	// Orders, if set, are attached and run with the rest.
-	Orders *orders.Orders
+	Orders *orders.StandingOrders
 }
 
 // Delivery is one box's read path.
@@ -135,7 +135,7 @@ func (d *Delivery) priorityOf(rec object.Record, hasDeadline bool) machine.Prior
 	return machine.Deep
 }
 
-// PullToKeep is Pull for a keeper, and adds to KeptRemoteBytes.
+// PullToKeep is Pull for a trusted holder, and adds to KeptRemoteBytes.
 func (d *Delivery) PullToKeep(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
 	remoteBytes, err := d.Fetcher.Copy(ctx, rec, from, d.priorityOf(rec, hasDeadline), w)
 	d.KeptRemoteBytes.Add(uint64(remoteBytes))

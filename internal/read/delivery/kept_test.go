@@ -18,7 +18,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-const keeper = "d1"
+const trustedHolder = "d1"
 
 var floorHolders = []roster.Box{"a0", "a1", "b0"}
 
@@ -34,10 +34,10 @@ func (r *rig) shelfOf(m roster.Member, b *box, kept []byte) *keep.Shelf {
 	return keep.OpenShelf(storetest.Dir(r.t, b.dir), b.budget)
 }
 
-// withKeeper has a network whose holders say that they have everything, and send nothing, if they are mute.
-func withKeeper(size int, areMute bool) layout {
+// withTrustedHolder has a network whose holders say that they have everything, and send nothing, if they are mute.
+func withTrustedHolder(size int, areMute bool) layout {
 	l := line(4, 2)
-	l.keeper = keeper
+	l.trustedHolder = trustedHolder
 	l.kept = bytes.Repeat([]byte("kept."), size/5)
 	l.wrap = func(net peer.Network) peer.Network {
 		if areMute && net.Self().Site <= "b" {
@@ -63,9 +63,9 @@ func (h muteHolder) Handle(kind peer.Kind, honest peer.Handler) {
 }
 
 func TestNoReadGoesToAKeptCopyWhileTheFloorServes(t *testing.T) {
-	for _, at := range []roster.Box{keeper, "d0", "c0"} {
+	for _, at := range []roster.Box{trustedHolder, "d0", "c0"} {
 		t.Run(string(at), func(t *testing.T) {
-			l := withKeeper(300*kb, false)
+			l := withTrustedHolder(300*kb, false)
 			scenario(t, l, func(r *rig) {
 				rec := r.publishBytes("b/clip", l.kept, object.Encoded{}, floorHolders...)
 				o := r.get(at, rec.Name)
@@ -88,9 +88,9 @@ func TestAKeptCopyIsServedWhenTheFloorFails(t *testing.T) {
 	}
 	for name, fail := range failures {
 		for _, size := range []int{5 * kb, 6 * mb} {
-			for _, at := range []roster.Box{keeper, "d0", "c0"} {
+			for _, at := range []roster.Box{trustedHolder, "d0", "c0"} {
 				t.Run(fmt.Sprint(name, ", ", size, " bytes at ", at), func(t *testing.T) {
-					l := withKeeper(size, fail == nil)
+					l := withTrustedHolder(size, fail == nil)
 					scenario(t, l, func(r *rig) {
 						rec := r.publishBytes("b/clip", l.kept, object.Encoded{}, floorHolders...)
 						for _, box := range floorHolders {

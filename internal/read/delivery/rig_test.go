@@ -35,7 +35,7 @@ type rig struct {
 	boxes   map[roster.Box]*box
 
 	mu      sync.Mutex
-	records []object.Record // version 1 first; a released one is zero
+	records []object.Record // version 1 first; an erased one is zero
 	bodies  map[object.Version][]byte
 	changed chan struct{} // closed by the next publish
 	moves   []string
@@ -59,9 +59,9 @@ type layout struct {
 	liveness func(roster.Box) *liveness.Detector
 	// ledger, if set, stands between each box and the rig's ledger.
 	ledger func(roster.Box, delivery.Catalog) delivery.Catalog
-	// keeper, if set, is trusted, and has kept as its kept copy of the first version.
-	keeper roster.Box
-	kept   []byte
+	// trustedHolder, if set, is trusted, and has kept as its kept copy of the first version.
+	trustedHolder roster.Box
+	kept          []byte
 }
 
 func scenario(t *testing.T, l layout, play func(*rig)) {
@@ -79,7 +79,7 @@ func scenario(t *testing.T, l layout, play func(*rig)) {
 			for b := range l.boxes {
 				site := string(rune('a' + s))
 				name := roster.Box(site + strconv.Itoa(b))
-				nets = append(nets, r.world.Add(roster.Member{Box: name, Site: roster.Site(site), Trusted: name == l.keeper}))
+				nets = append(nets, r.world.Add(roster.Member{Box: name, Site: roster.Site(site), Trusted: name == l.trustedHolder}))
 			}
 		}
 		r.members = r.world.Roster()

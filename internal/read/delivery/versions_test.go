@@ -39,7 +39,7 @@ func TestACutOffSiteWithPartOfTheNewVersionServesTheOld(t *testing.T) {
 	})
 }
 
-func TestAReleasedVersionIsNotSteppedOverForAClientThatMayHaveSeenIt(t *testing.T) {
+func TestAErasedVersionIsNotSteppedOverForAClientThatMayHaveSeenIt(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		first := r.publish("b/menu", kb, "b0")
 		seen := r.publish("b/menu", kb, "a0")
@@ -52,7 +52,7 @@ func TestAReleasedVersionIsNotSteppedOverForAClientThatMayHaveSeenIt(t *testing.
 	})
 }
 
-func TestAnOldVersionIsServedInACutThoughTheNextWasReleased(t *testing.T) {
+func TestAnOldVersionIsServedInACutThoughTheNextWasErased(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		first := r.publish("b/menu", kb, "b0")
 		second := r.publish("b/menu", kb, "a0")

@@ -39,7 +39,7 @@ type Catalog interface {
 // A Locator knows where floor copies are, and has the last word on whether any copy is in reach.
 type Locator interface {
 	Holders(object.Record) []roster.Box
-	// Rescuer is the keeper that a search has lately turned to, because the floor failed.
+	// Rescuer is the trusted holder that a search has lately turned to, because the floor failed.
 	Rescuer(object.Record) (roster.Box, bool)
 	Find(context.Context, locate.Want) ([]roster.Box, error)
 }
@@ -82,7 +82,7 @@ type Config struct {
 	// Kept is nil on an ordinary box.
 	Kept *keep.Shelf
 	// Orders may be nil.
-	Orders *orders.Orders
+	Orders *orders.StandingOrders
 }
 
 // A Fetcher moves chunks for one box.
@@ -267,8 +267,8 @@ func (f *Fetcher) machineTime(t time.Time) time.Duration { return max(0, t.Sub(f
 
 // Sources has the site's floor holders first, then any Feeder, then its leads. A site with a floor copy needs neither.
 func (v view) Sources(rec object.Record, chunk int) []machine.Source {
-	if keeper, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
-		return v.describe(nil, []roster.Box{keeper}, machine.Holder)
+	if trustedHolder, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
+		return v.describe(nil, []roster.Box{trustedHolder}, machine.Holder)
 	}
 	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
 	sources = v.withFeeder(sources, &rec)

@@ -49,7 +49,7 @@ func (n *news) noteChange(c ledger.Change) {
 		}
 	}
 	name := c.Record.Name
-	if c.Released || c.Record.Staged {
+	if c.Erased || c.Record.Staged {
 		return
 	}
 	n.wakeLocked(name)

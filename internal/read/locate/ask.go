@@ -24,7 +24,7 @@ const (
 	// its questions, or it may be across a cut that loses only what this box sends.
 	activePeerFactor = 3
 	// lossAllowance is added for a box in another site that has yet to ignore a question. With the usual second it outlasts two lost
-	// packets of a dial, or three of a connection, or the replacing of a hidden box's homes. None of those is a cut.
+	// packets of a dial, or three of a connection, or the replacing of a hidden box's NAT relays. None of those is a cut.
 	lossAllowance = 1500 * time.Millisecond
 	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then is busy, and not out of reach.
 	longestQuestion = 3 * version.VisibleIn
@@ -144,7 +144,7 @@ func (l *Locator) benefitOfTheDoubt(box roster.Box, patience time.Duration) time
 		return 0
 	}
 	if member, _ := l.Catalog.Roster().Lookup(box); member.Hidden() {
-		return max(lossAllowance, patience) // its home is dialled first, through the same queue
+		return max(lossAllowance, patience) // its NAT relay is dialled first, through the same queue
 	}
 	return lossAllowance
 }

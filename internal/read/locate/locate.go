@@ -2,7 +2,7 @@
 //
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
-// If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy, and the keepers.
+// If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy, and the trusted holders.
 // Before it settles for an older version, it also asks a few sites nearby.
 package locate
 
@@ -56,7 +56,7 @@ type Config struct {
 	Catalog  Catalog
 	// Has reports whether this box has a chunk.
 	Has func(rec object.Record, chunk int) bool
-	// Kept, if set, has the keepers asked when all else fails. It reports whether this box has a kept copy.
+	// Kept, if set, has the trusted holders asked when all else fails. It reports whether this box has a kept copy.
 	Kept func(object.Record) bool
 	// Nearby lists other sites' demand copies of a chunk, as gossip has told of them.
 	Nearby func(rec object.Record, chunk int) []roster.Box
@@ -77,7 +77,7 @@ type Locator struct {
 	// vouched has when a floor holder last said that it had a version.
 	vouched *lru.Cache[object.Version, time.Time]
 	canvass allowance
-	// rescues has the keepers that were lately turned to.
+	// rescues has the trusted holders that were lately turned to.
 	rescues *lru.Cache[object.Version, rescue]
 }
 
@@ -181,7 +181,7 @@ type Want struct {
 	Also []roster.Box
 	// Late is set if those have just said so, to a read that has no time left to try any others first.
 	Late bool
-	// Failed are boxes that should have sent them, and did not. If there are any, a keeper's word goes before the floor's.
+	// Failed are boxes that should have sent them, and did not. If there are any, a trusted holder's word goes before the floor's.
 	Failed []roster.Box
 }
 
@@ -196,8 +196,8 @@ type Finding struct {
 	BusyIndex int
 	// MateBusy is whether a site-mate was too busy to say what it has.
 	MateBusy bool
-	// Released is the position of a box that says that an earlier one has been released, or zero.
-	Released object.Version
+	// Erased is the position of a box that says that an earlier one has been erased, or zero.
+	Erased object.Version
 	// Silent are the boxes that are out of reach.
 	Silent []roster.Box
 }
@@ -225,7 +225,7 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 	search := func() (any, error) {
 		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
-		s.askFloorThenKeepers()
+		s.askFloorThenTrustedHolders()
 		if scope != likely {
 			s.askRestOfSite()
 			s.askNeighbours()

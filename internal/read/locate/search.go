@@ -30,10 +30,10 @@ type search struct {
 	pending int // replies that are awaited, which those to a second chance are not
 	asked   map[boxAndWant]bool
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
-	silent   []roster.Box
-	putOff   []inquiry
-	mateBusy bool
-	keepers  keepersAsked
+	silent         []roster.Box
+	putOff         []inquiry
+	mateBusy       bool
+	trustedHolders trustedHoldersAsked
 }
 
 // An inquiry is a question, and the reply that it will fill in.
@@ -55,7 +55,7 @@ type evidence struct {
 	// holders are named by the ledger, or by a named holder. Only their being busy counts, since that holds
 	// back older versions, and any box can say so, or announce a copy.
 	holders, busy []roster.Box
-	released      object.Version
+	erased        object.Version
 }
 
 // A reply is how a question about some wants, by their indexes, ended.
@@ -65,8 +65,8 @@ type reply struct {
 	// hops is how many pointers led to the box.
 	hops int
 	// isSecondChance is set if the reply is not awaited, as when the box has already ignored a question that counts.
-	isSecondChance bool
-	isKeeper       bool
+	isSecondChance  bool
+	isTrustedHolder bool
 	// isLongShot is set if nothing says that the box has any of them. It is asked once, and its silence needs no proof.
 	isLongShot bool
 	answer
@@ -210,7 +210,7 @@ func (s *search) askThoseBack() {
 // wait takes replies until the best is found or all are in, or until the box has listened for limit, if that is not zero.
 func (s *search) wait(limit time.Duration) {
 	began := time.Now()
-	for s.pending > 0 && (!s.found(0) || s.awaitsKeepers()) {
+	for s.pending > 0 && (!s.found(0) || s.awaitsTrustedHolders()) {
 		var look <-chan time.Time
 		if limit > 0 {
 			left := limit - s.Liveness.Since(began)
@@ -227,7 +227,7 @@ func (s *search) wait(limit time.Duration) {
 				s.pending--
 			}
 			s.learn(r)
-			s.noteKeeper(r)
+			s.noteTrustedHolder(r)
 		case <-look:
 			s.askThoseBack()
 		case <-s.ctx.Done():
@@ -258,7 +258,7 @@ func (s *search) learn(r reply) {
 // note takes what a box has said of one want, and asks the boxes that it points to.
 func (s *search) note(want int, r reply, said holding) {
 	e := &s.gathered[want]
-	e.released = max(e.released, said.Released)
+	e.erased = max(e.erased, said.Erased)
 	has := new(big.Int).SetBytes(said.Chunks)
 	if s.wants[want].chunks().within(has) {
 		e.whole = append(e.whole, r.from.Box)
@@ -309,8 +309,8 @@ func (s *search) finding() Finding {
 			if len(f.Boxes) == 0 {
 				f.Boxes = s.unexpected(i)
 			}
-			if i == 0 && s.keepers.with != "" {
-				f.Boxes = []roster.Box{s.keepers.with}
+			if i == 0 && s.trustedHolders.with != "" {
+				f.Boxes = []roster.Box{s.trustedHolders.with}
 			}
 			break
 		}
@@ -319,7 +319,7 @@ func (s *search) finding() Finding {
 			f.Busy = true
 			f.BusyIndex = i
 		}
-		f.Released = max(f.Released, e.released)
+		f.Erased = max(f.Erased, e.erased)
 	}
 	return f
 }

@@ -59,14 +59,14 @@ type holding struct {
 	Chunks []byte `cbor:"1,keyasint,omitempty"`
 	// Instead are the boxes that it thinks have floor copies.
 	Instead []roster.Box `cbor:"3,keyasint,omitempty"`
-	// Released is the box's position, if by then the version had been released.
-	Released object.Version `cbor:"4,keyasint,omitempty"`
+	// Erased is the box's position, if by then the version had been erased.
+	Erased object.Version `cbor:"4,keyasint,omitempty"`
 	// Nearby are other sites' demand copies of what it lacks. Only a piece's lead hears of those, so its site-mates go by this.
 	Nearby []roster.Box `cbor:"5,keyasint,omitempty"`
 }
 
 func (h holding) empty() bool {
-	return len(h.Chunks) == 0 && len(h.Instead) == 0 && len(h.Nearby) == 0 && h.Released == 0
+	return len(h.Chunks) == 0 && len(h.Instead) == 0 && len(h.Nearby) == 0 && h.Erased == 0
 }
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
@@ -121,7 +121,7 @@ func (l *Locator) answer(ctx context.Context, q question) (answer, error) {
 		if rec, ok := l.Catalog.Lookup(run.Version); ok {
 			a.Of[i] = holding{Chunks: l.held(rec, run), Instead: l.Holders(rec), Nearby: l.nearby(rec, run)}
 		} else if run.Version <= position {
-			a.Of[i].Released = l.Catalog.Position()
+			a.Of[i].Erased = l.Catalog.Position()
 		}
 	}
 	return a, nil

@@ -67,13 +67,13 @@ func (p conditional) Delete(ctx context.Context, name object.Name, c object.Cond
 	return rec, err
 }
 
-// Release finds the answer to a query by its key and number, since no client can spell its name.
-func (p conditional) Release(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
+// Erase finds the answer to a query by its key and number, since no client can spell its name.
+func (p conditional) Erase(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
 	stored, known := p.origins.cfg.Ledger.Lookup(v)
 	if !known || stored.Name.WithoutQuery() != name {
-		return p.Publisher.Release(ctx, name, v)
+		return p.Publisher.Erase(ctx, name, v)
 	}
-	deletion, err := p.Publisher.Release(ctx, stored.Name, v)
+	deletion, err := p.Publisher.Erase(ctx, stored.Name, v)
 	deletion.Name = deletion.Name.WithoutQuery()
 	return deletion, err
 }

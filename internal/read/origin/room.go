@@ -50,7 +50,7 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	if size <= roomlessBytes {
 		return body, func() {}, nil
 	}
-	c := &claim{room: r, name: name, from: body, quotaBytes: quotaBytes}
+	c := &reservedBody{room: r, name: name, from: body, quotaBytes: quotaBytes}
 	c.held = c.sharesFor(size)
 	waiting, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
@@ -76,8 +76,8 @@ func measure(from *response) (io.Reader, int64, error) {
 	return io.MultiReader(bytes.NewReader(head), from), peekBytes, nil
 }
 
-// A claim is a body, and the room that it holds. It fails once it is longer than the room that it can get.
-type claim struct {
+// A reservedBody is a body, and the room that it holds. It fails once it is longer than the room that it can get.
+type reservedBody struct {
 	room
 	name       object.Name
 	from       io.Reader
@@ -89,11 +89,11 @@ type claim struct {
 	gone      bool
 }
 
-func (c *claim) sharesFor(size int64) int64 {
+func (c *reservedBody) sharesFor(size int64) int64 {
 	return int64(math.Ceil(roomShares * float64(size) / float64(c.quotaBytes)))
 }
 
-func (c *claim) Read(p []byte) (int, error) {
+func (c *reservedBody) Read(p []byte) (int, error) {
 	n, err := c.from.Read(p)
 	noRoom := c.grow(n)
 	if noRoom != nil {
@@ -103,7 +103,7 @@ func (c *claim) Read(p []byte) (int, error) {
 }
 
 // grow takes room for more bytes. It never waits: two answers that each held half would wait for each other, and all the rest for them.
-func (c *claim) grow(moreBytes int) error {
+func (c *reservedBody) grow(moreBytes int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readBytes += int64(moreBytes)
@@ -121,7 +121,7 @@ func (c *claim) grow(moreBytes int) error {
 	return nil
 }
 
-func (c *claim) leave() {
+func (c *reservedBody) leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.gone = true

@@ -72,16 +72,16 @@ func (c *withLoans) lent(v object.Version) (object.Record, bool) {
 	return object.Record{}, false
 }
 
-// followsRelease reports whether a lender has said that a version between a record and the name's newest, or just before the record, is released.
-func (c *withLoans) followsRelease(rec object.Record) bool {
-	return slices.ContainsFunc(c.loans, func(loan object.Loan) bool { return rec.Version <= loan.AfterRelease })
+// followsErasure reports whether a lender has said that a version between a record and the name's newest, or just before the record, is erased.
+func (c *withLoans) followsErasure(rec object.Record) bool {
+	return slices.ContainsFunc(c.loans, func(loan object.Loan) bool { return rec.Version <= loan.AfterErasure })
 }
 
 // before is the version to fall back on from a record. From a lent one that is the next that the box knows,
-// if the gap between them has no deletion or release, and the client can have seen nothing in it.
-// It is zero if a lender has said that the one before is released.
+// if the gap between them has no deletion or erasure, and the client can have seen nothing in it.
+// It is zero if a lender has said that the one before is erased.
 func (c *withLoans) before(q Query, rec object.Record) object.Version {
-	if c.followsRelease(rec) {
+	if c.followsErasure(rec) {
 		return 0
 	}
 	known, _ := c.Catalog.Newest(rec.Name)

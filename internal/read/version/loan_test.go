@@ -47,8 +47,8 @@ func TestABoxThatIsCutOffGoesByTheLoansThatItHasKept(t *testing.T) {
 		loan.Unbroken = unbroken
 		return []object.Loan{loan}
 	}
-	afterRelease := func(loan object.Loan) object.Loan {
-		loan.AfterRelease = loan.Newest.Version
+	afterErasure := func(loan object.Loan) object.Loan {
+		loan.AfterErasure = loan.Newest.Version
 		return loan
 	}
 	found := func(v object.Version) Evidence { return Evidence{Missed: 7, Misses: 1, Search: &Search{Found: v}} }
@@ -66,8 +66,8 @@ func TestABoxThatIsCutOffGoesByTheLoansThatItHasKept(t *testing.T) {
 		"falling back to its own":              {loans: []object.Loan{lent(7, 1)}, e: found(1), want: "serve 1 stale"},
 		"or to an earlier loan":                {loans: []object.Loan{lent(7, 5), lent(5, 1)}, e: found(5), want: "serve 5 stale"},
 		"but not across a deletion":            {loans: []object.Loan{lent(7, 5), deletion}, e: found(1), want: "not now"},
-		"nor to its own, once released":        {loans: []object.Loan{afterRelease(lent(7, 1))}, e: found(1), want: "not now"},
-		"nor past a loan that is":              {loans: []object.Loan{afterRelease(lent(7, 5)), lent(5, 1)}, e: found(1), want: "not now"},
+		"nor to its own, once erased":          {loans: []object.Loan{afterErasure(lent(7, 1))}, e: found(1), want: "not now"},
+		"nor past a loan that is":              {loans: []object.Loan{afterErasure(lent(7, 5)), lent(5, 1)}, e: found(1), want: "not now"},
 		"nor across what may be one":           {loans: []object.Loan{lent(7, 5)}, e: found(1), want: "not now"},
 		"unless the lender says it is not":     {loans: across(1), e: found(1), want: "serve 1 stale"},
 		"of all of the gap":                    {loans: across(3), e: found(1), want: "not now"},

@@ -152,8 +152,8 @@ type Search struct {
 	Found object.Version
 	// Busy is whether a box that may have a newer one was in reach, and too busy to say.
 	Busy bool
-	// Released is the position of a box that says that a newer one has been released, or zero.
-	Released object.Version
+	// Erased is the position of a box that says that a newer one has been erased, or zero.
+	Erased object.Version
 	// Took is how long the search took, and Ago is since it ended.
 	Took, Ago time.Duration
 }
@@ -329,7 +329,7 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	if e.Misses == 0 {
 		return Step{Action: Serve, Record: best}
 	}
-	// A name may be published faster than it can be sought, so a read keeps to the version that it missed, unless that is released.
+	// A name may be published faster than it can be sought, so a read keeps to the version that it missed, unless that is erased.
 	missed, kept := c.At(q.Name, e.Missed)
 	switch s := e.Search; {
 	case e.Misses >= maxMisses:
@@ -339,8 +339,8 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	case s == nil:
 		// The fetch is not evidence enough: the read may have joined one that gave up on the holders before a cut healed.
 		return Step{Action: Seek, Record: missed}
-	case e.releaseWait(c) > 0:
-		return Step{Action: Await, Position: s.Released, Within: e.releaseWait(c)}
+	case e.erasureWait(c) > 0:
+		return Step{Action: Await, Position: s.Erased, Within: e.erasureWait(c)}
 	case s.Busy && s.Found != missed.Version:
 		return notNow("the boxes that have it are too busy; try again")
 	case s.Found != 0:
@@ -349,8 +349,8 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 		}
 	}
 	if rec, ok := e.lastResort(q, c, missed); ok {
-		if wait := e.releaseWait(c); wait > 0 {
-			return Step{Action: Await, Position: e.Search.Released, Within: wait}
+		if wait := e.erasureWait(c); wait > 0 {
+			return Step{Action: Await, Position: e.Search.Erased, Within: wait}
 		}
 		return Step{Action: Serve, Record: rec, LastResort: true}
 	}
@@ -362,12 +362,12 @@ func inReach(q Query, c Catalog, e Evidence, best object.Record) Step {
 	return step
 }
 
-// releaseWait is how much longer a read waits for a release that its search was told of, so as not to serve the version before a released one.
+// erasureWait is how much longer a read waits for an erasure that its search was told of, so as not to serve the version before an erased one.
 // Any box can say so, so the word costs no more than this wait. A read whose time is up takes the search's time out of it, to end within VisibleIn.
-func (e Evidence) releaseWait(c Catalog) time.Duration {
+func (e Evidence) erasureWait(c Catalog) time.Duration {
 	s := e.Search
 	switch {
-	case s == nil || s.Released <= c.Position():
+	case s == nil || s.Erased <= c.Position():
 		return 0
 	case e.TimeLeft() == 0:
 		return catchUpWait - min(s.Took, lastChance) - s.Ago
@@ -408,7 +408,7 @@ func (e Evidence) mayFallBack(q Query, c Catalog, missed object.Record) bool {
 }
 
 // Candidates yields rec and then, newest first, the versions before it that the client may be given. It follows the
-// records' own links, which lead over a released version and never over a deletion.
+// records' own links, which lead over an erased version and never over a deletion.
 func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
 		rec := rec
@@ -424,7 +424,7 @@ func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
 	if lent, ok := c.(*withLoans); ok && rec.Version > lent.Catalog.Position() {
 		previous = lent.before(q, rec)
 		replacedAt = rec.Version
-	} else if ok && lent.followsRelease(rec) {
+	} else if ok && lent.followsErasure(rec) {
 		previous = 0
 	}
 	if q.Version != 0 || previous == 0 || previous < q.MinVersion || replacedAt <= q.MinPosition {

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A history is a catalogue of one name, with a letter for each version from 1: p is published, d deleted, r released,
+// A history is a catalogue of one name, with a letter for each version from 1: p is published, d deleted, r erased,
 // and g given up by a recovery. x is another name's entry.
 type history string
 
@@ -204,9 +204,9 @@ func TestScripts(t *testing.T) {
 		"a read does not chase a name that keeps changing": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {hears("ppp"), "seek 2"}, {finds(Search{Found: 1}), "serve 1 stale"}}},
 		"a release never brings back the version before": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
-			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3}), "await"}, {hears("prp"), "serve 3"}}},
+			{misses(2), "seek 2"}, {finds(Search{Found: 1, Erased: 3}), "await"}, {hears("prp"), "serve 3"}}},
 		"unless its news can't be had": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
-			{misses(2), "seek 2"}, {finds(Search{Found: 1, Released: 3, Ago: s}), "serve 1 stale"}}},
+			{misses(2), "seek 2"}, {finds(Search{Found: 1, Erased: 3, Ago: s}), "serve 1 stale"}}},
 		"what was found is not served across a new gap": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
 			{misses(3), "seek 3"}, {finds(Search{Found: 1}), "serve 1 stale"}, {hears("prp"), "not now"}}},
 		"copies that keep vanishing end a read": {read{
@@ -227,14 +227,14 @@ func TestScripts(t *testing.T) {
 			{after(9 * s), "serve 2"}, {stalls(2, s/2), "seek 2"}, {seeks, "not now"}, {finds(Search{Found: 2}), "not now"}}},
 		"a search that outlasts the read does not cost the version on this box": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {seeks, "seek 2"}, {has(1), "seek 2"}, {after(9 * s), "serve 1 stale"},
-			{finds(Search{Found: 2, Released: 3}), "await"}, {hears("prp"), "not now"}}},
-		"nor does a liar's word that the next was released": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
+			{finds(Search{Found: 2, Erased: 3}), "await"}, {hears("prp"), "not now"}}},
+		"nor does a liar's word that the next was erased": {read{Query: Query{}, Evidence: fresh, history: "ppp"}, []line{
 			{after(9 * s), "serve 3"}, {stalls(3, 9*s), "seek 3"}, {has(1), "seek 3"},
-			{finds(Search{Found: 1, Released: 99}), "await"}, {finds(Search{Found: 1, Released: 99, Ago: s}), "serve 1 stale"},
-			{finds(Search{Released: 99, Ago: s / 2}), "await"}, {finds(Search{Released: 99, Took: s / 2, Ago: s / 2}), "serve 1 stale"}}},
+			{finds(Search{Found: 1, Erased: 99}), "await"}, {finds(Search{Found: 1, Erased: 99, Ago: s}), "serve 1 stale"},
+			{finds(Search{Erased: 99, Ago: s / 2}), "await"}, {finds(Search{Erased: 99, Took: s / 2, Ago: s / 2}), "serve 1 stale"}}},
 		"a first fetch that uses all the time does not cost the older version": {read{Query: Query{}, Evidence: fresh, history: "pp"}, []line{
 			{after(12 * s), "serve 2"}, {misses(2), "seek 2"}, {seeks, "not now"},
-			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Released: 3}), "await"}, {finds(Search{Found: 1, Busy: true}), "not now"},
+			{finds(Search{Found: 2}), "not now"}, {finds(Search{Found: 1, Erased: 3}), "await"}, {finds(Search{Found: 1, Busy: true}), "not now"},
 			{finds(Search{Found: 1}), "serve 1 stale"}, {misses(1), "not now"}}},
 
 		"a name that was seen in a rival ledger is not denied": {read{Query: Query{MinVersion: 1, SawLost: true}, Evidence: Evidence{Fresh: true, Confirmed: true}, history: "xx"}, []line{

@@ -63,9 +63,9 @@ func ServeStandardStreams() error {
 
 // Serve carries out the orders on in, and reports on out, until in ends.
 func Serve(in io.Reader, out io.Writer) error {
-	w := &worker{orders: guest.NewReceiver(in, guest.MaxOrderBytes), reports: guest.Sender{To: out}}
+	w := &worker{orders: guest.NewReceiver(in, guest.MaxBoxMessageBytes), reports: guest.Sender{To: out}}
 	for {
-		var order guest.Order
+		var order guest.BoxMessage
 		err := w.orders.Receive(&order)
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -208,7 +208,7 @@ func (w *worker) mounts(run *guest.Run) (_ wazero.FSConfig, written *drafts) {
 }
 
 func (w *worker) ask(question guest.FileQuestion) guest.FileAnswer {
-	var order guest.Order
+	var order guest.BoxMessage
 	if w.reports.Send(guest.Report{Ask: &question}) != nil || w.orders.Receive(&order) != nil || order.File == nil {
 		return guest.FileAnswer{Failed: true}
 	}

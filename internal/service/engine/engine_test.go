@@ -24,7 +24,7 @@ func trapping(function string) []byte {
 }
 
 // lastDone has a worker carry out some orders, and gives the end of the last.
-func lastDone(t *testing.T, orders ...guest.Order) (done guest.Done) {
+func lastDone(t *testing.T, orders ...guest.BoxMessage) (done guest.Done) {
 	t.Helper()
 	var in, out bytes.Buffer
 	for _, order := range orders {
@@ -49,7 +49,7 @@ func lastDone(t *testing.T, orders ...guest.Order) (done guest.Done) {
 
 func TestAFailureIsToldBrieflyWhateverTheGuestsFunctionsAreCalled(t *testing.T) {
 	load := guest.Load{Module: trapping(strings.Repeat("f", 1<<20)), Dir: t.TempDir()}
-	done := lastDone(t, guest.Order{Load: &load}, guest.Order{Run: &guest.Run{}})
+	done := lastDone(t, guest.BoxMessage{Load: &load}, guest.BoxMessage{Run: &guest.Run{}})
 	if !strings.Contains(done.Failure, "unreachable") || len(done.Failure) > guest.MaxFailureBytes {
 		t.Errorf("the failure has %d bytes: %.100q", len(done.Failure), done.Failure)
 	}
@@ -57,7 +57,7 @@ func TestAFailureIsToldBrieflyWhateverTheGuestsFunctionsAreCalled(t *testing.T) 
 
 func TestAModuleLoadsThoughItsMachineCodeCannotBeKept(t *testing.T) {
 	load := guest.Load{Module: trapping("f"), Dir: t.TempDir()}
-	lastDone(t, guest.Order{Load: &load})
+	lastDone(t, guest.BoxMessage{Load: &load})
 	kept, _ := filepath.Glob(filepath.Join(load.Dir, "*", "*"))
 	if len(kept) != 1 {
 		t.Fatalf("the machine code is in %v", kept)
@@ -69,10 +69,10 @@ func TestAModuleLoadsThoughItsMachineCodeCannotBeKept(t *testing.T) {
 	if err := os.Mkdir(kept[0], 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if done := lastDone(t, guest.Order{Load: &load}); done.Failure != "" {
+	if done := lastDone(t, guest.BoxMessage{Load: &load}); done.Failure != "" {
 		t.Errorf("the disk's trouble gave %+v", done)
 	}
-	if done := lastDone(t, guest.Order{Load: &guest.Load{Dir: load.Dir}}); done.Failure == "" || done.NotCommand {
+	if done := lastDone(t, guest.BoxMessage{Load: &guest.Load{Dir: load.Dir}}); done.Failure == "" || done.NotCommand {
 		t.Errorf("a later worker, which may not compile, gave %+v", done)
 	}
 }

@@ -50,9 +50,9 @@ func ProvisionalInode() uint64 {
 	return least + rand.Uint64N(least)
 }
 
-// An Order goes from the box to a worker. Exactly one field is set.
+// A BoxMessage goes from the box to a worker. Exactly one field is set.
 // The first is a Load; then each Run is followed by the answers to its questions.
-type Order struct {
+type BoxMessage struct {
 	_    struct{} `cbor:",toarray"`
 	Load *Load
 	Run  *Run

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxOrderBytes is more than a module, or the longest listing.
-	MaxOrderBytes = 4 * MaxModuleBytes
+	// MaxBoxMessageBytes is more than a module, or the longest listing.
+	MaxBoxMessageBytes = 4 * MaxModuleBytes
 	// MaxReportBytes is the longest answer, the most writes, and room for the other fields. The box takes no more, whatever a guest has made its worker say.
 	MaxReportBytes = MaxOutputBytes + MaxWrittenBytes + (MaxWrittenFiles+1)*MaxPathBytes
 )

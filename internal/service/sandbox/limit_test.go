@@ -22,7 +22,7 @@ func TestAModuleThatGrowsItsTablesIsStoppedForItsMemoryEveryTime(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, _, err = w.exchange(t.Context(), guest.Order{Run: new(guest.Run)}, maxRunResidentBytes, nil)
+		_, _, err = w.exchange(t.Context(), guest.BoxMessage{Run: new(guest.Run)}, maxRunResidentBytes, nil)
 		p.discard(w)
 		if err == nil || !strings.Contains(err.Error(), "memory limit") {
 			t.Errorf("it ended with %v", err)

@@ -30,7 +30,7 @@ func TestAWorkerThatSpinsIsLoweredInTheMiddleOfItsOrder(t *testing.T) {
 	defer w.stop()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	go w.exchange(ctx, guest.Order{}, maxRunResidentBytes, nil)
+	go w.exchange(ctx, guest.BoxMessage{}, maxRunResidentBytes, nil)
 	for ; ctx.Err() == nil; time.Sleep(watchEvery) {
 		priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, w.process.Process.Pid)
 		if err == nil && 20-priority >= niceness {

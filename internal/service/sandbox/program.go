@@ -63,7 +63,7 @@ func (s *Sandbox) Compile(ctx context.Context, owner string, module func(context
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
-	if err := s.home.Check(); err != nil {
+	if err := s.anchor.Check(); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
@@ -155,7 +155,7 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 	}
 	limited, cancel := context.WithDeadlineCause(context.WithoutCancel(ctx), end, cause)
 	defer cancel()
-	done, stderr, err := w.exchange(limited, guest.Order{Run: &run}, maxRunResidentBytes, files)
+	done, stderr, err := w.exchange(limited, guest.BoxMessage{Run: &run}, maxRunResidentBytes, files)
 	outcome.Stdout = done.Stdout
 	outcome.Stderr = stderr
 	outcome.Files = done.Files
@@ -241,7 +241,7 @@ func (p *Program) startLocked() {
 		defer cancel()
 		w, _, err := p.sandbox.load(ctx, guest.Load{Dir: p.dir, Checksum: p.checksum})
 		// What is on disk may have rotted: the module and the machine code both have checksums. Or it is only out of sight.
-		if err != nil && p.sandbox.home.Check() == nil {
+		if err != nil && p.sandbox.anchor.Check() == nil {
 			_ = os.RemoveAll(p.dir)
 			_ = os.MkdirAll(p.dir, 0o700)
 			w, _, _, err = p.compile(ctx)

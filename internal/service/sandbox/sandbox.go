@@ -38,7 +38,7 @@ type Files func(context.Context, guest.FileQuestion) guest.FileAnswer
 type Sandbox struct {
 	command    []string
 	dir        string
-	home       durable.Home // of dir
+	anchor     durable.Anchor // of dir
 	maxWorkers int
 	compiles   chan struct{}
 	allowance  allowance
@@ -63,7 +63,7 @@ func New(command []string, dir string) *Sandbox {
 		end:        end,
 		command:    command,
 		dir:        dir,
-		home:       durable.HomeOf(dir),
+		anchor:     durable.AnchorOf(dir),
 		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
 		allowance:  allowance{cores: runtime.NumCPU()},
@@ -110,7 +110,7 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 	if load.Module != nil {
 		w.lower()
 	}
-	done, _, err := w.exchange(ctx, guest.Order{Load: &load}, maxLoadResidentBytes, nil)
+	done, _, err := w.exchange(ctx, guest.BoxMessage{Load: &load}, maxLoadResidentBytes, nil)
 	switch {
 	case errors.Is(err, errTooBig):
 		err = UnfitError{object.Refuse(object.ServiceFailed, "the service can't be compiled: loading it takes too much memory")}

@@ -76,7 +76,7 @@ func (w *worker) stop() {
 
 // exchange sends an order and serves the worker until it is done. If ctx ends or the worker
 // grows too large first, it is killed. After any error the worker must be stopped.
-func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentBytes int64, files Files) (done guest.Done, stderr []byte, err error) {
+func (w *worker) exchange(ctx context.Context, order guest.BoxMessage, maxResidentBytes int64, files Files) (done guest.Done, stderr []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	cancelKill := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
@@ -104,7 +104,7 @@ func (w *worker) exchange(ctx context.Context, order guest.Order, maxResidentByt
 			if files != nil {
 				answer = files(ctx, *report.Ask)
 			}
-			err = w.orders.Send(guest.Order{File: &answer})
+			err = w.orders.Send(guest.BoxMessage{File: &answer})
 		}
 	}
 	if !cancelKill() {

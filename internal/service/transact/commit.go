@@ -20,7 +20,7 @@ import (
 const (
 	// commitTime is as long as any of a group's calls can wait.
 	commitTime = 9 * time.Second
-	// A group that is refused waits releaseWait for its files to be released, so that the next has their room.
+	// A group that is refused waits erasureWait for its files to be erased, so that the next has their room.
 	// That is tried releaseTries times in all, with as long between them.
 	releaseWait  = time.Second
 	releaseTries = 60

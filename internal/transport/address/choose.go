@@ -12,14 +12,14 @@ const (
 	// candidatesPerSite and maxCandidates bound the boxes that are asked in one review.
 	candidatesPerSite = 2
 	maxCandidates     = 12
-	// A present home counts as a third nearer than it is, and leastGain more, so that it is given up only for a clear gain.
+	// A present NAT relay counts as a third nearer than it is, and leastGain more, so that it is given up only for a clear gain.
 	leastGain = 2 * time.Millisecond
 )
 
-// candidates lists the boxes that self would have as homes, best first. Those behind thin or metered uplinks come last.
+// candidates lists the boxes that self would have as NAT relays, best first. Those behind thin or metered uplinks come last.
 //
-// What is spliced to a box goes by way of its home, so the nearest make the shortest detours. Each hidden box ranks a site's
-// boxes differently, which spreads them. The present homes are always among the candidates.
+// What is spliced to a box goes by way of its NAT relay, so the nearest make the shortest detours. Each hidden box ranks a site's
+// boxes differently, which spreads them. The present NAT relays are always among the candidates.
 func candidates(self roster.Box, members *roster.Roster, present []roster.Box, rtt func(roster.Site) (time.Duration, bool), fit func(roster.Box) bool) []roster.Member {
 	key := roster.Score(self, 0)
 	isPresent := func(m roster.Member) bool { return slices.Contains(present, m.Box) }
@@ -30,7 +30,7 @@ func candidates(self roster.Box, members *roster.Roster, present []roster.Box, r
 		var others []roster.Member
 		for _, m := range members.In(site) {
 			switch {
-			case m.Box == self || !m.CanBeHome() || m.Draining:
+			case m.Box == self || !m.CanBeNATRelay() || m.Draining:
 			case isPresent(m):
 				distances[m.Box] = distance*2/3 - leastGain
 				all = append(all, m)
@@ -43,7 +43,9 @@ func candidates(self roster.Box, members *roster.Roster, present []roster.Box, r
 			all = append(all, m)
 		}
 	}
-	byCost := func(a, b roster.Member) int { return cmp.Compare(members.HomeCost(a, self), members.HomeCost(b, self)) }
+	byCost := func(a, b roster.Member) int {
+		return cmp.Compare(members.NATRelayCost(a, self), members.NATRelayCost(b, self))
+	}
 	slices.SortFunc(all, func(a, b roster.Member) int {
 		return cmp.Or(byCost(a, b), cmp.Compare(distances[a.Box], distances[b.Box]), cmp.Compare(roster.Score(b.Box, key), roster.Score(a.Box, key)))
 	})

@@ -16,7 +16,7 @@ func chooseAmong(self roster.Box, members []roster.Member, ms map[roster.Site]fl
 	return choose(candidates(self, listed, present, rtt, func(roster.Box) bool { return true }), func(box roster.Box) bool { return box != declines })
 }
 
-func TestHomesAreNearWillingAndApartAndAreKeptUnlessAnotherIsClearlyNearer(t *testing.T) {
+func TestNATRelaysAreNearWillingAndApartAndAreKeptUnlessAnotherIsClearlyNearer(t *testing.T) {
 	members := []roster.Member{
 		{Box: "hidden", Site: "hidden", Reach: roster.Reach{Hidden: true}.Pack()},
 		{Box: "metered", Site: "metered"},
@@ -49,8 +49,8 @@ func TestHiddenBoxesSpreadOverTheBoxesOfTheirNearestSite(t *testing.T) {
 	}
 	wards := map[roster.Box]int{}
 	for i := range 400 {
-		for _, home := range chooseAmong(roster.Box(fmt.Sprint("venue-", i)), members, map[roster.Site]float64{"hub": 5}, "") {
-			wards[home]++
+		for _, natRelay := range chooseAmong(roster.Box(fmt.Sprint("venue-", i)), members, map[roster.Site]float64{"hub": 5}, "") {
+			wards[natRelay]++
 		}
 	}
 	for _, m := range members {
@@ -60,7 +60,7 @@ func TestHiddenBoxesSpreadOverTheBoxesOfTheirNearestSite(t *testing.T) {
 	}
 }
 
-func TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfHome(t *testing.T) {
+func TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfNATRelay(t *testing.T) {
 	members := roster.New([]roster.Member{
 		{Box: "metered", Site: "metered", Trusted: true}, {Box: "thin", Site: "thin"}, {Box: "a", Site: "a"}, {Box: "b", Site: "b"},
 	}).WithVenues(map[roster.Site]roster.Venue{"metered": {Metered: true}, "thin": {UplinkMbit: 1}, "b": {UplinkMbit: 100}})
@@ -70,9 +70,9 @@ func TestABoxBehindAThinOrMeteredUplinkIsTheLastChoiceOfHome(t *testing.T) {
 	for i := range 20 {
 		ward := roster.Box(fmt.Sprint("venue-", i))
 		chosen := candidates(ward, members, []roster.Box{"metered", "a"}, rtt, func(roster.Box) bool { return true })
-		for _, homes := range [][]roster.Member{chosen, members.Homes(ward, [2]roster.Box{})} {
-			if len(homes) != 4 || homes[2].Box != "thin" || homes[3].Box != "metered" {
-				t.Fatalf("%s would try %v", ward, homes)
+		for _, natRelays := range [][]roster.Member{chosen, members.NATRelays(ward, [2]roster.Box{})} {
+			if len(natRelays) != 4 || natRelays[2].Box != "thin" || natRelays[3].Box != "metered" {
+				t.Fatalf("%s would try %v", ward, natRelays)
 			}
 		}
 	}

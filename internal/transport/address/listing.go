@@ -8,7 +8,7 @@ import (
 )
 
 // Every box stores every entry. A new way to reach this box is listed at once, and so is a public address that the leader sees too. Anything
-// less is paid for from a budget, since others can bring it about: a home that lies about the address it sees, or a second copy of this box.
+// less is paid for from a budget, since others can bring it about: a NAT relay that lies about the address it sees, or a second copy of this box.
 const (
 	minorEntryEvery = 10 * time.Minute
 	minorEntryBurst = 8 * minorEntryEvery
@@ -47,7 +47,7 @@ func (t *Tracker) keepListed(ctx context.Context) {
 		if !takesReach {
 			want.reach = roster.Reach{}
 		}
-		// The leader lists the address that it sees itself, which need not be the one that the homes do.
+		// The leader lists the address that it sees itself, which need not be the one that the NAT relays do.
 		if !isMember || !current || want == listed || want == told && want.leadsTo(listed) {
 			continue
 		}

@@ -1,5 +1,5 @@
 // Package address keeps the roster right about where a box is. It finds the box's own address (finder.go), learns whether other
-// sites can dial that (verdict.go), keeps two homes if they can't (homes.go), and tells the ledger what has changed (listing.go).
+// sites can dial that (verdict.go), keeps two NAT relays if they can't (homes.go), and tells the ledger what has changed (listing.go).
 //
 // On a routed network it sends nothing: the boxes that dial this one anyway are all the proof that it needs.
 package address
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// roundTime is how often the host's address is read, and a hidden box's homes are looked to.
+	// roundTime is how often the host's address is read, and a hidden box's NAT relays are looked to.
 	roundTime = 2 * time.Second
 	// settleTime bounds Settle, which a box that can't reach the ledger must get through too.
 	settleTime = 10 * time.Second
@@ -30,8 +30,8 @@ type Network interface {
 	peer.Network
 	// DialledFrom counts the other sites, up to two, whose boxes have dialled this one since a time.
 	DialledFrom(since time.Time) int
-	// Hide says whether this box is hidden, and which homes to stay connected to.
-	Hide(hidden bool, homes []roster.Box)
+	// Hide says whether this box is hidden, and which NAT relays to stay connected to.
+	Hide(hidden bool, natRelays []roster.Box)
 	// Moved says that this box's address has changed.
 	Moved()
 }
@@ -60,9 +60,9 @@ type Config struct {
 // A Status is what a box knows of how it is reached.
 type Status struct {
 	Place
-	// Undialable is whether other sites can't dial Addr. An ordinary box is then hidden, and Homes are those that it is connected to.
+	// Undialable is whether other sites can't dial Addr. An ordinary box is then hidden, and NAT relays are those that it is connected to.
 	Undialable bool
-	Homes      []roster.Box
+	NATRelays  []roster.Box
 
 	reach roster.Reach // as the roster should have it
 	// judged is whether there has been an attempt at a verdict on this Place.
@@ -83,10 +83,10 @@ type Tracker struct {
 	awaited atomic.Bool
 
 	// Only Run's goroutine uses the rest.
-	verdict verdict
-	homes   homes
-	peers   []string
-	peersOf *roster.Roster
+	verdict   verdict
+	natRelays natRelays
+	peers     []string
+	peersOf   *roster.Roster
 }
 
 // NewTracker makes a Tracker. Run it.
@@ -94,7 +94,7 @@ func NewTracker(cfg Config) *Tracker {
 	t := &Tracker{Config: cfg, self: cfg.Net.Self(), wake: make(chan struct{}, 1), relist: make(chan struct{}, 1)}
 	t.status.Store(&Status{Place: cfg.Place})
 	t.verdict.doubt(time.Now(), unpromptedProofTime)
-	t.homes.visits = map[roster.Box]visit{}
+	t.natRelays.visits = map[roster.Box]visit{}
 	return t
 }
 
@@ -128,15 +128,15 @@ func (t *Tracker) round(ctx context.Context) {
 	if !t.verdict.reached { // what the last run found still stands
 		was := listed.Reach.Unpack()
 		t.verdict.undialable = was.Hidden
-		t.homes.chosen = was.Homes
-		t.homes.chosenMs = was.HomeMs
-		t.homes.seenAt = cmp.Or(t.homes.seenAt, was.Observed)
+		t.natRelays.chosen = was.NATRelays
+		t.natRelays.chosenMs = was.NATRelayMs
+		t.natRelays.seenAt = cmp.Or(t.natRelays.seenAt, was.Observed)
 	}
 	t.publish()
 	if listed.Addr == t.Place.Addr {
 		t.judge(ctx, members)
 	}
-	t.tendHomes(ctx)
+	t.tendNATRelays(ctx)
 	t.verdict.tried = t.verdict.tried || t.verdict.asked || t.isHidden() // to be hidden works, even if it is needless
 	t.publish()
 }
@@ -152,11 +152,11 @@ func (t *Tracker) isHidden() bool { return t.verdict.undialable && !t.self.Trust
 func (t *Tracker) publish() {
 	s := Status{Place: t.Place, Undialable: t.verdict.undialable, judged: t.verdict.tried, reach: roster.Reach{Local: t.Place.Local}}
 	if t.isHidden() {
-		s.Homes = t.homes.connected
+		s.NATRelays = t.natRelays.connected
 		s.reach.Hidden = true
-		s.reach.Homes = t.homes.chosen
-		s.reach.HomeMs = t.homes.chosenMs
-		s.reach.Observed = t.homes.seenAt
+		s.reach.NATRelays = t.natRelays.chosen
+		s.reach.NATRelayMs = t.natRelays.chosenMs
+		s.reach.Observed = t.natRelays.seenAt
 	}
 	t.status.Store(&s)
 	signal(t.relist)

@@ -81,7 +81,7 @@ func (t *Tracker) logVerdict(undialable bool) {
 	case t.self.Trusted:
 		t.Log.Warn("other sites can't dial this box, and a trusted one must take inbound connections: open or forward its port, and give --advertise", "at", t.Place.Addr)
 	default:
-		t.Log.Info("other sites can't dial this box, as behind NAT, so they will reach it through its homes", "at", t.Place.Addr)
+		t.Log.Info("other sites can't dial this box, as behind NAT, so they will reach it through its NAT relays", "at", t.Place.Addr)
 	}
 }
 

@@ -21,21 +21,21 @@ const (
 	handshakeGrace = time.Second
 	// maxHandshakeBytes is several times what a box sends. TLS would take a certificate of 256 KB, and make 13 MB of it.
 	maxHandshakeBytes = 8 << 10
-	// maxGuests bounds the boxes that are joining. They are counted apart because they wait on the ledger,
+	// maxUnenrolled bounds the boxes that are joining. They are counted apart because they wait on the ledger,
 	// and the ledger may be waiting on a connection between voters.
-	maxGuests = 256
+	maxUnenrolled = 256
 	// acceptPause keeps a box that is out of file descriptors from spinning.
 	acceptPause = 100 * time.Millisecond
 )
 
 // pendingConns holds the connections that are not yet known to be members'.
 type pendingConns struct {
-	handshaking, guests chan struct{} // one element for each
-	giveWay             chan struct{}
+	handshaking, unenrolled chan struct{} // one element for each
+	giveWay                 chan struct{}
 }
 
 func newPendingConns() pendingConns {
-	return pendingConns{handshaking: make(chan struct{}, maxHandshakes), guests: make(chan struct{}, maxGuests), giveWay: make(chan struct{})}
+	return pendingConns{handshaking: make(chan struct{}, maxHandshakes), unenrolled: make(chan struct{}, maxUnenrolled), giveWay: make(chan struct{})}
 }
 
 func (m *Mesh) accept() {
@@ -150,7 +150,7 @@ func (m *Mesh) greet(socket net.Conn, summonedTo roster.Box) error {
 	stranger.lifted = true
 	state := conn.ConnectionState()
 	if state.NegotiatedProtocol == JoinProtocol {
-		return m.receiveGuest(socket, conn)
+		return m.receiveUnenrolled(socket, conn)
 	}
 	member, err := identity.Describe(state.PeerCertificates[0]) // VerifyConnection has checked it
 	if err != nil {
@@ -160,7 +160,7 @@ func (m *Mesh) greet(socket net.Conn, summonedTo roster.Box) error {
 	if summonedTo == "" {
 		m.noteArrival(member.Site)
 	} else if summonedTo != member.Box {
-		stream.passage = passage{home: summonedTo, spliced: true}
+		stream.passage = passage{natRelay: summonedTo, spliced: true}
 	}
 	switch state.NegotiatedProtocol {
 	case laneProtocol:
@@ -172,16 +172,16 @@ func (m *Mesh) greet(socket net.Conn, summonedTo roster.Box) error {
 	return nil
 }
 
-func (m *Mesh) receiveGuest(socket net.Conn, conn *tls.Conn) error {
+func (m *Mesh) receiveUnenrolled(socket net.Conn, conn *tls.Conn) error {
 	in := m.pending
 	select {
-	case in.guests <- struct{}{}:
-		defer func() { <-in.guests }()
+	case in.unenrolled <- struct{}{}:
+		defer func() { <-in.unenrolled }()
 	default:
 		return errors.New("too many boxes are joining at once")
 	}
 	defer socket.Close()
 	defer context.AfterFunc(m.life, func() { socket.Close() })()
-	m.cfg.Guest(m.life, conn)
+	m.cfg.Unenrolled(m.life, conn)
 	return nil
 }

@@ -92,7 +92,7 @@ func (m *Mesh) attemptLocked(l *link, d *dial) {
 // endDialLocked wakes whoever waits on the link's dial, and abandons it if it has not yet connected.
 func (m *Mesh) endDialLocked(l *link) {
 	m.heldBytes -= l.held.bytes
-	l.held = held{}
+	l.held = pendingNotices{}
 	if d := l.dialing; d != nil {
 		l.dialing = nil
 		d.cancel()
@@ -156,7 +156,7 @@ func (m *Mesh) handshake(ctx context.Context, box roster.Box, r route, protocols
 	stream, err := m.secureOutbound(m.life, wire, box, protocols...)
 	if err != nil {
 		socket.Close()
-		return nil, nil, fmt.Errorf("at %s: %w", cmp.Or(r.addr, string(r.home)), explain(err))
+		return nil, nil, fmt.Errorf("at %s: %w", cmp.Or(r.addr, string(r.natRelay)), explain(err))
 	}
 	m.pace.noteHandshake(time.Since(began))
 	stream.passage = how

@@ -57,7 +57,7 @@ func (m *Mesh) answerDialMe(ctx context.Context, from roster.Member, addr string
 	return true, nil
 }
 
-// SeenAt is the IP address from which a box in another site connects to this one. It is empty if there is no connection, or a home carries it.
+// SeenAt is the IP address from which a box in another site connects to this one. It is empty if there is no connection, or a NAT relay carries it.
 // It may take two round trips.
 func (m *Mesh) SeenAt(box roster.Box) string {
 	c := m.current(box)
@@ -71,10 +71,10 @@ func (m *Mesh) SeenAt(box roster.Box) string {
 	return tcp.IP.String()
 }
 
-// remoteOf is the peer's own address, or nil. The home that arranged a dial back knew its ticket, and may have
-// presented that itself. So the peer is then given one that no home sees.
+// remoteOf is the peer's own address, or nil. The NAT relay that arranged a dial back knew its ticket, and may have
+// presented that itself. So the peer is then given one that no NAT relay sees.
 func (m *Mesh) remoteOf(c *connection) net.Addr {
-	if c.home == "" || c.home == m.cfg.Self.Box {
+	if c.natRelay == "" || c.natRelay == m.cfg.Self.Box {
 		return c.remote
 	}
 	if c.provenRemote.Load() == nil {
@@ -88,18 +88,18 @@ func (m *Mesh) remoteOf(c *connection) net.Addr {
 	return *c.provenRemote.Load()
 }
 
-// Hide says whether this box is hidden, and which homes to stay connected to.
-func (m *Mesh) Hide(hidden bool, homes []roster.Box) {
+// Hide says whether this box is hidden, and which NAT relays to stay connected to.
+func (m *Mesh) Hide(hidden bool, natRelays []roster.Box) {
 	if wasHidden := m.hidden.Swap(hidden); !wasHidden && !hidden {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, home := range homes {
-		m.linkLocked(home)
+	for _, natRelay := range natRelays {
+		m.linkLocked(natRelay)
 	}
 	for box, l := range m.links {
-		l.isHome = slices.Contains(homes, box)
+		l.isNATRelay = slices.Contains(natRelays, box)
 	}
 }
 

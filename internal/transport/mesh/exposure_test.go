@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// standBetween has a home answer each introduction by dialling the asker itself, and passing the bytes on.
+// standBetween has a NAT relay answer each introduction by dialling the asker itself, and passing the bytes on.
 func (h *host) standBetween() {
 	synctest.Wait()
 	h.handlers[peer.KindIntroduce] = nil
@@ -34,13 +34,13 @@ func (h *host) standBetween() {
 	})
 }
 
-func TestAHomeThatPresentsATicketItselfIsNotTakenForTheHiddenBoxsAddress(t *testing.T) {
+func TestANATRelayThatPresentsATicketItselfIsNotTakenForTheHiddenBoxsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 6, 1, DefaultWarmBoxes, everySecond)
 		time.Sleep(time.Minute)
 		v.box("s2-0").standBetween()
 		leader := v.box("s0-0")
-		if err := leader.connectBy(t.Context(), "s3-0", route{home: "s2-0"}); err != nil {
+		if err := leader.connectBy(t.Context(), "s3-0", route{natRelay: "s2-0"}); err != nil {
 			t.Fatal(err)
 		}
 		if seen := leader.SeenAt("s3-0"); seen != "203.0.113.3" {

@@ -9,15 +9,15 @@ import (
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-// Silence on a spliced connection may be the other box's, or only its home's. A caller can't tell which, and soon takes the box for
-// out of reach. So the mesh finds out first: it probes the home, and if that is silent too, it dials the box through another.
+// Silence on a spliced connection may be the other box's, or only its NAT relay's. A caller can't tell which, and soon takes the box for
+// out of reach. So the mesh finds out first: it probes the NAT relay, and if that is silent too, it dials the box through another.
 
 // suspicionPoll is how often a wait for a silent box looks at whether that has become a suspect.
 const suspicionPoll = liveness.Turn / 4
 
-var errHomeSilent = errors.New("the home that carried the connection has stopped answering")
+var errNATRelaySilent = errors.New("the NAT relay that carried the connection has stopped answering")
 
-// doubtIfSilent has a spliced connection's home probed, unless the connection is heard as soon as an answer is due, or stop is called.
+// doubtIfSilent has a spliced connection's NAT relay probed, unless the connection is heard as soon as an answer is due, or stop is called.
 func (c *connection) doubtIfSilent() (stop func() bool) {
 	m := c.mesh
 	began := time.Now()
@@ -27,31 +27,31 @@ func (c *connection) doubtIfSilent() (stop func() bool) {
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.doubtHomeLocked(c)
+		m.doubtNATRelayLocked(c)
 	}).Stop
 }
 
-// doubtHomeLocked watches a silent spliced connection until it or its home is heard, or it has been closed.
-func (m *Mesh) doubtHomeLocked(c *connection) {
-	if c.homeInDoubt || m.life.Err() != nil {
+// doubtNATRelayLocked watches a silent spliced connection until it or its NAT relay is heard, or it has been closed.
+func (m *Mesh) doubtNATRelayLocked(c *connection) {
+	if c.natRelayInDoubt || m.life.Err() != nil {
 		return
 	}
-	c.homeInDoubt = true
+	c.natRelayInDoubt = true
 	since := time.Now()
 	c.Ping()
-	m.probeLocked(m.linkLocked(c.home))
+	m.probeLocked(m.linkLocked(c.natRelay))
 	m.workers.Go(func() {
 		for inDoubt := true; inDoubt && sleep.For(m.life, suspicionPoll); {
 			m.mu.Lock()
 			inDoubt = !m.failOverLocked(c, since)
-			c.homeInDoubt = inDoubt
+			c.natRelayInDoubt = inDoubt
 			m.mu.Unlock()
 		}
 	})
 }
 
-// failOverLocked takes the next step for a connection whose home was probed at since, and reports whether that was the last.
-// The connection stays open while another is sought, so a home that is only late costs no call.
+// failOverLocked takes the next step for a connection whose NAT relay was probed at since, and reports whether that was the last.
+// The connection stays open while another is sought, so a NAT relay that is only late costs no call.
 func (m *Mesh) failOverLocked(c *connection, since time.Time) (done bool) {
 	l := c.link
 	switch {
@@ -62,10 +62,10 @@ func (m *Mesh) failOverLocked(c *connection, since time.Time) (done bool) {
 		return true
 	case !slices.Contains(l.connections, c):
 		return true
-	case !m.suspectLocked(c.home):
-		return m.linkLocked(c.home).alive.SilentSince().IsZero()
+	case !m.suspectLocked(c.natRelay):
+		return m.linkLocked(c.natRelay).alive.SilentSince().IsZero()
 	case l.current != c || c.watch.unanswered >= replaceTicks-1: // a tick later the other box's site would be blamed
-		c.Close(errHomeSilent)
+		c.Close(errNATRelaySilent)
 		return true
 	case time.Since(l.dialledAt) >= tick:
 		m.dialLocked(l)

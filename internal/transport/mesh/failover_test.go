@@ -27,25 +27,25 @@ func (h *host) answersAQuestion(to roster.Box, limit time.Duration) bool {
 	return false
 }
 
-func TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsHomesAreCutOff(t *testing.T) {
+func TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsNATRelaysAreCutOff(t *testing.T) {
 	for _, lost := range []int{1, 2, 4} {
 		for _, isConnected := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%d lost, connected %v", lost, isConnected), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					// Every home is 66 to 96 ms from both ends.
+					// Every NAT relay is 66 to 96 ms from both ends.
 					v := newVenues(t, 17, 1, DefaultWarmBoxes, func(site int) bool { return site >= 5 })
 					time.Sleep(2 * time.Minute)
 					const holder = "s16-0"
 					asker := v.box("s15-0")
 					c := asker.current(holder)
-					cut := map[roster.Box]bool{c.home: true}
-					for _, home := range v.members.Load().Homes(holder, v.reachOf(holder).Homes) {
+					cut := map[roster.Box]bool{c.natRelay: true}
+					for _, natRelay := range v.members.Load().NATRelays(holder, v.reachOf(holder).NATRelays) {
 						if len(cut) < lost {
-							cut[home.Box] = true
+							cut[natRelay.Box] = true
 						}
 					}
-					for home := range cut {
-						v.box(home).siteCut.Store(true)
+					for natRelay := range cut {
+						v.box(natRelay).siteCut.Store(true)
 					}
 					if !isConnected {
 						asker.detach(c)

@@ -14,24 +14,24 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A hidden box takes no connection from outside its site. So whoever wants one asks a home of that box, which summons it to dial out:
-// back to the asker, or, if that is hidden too, to the home, which splices the two sockets. Either way the asker then begins
-// the usual handshake as if it had dialled, so a home is trusted with nothing. This file has the two ends, and home.go the middle.
+// A hidden box takes no connection from outside its site. So whoever wants one asks a NAT relay of that box, which summons it to dial out:
+// back to the asker, or, if that is hidden too, to the NAT relay, which splices the two sockets. Either way the asker then begins
+// the usual handshake as if it had dialled, so a NAT relay is trusted with nothing. This file has the two ends, and home.go the middle.
 
 const (
-	// introductionTimeout covers a dial of the home, and the hidden box's own.
+	// introductionTimeout covers a dial of the NAT relay, and the hidden box's own.
 	introductionTimeout = 2*connectTimeout + 200*time.Millisecond
-	// Every box's probes of an absent box fall on its two homes. So the pause between them grows with the network, to 10 s among 4,000 boxes.
+	// Every box's probes of an absent box fall on its two NAT relays. So the pause between them grows with the network, to 10 s among 4,000 boxes.
 	absentPausePerBox = 2500 * time.Microsecond
 	maxAbsentPause    = 10 * time.Second
 )
 
 var (
-	errAbsent     = errors.New("it takes no inbound connections, and is not connected to its home")
+	errAbsent     = errors.New("it takes no inbound connections, and is not connected to its NAT relay")
 	errNotDialled = errors.New("it takes no inbound connections, and could not dial out when asked")
 )
 
-// An introduction asks a home for a connection to a box.
+// An introduction asks a NAT relay for a connection to a box.
 type introduction struct {
 	To     roster.Box    `cbor:"1,keyasint"`
 	Ticket splice.Ticket `cbor:"2,keyasint"`
@@ -54,28 +54,28 @@ const (
 	dialled
 )
 
-func (m *Mesh) openByHome(ctx context.Context, box, home roster.Box) (net.Conn, passage, error) {
-	isOwnWard := home == m.cfg.Self.Box
+func (m *Mesh) openByNATRelay(ctx context.Context, box, natRelay roster.Box) (net.Conn, passage, error) {
+	isOwnWard := natRelay == m.cfg.Self.Box
 	if isOwnWard || !m.hidden.Load() {
-		socket, err := m.beDialledBack(ctx, box, home)
+		socket, err := m.beDialledBack(ctx, box, natRelay)
 		// This box may be hidden, and not know it yet.
 		if isOwnWard || !errors.Is(err, errNotDialled) {
-			return socket, passage{home: home}, err
+			return socket, passage{natRelay: natRelay}, err
 		}
 	}
 	ticket := splice.NewTicket()
-	if err := m.askHome(ctx, home, introduction{To: box, Ticket: ticket, Splice: true}); err != nil {
+	if err := m.askNATRelay(ctx, natRelay, introduction{To: box, Ticket: ticket, Splice: true}); err != nil {
 		return nil, passage{}, err
 	}
-	socket, err := m.present(ctx, home, ticket)
-	return socket, passage{home: home, spliced: true}, err
+	socket, err := m.present(ctx, natRelay, ticket)
+	return socket, passage{natRelay: natRelay, spliced: true}, err
 }
 
-func (m *Mesh) beDialledBack(ctx context.Context, box, home roster.Box) (net.Conn, error) {
+func (m *Mesh) beDialledBack(ctx context.Context, box, natRelay roster.Box) (net.Conn, error) {
 	ticket := splice.NewTicket()
 	reservation, _ := m.reservations.Reserve(ticket) // a new ticket is free
 	defer reservation.Close()
-	if err := m.askHome(ctx, home, introduction{To: box, Ticket: ticket}); err != nil {
+	if err := m.askNATRelay(ctx, natRelay, introduction{To: box, Ticket: ticket}); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.allowed(connectTimeout))
@@ -87,13 +87,13 @@ func (m *Mesh) beDialledBack(ctx context.Context, box, home roster.Box) (net.Con
 	return socket, nil
 }
 
-func (m *Mesh) askHome(ctx context.Context, home roster.Box, request introduction) error {
+func (m *Mesh) askNATRelay(ctx context.Context, natRelay roster.Box, request introduction) error {
 	ctx, cancel := context.WithTimeout(ctx, m.allowed(introductionTimeout))
 	defer cancel()
-	result, err := wire.Ask[summonsResult](ctx, m, home, peer.KindIntroduce, peer.Urgent, request)
+	result, err := wire.Ask[summonsResult](ctx, m, natRelay, peer.KindIntroduce, peer.Urgent, request)
 	switch {
 	case err != nil:
-		return fmt.Errorf("ask its home, %s: %v", home, err)
+		return fmt.Errorf("ask its NAT relay, %s: %v", natRelay, err)
 	case result == absent:
 		return errAbsent
 	case result != dialled:
@@ -139,7 +139,7 @@ func (m *Mesh) answerSummons(ctx context.Context, _ roster.Member, s summons) (s
 	return dialled, nil
 }
 
-// noteAbsenceLocked spaces out the dials that nobody waits on, of a box that its homes have lost and of its site.
+// noteAbsenceLocked spaces out the dials that nobody waits on, of a box that its NAT relays have lost and of its site.
 func (m *Mesh) noteAbsenceLocked(l *link, began time.Time) {
 	if m.roster == nil {
 		return

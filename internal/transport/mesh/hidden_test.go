@@ -20,7 +20,7 @@ func TestBoxesBehindNATAreReachedByEveryBoxAndNeverDialled(t *testing.T) {
 			for _, h := range v.all {
 				site := siteNumber(h.member.Site)
 				reach := v.reachOf(h.member.Box)
-				hasAll := reach.Hidden && reach.Observed == fmt.Sprint("203.0.113.", site) && reach.Homes[1] != ""
+				hasAll := reach.Hidden && reach.Observed == fmt.Sprint("203.0.113.", site) && reach.NATRelays[1] != ""
 				if everySecond(site) && !hasAll || !everySecond(site) && reach != (roster.Reach{}) {
 					t.Errorf("%s is listed as %+v", h.member.Box, reach)
 				}
@@ -44,7 +44,7 @@ func TestBoxesBehindNATAreReachedByEveryBoxAndNeverDialled(t *testing.T) {
 	}
 }
 
-func TestARoutedNetworkListsNothingAndHasNoHomes(t *testing.T) {
+func TestARoutedNetworkListsNothingAndHasNoNATRelays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 8, 2, DefaultWarmBoxes, func(int) bool { return false })
 		v.box("s3-0").siteCut.Store(true)
@@ -64,17 +64,17 @@ func TestARoutedNetworkListsNothingAndHasNoHomes(t *testing.T) {
 	})
 }
 
-func TestHomesAreTheNearestBoxesThatCanBeDialledInTwoSites(t *testing.T) {
+func TestNATRelaysAreTheNearestBoxesThatCanBeDialledInTwoSites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 9, 2, DefaultWarmBoxes, everySecond)
 		time.Sleep(time.Minute)
 		for _, h := range v.all {
 			if site := siteNumber(h.member.Site); everySecond(site) {
-				homes := v.reachOf(h.member.Box).Homes
-				first := siteNumber(v.box(homes[0]).member.Site)
-				second := siteNumber(v.box(homes[1]).member.Site)
+				natRelays := v.reachOf(h.member.Box).NATRelays
+				first := siteNumber(v.box(natRelays[0]).member.Site)
+				second := siteNumber(v.box(natRelays[1]).member.Site)
 				if min(first, second) != site-1 || max(first, second) != site+1 {
-					t.Errorf("the homes of %s are %v", h.member.Box, homes)
+					t.Errorf("the NAT relays of %s are %v", h.member.Box, natRelays)
 				}
 			}
 		}
@@ -86,7 +86,7 @@ func TestHomesAreTheNearestBoxesThatCanBeDialledInTwoSites(t *testing.T) {
 	})
 }
 
-func TestASitesRoundTripIsThatOfThePathThroughTheHome(t *testing.T) {
+func TestASitesRoundTripIsThatOfThePathThroughTheNATRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 5, 1, DefaultWarmBoxes, func(site int) bool { return site >= 2 })
 		time.Sleep(time.Minute)
@@ -97,30 +97,30 @@ func TestASitesRoundTripIsThatOfThePathThroughTheHome(t *testing.T) {
 	})
 }
 
-func TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourHomes(t *testing.T) {
+func TestAPairOfHiddenBoxesEndsUpOnTheBestOfTheirFourNATRelays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Both homes of s2 and of s3 lie behind them, as seen from s9, but one of its own is on the way.
+		// Both NAT relays of s2 and of s3 lie behind them, as seen from s9, but one of its own is on the way.
 		v := newVenues(t, 10, 2, DefaultWarmBoxes, func(site int) bool { return site > 1 && site != 8 })
 		time.Sleep(2 * time.Minute)
 		for _, box := range []roster.Box{"s2-0", "s2-1", "s3-0", "s3-1"} {
 			h := v.box(box)
 			want := time.Duration(9-siteNumber(h.member.Site)) * stepRTT
 			if c := h.current("s9-0"); c.path().RTT != want {
-				t.Errorf("%s goes by %s in %v, and could in %v", box, c.home, c.path().RTT, want)
+				t.Errorf("%s goes by %s in %v, and could in %v", box, c.natRelay, c.path().RTT, want)
 			}
 		}
 	})
 }
 
-func TestLosingBothHomesNeedsNoEntryAndNewOnesAreListedLater(t *testing.T) {
+func TestLosingBothNATRelaysNeedsNoEntryAndNewOnesAreListedLater(t *testing.T) {
 	for _, warmBoxes := range []int{DefaultWarmBoxes, 4} {
 		synctest.Test(t, func(t *testing.T) {
 			v := newVenues(t, 10, 2, warmBoxes, everySecond)
 			time.Sleep(2 * time.Minute)
 			before := v.entries.Load()
-			lost := v.reachOf("s3-0").Homes
-			for _, home := range lost {
-				v.box(home).stop()
+			lost := v.reachOf("s3-0").NATRelays
+			for _, natRelay := range lost {
+				v.box(natRelay).stop()
 			}
 			time.Sleep(5 * time.Second)
 			v.mustAllTalk()
@@ -128,9 +128,9 @@ func TestLosingBothHomesNeedsNoEntryAndNewOnesAreListedLater(t *testing.T) {
 				t.Errorf("it took %d entries", more)
 			}
 			time.Sleep(3 * time.Minute)
-			for _, home := range v.reachOf("s3-0").Homes {
-				if home == "" || home == lost[0] || home == lost[1] {
-					t.Errorf("%v are dead, and %q is listed", lost, home)
+			for _, natRelay := range v.reachOf("s3-0").NATRelays {
+				if natRelay == "" || natRelay == lost[0] || natRelay == lost[1] {
+					t.Errorf("%v are dead, and %q is listed", lost, natRelay)
 				}
 			}
 		})
@@ -162,12 +162,12 @@ func TestACutOfSitesBehindNATHealsQuicklyAndWithNoEntries(t *testing.T) {
 	})
 }
 
-func TestAHomeThatDropsWhatItCarriesIsGoneRoundInSeconds(t *testing.T) {
+func TestANATRelayThatDropsWhatItCarriesIsGoneRoundInSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 6, 1, DefaultWarmBoxes, everySecond)
 		time.Sleep(time.Minute)
 		a := v.box("s1-0")
-		v.box(a.current("s5-0").home).swallows.Store(true)
+		v.box(a.current("s5-0").natRelay).swallows.Store(true)
 		var lost time.Duration
 		for range 120 {
 			lost += a.timeToReach("s5-0") - 4*stepRTT
@@ -179,16 +179,16 @@ func TestAHomeThatDropsWhatItCarriesIsGoneRoundInSeconds(t *testing.T) {
 	})
 }
 
-func TestAHomeThatHoldsUpWhatItCarriesIsLeft(t *testing.T) {
+func TestANATRelayThatHoldsUpWhatItCarriesIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 6, 1, DefaultWarmBoxes, everySecond)
 		time.Sleep(2 * time.Minute)
 		a := v.box("s1-0")
-		home := v.box(a.current("s5-0").home)
+		natRelay := v.box(a.current("s5-0").natRelay)
 		for range 30 {
 			v.mu.Lock()
 			for _, p := range v.dialled {
-				if p.other.host == home && p.other.ticketed.Load() {
+				if p.other.host == natRelay && p.other.ticketed.Load() {
 					p.other.mu.Lock()
 					p.other.lag = 300 * time.Millisecond
 					p.other.mu.Unlock()
@@ -198,8 +198,8 @@ func TestAHomeThatHoldsUpWhatItCarriesIsLeft(t *testing.T) {
 			_ = a.echo("s5-0")
 			time.Sleep(time.Second)
 		}
-		if c := a.current("s5-0"); c.home == home.member.Box {
-			t.Errorf("it still goes by %s", c.home)
+		if c := a.current("s5-0"); c.natRelay == natRelay.member.Box {
+			t.Errorf("it still goes by %s", c.natRelay)
 		}
 	})
 }
@@ -276,12 +276,12 @@ func TestASiteMatesLocalAddressThatLeadsElsewhereCostsLittle(t *testing.T) {
 	}
 }
 
-func TestOneBoxCannotTakeAllOfAHomesSplices(t *testing.T) {
+func TestOneBoxCannotTakeAllOfANATRelaysSplices(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 4, 1, DefaultWarmBoxes, everySecond)
 		time.Sleep(time.Minute)
-		home := v.box("s2-0")
-		before := home.Stats().Splices
+		natRelay := v.box("s2-0")
+		before := natRelay.Stats().Splices
 		ask := func(from roster.Box) error {
 			request := introduction{To: "s3-0", Ticket: splice.NewTicket(), Splice: true}
 			_, err := wire.Ask[summonsResult](context.Background(), v.box(from), "s2-0", peer.KindIntroduce, peer.Urgent, request)
@@ -291,24 +291,24 @@ func TestOneBoxCannotTakeAllOfAHomesSplices(t *testing.T) {
 			go ask("s0-0")
 			time.Sleep(time.Millisecond)
 		}
-		if taken := home.Stats().Splices - before; taken != maxSplicesPerAsker {
+		if taken := natRelay.Stats().Splices - before; taken != maxSplicesPerAsker {
 			t.Errorf("it took %d", taken)
 		}
 		if err := ask("s1-0"); err != nil {
 			t.Errorf("another box was refused: %v", err)
 		}
 		time.Sleep(2 * handshakeTimeout)
-		if left := home.Stats().Splices - before; left != 0 {
+		if left := natRelay.Stats().Splices - before; left != 0 {
 			t.Errorf("%d that nobody used are still held", left)
 		}
 	})
 }
 
-func TestThePlansOfFourThousandHiddenBoxesFitTheirFewHomes(t *testing.T) {
-	const homes = 10
+func TestThePlansOfFourThousandHiddenBoxesFitTheirFewNATRelays(t *testing.T) {
+	const natRelays = 10
 	c := newCity(4000)
-	for i := range c.members[homes:] {
-		c.members[homes+i].Reach = roster.Reach{Hidden: true}.Pack()
+	for i := range c.members[natRelays:] {
+		c.members[natRelays+i].Reach = roster.Reach{Hidden: true}.Pack()
 	}
 	members := roster.New(c.members)
 	self := c.members[len(c.members)/2]
@@ -318,7 +318,7 @@ func TestThePlansOfFourThousandHiddenBoxesFitTheirFewHomes(t *testing.T) {
 			spliced++
 		}
 	}
-	if all := spliced * len(c.members); spliced == 0 || all > homes*maxSplices/2 {
+	if all := spliced * len(c.members); spliced == 0 || all > natRelays*maxSplices/2 {
 		t.Errorf("one plans %d splices, which for all comes to %d", spliced, all)
 	}
 }

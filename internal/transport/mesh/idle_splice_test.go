@@ -8,23 +8,23 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-func TestIdleSplicesAreLeftOnceTheirHomeIsFoundSilent(t *testing.T) {
+func TestIdleSplicesAreLeftOnceTheirNATRelayIsFoundSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVenues(t, 20, 1, DefaultWarmBoxes, func(site int) bool { return site >= 3 })
 		time.Sleep(90 * time.Second)
 		a := v.box("s5-0")
-		home := a.current("s6-0").home
+		natRelay := a.current("s6-0").natRelay
 		var carried []roster.Box
 		for _, h := range v.all {
-			if c := a.current(h.member.Box); c != nil && c.spliced && c.home == home {
+			if c := a.current(h.member.Box); c != nil && c.spliced && c.natRelay == natRelay {
 				carried = append(carried, h.member.Box)
 			}
 		}
 		if len(carried) < 2 {
-			t.Fatalf("%s carries only %v", home, carried)
+			t.Fatalf("%s carries only %v", natRelay, carried)
 		}
-		v.box(home).siteCut.Store(true)
-		a.Probe(home)
+		v.box(natRelay).siteCut.Store(true)
+		a.Probe(natRelay)
 		time.Sleep(5 * time.Second)
 		for _, box := range carried {
 			if took := a.timeToReach(box); took >= 2*time.Second {

@@ -46,7 +46,7 @@ func connectionID(conn *tls.Conn) string {
 }
 
 // Narrow opens more lanes: about as many again, once those that it last asked for have had their chance.
-// A spliced connection has none: its home could drop all that a lane carried, and no ping would show it.
+// A spliced connection has none: its NAT relay could drop all that a lane carried, and no ping would show it.
 func (c *connection) Narrow(lossy bool) {
 	if c.spliced {
 		return

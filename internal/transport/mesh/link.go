@@ -45,12 +45,12 @@ type link struct {
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
 	wayBack roster.Box
 	askedAt time.Time
-	held    held // notices that wait for the dial
+	held    pendingNotices // notices that wait for the dial
 
-	// isHome is whether the box is a home of this one. wardUntil is zero unless this one is a home of that.
-	isHome    bool
-	wardUntil time.Time
-	// shunned is the home whose connection to the box last stalled, or broke while it was young.
+	// isNATRelay is whether the box is a NAT relay of this one. wardUntil is zero unless this one is a NAT relay of that.
+	isNATRelay bool
+	wardUntil  time.Time
+	// shunned is the NAT relay whose connection to the box last stalled, or broke while it was young.
 	shunned   roster.Box
 	shunnedAt time.Time
 	// A shorter path to the box was last sought at reroutedAt, when the roster had reroutedFor, and reroutedFrom carried the connection.
@@ -91,12 +91,12 @@ type connection struct {
 
 	passage
 	remote net.Addr
-	// provenRemote is where the peer dialled from on this box's own summons, if a home arranged the connection.
+	// provenRemote is where the peer dialled from on this box's own summons, if a NAT relay arranged the connection.
 	provenRemote atomic.Pointer[net.Addr]
 	// splicedRTT is the least round trip of a spliced connection, whose path is its own and not its site's.
 	splicedRTT atomic.Int64
-	// homeInDoubt is set while its silence may be its home's. It is guarded by Mesh.mu.
-	homeInDoubt bool
+	// natRelayInDoubt is set while its silence may be its NAT relay's. It is guarded by Mesh.mu.
+	natRelayInDoubt bool
 
 	olderWire *mux.Wire // nil unless it speaks formerProtocol
 
@@ -352,7 +352,7 @@ func (m *Mesh) ended(c *connection, why error) {
 		l.rejected = false
 	}
 	if time.Since(c.opened) < interestSpan {
-		l.shun(c.home)
+		l.shun(c.natRelay)
 	}
 	m.failedLocked(l, time.Now(), explain(why))
 	// A box that wakes from a pause finds others' dials waiting for it, unless it is hidden.

@@ -104,7 +104,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	m.wakeLocked(l)
 	m.expireWardLocked(l, now)
 	if c := l.current; c != nil {
-		if c.watch.unanswered == 0 && c.answered.Load() && !c.homeInDoubt {
+		if c.watch.unanswered == 0 && c.answered.Load() && !c.natRelayInDoubt {
 			l.failures = 0
 			m.endDialLocked(l) // it needs no replacement after all
 		}
@@ -145,18 +145,18 @@ func (m *Mesh) watchLocked(c *connection) {
 	count(&w.calling, activity.Calling || retired || c.link.alive.Suspect())
 	count(&w.noticed, activity.Noticed || w.noticed > 0)
 	count(&w.unanswered, activity.Pinged)
-	// All of a silent home's splices are tried at once, idle or not, so that they are replaced before a read needs them.
-	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks || c.spliced && m.suspectLocked(c.home) {
+	// All of a silent NAT relay's splices are tried at once, idle or not, so that they are replaced before a read needs them.
+	if w.calling >= callQuietTicks || w.noticed >= noticeQuietTicks || c.spliced && m.suspectLocked(c.natRelay) {
 		c.Ping()
 	}
 	if w.unanswered >= suspectTicks && !retired {
 		c.link.alive.TimeSilence(m.cfg.Liveness, c.path())
 	}
 	if c.spliced && w.unanswered > 0 {
-		m.doubtHomeLocked(c)
+		m.doubtNATRelayLocked(c)
 	}
 	if w.unanswered == replaceTicks && !retired {
-		c.link.shun(c.home)
+		c.link.shun(c.natRelay)
 		m.unansweredLocked(c.link)
 	}
 	if w.unanswered >= deadTicks || retired && w.unanswered >= deadRetiredTicks {
@@ -199,7 +199,7 @@ func (m *Mesh) makeRoomLocked() {
 		isFull := m.open > inUseFactor*maxConnections(m.cfg.WarmBoxes)+m.hosting.wards
 		var oldest *link
 		for _, l := range m.links {
-			isSpare := l.current != nil && !l.planned && !l.isHome && !l.isWard() && (isFull || !l.isInUse())
+			isSpare := l.current != nil && !l.planned && !l.isNATRelay && !l.isWard() && (isFull || !l.isInUse())
 			if isSpare && (oldest == nil || l.used.Load().Before(oldest.used.Load())) {
 				oldest = l
 			}

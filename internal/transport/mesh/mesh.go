@@ -5,7 +5,7 @@
 // needed (plan.go) and keeps them without chatter (maintain.go). It measures the round trip to other
 // sites as it goes (rtt.go, survey.go). Sites share the connections between
 // them (relay.go). It keeps the one record of which boxes and sites can be reached (reach.go),
-// and which boxes are slow (outliers.go, standing.go). A box behind NAT is reached through its homes (route.go, hidden.go, home.go).
+// and which boxes are slow (outliers.go, standing.go). A box behind NAT is reached through its NAT relays (route.go, hidden.go, home.go).
 // Package mux is what happens on one connection.
 package mesh
 
@@ -60,8 +60,8 @@ type Config struct {
 	Position func() object.Version
 	// Met, if set, is told of each box that shows a good certificate. It must not block.
 	Met func(roster.Box)
-	// Guest, if set, talks to a box that has no certificate and asks for JoinProtocol.
-	Guest func(context.Context, *tls.Conn)
+	// Unenrolled, if set, talks to a box that has no certificate and asks for JoinProtocol.
+	Unenrolled func(context.Context, *tls.Conn)
 	// Liveness judges other boxes' silence. Its owner runs its clock. If it is nil, the mesh goes by the wall clock.
 	Liveness *liveness.Detector
 	Log      *slog.Logger
@@ -119,7 +119,7 @@ type Mesh struct {
 	hosting           hosting
 	// arrivals are from two different sites, the later first.
 	arrivals [2]arrival
-	// absentUntil says when next to probe each site in which a box was lost to its homes.
+	// absentUntil says when next to probe each site in which a box was lost to its NAT relays.
 	absentUntil map[roster.Site]time.Time
 	// tcp is what the latest connection to a far box was given.
 	tcp socket.Settings

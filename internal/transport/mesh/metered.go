@@ -27,22 +27,22 @@ func (m *Mesh) spareIfMeteredLocked(box roster.Box, link *peer.Link) {
 	}
 }
 
-// routeSparingLocked finds another way to a hidden box, however long, if the home of the present one is behind a thinner uplink, or a metered one.
+// routeSparingLocked finds another way to a hidden box, however long, if the NAT relay of the present one is behind a thinner uplink, or a metered one.
 func (m *Mesh) routeSparingLocked(c *connection, other roster.Member) (r route, found bool) {
-	present, _ := m.roster.Lookup(c.home)
+	present, _ := m.roster.Lookup(c.natRelay)
 	cost := m.spliceCostLocked(present, other)
-	if present.CanBeHome() && cost == 0 {
+	if present.CanBeNATRelay() && cost == 0 {
 		return route{}, false
 	}
-	for _, home := range m.roster.Homes(other.Box, other.Reach.Unpack().Homes) {
-		isBetter := !present.CanBeHome() || m.spliceCostLocked(home, other) < cost && !c.link.shuns(home.Box)
-		if isBetter && !m.suspectLocked(home.Box) {
-			return route{home: home.Box}, true
+	for _, natRelay := range m.roster.NATRelays(other.Box, other.Reach.Unpack().NATRelays) {
+		isBetter := !present.CanBeNATRelay() || m.spliceCostLocked(natRelay, other) < cost && !c.link.shuns(natRelay.Box)
+		if isBetter && !m.suspectLocked(natRelay.Box) {
+			return route{natRelay: natRelay.Box}, true
 		}
 	}
 	return route{}, false
 }
 
-func (m *Mesh) spliceCostLocked(home, other roster.Member) int {
-	return min(m.roster.HomeCost(home, m.cfg.Self.Box), m.roster.HomeCost(home, other.Box))
+func (m *Mesh) spliceCostLocked(natRelay, other roster.Member) int {
+	return min(m.roster.NATRelayCost(natRelay, m.cfg.Self.Box), m.roster.NATRelayCost(natRelay, other.Box))
 }

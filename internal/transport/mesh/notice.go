@@ -24,8 +24,8 @@ type notice struct {
 	from, to roster.Box
 }
 
-// held is the notices that wait for a dial.
-type held struct {
+// pendingNotices is the notices that wait for a dial.
+type pendingNotices struct {
 	notices []notice
 	bytes   int
 }

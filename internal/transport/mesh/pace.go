@@ -70,7 +70,7 @@ func (m *Mesh) spareDialsLocked() int {
 	return window - m.upkeep.unawaited
 }
 
-// allowed is the time for one step of a dial, at either end or at a home. A box that has yet to finish a handshake knows only its own lateness.
+// allowed is the time for one step of a dial, at either end or at a NAT relay. A box that has yet to finish a handshake knows only its own lateness.
 func (m *Mesh) allowed(usual time.Duration) time.Duration {
 	_, slack := m.pace.read()
 	return usual + min(max(slack, turnsPerHandshake*m.cfg.Liveness.Lateness()), (mostStretch-1)*usual)

@@ -32,7 +32,7 @@ func nearSites(warmBoxes int) int { return (warmBoxes + nearOneIn - 1) / nearOne
 //  3. the far sites for which it is its site's gateway, so that some site-mate has each one warm, unmeasured ones last;
 //  4. the rest of those that are measured, layer by layer, nearest first.
 //
-// In a network that fits the plan, every box is connected to every other. A hidden box plans no more spliced connections than the homes have room for.
+// In a network that fits the plan, every box is connected to every other. A hidden box plans no more spliced connections than the NAT relays have room for.
 func plan(self roster.Member, members *roster.Roster, neighbours []peer.Neighbour, warmBoxes int) []roster.Box {
 	splices := warmBoxes
 	if listed, _ := members.Lookup(self.Box); listed.Hidden() {
@@ -178,7 +178,7 @@ func indexInSite(mates []roster.Member, box roster.Box) int {
 	return max(0, slices.IndexFunc(mates, func(m roster.Member) bool { return m.Box == box }))
 }
 
-// dialsFirstLocked leaves it to the hidden box of a pair, which needs no home's help.
+// dialsFirstLocked leaves it to the hidden box of a pair, which needs no NAT relay's help.
 func (m *Mesh) dialsFirstLocked(box roster.Box) bool {
 	self, _ := m.roster.Lookup(m.cfg.Self.Box)
 	other, _ := m.roster.Lookup(box)

@@ -14,26 +14,26 @@ import (
 
 const (
 	// A route has a head start over the next: enough to succeed in, if nothing is wrong with it.
-	localHeadStart = 100 * time.Millisecond
-	homeHeadStart  = 500 * time.Millisecond
-	// shunSpan is how long a home that has failed a pair of boxes is their last choice.
+	localHeadStart    = 100 * time.Millisecond
+	natRelayHeadStart = 500 * time.Millisecond
+	// shunSpan is how long a NAT relay that has failed a pair of boxes is their last choice.
 	shunSpan = 5 * time.Minute
-	// keptHomes is how many of its homes a hidden box is connected to.
-	keptHomes = 2
+	// keptNATRelays is how many of its NAT relays a hidden box is connected to.
+	keptNATRelays = 2
 )
 
-// A route is one way to open a connection to a box: at an address, or by asking one of its homes.
+// A route is one way to open a connection to a box: at an address, or by asking one of its NAT relays.
 type route struct {
 	addr      string
-	home      roster.Box
+	natRelay  roster.Box
 	headStart time.Duration
 }
 
 // A passage says how a socket came to be. It is zero for one that was simply dialled.
 type passage struct {
-	// home arranged it, and carries its bytes too if it is spliced.
-	home    roster.Box
-	spliced bool
+	// natRelay arranged it, and carries its bytes too if it is spliced.
+	natRelay roster.Box
+	spliced  bool
 }
 
 // routes lists the ways to a box, best first. A hidden box's address means nothing outside its site, so it is not tried there.
@@ -46,7 +46,7 @@ func (m *Mesh) routes(box roster.Box) []route {
 	reach := member.Reach.Unpack()
 	isMate := member.Site == m.cfg.Self.Site
 	if reach.Hidden && !isMate {
-		return m.routesByHomes(box, members.Homes(box, m.homesByPath(members, reach)))
+		return m.routesByNATRelays(box, members.NATRelays(box, m.natRelaysByPath(members, reach)))
 	}
 	var routes []route
 	if isMate && reach.Local != "" {
@@ -62,15 +62,15 @@ func (m *Mesh) routes(box roster.Box) []route {
 	return append(routes, route{addr: addrs[rand.IntN(len(addrs))]}) // a dial that fails is soon followed by another
 }
 
-func (m *Mesh) routesByHomes(box roster.Box, homes []roster.Member) (routes []route) {
+func (m *Mesh) routesByNATRelays(box roster.Box, natRelays []roster.Member) (routes []route) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	var last []route
 	allLost := true
-	for _, home := range homes {
-		r := route{home: home.Box, headStart: homeHeadStart}
-		allLost = allLost && m.suspectLocked(home.Box)
-		if l := m.links[box]; l != nil && l.shuns(home.Box) {
+	for _, natRelay := range natRelays {
+		r := route{natRelay: natRelay.Box, headStart: natRelayHeadStart}
+		allLost = allLost && m.suspectLocked(natRelay.Box)
+		if l := m.links[box]; l != nil && l.shuns(natRelay.Box) {
 			last = append(last, r)
 		} else {
 			routes = append(routes, r)
@@ -82,32 +82,32 @@ func (m *Mesh) routesByHomes(box roster.Box, homes []roster.Member) (routes []ro
 	return append(routes, last...)
 }
 
-// routesByAnyoneLocked is for a cut that hides all of a box's homes. On the small side of one, any other box may be connected to it.
+// routesByAnyoneLocked is for a cut that hides all of a box's NAT relays. On the small side of one, any other box may be connected to it.
 func (m *Mesh) routesByAnyoneLocked() (routes []route) {
 	for box := range m.links {
-		if m.roster == nil || len(routes) == keptHomes {
+		if m.roster == nil || len(routes) == keptNATRelays {
 			break
 		}
 		if member, listed := m.roster.Lookup(box); listed && !member.Hidden() && m.usableLocked(box) != nil {
-			routes = append(routes, route{home: box, headStart: homeHeadStart})
+			routes = append(routes, route{natRelay: box, headStart: natRelayHeadStart})
 		}
 	}
 	return routes
 }
 
-func (l *link) shuns(home roster.Box) bool {
-	return l.shunned == home && time.Since(l.shunnedAt) < shunSpan
+func (l *link) shuns(natRelay roster.Box) bool {
+	return l.shunned == natRelay && time.Since(l.shunnedAt) < shunSpan
 }
 
-// shun needs Mesh.mu. A stolen home can answer for itself, and yet drop what it carries.
-func (l *link) shun(home roster.Box) {
-	if home != "" {
-		l.shunned = home
+// shun needs Mesh.mu. A stolen NAT relay can answer for itself, and yet drop what it carries.
+func (l *link) shun(natRelay roster.Box) {
+	if natRelay != "" {
+		l.shunned = natRelay
 		l.shunnedAt = time.Now()
 	}
 }
 
-// race tries routes in order until one works. It begins each when the one before has failed, or has had its head start, or its home is a suspect.
+// race tries routes in order until one works. It begins each when the one before has failed, or has had its head start, or its NAT relay is a suspect.
 func (m *Mesh) race(ctx context.Context, routes []route, try func(route) error) error {
 	if len(routes) == 1 {
 		return try(routes[0])
@@ -120,7 +120,7 @@ func (m *Mesh) race(ctx context.Context, routes []route, try func(route) error) 
 	absences := 0
 	for {
 		headStartOver := make(chan struct{})
-		if len(routes) > 0 && absences < keptHomes && ctx.Err() == nil {
+		if len(routes) > 0 && absences < keptNATRelays && ctx.Err() == nil {
 			next := routes[0]
 			rest := routes[1:]
 			routes = rest
@@ -152,36 +152,36 @@ func (m *Mesh) race(ctx context.Context, routes []route, try func(route) error) 
 	}
 }
 
-// awaitHeadStart waits out a route's head start, unless its home proves silent. Homes are often lost together,
+// awaitHeadStart waits out a route's head start, unless its NAT relay proves silent. NAT relays are often lost together,
 // so those of the other routes are then probed all at once, and their silences don't add up.
 func (m *Mesh) awaitHeadStart(ctx context.Context, r route, rest []route) {
-	if r.home == "" || r.home == m.cfg.Self.Box {
+	if r.natRelay == "" || r.natRelay == m.cfg.Self.Box {
 		sleep.For(ctx, r.headStart)
 		return
 	}
-	m.probeHomes(r)
-	for began := time.Now(); !m.Link(r.home).Suspect; {
+	m.probeNATRelays(r)
+	for began := time.Now(); !m.Link(r.natRelay).Suspect; {
 		if time.Since(began) >= r.headStart || !sleep.For(ctx, suspicionPoll) {
 			return
 		}
 	}
-	m.probeHomes(rest...)
+	m.probeNATRelays(rest...)
 }
 
-func (m *Mesh) probeHomes(routes ...route) {
+func (m *Mesh) probeNATRelays(routes ...route) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range routes {
-		if r.home != m.cfg.Self.Box {
-			m.probeLocked(m.linkLocked(r.home))
+		if r.natRelay != m.cfg.Self.Box {
+			m.probeLocked(m.linkLocked(r.natRelay))
 		}
 	}
 }
 
 // openRoute returns a socket at whose other end the box should be waiting for a TLS handshake.
 func (m *Mesh) openRoute(ctx context.Context, box roster.Box, r route) (net.Conn, passage, error) {
-	if r.home != "" {
-		return m.openByHome(ctx, box, r.home)
+	if r.natRelay != "" {
+		return m.openByNATRelay(ctx, box, r.natRelay)
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.allowed(connectTimeout))
 	defer cancel()
@@ -191,10 +191,10 @@ func (m *Mesh) openRoute(ctx context.Context, box roster.Box, r route) (net.Conn
 
 // directRoute is the best route to a box that involves no third one. A hidden box is asked to dial back, by its own connection.
 func (m *Mesh) directRoute(box roster.Box) route {
-	if routes := m.routes(box); len(routes) > 0 && routes[0].home == "" {
+	if routes := m.routes(box); len(routes) > 0 && routes[0].natRelay == "" {
 		return routes[0]
 	}
-	return route{home: m.cfg.Self.Box}
+	return route{natRelay: m.cfg.Self.Box}
 }
 
 // followMovesLocked forgets the failures of the boxes that a new roster puts elsewhere.

@@ -24,7 +24,7 @@ type Stats struct {
 	Handshakes, Relayed int64
 	// Dials counts this box's attempts to connect.
 	Dials int64
-	// Wards counts the hidden boxes whose home this is, and Splices the connections that it carries for others, which have moved SplicedBytes.
+	// Wards counts the hidden boxes whose NAT relay this is, and Splices the connections that it carries for others, which have moved SplicedBytes.
 	Wards, Splices int
 	SplicedBytes   int64
 	// Sent has a row for each kind of message that this box has sent or answered.

@@ -1,6 +1,6 @@
 package mesh
 
-// trustedRoom is the further connections that a trusted box may keep, about 7 MB. It keeps calling the other keepers and
+// trustedRoom is the further connections that a trusted box may keep, about 7 MB. It keeps calling the other trusted holders and
 // the holders of what it publishes, and among thousands those are outside its plan and more than an ordinary box has room for.
 func (m *Mesh) trustedRoom() int {
 	if !m.cfg.Self.Trusted {

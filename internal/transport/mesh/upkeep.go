@@ -28,7 +28,7 @@ type upkeep struct {
 func (u *upkeep) earn(credit int) { u.credit = min(u.credit+credit, maxRedials) }
 
 // kept reports whether the box is wanted before anyone calls it.
-func (l *link) kept() bool { return l.planned || l.isHome || len(l.waiters) > 0 }
+func (l *link) kept() bool { return l.planned || l.isNATRelay || len(l.waiters) > 0 }
 
 // dueLocked reports whether a link wants a dial that nobody is waiting on. The boxes of a silent site want none: its probes stand for them all.
 func (m *Mesh) dueLocked(l *link, now time.Time) bool {

@@ -67,7 +67,7 @@ type host struct {
 	siteCut atomic.Bool
 	// While passive is set, the host can be dialled, but its own dials hang.
 	passive atomic.Bool
-	// While swallows is set, the host drops all that it should carry as a home.
+	// While swallows is set, the host drops all that it should carry as a NAT relay.
 	swallows atomic.Bool
 }
 

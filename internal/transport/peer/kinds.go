@@ -140,14 +140,14 @@ const (
 	KindRiderCertificate
 )
 
-// Keepers.
+// Trusted holders.
 const (
 	KindKeptSurvey Kind = 155 + iota
 	KindKeep
 	KindChallenge
 	KindFloorLost
-	KindHold
-	KindReadHeld
+	KindOfferTrash
+	KindReadTrash
 )
 
 // Lost and found.
@@ -173,7 +173,7 @@ func (k Kind) Part() string {
 		return "mesh"
 	case k < KindStage:
 		return "ledger"
-	case k < KindHave || k >= KindKeptSurvey && k <= KindReadHeld:
+	case k < KindHave || k >= KindKeptSurvey && k <= KindReadTrash:
 		return "custody"
 	case k < KindServiceCall:
 		return "placement"

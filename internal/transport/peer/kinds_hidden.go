@@ -13,6 +13,6 @@ type Visit uint8
 
 const (
 	Passing  Visit = iota // asks for nothing more
-	Staying               // asks the box to be the visitor's home for a while
+	Staying               // asks the box to be the visitor's NAT relay for a while
 	Choosing              // asks the same of one that may decline, if it has its share
 )

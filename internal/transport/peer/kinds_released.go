@@ -1,4 +1,4 @@
 package peer
 
-// KindLedgerReleased asks which of some versions have been released, for a box that has no room to follow the ledger.
-const KindLedgerReleased Kind = 131
+// KindLedgerErased asks which of some versions have been erased, for a box that has no room to follow the ledger.
+const KindLedgerErased Kind = 131

@@ -84,7 +84,7 @@ type Link struct {
 	Warm bool
 	// Shared is whether, with none open, a read can go by the connection that the two sites share.
 	Shared bool
-	// Detour is what the connection adds to the round trip to the box's site, because a home carries it.
+	// Detour is what the connection adds to the round trip to the box's site, because a NAT relay carries it.
 	Detour time.Duration
 	// Suspect is whether the box is probably not worth trying: a connection to it has been refused or broken, or it has ignored
 	// a probe for longer than its answers take, or there is no connection and its whole site is silent. It is cleared as soon as

@@ -34,7 +34,7 @@ func (r *Report) Summarise(out io.Writer) {
 	fmt.Fprintf(out, "Publishes: %d, %d failed; acknowledged in %s (p50), %s (p99); visible everywhere in %s (p50), %s (max), with %d of %d probes skipped\n",
 		t.Publishes, t.PublishesFailed, show(t.Publish.P50), show(t.Publish.P99), show(t.Visible.P50), show(t.Visible.Max), t.ProbesSkipped, t.Probes)
 	if kept, ok := r.Counters["tidewater_kept_remote_bytes_total"]; ok {
-		fmt.Fprintf(out, "Keepers: %.1f of the MB between sites, by their own count\n", kept/1e6)
+		fmt.Fprintf(out, "Trusted holders: %.1f of the MB between sites, by their own count\n", kept/1e6)
 	}
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))

@@ -155,7 +155,7 @@ func (s subnet) plugInBehindNAT(i int, box netns.NsHandle, tcp TCP) error {
 	}))
 }
 
-// ruleset is a home router's: it answers nothing itself, and lets in only the replies to what went out.
+// ruleset is a NAT relay router's: it answers nothing itself, and lets in only the replies to what went out.
 func (r *router) ruleset() string {
 	var masquerade strings.Builder
 	for i := range r.boxes {

@@ -154,10 +154,10 @@ func (s *session) publishObject(ctx context.Context, publish content.Content, si
 	}
 }
 
-// awaitBareFloor waits until the disks hold each object's floor copies and nothing else, but for kept copies, and keepers have stopped making those.
+// awaitBareFloor waits until the disks hold each object's floor copies and nothing else, but for kept copies, and trusted holders have stopped making those.
 // If they never do, the run goes ahead and the check reports it.
 func (s *session) awaitBareFloor(ctx context.Context) {
-	const keepersRest = 3 * time.Second // they look for work every second
+	const trustedHoldersRest = 3 * time.Second // they look for work every second
 	var keptBytes int64
 	var keptAt time.Time
 	for deadline := time.Now().Add(settleWithin); !s.system.Pinned() && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(auditPoll) {
@@ -168,7 +168,7 @@ func (s *session) awaitBareFloor(ctx context.Context) {
 			keptAt = time.Now()
 		}
 		isBare := total.FloorFiles <= int64(check.FloorBoxes*(len(s.acked)+len(s.workload.Called))) && total.OtherBytes == 0
-		if isBare && time.Since(keptAt) >= keepersRest {
+		if isBare && time.Since(keptAt) >= trustedHoldersRest {
 			break
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// A load keeps adding names, and keeps replacing a few, each time releasing the version before.
+// A load keeps adding names, and keeps replacing a few, each time erasing the version before.
 type load struct {
 	stop    func()
 	mu      sync.Mutex

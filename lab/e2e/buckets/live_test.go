@@ -86,7 +86,7 @@ func metric(boxes []*harness.Box, series string) (sum float64) {
 	return sum
 }
 
-// A footprint is what the stream takes up in the whole network. Keepers hold what has expired, and that is counted apart.
+// A footprint is what the stream takes up in the whole network. Trusted holders hold what has expired, and that is counted apart.
 type footprint struct{ objectMB, ledgerMB, records, releasedMB float64 }
 
 func (f *footprint) raise(n network) {
@@ -167,7 +167,7 @@ func TestALiveStreamInAPrivateBucket(t *testing.T) {
 
 	// Every site but the encoder's needs each byte once. All else that crosses, floor copies included, counts against it.
 	crossings := (metric(n.Boxes, uplinks) - sentBefore) / float64(segmentBytes*int(*streamFor/segmentTime)*(sites-1))
-	t.Logf("each byte crossed each uplink %.2f times; peaks of {MB of objects, MB of ledger, records, MB released} by thirds: %.1f", crossings, peaks)
+	t.Logf("each byte crossed each uplink %.2f times; peaks of {MB of objects, MB of ledger, records, MB erased} by thirds: %.1f", crossings, peaks)
 	if crossings < 1 || crossings > 1.5 {
 		t.Error("that is not about once")
 	}
@@ -175,7 +175,7 @@ func TestALiveStreamInAPrivateBucket(t *testing.T) {
 		t.Error("the disks are not flat")
 	}
 	if twice := 2 * float64(segmentBytes*int(*streamFor/segmentTime)) / 1e6; peaks[2].releasedMB == 0 || peaks[2].releasedMB > twice {
-		t.Errorf("keepers should hold some of the stream, and not over %.1f MB", twice)
+		t.Errorf("trusted holders should hold some of the stream, and not over %.1f MB", twice)
 	}
 	if most := float64(3 * (expiry + expiryLag) / segmentTime); peaks[2].records > most { // segments, their deletions, and playlists
 		t.Errorf("the catalogue has over %v records", most)

@@ -168,7 +168,7 @@ func TestAnOriginsOwnAnswerIsTheOneThatCounts(t *testing.T) {
 		harness.Must(t, box.Get("gone/", "Host", "app.test").Has(http.StatusNotFound))
 	})
 	t.Run("not now", func(t *testing.T) { harness.Must(t, box.Get("app/busy").Refuses(http.StatusServiceUnavailable)) })
-	t.Run("until it is released", func(t *testing.T) {
+	t.Run("until it is erased", func(t *testing.T) {
 		version := box.Get("app/times?stop=1").Version()
 		harness.Must(t, box.Delete(fmt.Sprint("app/times?version=", version)).Has(http.StatusNoContent))
 		harness.Must(t, box.Get(fmt.Sprint("app/times?stop=1&version=", version)).Has(http.StatusNotFound))

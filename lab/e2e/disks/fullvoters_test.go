@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestVersionsAreReleasedThoughAnotherProgramHasFilledMostVotersDisks(t *testing.T) {
+func TestVersionsAreErasedThoughAnotherProgramHasFilledMostVotersDisks(t *testing.T) {
 	t.Parallel()
 	disks := []*harness.FileSystem{harness.Mount(t, 96), harness.Mount(t, 96)}
 	n := harness.Start(t, 3, 1)

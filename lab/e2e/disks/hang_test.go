@@ -17,7 +17,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// holdFileCalls has strace hold every read, write and sync that a box makes of any file, until it is released.
+// holdFileCalls has strace hold every read, write and sync that a box makes of any file, until it is erased.
 func holdFileCalls(t *testing.T, b *harness.Box) (release func()) {
 	return holdCalls(t, b, "fsync,fdatasync,pread64,pwrite64")
 }

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestVersionsAreReleasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
+func TestVersionsAreErasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
 	t.Parallel()
 	disks := []*harness.FileSystem{harness.Mount(t, 96), harness.Mount(t, 96)}
 	n := harness.Start(t, 3, 1)

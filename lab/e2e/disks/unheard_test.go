@@ -39,6 +39,6 @@ func TestABoxThatIsTooFullToRecordAReleaseStillFreesItsFileAndServesAgain(t *tes
 	harness.Must(t, publisher.Delete(fmt.Sprint(held[0].Name, "?version=", held[0].Version)).Has(http.StatusNoContent))
 	harness.Within(t, repairedIn, "it serves", func() error { return b.Get(held[1].Name).Is(held[1]) })
 	if b.FloorFile(held[0].Bytes) != "" {
-		t.Error("it still has the released file")
+		t.Error("it still has the erased file")
 	}
 }

@@ -40,7 +40,7 @@ func mustAllRead(t *testing.T, boxes []*harness.Box, objects []harness.Object) {
 	}
 }
 
-func TestSevenVenuesBehindNATReadEverythingHoldCopiesAndOutliveAHolderAndAHome(t *testing.T) {
+func TestSevenVenuesBehindNATReadEverythingHoldCopiesAndOutliveAHolderAndANATRelay(t *testing.T) {
 	t.Parallel()
 	for number, warmPeers := range []string{"144", "4"} {
 		t.Run(warmPeers+" warm peers", func(t *testing.T) {
@@ -63,16 +63,16 @@ func TestSevenVenuesBehindNATReadEverythingHoldCopiesAndOutliveAHolderAndAHome(t
 				return len(slices.DeleteFunc(slices.Clone(unread), func(o harness.Object) bool { return b.FloorFile(o.Bytes) == "" }))
 			}
 			holder := slices.MaxFunc(hidden, func(a, b *harness.Box) int { return holds(a) - holds(b) })
-			home := slices.MaxFunc(append(routed, n.boxes[1:3]...), func(a, b *harness.Box) int {
+			natRelay := slices.MaxFunc(append(routed, n.boxes[1:3]...), func(a, b *harness.Box) int {
 				return cmp.Compare(metric(a, "home_wards"), metric(b, "home_wards"))
 			})
-			if holds(holder) == 0 || metric(home, "home_wards") == 0 {
-				t.Fatalf("no venue holds a floor copy, or %s is no home", home)
+			if holds(holder) == 0 || metric(natRelay, "home_wards") == 0 {
+				t.Fatalf("no venue holds a floor copy, or %s is no NAT relay", natRelay)
 			}
 			holder.Kill()
-			home.Kill()
+			natRelay.Kill()
 			killed := time.Now()
-			left := slices.DeleteFunc(slices.Clone(n.boxes), func(b *harness.Box) bool { return b == holder || b == home })
+			left := slices.DeleteFunc(slices.Clone(n.boxes), func(b *harness.Box) bool { return b == holder || b == natRelay })
 			mustAllRead(t, left, unread[:15])
 			harness.Within(t, repairTime-time.Since(killed), "the floor is whole again", func() error { return harness.OnFloor(left, unread...) })
 			t.Logf("repaired after %v", time.Since(killed).Round(time.Second))
@@ -81,7 +81,7 @@ func TestSevenVenuesBehindNATReadEverythingHoldCopiesAndOutliveAHolderAndAHome(t
 	}
 }
 
-func TestAVenueReadsWhatOnlyOtherVenuesHoldJustAsItsHomesAreCutOff(t *testing.T) {
+func TestAVenueReadsWhatOnlyOtherVenuesHoldJustAsItsNATRelaysAreCutOff(t *testing.T) {
 	t.Parallel()
 	n := newInternet(t, 4)
 	var hidden []*harness.Box
@@ -92,11 +92,11 @@ func TestAVenueReadsWhatOnlyOtherVenuesHoldJustAsItsHomesAreCutOff(t *testing.T)
 	objects := n.publish("unread", 30)
 	harness.AwaitVisible(t, n.boxes, n.publish("last", 1)[0], time.Now())
 	objects = slices.DeleteFunc(objects, func(o harness.Object) bool { return len(harness.Holders(hidden, o)) == 0 })
-	homes := slices.SortedFunc(slices.Values(n.boxes[:3]), func(a, b *harness.Box) int {
+	natRelays := slices.SortedFunc(slices.Values(n.boxes[:3]), func(a, b *harness.Box) int {
 		return cmp.Compare(metric(b, "home_splices"), metric(a, "home_splices"))
 	})
-	for _, home := range homes[:2] {
-		n.machines[home].sh("ip link set eth0 down")
+	for _, natRelay := range natRelays[:2] {
+		n.machines[natRelay].sh("ip link set eth0 down")
 	}
 	var readers sync.WaitGroup
 	for _, b := range hidden {

@@ -90,7 +90,7 @@ func TestAReleaseIsNotAcknowledgedForBytesThatAreLost(t *testing.T) {
 	})
 }
 
-func TestWhatFsckCallsLostCanBeReleased(t *testing.T) {
+func TestWhatFsckCallsLostCanBeErased(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
 	site := folder{"logo.png": harness.Noise("logo", 5000), "map.png": harness.Noise("map", 5000), "main.js": prose(1, 50_000)}

@@ -99,7 +99,7 @@ type vouchRequest struct {
 	Uploads map[object.Version]object.UploadID `cbor:"2,keyasint"`
 }
 
-// point says at random that it has everything, that the dead have it, or that it was released.
+// point says at random that it has everything, that the dead have it, or that it was erased.
 func (t *Thief) point(_ roster.Box, runs []subject) any {
 	stories := []fields{{1: bytes.Repeat([]byte{0xff}, 64)}, {3: t.absent()}, {4: farAhead}}
 	story := stories[rand.IntN(len(stories))]

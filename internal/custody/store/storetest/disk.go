@@ -194,7 +194,7 @@ func (d *Disk) RefuseChanges(err error) {
 	d.refusal = err
 }
 
-// Hang has every call on a path with the prefix wait, with no error, until the disk is released.
+// Hang has every call on a path with the prefix wait, with no error, until the disk is erased.
 func (d *Disk) Hang(prefix string) (release func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -99,7 +99,7 @@ type upload struct {
 // A Store holds one box's unfinished uploads.
 type Store struct {
 	dir    string
-	home   durable.Home
+	anchor durable.Anchor
 	budget Budget
 
 	mu      sync.Mutex
@@ -109,12 +109,12 @@ type Store struct {
 
 // Open makes a Store in dir, and clears away what an earlier run left there.
 func Open(dir string, budget Budget) (*Store, error) {
-	return &Store{dir: dir, home: durable.HomeOf(dir), budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
+	return &Store{dir: dir, anchor: durable.AnchorOf(dir), budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
 }
 
 // Begin starts an upload, and returns its ID.
 func (s *Store) Begin(plan Plan) (string, error) {
-	if err := s.home.Check(); err != nil {
+	if err := s.anchor.Check(); err != nil {
 		return "", err
 	}
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
@@ -188,7 +188,7 @@ func (s *Store) heldByLocked(token string) (uploads, parts int) {
 }
 
 func (s *Store) write(part *Part, body io.Reader) error {
-	if err := s.home.Check(); err != nil {
+	if err := s.anchor.Check(); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(s.dir, "part-")

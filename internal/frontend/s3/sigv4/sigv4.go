@@ -30,8 +30,8 @@ const (
 	emptyHash       = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
 
-// A Claim is what a request says about its signature, before that is checked.
-type Claim struct {
+// An Authorization is what a request says about its signature, before that is checked.
+type Authorization struct {
 	AccessKey string
 	// PayloadHash is the body's SHA-256 in hex, or a word that says how else the body is protected.
 	PayloadHash string
@@ -43,8 +43,8 @@ type Claim struct {
 }
 
 // Parse finds a request's Claim. It gives nil for a request that is not signed.
-func Parse(r *http.Request, query url.Values) (*Claim, error) {
-	c := &Claim{PayloadHash: r.Header.Get("X-Amz-Content-Sha256")}
+func Parse(r *http.Request, query url.Values) (*Authorization, error) {
+	c := &Authorization{PayloadHash: r.Header.Get("X-Amz-Content-Sha256")}
 	var credential, signedHeaders string
 	switch scheme, fields, _ := strings.Cut(r.Header.Get("Authorization"), " "); {
 	case scheme == algorithm:
@@ -115,7 +115,7 @@ func parseSignedHeaders(list string) ([]string, error) {
 }
 
 // hasValidScope reports whether the scope is DATE/REGION/s3/aws4_request, with the request's own date. Any region will do.
-func (c *Claim) hasValidScope() bool {
+func (c *Authorization) hasValidScope() bool {
 	signedOn, _, _ := strings.Cut(c.stamp, "T")
 	date, rest, _ := strings.Cut(c.scope, "/")
 	_, service, _ := strings.Cut(rest, "/")
@@ -123,18 +123,18 @@ func (c *Claim) hasValidScope() bool {
 }
 
 // SignedAt is the date that the request bears.
-func (c *Claim) SignedAt() time.Time { return c.signedAt }
+func (c *Authorization) SignedAt() time.Time { return c.signedAt }
 
 // IsPresigned reports whether the signature is in the URL, and not in a header.
-func (c *Claim) IsPresigned() bool { return c.lifetime > 0 }
+func (c *Authorization) IsPresigned() bool { return c.lifetime > 0 }
 
 // HasExpired reports whether the request is presigned, and its time is up at some date.
-func (c *Claim) HasExpired(now time.Time) bool {
+func (c *Authorization) HasExpired(now time.Time) bool {
 	return c.IsPresigned() && now.Sub(c.signedAt) > c.lifetime
 }
 
 // Verify checks the signature over everything but the body. The Chain checks a body that is signed in chunks.
-func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
+func (c *Authorization) Verify(r *http.Request, query url.Values, secretKey string, now time.Time) (*Chain, error) {
 	age := now.Sub(c.signedAt)
 	switch {
 	case c.HasExpired(now):
@@ -165,7 +165,7 @@ func (c *Claim) Verify(r *http.Request, query url.Values, secretKey string, now 
 	return nil, errMismatch()
 }
 
-func (c *Claim) canonical(r *http.Request, path string, query url.Values) string {
+func (c *Authorization) canonical(r *http.Request, path string, query url.Values) string {
 	var parameters [][2]string
 	for name, values := range query {
 		for _, value := range values {

@@ -40,7 +40,7 @@ type Target struct {
 	Passed []File
 	// Absence is the highest version of the missing ones, and Deletion the highest that is a deletion's.
 	Absence, Deletion object.Version
-	// Since is a position from which the site's settings and release have led the path this way.
+	// Since is a position from which the site's settings and erase have led the path this way.
 	Since object.Version
 	// Route is the path's rule, or the redirect of a Slash.
 	Route rules.Route

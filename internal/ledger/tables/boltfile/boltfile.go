@@ -27,7 +27,7 @@ const lockTimeout = 2 * time.Second
 const leastBytes = 4 * 4096
 
 // Read shows visit every row in order, with its table as the key's first byte. They count only if it returns nil: a row whose
-// key or page has rotted would be missing, and its version would pass for released. Any error but durable.ErrCorrupt is not the file's fault.
+// key or page has rotted would be missing, and its version would pass for erased. Any error but durable.ErrCorrupt is not the file's fault.
 func Read(path string, visit func(key, value []byte)) (err error) {
 	info, err := os.Stat(path)
 	switch {

@@ -67,9 +67,9 @@ type place struct {
 
 // A Folder is some packs. Reads never wait for a write.
 type Folder struct {
-	dir   *os.File // which is locked
-	home  durable.Home
-	bytes atomic.Int64
+	dir    *os.File // which is locked
+	anchor durable.Anchor
+	bytes  atomic.Int64
 
 	writing sync.Mutex // is taken before mu
 	packs   []*pack
@@ -97,7 +97,7 @@ func Open(path string) (*Folder, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	f := &Folder{dir: dir, home: durable.HomeOf(filepath.Join(path, suffix)), places: map[Hash]place{}}
+	f := &Folder{dir: dir, anchor: durable.AnchorOf(filepath.Join(path, suffix)), places: map[Hash]place{}}
 	for _, file := range files {
 		if strings.HasSuffix(file.Name(), suffix) {
 			f.strays = append(f.strays, file.Name())
@@ -207,7 +207,7 @@ func (f *Folder) checkWritableLocked() error {
 	if f.places == nil {
 		return os.ErrClosed
 	}
-	return f.home.Check()
+	return f.anchor.Check()
 }
 
 func (f *Folder) appendLocked(data []byte) (place, error) {

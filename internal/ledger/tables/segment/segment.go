@@ -83,7 +83,7 @@ func (s *Segment) add(p *page) {
 type Disk struct {
 	Packs *packs.Folder
 	// Failed is told of a page with a block that can't be read, which is tried again when it returns.
-	// A reader never goes on without: a row that is not found says that a version was released.
+	// A reader never goes on without: a row that is not found says that a version was erased.
 	Failed func(packs.Hash)
 
 	cache [cachedBlocks]atomic.Pointer[cachedBlock]

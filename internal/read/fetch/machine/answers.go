@@ -74,7 +74,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 		asker.noteOvertaken(j, a)
 	}
 	if j.chunk != ChunkHashes && j.hashes == nil && m.job(c.Version, ChunkHashes) != nil {
-		c.Ref = c.Ref.Hold() // this is rare enough never to be released
+		c.Ref = c.Ref.Hold() // this is rare enough never to be erased
 		j.early = new(c)
 		return
 	}

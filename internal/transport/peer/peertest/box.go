@@ -129,7 +129,7 @@ func (b *Box) notice(from roster.Member, m peer.Message) {
 		_, _ = b.handle(b.life, from, m) // a notice has no reply
 		return
 	}
-	// Buffers are reused as in the mesh, so that a test sees the wrong bytes if one is released too soon.
+	// Buffers are reused as in the mesh, so that a test sees the wrong bytes if one is erased too soon.
 	received := buffer.Get(len(m.Body))
 	copy(received.Data, m.Body)
 	m.Ref.Release()

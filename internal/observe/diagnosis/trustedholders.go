@@ -30,8 +30,8 @@ func (d *diagnosing) findUnkept() {
 // leastKeptRoom is the share of the trusted boxes' capacity below which their room is a warning.
 const leastKeptRoom = 0.25
 
-// findKeepersFull warns before publishes are refused for want of a trusted copy. With no ordinary box, none needs one.
-func (d *diagnosing) findKeepersFull() {
+// findTrustedHoldersFull warns before publishes are refused for want of a trusted copy. With no ordinary box, none needs one.
+func (d *diagnosing) findTrustedHoldersFull() {
 	var room, capacity int64
 	for _, b := range d.View.Boxes {
 		if b.Trusted && !b.Draining && b.Health != nil {
@@ -43,7 +43,7 @@ func (d *diagnosing) findKeepersFull() {
 	if !hasOrdinary || float64(room) >= leastKeptRoom*float64(capacity) {
 		return
 	}
-	d.report(keepersFull, Finding{
+	d.report(trustedHoldersFull, Finding{
 		Title:  fmt.Sprintf("The trusted boxes have room to keep only %d MB more", room/1e6),
 		Detail: "A publish that none of them can keep is refused with 507.",
 		Advice: "Give them more disk, or free old versions with: tidewater retain. A bucket can do without, at the risk of loss: tidewater bucket BUCKET --allow-unkept",

@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	// A home is visited in every other round. That keeps the NAT's mapping, and shows a change of public address.
+	// A NAT relay is visited in every other round. That keeps the NAT's mapping, and shows a change of public address.
 	visitEvery   = 3 * roundTime / 2
 	visitTimeout = 2 * time.Second
-	// A listed home is replaced once it has been lost for lostAfter. Spares stand in until then.
+	// A listed NAT relay is replaced once it has been lost for lostAfter. Spares stand in until then.
 	lostAfter = time.Minute
-	// A box reviews its choice of homes after leastReviewPause, and up to reviewPausePerBox more for each hidden box.
-	// So however many lose a home at once, new ones cost the ledger about one entry a second.
+	// A box reviews its choice of NAT relays after leastReviewPause, and up to reviewPausePerBox more for each hidden box.
+	// So however many lose a NAT relay at once, new ones cost the ledger about one entry a second.
 	leastReviewPause  = 4 * time.Second
 	reviewPausePerBox = 2 * time.Second
 )
 
-// homes is what a box knows of its own.
-type homes struct {
+// natRelays is what a box knows of its own.
+type natRelays struct {
 	// chosen are for the roster, and connected are those that now serve, spares included. connected is replaced, never modified.
 	chosen    [2]roster.Box
 	chosenMs  [2]int
@@ -35,7 +35,7 @@ type homes struct {
 	// seenAt is the latest news of this box's public address.
 	seenAt   string
 	reviewAt time.Time
-	// cutOffAt is when this box last had no news from the ledger. A home's silence until then is not held against it.
+	// cutOffAt is when this box last had no news from the ledger. A NAT relay's silence until then is not held against it.
 	cutOffAt time.Time
 }
 
@@ -47,9 +47,9 @@ type visit struct {
 	seenAt string
 }
 
-// tendHomes keeps a hidden box connected to its first two homes that answer.
-func (t *Tracker) tendHomes(ctx context.Context) {
-	h := &t.homes
+// tendNATRelays keeps a hidden box connected to its first two NAT relays that answer.
+func (t *Tracker) tendNATRelays(ctx context.Context) {
+	h := &t.natRelays
 	if !t.isHidden() {
 		t.Net.Hide(false, nil)
 		h.chosen = [2]roster.Box{}
@@ -70,27 +70,27 @@ func (t *Tracker) tendHomes(ctx context.Context) {
 	t.Net.Hide(true, tried) // the mesh dials the lost ones again, at its own pace
 }
 
-// visitInTurn goes down the list of this box's homes until so many have answered.
+// visitInTurn goes down the list of this box's NAT relays until so many have answered.
 func (t *Tracker) visitInTurn(ctx context.Context, purpose peer.Visit, wanted int) (tried, answered []roster.Box) {
-	h := &t.homes
-	for _, home := range t.Register.Roster().Homes(t.self.Box, h.chosen) {
+	h := &t.natRelays
+	for _, natRelay := range t.Register.Roster().NATRelays(t.self.Box, h.chosen) {
 		if len(answered) == wanted {
 			break
 		}
-		if purpose == peer.Passing && home.Site == t.self.Site {
+		if purpose == peer.Passing && natRelay.Site == t.self.Site {
 			continue
 		}
-		tried = append(tried, home.Box)
-		link := t.Net.Link(home.Box)
-		last := h.visits[home.Box]
+		tried = append(tried, natRelay.Box)
+		link := t.Net.Link(natRelay.Box)
+		last := h.visits[natRelay.Box]
 		switch {
 		case link.Suspect:
-			t.noteVisit(home.Box, "", false)
+			t.noteVisit(natRelay.Box, "", false)
 		case !link.Warm || !last.lostAt.IsZero() || time.Since(last.at) >= visitEvery:
-			t.visit(ctx, home.Box, purpose)
+			t.visit(ctx, natRelay.Box, purpose)
 		}
-		if h.visits[home.Box].lostAt.IsZero() {
-			answered = append(answered, home.Box)
+		if h.visits[natRelay.Box].lostAt.IsZero() {
+			answered = append(answered, natRelay.Box)
 		}
 	}
 	maps.DeleteFunc(h.visits, func(box roster.Box, _ visit) bool { return !slices.Contains(tried, box) })
@@ -106,7 +106,7 @@ func (t *Tracker) visit(ctx context.Context, box roster.Box, purpose peer.Visit)
 }
 
 func (t *Tracker) noteVisit(box roster.Box, seenAt string, answered bool) {
-	h := &t.homes
+	h := &t.natRelays
 	v := h.visits[box]
 	v.at = time.Now()
 	if answered {
@@ -114,7 +114,7 @@ func (t *Tracker) noteVisit(box roster.Box, seenAt string, answered bool) {
 	} else if v.lostAt.IsZero() {
 		v.lostAt = v.at
 	}
-	// Homes may differ for good, as where a site has two uplinks. Only a change in what one says is news.
+	// NAT relays may differ for good, as where a site has two uplinks. Only a change in what one says is news.
 	if ip, err := netip.ParseAddr(seenAt); err == nil && ip.Zone() == "" && seenAt != v.seenAt {
 		confirmsVerdict := h.seenAt == "" && (!t.verdict.reached || time.Since(t.verdict.since) < roundTime/2)
 		if h.seenAt != seenAt && !confirmsVerdict {
@@ -127,9 +127,9 @@ func (t *Tracker) noteVisit(box roster.Box, seenAt string, answered bool) {
 	h.visits[box] = v
 }
 
-// review chooses homes again, if those that are listed are lost, or far.
+// review chooses NAT relays again, if those that are listed are lost, or far.
 func (t *Tracker) review(ctx context.Context) {
-	h := &t.homes
+	h := &t.natRelays
 	members := t.Register.Roster()
 	hidden, _ := members.CountHidden()
 	h.reviewAt = time.Now().Add(leastReviewPause + rand.N(time.Duration(hidden+1)*reviewPausePerBox))
@@ -149,8 +149,8 @@ func (t *Tracker) review(ctx context.Context) {
 	}
 	h.chosen = chosen
 	for i, box := range chosen {
-		home, _ := members.Lookup(box)
-		rtt, _ := t.Net.RTT(home.Site)
+		natRelay, _ := members.Lookup(box)
+		rtt, _ := t.Net.RTT(natRelay.Site)
 		h.chosenMs[i] = int(rtt.Milliseconds())
 	}
 }

@@ -14,23 +14,23 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A condition is how good a held file is. Only a sound one counts as one of the two, and a keeper that has one replaces the others.
+// A condition is how good a trash file is. Only a sound one counts as one of the two, and a trusted holder that has one replaces the others.
 type condition uint8
 
 const (
-	notHeld     condition = iota
+	notInTrash  condition = iota
 	damaged               // it can't be read, or lacks the root that its note gives
-	unexplained           // no note says that a rule released it
+	unexplained           // no note says that a rule erased it
 	sound
 )
 
-// A finding is the condition of one of an upload's held files.
+// A finding is the condition of one of an upload's trash files.
 type finding struct {
 	sinceMs int64
 	condition
 }
 
-func (h heldFile) isSubjectOf(f finding) bool { return f.sinceMs == h.sinceMs }
+func (h trashFile) isSubjectOf(f finding) bool { return f.sinceMs == h.sinceMs }
 
 // conditionBy is that of an undamaged file with a note.
 func conditionBy(note []byte) condition {
@@ -45,7 +45,7 @@ func compareRoot(note []byte, root object.Hash) (isGiven, isSame bool) {
 	return bytes.Contains(note, []byte("\nroot: ")), bytes.Contains(note, fmt.Appendf(nil, "\nroot: %x\n", root[:]))
 }
 
-// conditionOf is that of an upload's best held file.
+// conditionOf is that of an upload's best trash file.
 func (s *Shelf) conditionOf(upload object.UploadID) (best condition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -55,18 +55,18 @@ func (s *Shelf) conditionOf(upload object.UploadID) (best condition) {
 	return best
 }
 
-func (s *Shelf) heldFilesOf(upload object.UploadID) (files []heldFile) {
+func (s *Shelf) trashFilesOf(upload object.UploadID) (files []trashFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.findings[upload] {
-		since := s.held[sort.Search(len(s.held), func(i int) bool { return s.held[i].sinceMs >= f.sinceMs }):]
-		files = append(files, since[slices.IndexFunc(since, func(h heldFile) bool { return h.upload == upload })])
+		since := s.trash[sort.Search(len(s.trash), func(i int) bool { return s.trash[i].sinceMs >= f.sinceMs }):]
+		files = append(files, since[slices.IndexFunc(since, func(h trashFile) bool { return h.upload == upload })])
 	}
 	return files
 }
 
-// setCondition reports whether the file is still held, and is worse than was thought.
-func (s *Shelf) setCondition(h heldFile, c condition) (isWorse bool) {
+// setCondition reports whether the file is still in the trash, and is worse than was thought.
+func (s *Shelf) setCondition(h trashFile, c condition) (isWorse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	findings := s.findings[h.upload]
@@ -79,14 +79,14 @@ func (s *Shelf) setCondition(h heldFile, c condition) (isWorse bool) {
 	return isWorse
 }
 
-// scrubHeld finds rot in the held files while another keeper still has a good one.
-func (k *Keeper) scrubHeld(ctx context.Context) {
+// scrubTrash finds rot in the trash files while another trusted holder still has a good one.
+func (k *TrustedHolder) scrubTrash(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
-		for _, h := range k.shelf.listHeld() {
-			if !k.shelf.holds(h.upload) {
+		for _, h := range k.shelf.listTrash() {
+			if !k.shelf.hasTrash(h.upload) {
 				continue
 			}
-			_ = k.verifyHeld(h) // the next pass tries again
+			_ = k.verifyTrash(h) // the next pass tries again
 			if !sleep.For(ctx, scrubTime(h.size)) {
 				return
 			}
@@ -94,9 +94,9 @@ func (k *Keeper) scrubHeld(ctx context.Context) {
 	}
 }
 
-// verifyHeld reads a file and its note again, and lets the other keepers know if it no longer counts.
+// verifyTrash reads a file and its note again, and lets the other trusted holders know if it no longer counts.
 // It fails if the disk leaves that unknown.
-func (k *Keeper) verifyHeld(h heldFile) error {
+func (k *TrustedHolder) verifyTrash(h trashFile) error {
 	note := k.shelf.readNote(h)
 	store.Uncache(k.shelf.disk, h.path())
 	hashes, err := hashFile(k.shelf.disk, h.path(), h.size)
@@ -113,7 +113,7 @@ func (k *Keeper) verifyHeld(h heldFile) error {
 	}
 	k.shelf.losses.add(0) // so they sweep
 	if found == damaged {
-		k.cfg.Log.Warn("a held file is corrupt or unreadable, and will be replaced if another keeper has it", "file", h.path(), "err", err)
+		k.cfg.Log.Warn("a trash file is corrupt or unreadable, and will be replaced if another trusted holder has it", "file", h.path(), "err", err)
 	}
 	return nil
 }

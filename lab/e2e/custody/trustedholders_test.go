@@ -20,8 +20,8 @@ func operate(t *testing.T, b *harness.Box, args ...string) (string, error) {
 	return harness.Run(t, append(args, "--admin-url", b.AdminURL, "--token", b.Token)...)
 }
 
-// keepersOf lists the trusted boxes that have an object's bytes, of either kind.
-func keepersOf(n *harness.Network, o harness.Object) []*harness.Box {
+// trustedHoldersOf lists the trusted boxes that have an object's bytes, of either kind.
+func trustedHoldersOf(n *harness.Network, o harness.Object) []*harness.Box {
 	return n.Where(func(b *harness.Box) bool {
 		files, _ := filepath.Glob(filepath.Join(b.DataDir, "kept", fmt.Sprint("*.", len(o.Bytes))))
 		isKept := slices.ContainsFunc(files, func(path string) bool {
@@ -42,7 +42,7 @@ func TestVersionsAreServedAndRebuiltThoughEveryOrdinaryDiskIsLost(t *testing.T) 
 	for i := 0; len(exposed) < exposedWanted; i++ {
 		name := fmt.Sprint("kept/", i)
 		o := trusted[i%len(trusted)].Publish(name, harness.Noise(name, []int{3000, 1_500_000}[len(exposed)%2]))
-		if len(keepersOf(n, o)) == 0 {
+		if len(trustedHoldersOf(n, o)) == 0 {
 			t.Fatalf("%s was acknowledged, and is on no trusted box", name)
 		}
 		all = append(all, o)
@@ -51,8 +51,8 @@ func TestVersionsAreServedAndRebuiltThoughEveryOrdinaryDiskIsLost(t *testing.T) 
 		}
 	}
 	harness.Within(t, harness.VisibleIn, "the second copies", func() error {
-		if i := slices.IndexFunc(all, func(o harness.Object) bool { return len(keepersOf(n, o)) < 2 }); i >= 0 {
-			return fmt.Errorf("%s is on %v", all[i].Name, keepersOf(n, all[i]))
+		if i := slices.IndexFunc(all, func(o harness.Object) bool { return len(trustedHoldersOf(n, o)) < 2 }); i >= 0 {
+			return fmt.Errorf("%s is on %v", all[i].Name, trustedHoldersOf(n, all[i]))
 		}
 		return nil
 	})
@@ -75,7 +75,7 @@ func TestVersionsAreServedAndRebuiltThoughEveryOrdinaryDiskIsLost(t *testing.T) 
 	harness.Within(t, harness.RepairedIn, "the floors", func() error { return harness.OnFloor(n.Boxes, all...) })
 }
 
-func TestStatusCountsUnkeptVersionsAndWhatARuleReleasedCanBePublishedAgain(t *testing.T) {
+func TestStatusCountsUnkeptVersionsAndWhatARuleErasedCanBePublishedAgain(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 5, "--trusted", "1", "--disk-mb", "4")
 	first := n.Where(isTrusted)[0]
@@ -84,7 +84,7 @@ func TestStatusCountsUnkeptVersionsAndWhatARuleReleasedCanBePublishedAgain(t *te
 	_, err := operate(t, first, "retain", "boards", "--versions", "1")
 	harness.Must(t, err)
 	var held string
-	harness.Within(t, harness.RepairedIn, "the released version", func() error {
+	harness.Within(t, harness.RepairedIn, "the erased version", func() error {
 		notes, _ := filepath.Glob(filepath.Join(filepath.Dir(filepath.Dir(first.DataDir)), "*", "data", "released", "*.txt"))
 		for _, path := range notes {
 			note, _ := os.ReadFile(path)

@@ -16,7 +16,7 @@ import (
 
 func expectHeldTwice(t *testing.T, n *custodytest.Network, rec object.Record) {
 	t.Helper()
-	files := held(n)[rec.Name]
+	files := trash(n)[rec.Name]
 	isWrong := func(content []byte) bool { return object.Sum(content) != rec.Root }
 	if len(files) != 2 || slices.ContainsFunc(files, isWrong) {
 		t.Errorf("%d files are held under its name, and any is wrong: %t", len(files), slices.ContainsFunc(files, isWrong))
@@ -35,31 +35,31 @@ func writeFile(t *testing.T, disk *storetest.Disk, path string, content []byte) 
 	}
 }
 
-func TestAHeldFileThatRotsIsReplacedFromTheOther(t *testing.T) {
+func TestATrashFileThatRotsIsReplacedFromTheOther(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
-		n.Log.Release(rec, true)
+		n.Log.Erase(rec, true)
 		time.Sleep(later)
-		n.Box(keepers[0]).Disk.Rot("released/", 0) // and so its note's first byte too
+		n.Box(trustedHolders[0]).Disk.Rot("released/", 0) // and so its note's first byte too
 		time.Sleep(later)
 		expectHeldTwice(t, n, rec)
-		if len(held(n)) != 1 {
-			t.Errorf("the damaged file is still there to be published: %v", n.Box(keepers[0]).Disk.Paths())
+		if len(trash(n)) != 1 {
+			t.Errorf("the damaged file is still there to be published: %v", n.Box(trustedHolders[0]).Disk.Paths())
 		}
 	})
 }
 
-func TestAKeeperThatMissedARulesReleaseHasItsFileCopiedAgainWhenTheOtherIsLost(t *testing.T) {
+func TestATrustedHolderThatMissedARulesReleaseHasItsFileCopiedAgainWhenTheOtherIsLost(t *testing.T) {
 	for _, lostAfter := range []time.Duration{0, later} {
 		t.Run(fmt.Sprint("after ", lostAfter), func(t *testing.T) {
 			scenario(t, func(t *testing.T, n *custodytest.Network) {
 				rec := publishUntil(t, n, 0, 2000)
 				time.Sleep(soon)
-				other := without(n.Keeping(rec), keepers[0])[0]
-				before := n.Back(keepers[0])
-				n.Log.Release(rec, true)
-				n.Restore(keepers[0], before.WithSnapshot())
+				other := without(n.Keeping(rec), trustedHolders[0])[0]
+				before := n.Back(trustedHolders[0])
+				n.Log.Erase(rec, true)
+				n.Restore(trustedHolders[0], before.WithSnapshot())
 				time.Sleep(time.Second + lostAfter)
 				n.Wipe(other)
 				time.Sleep(later)
@@ -69,19 +69,19 @@ func TestAKeeperThatMissedARulesReleaseHasItsFileCopiedAgainWhenTheOtherIsLost(t
 	}
 }
 
-func TestEachOfAReleasedUploadsFloorFilesIsHeld(t *testing.T) {
+func TestEachOfAErasedUploadsFloorFilesIsHeld(t *testing.T) {
 	for good := range 2 {
 		t.Run(fmt.Sprint("the good one is number ", good), func(t *testing.T) {
 			scenario(t, func(t *testing.T, n *custodytest.Network) {
 				was := object.Record{Name: "maps/central", Upload: object.UploadID{2}}
-				n.Crash(keepers[0])
+				n.Crash(trustedHolders[0])
 				for i, label := range []string{"t3-9", "v4"} {
-					writeFile(t, n.Box(keepers[0]).Disk, fmt.Sprintf("floor/%x.%s", was.Upload, label), fmt.Append(nil, i == good))
+					writeFile(t, n.Box(trustedHolders[0]).Disk, fmt.Sprintf("floor/%x.%s", was.Upload, label), fmt.Append(nil, i == good))
 				}
-				n.Restart(keepers[0])
-				err := n.Box(keepers[0]).Keeper.Discard(was, false)
+				n.Restart(trustedHolders[0])
+				err := n.Box(trustedHolders[0]).TrustedHolder.Discard(was, false)
 				isGood := func(content []byte) bool { return bytes.Equal(content, []byte("true")) }
-				if files := held(n)[was.Name]; err != nil || !slices.ContainsFunc(files, isGood) {
+				if files := trash(n)[was.Name]; err != nil || !slices.ContainsFunc(files, isGood) {
 					t.Errorf("it holds %q: %v", files, err)
 				}
 			})
@@ -89,23 +89,23 @@ func TestEachOfAReleasedUploadsFloorFilesIsHeld(t *testing.T) {
 	}
 }
 
-func TestWhatARuleReleasedIsCopiedAgainThoughNoKeeperRemembersTheRelease(t *testing.T) {
+func TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease(t *testing.T) {
 	var symptom error
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
-		other := without(n.Keeping(rec), keepers[0])[0]
+		other := without(n.Keeping(rec), trustedHolders[0])[0]
 		n.Box(other).Disk.Delete("kept/")
 		var before []custodytest.Backup
-		for _, box := range keepers {
+		for _, box := range trustedHolders {
 			before = append(before, n.Back(box))
 		}
-		n.Log.Release(rec, true)
-		for i, box := range keepers {
+		n.Log.Erase(rec, true)
+		for i, box := range trustedHolders {
 			n.Restore(box, before[i].WithSnapshot())
 		}
 		time.Sleep(later)
-		switch len(held(n)[""]) + len(held(n)[rec.Name]) {
+		switch len(trash(n)[""]) + len(trash(n)[rec.Name]) {
 		case 0:
 			t.Error("it is not held at all")
 		case 1:
@@ -122,7 +122,7 @@ func TestADrainIsNotToldThatARottenFileHoldsItsGoodOne(t *testing.T) {
 				rec := publishUntil(t, n, 0, 2000)
 				time.Sleep(soon)
 				leaving := n.Keeping(rec)
-				n.Log.Release(rec, true)
+				n.Log.Erase(rec, true)
 				time.Sleep(soon)
 				n.Box(leaving[0]).Disk.Rot("released/", 0)
 				if !rottenLeavesFirst {
@@ -134,7 +134,7 @@ func TestADrainIsNotToldThatARottenFileHoldsItsGoodOne(t *testing.T) {
 					}
 					n.Box(box).Disk.Delete("released/")
 				}
-				if !slices.ContainsFunc(held(n)[rec.Name], func(content []byte) bool { return object.Sum(content) == rec.Root }) {
+				if !slices.ContainsFunc(trash(n)[rec.Name], func(content []byte) bool { return object.Sum(content) == rec.Root }) {
 					t.Error("no box that is left holds it intact")
 				}
 			})

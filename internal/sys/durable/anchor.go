@@ -7,22 +7,22 @@ import (
 	"path/filepath"
 )
 
-// A Home is the folder that a path lay in at one time. The path may come to lead elsewhere, as under a volume
+// An Anchor is the folder that a path lay in at one time. The path may come to lead elsewhere, as under a volume
 // that has been unmounted, and whatever was made there would be hidden when the volume came back.
-type Home struct {
+type Anchor struct {
 	dir  string
 	self fs.FileInfo
 }
 
-// HomeOf notes the folder that a path lies in now. If there is none yet, any will do later.
-func HomeOf(path string) Home {
+// AnchorOf notes the folder that a path lies in now. If there is none yet, any will do later.
+func AnchorOf(path string) Anchor {
 	dir := filepath.Dir(path)
 	self, _ := os.Stat(dir)
-	return Home{dir: dir, self: self}
+	return Anchor{dir: dir, self: self}
 }
 
 // Check fails while the path lies in another folder.
-func (h Home) Check() error {
+func (h Anchor) Check() error {
 	if h.self == nil {
 		return nil
 	}

@@ -7,8 +7,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// ReleasesHeld reports whether a recovery or a restore has yet to be confirmed. Until then no rule, expiry, quota or deadline releases anything.
-func (l *Ledger) ReleasesHeld() bool { return l.catalog.ReleasesHeld() }
+// ErasuresFrozen reports whether a recovery or a restore has yet to be confirmed. Until then no rule, expiry, quota or deadline erases anything.
+func (l *Ledger) ErasuresFrozen() bool { return l.catalog.ErasuresFrozen() }
 
 // IsUnconfirmed reports whether a version is from before such a recovery, and that may have given up its deletion or its successor.
 func (l *Ledger) IsUnconfirmed(v object.Version) bool {
@@ -16,4 +16,6 @@ func (l *Ledger) IsUnconfirmed(v object.Version) bool {
 }
 
 // ConfirmRecovery ends both.
-func (l *Ledger) ConfirmRecovery(ctx context.Context) error { return l.Set(ctx, catalog.HoldKey, nil) }
+func (l *Ledger) ConfirmRecovery(ctx context.Context) error {
+	return l.Set(ctx, catalog.FreezeKey, nil)
+}

@@ -11,15 +11,15 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// This file is what a box does as a home. The hidden boxes that stay connected to it are its wards.
+// This file is what a box does as a NAT relay. The hidden boxes that stay connected to it are its wards.
 
 const (
-	// maxWards bounds a home's wards, and maxSplices the connections that it carries. Each comes to about 100 MB.
+	// maxWards bounds a NAT relay's wards, and maxSplices the connections that it carries. Each comes to about 100 MB.
 	maxWards   = 2048
 	maxSplices = 4096
 	// maxSplicesPerAsker is more than a box's connections usually are, and keeps a stolen one from taking all the room.
 	maxSplicesPerAsker = 256
-	// A home lets itself be chosen by wardShareFactor times its even share of the hidden boxes, or by leastWardShare if that is more.
+	// A NAT relay lets itself be chosen by wardShareFactor times its even share of the hidden boxes, or by leastWardShare if that is more.
 	wardShareFactor = 3
 	leastWardShare  = 8
 	// wardLease outlasts several of a ward's visits.
@@ -44,8 +44,8 @@ func (m *Mesh) answerVisit(_ context.Context, from roster.Member, visit peer.Vis
 	}
 	room := maxWards
 	if visit == peer.Choosing {
-		hidden, homes := m.cfg.Roster().CountHidden()
-		room = min(maxWards, max(leastWardShare, wardShareFactor*keptHomes*hidden/max(homes, 1)))
+		hidden, natRelays := m.cfg.Roster().CountHidden()
+		room = min(maxWards, max(leastWardShare, wardShareFactor*keptNATRelays*hidden/max(natRelays, 1)))
 	}
 	// A box that has just joined may be hidden, and not know it yet.
 	unproven := visit == peer.Choosing && !m.cfg.Self.Trusted && m.DialledFrom(time.Time{}) == 0
@@ -53,7 +53,7 @@ func (m *Mesh) answerVisit(_ context.Context, from roster.Member, visit peer.Vis
 	defer m.mu.Unlock()
 	l := m.linkLocked(from.Box)
 	if m.hidden.Load() || unproven || !l.isWard() && m.hosting.wards >= room {
-		return "", object.Refuse(object.NotNow, "%s can't be a home for %s", m.cfg.Self.Box, from.Box)
+		return "", object.Refuse(object.NotNow, "%s can't be a NAT relay for %s", m.cfg.Self.Box, from.Box)
 	}
 	if !l.isWard() {
 		m.hosting.wards++

@@ -14,13 +14,13 @@ import (
 // firstSilence is how long a far box may ignore its first question, on idle links.
 const firstSilence = 2500 * time.Millisecond
 
-// cutOffWithHomes puts s1 and s2 behind NAT, and cuts each off together with one of its homes.
-func (w *town) cutOffWithHomes() {
-	homes := map[roster.Site]roster.Box{"s1": "s3-0", "s2": "s4-0"}
+// cutOffWithNATRelays puts s1 and s2 behind NAT, and cuts each off together with one of its NAT relays.
+func (w *town) cutOffWithNATRelays() {
+	natRelays := map[roster.Site]roster.Box{"s1": "s3-0", "s2": "s4-0"}
 	members := slices.Clone(w.members.Members())
 	for i, m := range members {
-		if home, isHidden := homes[m.Site]; isHidden {
-			members[i].Reach = roster.Reach{Hidden: true, Homes: [2]roster.Box{home, "s5-0"}}.Pack()
+		if natRelay, isHidden := natRelays[m.Site]; isHidden {
+			members[i].Reach = roster.Reach{Hidden: true, NATRelays: [2]roster.Box{natRelay, "s5-0"}}.Pack()
 		}
 	}
 	w.members = roster.New(members)
@@ -41,19 +41,19 @@ func (w *town) mustGiveUp(t *testing.T, box roster.Box, want time.Duration) {
 	}
 }
 
-// A read that has asked about one version must have time left to ask about the next, whose holder may have lost another home.
-func TestHiddenHoldersThatAreCutOffWithTheirHomesInTurnEachCostOneBoundedWait(t *testing.T) {
+// A read that has asked about one version must have time left to ask about the next, whose holder may have lost another NAT relay.
+func TestHiddenHoldersThatAreCutOffWithTheirNATRelaysInTurnEachCostOneBoundedWait(t *testing.T) {
 	inTown(t, 6, func(t *testing.T, w *town) {
-		w.cutOffWithHomes()
+		w.cutOffWithNATRelays()
 		for _, holder := range []roster.Box{"s1-0", "s2-0", "s1-1"} {
 			w.mustGiveUp(t, holder, firstSilence)
 		}
 	})
 }
 
-func TestAHolderCutOffWithItsHomeIsWaitedForOnlyAtTheOnset(t *testing.T) {
+func TestAHolderCutOffWithItsNATRelayIsWaitedForOnlyAtTheOnset(t *testing.T) {
 	inTown(t, 6, func(t *testing.T, w *town) {
-		w.cutOffWithHomes()
+		w.cutOffWithNATRelays()
 		w.mustGiveUp(t, firstHolder, firstSilence)
 		for range 8 {
 			w.mustGiveUp(t, firstHolder, w.locators[reader].Liveness.Patience())
@@ -62,19 +62,19 @@ func TestAHolderCutOffWithItsHomeIsWaitedForOnlyAtTheOnset(t *testing.T) {
 	})
 }
 
-func TestAnotherHolderOfASilentHomeIsWaitedForOnlyOnce(t *testing.T) {
+func TestAnotherHolderOfASilentNATRelayIsWaitedForOnlyOnce(t *testing.T) {
 	inTown(t, 6, func(t *testing.T, w *town) {
-		w.cutOffWithHomes()
+		w.cutOffWithNATRelays()
 		w.mustGiveUp(t, firstHolder, firstSilence)
 		w.mustGiveUp(t, "s1-1", firstSilence)
 		w.mustGiveUp(t, "s1-1", w.locators[reader].Liveness.Patience())
 	})
 }
 
-func TestASecondCutOfAHomeIsWaitedForAgain(t *testing.T) {
+func TestASecondCutOfANATRelayIsWaitedForAgain(t *testing.T) {
 	inTown(t, 6, func(t *testing.T, w *town) {
 		l := w.locators[reader]
-		w.cutOffWithHomes()
+		w.cutOffWithNATRelays()
 		w.mustGiveUp(t, firstHolder, firstSilence)
 		time.Sleep(time.Minute)
 		w.Heal()
@@ -88,11 +88,11 @@ func TestASecondCutOfAHomeIsWaitedForAgain(t *testing.T) {
 	})
 }
 
-func TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween(t *testing.T) {
+func TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween(t *testing.T) {
 	var symptom error
 	inTown(t, 6, func(t *testing.T, w *town) {
 		l := w.locators[reader]
-		w.cutOffWithHomes()
+		w.cutOffWithNATRelays()
 		w.mustGiveUp(t, firstHolder, firstSilence)
 		w.Heal()
 		_, err := l.askDirectly(t.Context(), "s3-0", nil)
@@ -108,7 +108,7 @@ func TestASecondCutOfAHomeIsWaitedForAgainThoughOnlyTheHomeWasHeardBetween(t *te
 			t.Fatalf("after %v: %v", took, err)
 		}
 		if took != firstSilence {
-			symptom = fmt.Errorf("the holder had only %v to be reached through another home", took)
+			symptom = fmt.Errorf("the holder had only %v to be reached through another NAT relay", took)
 		}
 	})
 	knownbug.Expect(t, "second-cut-of-a-home-gets-one-second", symptom)

@@ -23,8 +23,8 @@ import (
 // BeginKeeping has the trusted boxes keep copies from now on. Until then they keep and hold nothing, so that custody's other tests see only the floor.
 func (l *Log) BeginKeeping() { l.keeps.Store(true) }
 
-// wireKeeper gives a box's repairer its keeper and its census, as package box does.
-func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budget) {
+// wireTrustedHolder gives a box's repairer its trusted holder and its census, as package box does.
+func (b *Box) wireTrustedHolder(cfg *repair.Config, disk store.Disk, budget *store.Budget) {
 	if b.Net.Self().Trusted {
 		b.Shelf = keep.OpenShelf(disk, budget)
 	}
@@ -32,9 +32,9 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 	counts := census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor})
 	cfg.Census = counts
 	b.Census = counts
-	b.Keeper = keep.New(keep.Config{
+	b.TrustedHolder = keep.New(keep.Config{
 		Net:    b.Net,
-		Ledger: keepersView{view: b.view, alone: roster.New([]roster.Member{b.Net.Self()})},
+		Ledger: trustedHoldersView{view: b.view, alone: roster.New([]roster.Member{b.Net.Self()})},
 		Floor:  b.Floor,
 		Shelf:  b.Shelf,
 		Census: counts,
@@ -44,70 +44,70 @@ func (b *Box) wireKeeper(cfg *repair.Config, disk store.Disk, budget *store.Budg
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
 	})
-	cfg.Keepers = dormantKeeper{Keeper: b.Keeper, box: b}
+	cfg.TrustedHolders = dormantTrustedHolder{TrustedHolder: b.TrustedHolder, box: b}
 }
 
-// A dormantKeeper holds nothing until keeping begins.
-type dormantKeeper struct {
-	*keep.Keeper
+// A dormantTrustedHolder holds nothing until keeping begins.
+type dormantTrustedHolder struct {
+	*keep.TrustedHolder
 	box *Box
 }
 
-func (k dormantKeeper) Discard(was object.Record, wasSeen bool) error {
+func (k dormantTrustedHolder) Discard(was object.Record, wasSeen bool) error {
 	if !k.box.view.log.keeps.Load() {
 		return k.box.Floor.Remove(was.Upload)
 	}
-	return k.Keeper.Discard(was, wasSeen)
+	return k.TrustedHolder.Discard(was, wasSeen)
 }
 
-// A keepersView has a time of its own, and no other box until keeping begins.
-type keepersView struct {
+// A trustedHoldersView has a time of its own, and no other box until keeping begins.
+type trustedHoldersView struct {
 	*view
 	alone *roster.Roster
 }
 
-func (v keepersView) Roster() *roster.Roster {
+func (v trustedHoldersView) Roster() *roster.Roster {
 	if !v.log.keeps.Load() {
 		return v.alone
 	}
 	return v.view.Roster()
 }
 
-// SetUpgrading says whether keepers see the format before the newest.
+// SetUpgrading says whether trusted holders see the format before the newest.
 func (l *Log) SetUpgrading(is bool) { l.isUpgrading.Store(is) }
 
-func (v keepersView) Format() catalog.Format {
+func (v trustedHoldersView) Format() catalog.Format {
 	if v.log.isUpgrading.Load() {
 		return catalog.Format4
 	}
 	return catalog.Format5
 }
 
-func (v keepersView) Age(rec object.Record) time.Duration {
+func (v trustedHoldersView) Age(rec object.Record) time.Duration {
 	return time.Since(time.UnixMilli(rec.ElapsedMs)) + time.Duration(v.log.skipped.Load())
 }
 
 // AllowUnkept gives every bucket that setting.
 func (l *Log) AllowUnkept() { l.allowsUnkept.Store(true) }
 
-func (v keepersView) Bucket(string) object.Bucket {
+func (v trustedHoldersView) Bucket(string) object.Bucket {
 	return object.Bucket{AllowUnkept: v.log.allowsUnkept.Load()}
 }
 
-// Skip moves the ledger's time on, as keepers see it.
+// Skip moves the ledger's time on, as trusted holders see it.
 func (l *Log) Skip(d time.Duration) { l.skipped.Add(int64(d)) }
 
-func (v keepersView) ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error {
+func (v trustedHoldersView) ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error {
 	set, _ := v.Copyset(rec.Copyset)
 	return v.ChangeCustody(ctx, object.CustodyChange{Assignments: []object.Assignment{set.TakeOver(rec.Version, v.net.Self().Box, off)}})
 }
 
-// Release releases a version, by a publisher's hand or by a rule.
-func (l *Log) Release(rec object.Record, byRule bool) {
+// Erase erases a version, by a publisher's hand or by a rule.
+func (l *Log) Erase(rec object.Record, byRule bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	present, _ := l.presentLocked(rec.Version)
-	l.changes = append(l.changes, ledger.Change{Record: present, Released: true, ByRule: byRule})
+	l.changes = append(l.changes, ledger.Change{Record: present, Erased: true, ByRule: byRule})
 }
 
 // Keeping lists the boxes, running or not, whose disks have the version's exact bytes as a kept copy, synced.
@@ -124,20 +124,20 @@ func (n *Network) Keeping(rec object.Record) (boxes []roster.Box) {
 	return boxes
 }
 
-// PublishKept publishes through a box's keeper, as a frontend does.
+// PublishKept publishes through a box's trusted holder, as a frontend does.
 func (n *Network) PublishKept(through roster.Box, u api.Upload) (object.Record, error) {
 	b := n.Box(through)
-	return b.Keeper.Publisher(b.Publisher).Publish(b.Net.Context(), u)
+	return b.TrustedHolder.Publisher(b.Publisher).Publish(b.Net.Context(), u)
 }
 
-// AnnounceRelease tells one box of a release ahead of its entry, as the leader does when that box's disk is full.
-func (n *Network) AnnounceRelease(name roster.Box, rec object.Record) {
+// AnnounceErasure tells one box of an erasure ahead of its entry, as the leader does when that box's disk is full.
+func (n *Network) AnnounceErasure(name roster.Box, rec object.Record) {
 	for _, watch := range n.Box(name).view.watchers {
-		watch(ledger.Change{Record: rec, Released: true, ByRule: true, IsCauseUnknown: true})
+		watch(ledger.Change{Record: rec, Erased: true, ByRule: true, IsCauseUnknown: true})
 	}
 }
 
-func (v keepersView) Set(_ context.Context, key string, value []byte) error {
+func (v trustedHoldersView) Set(_ context.Context, key string, value []byte) error {
 	switch {
 	case !v.HasLeader():
 		return object.Refuse(object.NotNow, "there is no leader")
@@ -149,7 +149,7 @@ func (v keepersView) Set(_ context.Context, key string, value []byte) error {
 	return nil
 }
 
-func (v keepersView) Settings(prefix string) map[string][]byte {
+func (v trustedHoldersView) Settings(prefix string) map[string][]byte {
 	found := map[string][]byte{}
 	for key, value := range v.log.settings.Range {
 		if strings.HasPrefix(key.(string), prefix) {

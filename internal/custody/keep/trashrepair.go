@@ -15,25 +15,25 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// What a rule released should be held in two sites. A keeper makes sure of that soon after it holds a file, and of all its files after each sweep.
+// What a rule erased should be in the trash in two sites. A trusted holder makes sure of that soon after it trashes a file, and of all its files after each sweep.
 
-// reholdInterval gives the other keepers time to hear of a release.
-const reholdInterval = 15 * time.Second
+// trashRepairInterval gives the other trusted holders time to hear of an erasure.
+const trashRepairInterval = 15 * time.Second
 
-func (k *Keeper) holdInTwoSites(ctx context.Context) {
-	var recent []heldFile
-	for sleep.For(ctx, reholdInterval) {
+func (k *TrustedHolder) spreadTrashToTwoSites(ctx context.Context) {
+	var recent []trashFile
+	for sleep.For(ctx, trashRepairInterval) {
 		if !k.isActive() || k.isUnsure() || k.isLeaving() || k.cfg.Ledger.Format() < catalog.Format5 { // an earlier build doesn't say what it holds
 			continue
 		}
 		due := recent
-		recent = k.shelf.takeNewlyHeld()
+		recent = k.shelf.takeNewlyTrashed()
 		isSweep := k.needsReholding.Swap(false) || len(due) == maxSoon
 		if isSweep {
-			due = k.shelf.listHeld()
+			due = k.shelf.listTrash()
 		}
 		for page := range slices.Chunk(due, sweepPage) {
-			k.rehold(ctx, page)
+			k.repairTrash(ctx, page)
 			if isSweep {
 				sleep.For(ctx, longestPage)
 			}
@@ -41,8 +41,8 @@ func (k *Keeper) holdInTwoSites(ctx context.Context) {
 	}
 }
 
-// rehold offers those of some files that only one site has to the keepers of others, and any to a keeper whose own is not sound.
-func (k *Keeper) rehold(ctx context.Context, files []heldFile) {
+// repairTrash offers those of some files that only one site has to the trusted holders of others, and any to a trusted holder whose own is not sound.
+func (k *TrustedHolder) repairTrash(ctx context.Context, files []trashFile) {
 	records := make([]object.Record, len(files))
 	for i, h := range files {
 		records[i].Upload = h.upload
@@ -51,18 +51,18 @@ func (k *Keeper) rehold(ctx context.Context, files []heldFile) {
 	var offers errgroup.Group
 	offers.SetLimit(maxFetching)
 	for i, found := range k.surveyAll(ctx, records) {
-		counted := custody.Counted(slices.Concat(found.held, found.floor, found.kept))
+		counted := custody.Counted(slices.Concat(found.trash, found.floor, found.kept))
 		own := k.shelf.conditionOf(files[i].upload)
 		isWanted := len(counted) < custody.KeptSites || own == sound && len(found.unsound) > 0
 		isBestToBeHad := own == sound || own == unexplained && len(counted) == 0
 		if !isWanted || !isBestToBeHad || ctx.Err() != nil || failed.Load() >= maxFetching {
 			continue
 		}
-		if own == unexplained { // whoever takes it knows why it was released, and will say
+		if own == unexplained { // whoever takes it knows why it was erased, and will say
 			counted = []roster.Member{k.self}
 		}
 		offers.Go(func() error {
-			if k.isUnsure() || !k.offerHeld(ctx, files[i], counted, found.unsound) {
+			if k.isUnsure() || !k.offerTrash(ctx, files[i], counted, found.unsound) {
 				failed.Add(1)
 				k.needsReholding.Store(true)
 			}
@@ -72,16 +72,16 @@ func (k *Keeper) rehold(ctx context.Context, files []heldFile) {
 	_ = offers.Wait() // none fails
 }
 
-func (s *Shelf) listHeld() []heldFile {
+func (s *Shelf) listTrash() []trashFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.held)
+	return slices.Clone(s.trash)
 }
 
-func (s *Shelf) takeNewlyHeld() []heldFile {
+func (s *Shelf) takeNewlyTrashed() []trashFile {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	files := s.newlyHeld
-	s.newlyHeld = nil
+	files := s.newlyTrashed
+	s.newlyTrashed = nil
 	return files
 }

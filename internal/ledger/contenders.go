@@ -14,11 +14,11 @@ import (
 // near boxes would turn a far one back for ever. So such a write has a claim, and rivals wait at the leader for earlier claims.
 // Safety doesn't rest on this: a new leader begins with none.
 
-// claimTime is how long a claim lasts once its turn has come: a round trip on a bad link, and all that a box which dies can cost its rivals.
-const claimTime = 2 * time.Second
+// contenderTime is how long a claim lasts once its turn has come: a round trip on a bad link, and all that a box which dies can cost its rivals.
+const contenderTime = 2 * time.Second
 
-// A claim is one request's place among those that are contending for a target.
-type claim struct {
+// A contender is one request's place among those that are contending for a target.
+type contender struct {
 	request catalog.RequestID
 	target  catalog.Target
 	// lapse is set once its turn has come.
@@ -26,10 +26,10 @@ type claim struct {
 	ended chan struct{}
 }
 
-// claims are the leader's. Each has a handler waiting for it, or lapses. The zero value is ready.
-type claims struct {
+// contenders are the leader's. Each has a handler waiting for it, or lapses. The zero value is ready.
+type contenders struct {
 	mu   sync.Mutex
-	open []*claim // oldest first
+	open []*contender // oldest first
 }
 
 // proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
@@ -37,11 +37,11 @@ type claims struct {
 func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
 	// A transaction always lets publishers have their turns, or a busy service at a near box would keep a far one from ever changing its names.
 	if c.Fence == nil && c.Op != catalog.OpTransact {
-		l.claims.end(c.Request()) // it may be a call-off
+		l.contenders.end(c.Request()) // it may be a call-off
 		return l.proposeVetted(ctx, c)
 	}
-	if l.claims.hasRival(c) {
-		err = l.claims.awaitTurn(ctx, c)
+	if l.contenders.hasRival(c) {
+		err = l.contenders.awaitTurn(ctx, c)
 	}
 	isTurnedBack := l.catalog.WouldTurnBack(c)
 	if err == nil && !isTurnedBack {
@@ -50,25 +50,25 @@ func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt 
 		isTurnedBack = !hasResult
 	}
 	if err == nil && isTurnedBack {
-		err = l.claims.awaitTurn(ctx, c)
+		err = l.contenders.awaitTurn(ctx, c)
 		receipt = voting.Receipt{Position: max(receipt.Position, l.Position())}
 	}
 	if err != nil || !isTurnedBack {
-		l.claims.end(c.Request())
+		l.contenders.end(c.Request())
 	}
 	return receipt, err
 }
 
 // hasRival reports whether there is any claim to a request's target, its own included.
-func (cs *claims) hasRival(c catalog.Command) bool {
+func (cs *contenders) hasRival(c catalog.Command) bool {
 	target := c.Target()
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return slices.ContainsFunc(cs.open, func(other *claim) bool { return other.target.Overlaps(target) })
+	return slices.ContainsFunc(cs.open, func(other *contender) bool { return other.target.Overlaps(target) })
 }
 
 // awaitTurn gives a request a claim, unless it has one, and returns once no rival has an earlier one.
-func (cs *claims) awaitTurn(ctx context.Context, c catalog.Command) error {
+func (cs *contenders) awaitTurn(ctx context.Context, c catalog.Command) error {
 	own := cs.enter(c)
 	for earlier := cs.advance(own); earlier != nil; earlier = cs.advance(own) {
 		select {
@@ -80,8 +80,8 @@ func (cs *claims) awaitTurn(ctx context.Context, c catalog.Command) error {
 	return nil
 }
 
-func (cs *claims) enter(c catalog.Command) *claim {
-	own := &claim{request: c.Request(), target: c.Target(), ended: make(chan struct{})}
+func (cs *contenders) enter(c catalog.Command) *contender {
+	own := &contender{request: c.Request(), target: c.Target(), ended: make(chan struct{})}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for _, other := range cs.open {
@@ -94,7 +94,7 @@ func (cs *claims) enter(c catalog.Command) *claim {
 }
 
 // advance gives an earlier claim to wait for, or else begins a claim's turn.
-func (cs *claims) advance(own *claim) *claim {
+func (cs *contenders) advance(own *contender) *contender {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	place := max(0, slices.Index(cs.open, own)) // a call-off may have ended it
@@ -104,17 +104,17 @@ func (cs *claims) advance(own *claim) *claim {
 		}
 	}
 	if own.lapse == nil {
-		own.lapse = time.AfterFunc(claimTime, func() { cs.endIf(func(c *claim) bool { return c == own }) })
+		own.lapse = time.AfterFunc(contenderTime, func() { cs.endIf(func(c *contender) bool { return c == own }) })
 	}
 	return nil
 }
 
 // end ends a request's claim, if it has one.
-func (cs *claims) end(request catalog.RequestID) {
-	cs.endIf(func(c *claim) bool { return c.request == request })
+func (cs *contenders) end(request catalog.RequestID) {
+	cs.endIf(func(c *contender) bool { return c.request == request })
 }
 
-func (cs *claims) endIf(matches func(*claim) bool) {
+func (cs *contenders) endIf(matches func(*contender) bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	i := slices.IndexFunc(cs.open, matches)

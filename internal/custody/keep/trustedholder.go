@@ -1,7 +1,7 @@
 // Package keep has the trusted boxes keep two copies of each version, in two sites, where no thief can reach them.
 //
 // A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, goes only on proof, and is read
-// only when the floor fails. The ledger records none of this. Keepers ask each other what they have.
+// only when the floor fails. The ledger records none of this. Trusted holders ask each other what they have.
 package keep
 
 import (
@@ -28,10 +28,10 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// tick is how often each of a keeper's loops looks for work.
+// tick is how often each of a trusted holder's loops looks for work.
 const tick = time.Second
 
-// Ledger is what a Keeper needs of *ledger.Ledger.
+// Ledger is what a Trusted holder needs of *ledger.Ledger.
 type Ledger interface {
 	Roster() *roster.Roster
 	Format() catalog.Format
@@ -52,7 +52,7 @@ type Ledger interface {
 	ReplaceHolders(ctx context.Context, rec object.Record, off []roster.Box) error
 }
 
-// Config is what a Keeper is made of.
+// Config is what a Trusted holder is made of.
 type Config struct {
 	Net    peer.Network
 	Ledger Ledger
@@ -69,8 +69,8 @@ type Config struct {
 	Log         *slog.Logger
 }
 
-// A Keeper is one box's part in keeping. It implements repair.Keepers.
-type Keeper struct {
+// A TrustedHolder is one box's part in keeping. It implements repair.Keepers.
+type TrustedHolder struct {
 	cfg     Config
 	shelf   *Shelf
 	self    roster.Member
@@ -81,7 +81,7 @@ type Keeper struct {
 	fetching   chan struct{} // slots for copies that nobody is waiting for
 	reproving  chan struct{} // has a token while a deletion whose proof lapsed is tried again
 	rebuilt    atomic.Int64
-	// needsReholding is set when another keeper may have lost held files.
+	// needsReholding is set when another trusted holder may have lost trash files.
 	needsReholding atomic.Bool
 	// lossReports has the time at which each box last reported a lost floor.
 	lossReports sync.Map
@@ -92,16 +92,16 @@ type Keeper struct {
 	work     work
 	audits   audits
 	catches  catches
-	releases releases
+	erasures erasures
 	arrivals arrivals
 }
 
-// New makes a Keeper. Call it before the network and the ledger run, and before repair.New, so that it hears first of a release.
-func New(cfg Config) *Keeper {
+// New makes a Trusted holder. Call it before the network and the ledger run, and before repair.New, so that it hears first of an erasure.
+func New(cfg Config) *TrustedHolder {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, shelf: cfg.Shelf, self: cfg.Net.Self(), fetching: make(chan struct{}, maxFetching)}
+	k := &TrustedHolder{cfg: cfg, shelf: cfg.Shelf, self: cfg.Net.Self(), fetching: make(chan struct{}, maxFetching)}
 	wire.Handle(cfg.Net, peer.KindChallenge, fromTrusted(k.answerChallenge))
 	if k.shelf == nil {
 		return k
@@ -111,13 +111,13 @@ func New(cfg Config) *Keeper {
 	k.reproving = make(chan struct{}, 1)
 	k.work.init()
 	k.audits.init()
-	k.releases.onFloor = map[object.UploadID]object.Record{}
-	k.releases.recent, _ = lru.New[object.UploadID, []byte](recentReleases) // fails only for a size below one
+	k.erasures.onFloor = map[object.UploadID]object.Record{}
+	k.erasures.recent, _ = lru.New[object.UploadID, []byte](recentErasures) // fails only for a size below one
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
 	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))
-	wire.Handle(cfg.Net, peer.KindHold, fromTrusted(k.takeHeld))
-	wire.Handle(cfg.Net, peer.KindReadHeld, fromTrusted(k.readHeld))
+	wire.Handle(cfg.Net, peer.KindOfferTrash, fromTrusted(k.takeTrash))
+	wire.Handle(cfg.Net, peer.KindReadTrash, fromTrusted(k.readTrash))
 	wire.Handle(cfg.Net, peer.KindFloorLost, k.hearOfLoss)
 	cfg.Ledger.Watch(k.observe)
 	return k
@@ -133,7 +133,7 @@ func fromTrusted[Q, A any](answer func(context.Context, Q) (A, error)) func(cont
 }
 
 // Run keeps versions until ctx ends.
-func (k *Keeper) Run(ctx context.Context) error {
+func (k *TrustedHolder) Run(ctx context.Context) error {
 	if k.shelf == nil {
 		k.followCatches(ctx)
 		return nil
@@ -141,7 +141,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
-		k.holdInTwoSites, k.scrubHeld, k.displaceHeld, k.followCatches, k.rebuildWithNoLeader,
+		k.spreadTrashToTwoSites, k.scrubTrash, k.displaceTrash, k.followCatches, k.rebuildWithNoLeader,
 	} {
 		parts.Go(func() { part(ctx) })
 	}
@@ -152,32 +152,32 @@ func (k *Keeper) Run(ctx context.Context) error {
 // A membership is what keeping needs of one roster.
 type membership struct {
 	*roster.Roster
-	keepers []roster.Member
+	trustedHolders []roster.Member
 	// self is this box as the roster has it.
 	self roster.Member
 	// demandRoom is the bytes that its disk sets aside for demand copies.
 	demandRoom int64
 }
 
-// hasKeepersOf reports whether two rosters give each version the same keepers, with the same need of them.
-func (m *membership) hasKeepersOf(other *membership) bool {
+// hasTrustedHoldersOf reports whether two rosters give each version the same trusted holders, with the same need of them.
+func (m *membership) hasTrustedHoldersOf(other *membership) bool {
 	isSame := func(a, b roster.Member) bool {
 		return a.Box == b.Box && a.Site == b.Site && a.Draining == b.Draining && a.Metered == b.Metered && a.DiskBytes == b.DiskBytes
 	}
-	return m.hasOrdinary() == other.hasOrdinary() && slices.EqualFunc(m.keepers, other.keepers, isSame)
+	return m.hasOrdinary() == other.hasOrdinary() && slices.EqualFunc(m.trustedHolders, other.trustedHolders, isSame)
 }
 
-func (m *membership) hasOrdinary() bool { return len(m.keepers) < len(m.Members()) }
+func (m *membership) hasOrdinary() bool { return len(m.trustedHolders) < len(m.Members()) }
 
-func (k *Keeper) membership() *membership {
+func (k *TrustedHolder) membership() *membership {
 	present := k.cfg.Ledger.Roster()
 	known := k.members.Load()
 	if known == nil || known.Roster != present {
 		was := known
-		known = &membership{Roster: present, keepers: custody.Keepers(present), demandRoom: custody.DemandRoom(present, k.self.DiskBytes)}
+		known = &membership{Roster: present, trustedHolders: custody.TrustedHolders(present), demandRoom: custody.DemandRoom(present, k.self.DiskBytes)}
 		known.self, _ = present.Lookup(k.self.Box)
 		k.members.Store(known)
-		if was != nil && !known.hasKeepersOf(was) {
+		if was != nil && !known.hasTrustedHoldersOf(was) {
 			k.needsSweep.Store(true)
 		}
 		if k.shelf != nil {
@@ -188,15 +188,15 @@ func (k *Keeper) membership() *membership {
 }
 
 // isNeeded reports whether the network has any box that might be stolen. If not, no copy is made, and nothing is sent.
-func (k *Keeper) isNeeded() bool { return k.shelf != nil && k.membership().hasOrdinary() }
+func (k *TrustedHolder) isNeeded() bool { return k.shelf != nil && k.membership().hasOrdinary() }
 
 // isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
-func (k *Keeper) isActive() bool {
-	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.heldSize() > 0) && k.cfg.Ledger.HasLeader()
+func (k *TrustedHolder) isActive() bool {
+	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.trashSize() > 0) && k.cfg.Ledger.HasLeader()
 }
 
-// awaitActive waits for the next tick at which the keeper is active, and reports whether ctx is still alive.
-func (k *Keeper) awaitActive(ctx context.Context) bool {
+// awaitActive waits for the next tick at which the trusted holder is active, and reports whether ctx is still alive.
+func (k *TrustedHolder) awaitActive(ctx context.Context) bool {
 	for sleep.Tick(ctx, tick) {
 		if k.isActive() {
 			return true
@@ -206,21 +206,21 @@ func (k *Keeper) awaitActive(ctx context.Context) bool {
 }
 
 // observe follows the ledger. It must not block.
-func (k *Keeper) observe(c ledger.Change) {
+func (k *TrustedHolder) observe(c ledger.Change) {
 	switch {
 	case c.Reset:
 		k.catalogues.Add(1)
 		k.needsSweep.Store(true)
-	case c.Roster: // membership notices if it concerns a keeper
+	case c.Roster: // membership notices if it concerns a trusted holder
 	case len(c.Reassigned) > 0:
 		if k.isNeeded() || k.shelf.Count() > 0 {
 			for _, id := range c.Reassigned {
 				k.reassigned.Store(id, true)
 			}
 		}
-	case c.Released:
+	case c.Erased:
 		k.work.forget(c.Record.Version)
-		k.noteRelease(c)
+		k.noteErasure(c)
 	case c.Renamed.Version != 0:
 		k.noteRenaming(c.Renamed)
 	default:
@@ -228,7 +228,7 @@ func (k *Keeper) observe(c ledger.Change) {
 	}
 }
 
-func (k *Keeper) notePublish(rec object.Record) {
+func (k *TrustedHolder) notePublish(rec object.Record) {
 	if slices.Contains(rec.Holders, k.self.Box) {
 		k.NoteCopy(rec)
 	}
@@ -237,7 +237,7 @@ func (k *Keeper) notePublish(rec object.Record) {
 	}
 }
 
-func (k *Keeper) noteRenaming(rec object.Record) {
+func (k *TrustedHolder) noteRenaming(rec object.Record) {
 	_, isKeptHere := k.shelf.look(rec.Upload)
 	if isKeptHere || k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster()) {
 		k.lookSoon(rec.Version, changed)
@@ -248,35 +248,35 @@ func (k *Keeper) noteRenaming(rec object.Record) {
 }
 
 // namesSuffice reports whether floor copies on these boxes would leave nothing to keep.
-func (k *Keeper) namesSuffice(boxes []roster.Box) bool {
+func (k *TrustedHolder) namesSuffice(boxes []roster.Box) bool {
 	return len(custody.Counted(custody.TrustedAmong(boxes, k.cfg.Ledger.Roster()))) == custody.KeptSites
 }
 
 // hasLeftTheCatalogue reports whether the ledger has gone past a version, and has no record of it.
-func (k *Keeper) hasLeftTheCatalogue(rec object.Record) bool {
+func (k *TrustedHolder) hasLeftTheCatalogue(rec object.Record) bool {
 	position := k.cfg.Ledger.Position() // first, or a record that arrives between the two would look passed
 	present, _ := k.cfg.Ledger.Lookup(rec.Version)
 	// And again after, because a ledger that has been closed finds nothing, and is at zero.
 	return present.Upload != rec.Upload && rec.Version <= min(position, k.cfg.Ledger.Position())
 }
 
-// Status is a Keeper's account of itself.
+// Status is a Trusted holder's account of itself.
 type Status struct {
-	// Copies is how many kept copies the box has, and Held how many files under released/.
-	Copies, Held int
+	// Copies is how many kept copies the box has, and Trash how many files under released/.
+	Copies, Trash int
 	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
-	// Each keeper counts its own share of the catalogue, so the network's figure is their sum.
+	// Each trusted holder counts its own share of the catalogue, so the network's figure is their sum.
 	Unkept, Bare int
 	// RoomBytes is how much more it could keep, of the CapacityBytes that floor and kept copies may have.
 	RoomBytes, CapacityBytes int64
-	// Distrusted are the boxes that have claimed a floor copy, and could not show it to some keeper.
+	// Distrusted are the boxes that have claimed a floor copy, and could not show it to some trusted holder.
 	Distrusted []roster.Box
 	// Rebuilt counts the floors that this box has made again, since its start.
 	Rebuilt int64
 }
 
 // Status sends nothing.
-func (k *Keeper) Status() Status {
+func (k *TrustedHolder) Status() Status {
 	if k.shelf == nil {
 		return Status{}
 	}
@@ -288,6 +288,6 @@ func (k *Keeper) Status() Status {
 	k.shelf.mu.Lock()
 	defer k.shelf.mu.Unlock()
 	s.Copies = len(k.shelf.copies)
-	s.Held = len(k.shelf.held)
+	s.Trash = len(k.shelf.trash)
 	return s
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // All three holders of some versions are stolen at once. The judge allows for one thief, so this checks the bytes itself.
-func TestKeepersServeAndRebuildVersionsWhoseHoldersWereAllStolen(t *testing.T) {
+func TestTrustedHoldersServeAndRebuildVersionsWhoseHoldersWereAllStolen(t *testing.T) {
 	t.Parallel()
 	tr := newTrial(t, 4, 3, "--trusted", "1")
 	trusted := tr.Where(func(b *harness.Box) bool { return !b.Ordinary })
@@ -49,7 +49,7 @@ func TestKeepersServeAndRebuildVersionsWhoseHoldersWereAllStolen(t *testing.T) {
 	honest := without(tr.Boxes, stolen...)
 	var reads sync.WaitGroup
 	for _, b := range honest {
-		for _, o := range taken[:2] { // nobody reads the third, so keepers must find it out by themselves
+		for _, o := range taken[:2] { // nobody reads the third, so trusted holders must find it out by themselves
 			reads.Go(func() {
 				began := time.Now()
 				if err := b.Get(o.Name).Is(o); err != nil {

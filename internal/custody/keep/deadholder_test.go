@@ -13,10 +13,10 @@ func TestATrustedBoxsDrainEndsThoughAnotherIsDead(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		publishMany(t, n, 20, 2000)
 		time.Sleep(soon)
-		n.Crash(keepers[1])
+		n.Crash(trustedHolders[1])
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
-		if err := errors.Join(n.Drain(ctx, keepers[0]), n.Box(keepers[0]).Keeper.HandOn(ctx)); err != nil {
+		if err := errors.Join(n.Drain(ctx, trustedHolders[0]), n.Box(trustedHolders[0]).TrustedHolder.HandOn(ctx)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -9,8 +9,8 @@ import (
 	"harborline.example/tidewater/internal/ledger/replica"
 )
 
-// A notary keeps a box's proof of freshness: a trusted box signs its own, and any other passes on the best that it was given.
-type notary struct {
+// A freshnessProof keeps a box's proof of freshness: a trusted box signs its own, and any other passes on the best that it was given.
+type freshnessProof struct {
 	replica *replica.Replica
 	trusted bool
 	// The box's monotonic clock is read from began.
@@ -26,12 +26,12 @@ type notary struct {
 	bestAt time.Time
 }
 
-func newNotary(r *replica.Replica, trusted bool) *notary {
-	return &notary{replica: r, trusted: trusted, clock: rand.Uint64(), began: time.Now()}
+func newFreshnessProof(r *replica.Replica, trusted bool) *freshnessProof {
+	return &freshnessProof{replica: r, trusted: trusted, clock: rand.Uint64(), began: time.Now()}
 }
 
 // current is the proof to give to any box that polls this one.
-func (n *notary) current() proof.Proof {
+func (n *freshnessProof) current() proof.Proof {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	proven := n.replica.Lease.Proven()
@@ -43,14 +43,14 @@ func (n *notary) current() proof.Proof {
 }
 
 // sign states what this box knows for certain, in answer to a challenge that arrived at some time. It gives none if it knows nothing.
-func (n *notary) sign(challenge proof.Challenge, arrived time.Time) proof.Proof {
+func (n *freshnessProof) sign(challenge proof.Challenge, arrived time.Time) proof.Proof {
 	n.mu.Lock()
 	statement, isKnown := n.stateLocked(challenge, arrived)
 	n.mu.Unlock() // before the signature, or every poll would queue behind all the challenges
 	return n.seal(statement, isKnown)
 }
 
-func (n *notary) stateLocked(challenge proof.Challenge, arrived time.Time) (_ proof.Statement, isKnown bool) {
+func (n *freshnessProof) stateLocked(challenge proof.Challenge, arrived time.Time) (_ proof.Statement, isKnown bool) {
 	n.forgetIfSuspendedLocked()
 	proven := n.replica.Lease.Proven() // after the clock's name, which must hold for it, and before the position, which must cover it
 	return proof.Statement{
@@ -63,11 +63,11 @@ func (n *notary) stateLocked(challenge proof.Challenge, arrived time.Time) (_ pr
 	}, !proven.IsZero()
 }
 
-func (n *notary) seal(statement proof.Statement, isKnown bool) proof.Proof {
+func (n *freshnessProof) seal(statement proof.Statement, isKnown bool) proof.Proof {
 	if !isKnown {
 		return proof.Proof{}
 	}
-	seal, err := n.replica.Signer.Sign(statement.Claim())
+	seal, err := n.replica.Signer.Sign(statement.Statement())
 	if err != nil {
 		return proof.Proof{}
 	}
@@ -75,12 +75,12 @@ func (n *notary) seal(statement proof.Statement, isKnown bool) proof.Proof {
 }
 
 // isGenuine reports whether a trusted box signed a proof, of this ledger.
-func (n *notary) isGenuine(p proof.Proof) bool {
-	return p.Statement.Origin == n.replica.Origin() && n.replica.Signer.Verify(p.Statement.Claim(), p.Seal)
+func (n *freshnessProof) isGenuine(p proof.Proof) bool {
+	return p.Statement.Origin == n.replica.Origin() && n.replica.Signer.Verify(p.Statement.Statement(), p.Seal)
 }
 
 // calibrate learns the signer's clock from a proof, and reports whether that was a genuine answer to the challenge.
-func (n *notary) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.Time) bool {
+func (n *freshnessProof) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.Time) bool {
 	if !p.Answers(challenge) || !n.isGenuine(p) {
 		return false
 	}
@@ -96,7 +96,7 @@ func (n *notary) calibrate(p proof.Proof, challenge proof.Challenge, drawn time.
 // forgetIfSuspendedLocked drops what is known of other clocks once they have run on without this box's.
 // What they read meanwhile would seem recent, and a stolen box could play it back. So would
 // what this box's clock read before, to a box that learns it afterwards, so it takes a new name.
-func (n *notary) forgetIfSuspendedLocked() {
+func (n *freshnessProof) forgetIfSuspendedLocked() {
 	resumed := n.replica.Lease.Resumed()
 	if !resumed.Equal(n.resumed) {
 		n.resumed = resumed
@@ -106,7 +106,7 @@ func (n *notary) forgetIfSuspendedLocked() {
 }
 
 // examine gives the moment at which a proof shows this box to have been complete. It is zero unless that is news.
-func (n *notary) examine(p proof.Proof) time.Time {
+func (n *freshnessProof) examine(p proof.Proof) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.forgetIfSuspendedLocked()
@@ -123,7 +123,7 @@ func (n *notary) examine(p proof.Proof) time.Time {
 }
 
 // keep has a proof passed on from now on, if it is the best yet.
-func (n *notary) keep(p proof.Proof, complete time.Time) {
+func (n *freshnessProof) keep(p proof.Proof, complete time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.trusted && complete.After(n.bestAt) {

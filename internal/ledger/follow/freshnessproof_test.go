@@ -29,7 +29,7 @@ func (k key) Verify(message, seal []byte) bool {
 }
 
 func (k key) prove(s proof.Statement) proof.Proof {
-	seal, _ := k.Sign(s.Claim())
+	seal, _ := k.Sign(s.Statement())
 	return proof.Proof{Statement: s, Seal: seal}
 }
 
@@ -44,8 +44,8 @@ func openReplica(t *testing.T) *replica.Replica {
 	return r
 }
 
-func withNotary(t *testing.T, trusted bool, play func(*testing.T, *notary)) {
-	synctest.Test(t, func(t *testing.T) { play(t, newNotary(openReplica(t), trusted)) })
+func withNotary(t *testing.T, trusted bool, play func(*testing.T, *freshnessProof)) {
+	synctest.Test(t, func(t *testing.T) { play(t, newFreshnessProof(openReplica(t), trusted)) })
 }
 
 func TestOnlyAStatementThatATrustedBoxSignedOfThisLedgerCounts(t *testing.T) {
@@ -69,7 +69,7 @@ func TestOnlyAStatementThatATrustedBoxSignedOfThisLedgerCounts(t *testing.T) {
 		"with a new challenge":      altered(func(s *proof.Statement) { s.Challenge[0]++ }),
 		"challenged sooner":         altered(func(s *proof.Statement) { s.Challenged += time.Minute }),
 	} {
-		withNotary(t, false, func(t *testing.T, n *notary) {
+		withNotary(t, false, func(t *testing.T, n *freshnessProof) {
 			genuine := authority.prove(statement)
 			if n.calibrate(forged, challenge, time.Now()) || !n.examine(genuine).IsZero() {
 				t.Errorf("a clock was learnt from a statement that is %s", name)
@@ -85,7 +85,7 @@ func TestOnlyAStatementThatATrustedBoxSignedOfThisLedgerCounts(t *testing.T) {
 }
 
 func TestAStatementFromTheFutureShowsThatThisBoxsClockHasStoodStill(t *testing.T) {
-	withNotary(t, false, func(t *testing.T, n *notary) {
+	withNotary(t, false, func(t *testing.T, n *freshnessProof) {
 		challenge := proof.Challenge{1}
 		old := authority.prove(proof.Statement{Clock: 1, Challenge: challenge})
 		n.calibrate(old, challenge, time.Now())
@@ -97,7 +97,7 @@ func TestAStatementFromTheFutureShowsThatThisBoxsClockHasStoodStill(t *testing.T
 }
 
 func TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews(t *testing.T) {
-	withNotary(t, false, func(t *testing.T, n *notary) {
+	withNotary(t, false, func(t *testing.T, n *freshnessProof) {
 		booted := time.Now()
 		var asleep time.Duration
 		n.replica.Lease.Suspensions = suspension.NewMeter(func() time.Duration { return time.Since(booted) + asleep })
@@ -121,7 +121,7 @@ func TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews(t *testing.T)
 
 // The signer's clock reads much the same before and after, though an hour lies between.
 func TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews(t *testing.T) {
-	withNotary(t, true, func(t *testing.T, signer *notary) {
+	withNotary(t, true, func(t *testing.T, signer *freshnessProof) {
 		booted := time.Now()
 		var asleep time.Duration
 		lease := signer.replica.Lease
@@ -133,7 +133,7 @@ func TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews(t *testing
 		asleep = time.Hour
 		time.Sleep(time.Second)
 		lease.Confirm(time.Now(), time.Now())
-		victim := newNotary(openReplica(t), false)
+		victim := newFreshnessProof(openReplica(t), false)
 		challenge := proof.Challenge{1}
 		if !victim.calibrate(signer.sign(challenge, time.Now()), challenge, time.Now()) || victim.examine(signer.current()).IsZero() {
 			t.Fatal("what it has signed since is not believed")
@@ -145,7 +145,7 @@ func TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews(t *testing
 }
 
 func TestATrustedBoxSignsNoHearsay(t *testing.T) {
-	withNotary(t, true, func(t *testing.T, n *notary) {
+	withNotary(t, true, func(t *testing.T, n *freshnessProof) {
 		proven := time.Now()
 		time.Sleep(time.Second)
 		n.replica.Lease.Hear(time.Now(), time.Now(), proven)
@@ -159,7 +159,7 @@ func TestATrustedBoxSignsNoHearsay(t *testing.T) {
 // An hour passes in which the guest's clocks all stand still. Its parent then plays back what was signed in that hour, second by second.
 func TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds(t *testing.T) {
 	var symptom error
-	withNotary(t, false, func(t *testing.T, n *notary) {
+	withNotary(t, false, func(t *testing.T, n *freshnessProof) {
 		booted := time.Now()
 		n.replica.Lease.Suspensions = suspension.NewMeter(func() time.Duration { return time.Since(booted) })
 		challenge := proof.Challenge{1}
