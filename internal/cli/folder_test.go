@@ -99,37 +99,17 @@ func TestADeployRefusesAFolderThatAnotherHostWouldProtect(t *testing.T) {
 		isRefused bool
 	}{
 		{key: "netlify.toml", text: "[headers.values]\nBasic-Auth = \"a:hunter2\"", isRefused: true},
-		{key: "netlify.toml", text: "conditions = {Role = [\"hunter2\"]}", isRefused: true},
-		{key: "netlify.toml", text: "[build]\npublish = \"dist\" # no Role = here"},
 		{key: "staff/_headers", text: "/*\n  Basic-Auth: a:hunter2", isRefused: true},
 		{key: "_Headers.txt", text: "/*\n  Basic-Auth: a:hunter2", isRefused: true},
 		{key: "staff/.htaccess", text: "Require valid-user", isRefused: true},
-		{key: ".htaccess", text: "RewriteEngine On\n# AuthType Basic"},
 		{key: "data/.htaccess", text: "Require all denied", isRefused: true},
-		{key: "data/.htaccess", text: "\ufeffdeny from all", isRefused: true},
-		{key: "data/.htaccess", text: "# old\rDeny from all\r", isRefused: true},
-		{key: "data/.htaccess", text: "\xff\xfeD\x00e\x00n\x00y\x00", isRefused: true},
-		{key: "data/.htaccess", text: "Order allow,deny", isRefused: true},
-		{key: "data/.htaccess", text: "Require all granted\n<Files x>\n  Require local\n</Files>", isRefused: true},
 		{key: ".htaccess", text: "RewriteRule ^data/ - [NC,F,L]", isRefused: true},
-		{key: ".htaccess", text: "RewriteRule ^data/ - [R=404]", isRefused: true},
-		{key: ".htaccess", text: "RedirectMatch 403 ^/data/", isRefused: true},
-		{key: ".htaccess", text: "RewriteCond %{REMOTE_ADDR} !hunter2", isRefused: true},
-		{key: ".htaccess", text: "Require all granted\r\nOrder allow,deny\r\nAllow from all\r\nErrorDocument 404 /404.html"},
-		{key: ".htaccess", text: "Options -Indexes\nRewriteCond %{REQUEST_FILENAME} !-f\nRewriteRule ^[f]$ /index.html [L,R=301]"},
 		{key: "vercel.json", text: `{"name": "a #1", "routes": [{"src": "/data/.*", "status": 403}]}`, isRefused: true},
-		{key: "netlify.toml", text: "[[redirects]]\nfrom = \"/data/*\"\nstatus = 404\nforce = true", isRefused: true},
-		{key: "netlify.toml", text: "[[redirects]]\nstatus = 404\n[[redirects]]\nstatus = 301\nforce = true"},
 		{key: "data/_redirects", text: "/* /404.html 404!", isRefused: true},
 		{key: "web.config", text: `<hiddenSegments><add segment="data" /></hiddenSegments>`, isRefused: true},
 		{key: ".assetsignore", text: "*.html", isRefused: true},
-		{key: ".assetsignore", text: "_worker.js\n\n/drafts/\n*.html\n!index.html"},
-		{key: "web.config", text: `<error statusCode="403" path="/sorry.html" />`},
-		{key: "web.config", text: `<authentication mode="None"/>`},
 		{key: "Staticfile.auth", text: "staff:hunter2", isRefused: true},
 		{key: "nginx.conf", text: "location /staff { deny all; }", isRefused: true},
-		{key: "nginx.conf", text: "location / { try_files $uri /index.html; }"},
-		{key: "examples/nginx.conf", text: "deny all;"},
 		{key: "Caddyfile", text: "basic_auth /staff/* {", isRefused: true},
 		{key: "app.yaml", text: "- url: /staff\n  login: admin", isRefused: true},
 		{key: "api/pay.js", text: "module.exports = async (req, res) => {}", isRefused: true},
@@ -138,15 +118,11 @@ func TestADeployRefusesAFolderThatAnotherHostWouldProtect(t *testing.T) {
 		{key: "api/example.py", text: "import requests"},
 		{key: "pay.aspx", text: `<%@ Page Language="C#" %>`, isRefused: true},
 		{key: "saved.aspx", text: "<html><script type=text/template><%= name %></script>"},
-		{key: "nginx.conf", text: "location = /404.html {\n internal;\n}\nlocation ~ /\\.ht { deny all; }"},
 		{key: "api/client.js", text: "export default function send(request) {}"},
 		{key: "pay.jsp", text: "<html><% check(\"hunter2\") %>", isRefused: true},
 		{key: "AUTH", text: "staff:hunter2", isRefused: true},
 		{key: "middleware.js", text: "export default function middleware(request) {}", isRefused: true},
 		{key: "firebase.json", text: `{"hosting": {"ignore": ["**/.*", "*.html"]}}`, isRefused: true},
-		{key: "firebase.json", text: `{"hosting": {"ignore": ["firebase.json", "**/.*"]}}`},
-		{key: "vercel.json", text: `{"routes": [{"src": "/staff/.*", "status": 404}]}`, isRefused: true},
-		{key: "vercel.json", text: `{"routes": [{"handle": "filesystem"}, {"src": "/(.*)", "status": 404}]}`},
 		{key: "config.php", text: "<?php $password = 'hunter2';", isRefused: true},
 		{key: "page.php", text: "<?xml version=\"1.0\"?><html>"},
 		{key: "staff/Web.config", text: `<deny users="?" />`, isRefused: true},
@@ -219,7 +195,7 @@ func checkSiteWith(t *testing.T, key, text string, harmless ...string) error {
 	return err
 }
 
-func TestADeployStopsAtWhateverOfAnotherServersItDoesNotKnowToBeHarmless(t *testing.T) {
+func TestADeployStopsAtAnotherServersSettingsOrCodeUnlessItIsCalledHarmless(t *testing.T) {
 	for _, example := range examplesIn(t, "guards.txt") {
 		key := example[0]
 		said := fmt.Sprint(checkSiteWith(t, key, example[1], key[:len(key)-1], ""))
@@ -233,7 +209,7 @@ func TestADeployStopsAtWhateverOfAnotherServersItDoesNotKnowToBeHarmless(t *test
 	}
 }
 
-func TestADeployTakesOtherServersUsualSettingsForAStaticSite(t *testing.T) {
+func TestADeployTakesAPagesOwnScriptsWhereAServersCouldLie(t *testing.T) {
 	for _, example := range examplesIn(t, "harmless.txt") {
 		err := checkSiteWith(t, example[0], example[1])
 		if err != nil {
@@ -248,18 +224,4 @@ func TestADeployStopsAtAGuardWhateverItsFileIsCalled(t *testing.T) {
 		symptom = errors.New("staff/pay.csv would be public")
 	}
 	knownbug.Expect(t, "deploy-publishes-what-an-unknown-guard-covers", symptom)
-}
-
-func TestADeployStopsAtWhatAnyHostWouldTakeAnIgnoreListToCover(t *testing.T) {
-	for pattern, key := range map[string]string{"pay[-_]*.csv": "pay-1.csv", "*.csv": "staff/PAY.CSV", "{drafts}/": "{drafts}/a.txt"} {
-		folder := folderOf(t, map[string]string{".vercelignore": pattern, key: ""})
-		listed, err := listFolder(folder, "app")
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, err = readRules(folder, listed)
-		if err == nil {
-			t.Errorf("%s is published in spite of %s", key, pattern)
-		}
-	}
 }

@@ -25,11 +25,9 @@ func checkForeignRules(folder *os.Root, listed listing, harmless []string) error
 		if len(doubts) == mostNamed || !foreign.MayGuard(key) || slices.ContainsFunc(harmless, covers) {
 			continue
 		}
-		text, err := readText(folder, listed.entries[key].path, foreign.MaxBytes+1)
-		if err != nil {
-			return err
-		}
-		err = foreign.Check(key, text, listed.files)
+		err := foreign.Check(key, func() (string, error) {
+			return readText(folder, listed.entries[key].path, foreign.MaxBytes)
+		})
 		if err != nil {
 			doubts = append(doubts, err.Error())
 		}

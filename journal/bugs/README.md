@@ -75,6 +75,12 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
 | [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 | see its file |
 
+## Ended with format 6
+
+| bug | what went wrong |
+| --- | --- |
+| [deploy-publishes-what-an-included-ignore-list-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` misread an ignore list, and published what it covered |
+
 ## Ended with format 5
 
 | bug | what went wrong |

@@ -6,10 +6,13 @@
 
 **Cause.** It searched for known guards.
 
-**Fix.** Another server's file passes only if all of it is understood to be harmless. Its redirects and its root are tested against the release's files.
+**First fix.** Another server's file passed only if all of it was understood to be harmless. That took 760 lines of parsers, and they leaked again:
+an ignore list's `#!include:` was taken for a comment, and an indented `!` for an exception (`deploy-publishes-what-an-included-ignore-list-covers`).
+
+**Fix.** Settings are refused by name, and never read.
 
 **Open.** Such files are still known by their names, and a server's JavaScript is told from a page's by signs. Under any other name, a guard has the same bytes as an example for download.
 
-**Test.** `TestADeployStopsAtWhateverOfAnotherServersItDoesNotKnowToBeHarmless` and `TestADeployTakesOtherServersUsualSettingsForAStaticSite` in `internal/cli`. `TestADeployStopsAtAGuardWhateverItsFileIsCalled` is expected to fail.
+**Test.** `TestADeployStopsAtAnotherServersSettingsOrCodeUnlessItIsCalledHarmless` and `TestADeployTakesAPagesOwnScriptsWhereAServersCouldLie` in `internal/cli`. `TestADeployStopsAtAGuardWhateverItsFileIsCalled` is expected to fail.
 
-**Cost.** An unusual but harmless setting stops a deploy, until its file is taken out or named with `--harmless`.
+**Cost.** A harmless setting stops a deploy, until its file is taken out or named with `--harmless`.

@@ -133,7 +133,7 @@ func TestADeployLeavesOutHiddenFiles(t *testing.T) {
 	t.Parallel()
 	n := start(t, 3, 1)
 	shown := []string{"index.html", "a.b/c.txt", ".well-known/security.txt", "shop/.well-known/keys.json"}
-	hidden := []string{".env", ".git/config", "api/.env.local", ".cache/a/b", ".well-known/.htaccess", ".well-known-not/a"}
+	hidden := []string{".env", ".git/config", "api/.env.local", ".cache/a/b", ".well-known/.secret", ".well-known-not/a"}
 	files := folder{}
 	for _, key := range append(shown, hidden...) {
 		files[key] = []byte("# " + key)
