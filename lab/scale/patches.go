@@ -69,7 +69,7 @@ func simulatedCPUs() []overlay.Patch {
 		{File: runtime + "runtime2.go", Old: "return isIdleInSynctest[w]", New: "return isIdleInSynctest[w] || w.isMutexWait()"},
 		// Thousands of boxes take turns, so nearly every access misses the caches. Huge pages spare it the page tables too.
 		{File: runtime + "mem_linux.go", Old: "if debug.disablethp != 0 {", New: "if sysHugePageOS(v, n); debug.disablethp != 0 {"},
-		{File: runtime + "mgcscavenge.go", Old: "erased, workTime := scavenger.run()", New: "erased, workTime := uintptr(0), 0.0"},
+		{File: runtime + "mgcscavenge.go", Old: "released, workTime := scavenger.run()", New: "released, workTime := uintptr(0), 0.0"},
 		{File: runtime + "synctest.go", Old: "bubble.now = next", New: "bubble.now = (next + simStepNs - 1) / simStepNs * simStepNs"},
 	}
 }
