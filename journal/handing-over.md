@@ -30,3 +30,26 @@
 
 - If the first voter in turn has a log that is behind, the others leave it half a second for nothing. In 3 of 6 rounds of kills on real processes, the slowest publish took 1.1 to 1.6 s.
 - A loss of power breaks no connection, so it still costs a whole election.
+
+## The verdict was the wrong measure
+
+Among 4,000 real boxes the lead moved 45 times. Each leader's own load made it 20 ms later than its idle site-mates, who outvoted it. A box that is
+late or outvoted finds nobody slow, so almost any heir looked fit, and the fourth had a fifth of a core. No publish succeeded after that.
+The wrong guess above was that one verdict could serve every role. This role brings its load with it.
+
+| option | result |
+| --- | --- |
+| Keep the verdict, and have an heir's site-mates forbear too. | Not built. It leaves the first move, which was the fatal one. |
+| Never move for slowness. | It passes the case below, but a leader on a broken cable would stay for good. |
+| Move when commits take over 2 s for 30 s, to the voter that answers the leader soonest. | Not built. A slow leader hears all its followers late, and a quick answer says nothing of that voter's other links. |
+| **The same, but each voter rehearses: it times a majority's answers, and adds their disks' time.** | Built. The heir must keep within 0.5 s eight times running. |
+
+The case has five voters and 25 publishes a second. The leader is paused for 100 ms at a time, and its two nearest voters get 22% of the processor
+time that it needs. Before, the lead went to a starved voter in five runs of five, and 9 to 46% of publishes took under 3 s. Now it stays, and the case passes.
+
+- The first version set off an ordinary hand-over, which failed whenever the leader's link was the cause: Raft gives the heir 1.25 s to catch up, and the entries
+  took 3. So the leader takes no proposal for up to 10 s, while it tries.
+- The ten minutes between moves ride on heartbeats, and not in an entry. That needs no format, and only the restart of every voter forgets them.
+- A slow disk still costs the lead within a second or two, since the others' disks are measured to be ahead. But a write's time no longer counts if the box's
+  lateness explains it, or a starved leader would take itself for one with a slow disk.
+- The cost: a leader whose commits take just under 2 s stays.

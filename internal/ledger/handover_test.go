@@ -3,13 +3,33 @@ package ledger_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
-func TestASlowLeaderHandsOverAndNoPublishWaitsLong(t *testing.T) {
+func TestALeaderWhoseCommitsArePromptStaysWhateverOthersThinkOfIt(t *testing.T) {
+	simulate(t, fiveBoxes, func(n *network) {
+		leader := n.status().Leader
+		n.SetSlow(leader, true)
+		for range 60 {
+			for _, box := range without(n.all, leader) {
+				n.at(box).net.Straggled(leader, 0)
+			}
+			n.timePublish(leader)
+			time.Sleep(time.Second)
+			if now := n.status().Leader; now != leader {
+				n.Fatalf("the lead went to %s", now)
+			}
+		}
+	})
+}
+
+func TestALeaderThatStopsHandsOverAndNoPublishWaitsLong(t *testing.T) {
 	simulate(t, fiveBoxes, func(n *network) {
 		leader := n.status().Leader
 		publisher := without(n.all, leader)[0]
-		n.SetSlow(leader, true)
+		go n.at(leader).AwaitHandover(n.Context())
 		for began := time.Now(); time.Since(began) < 3*time.Second; {
 			if took := n.timePublish(publisher); took > 500*time.Millisecond {
 				n.Errorf("a publish took %v", took)
@@ -21,32 +41,24 @@ func TestASlowLeaderHandsOverAndNoPublishWaitsLong(t *testing.T) {
 	})
 }
 
-func TestTheLeadGoesOnlyToAVoterThatIsNotSlow(t *testing.T) {
+func TestALeaderThatStopsLeavesTheLeadWithTheVoterThatAnswersSoonest(t *testing.T) {
 	simulate(t, fiveBoxes, func(n *network) {
 		leader := n.status().Leader
 		others := without(n.all, leader)
-		for _, box := range append(others, leader) {
-			n.SetSlow(box, true)
-		}
-		for range 100 {
-			time.Sleep(200 * time.Millisecond)
-			if now := n.status().Leader; now != leader {
-				n.Fatalf("the lead went to %s, though all are slow", now)
+		n.SetSlow(others[0], true)
+		n.SetFilter(func(from, _ roster.Box, _ peer.Message) bool {
+			if from == others[1] || from == others[3] {
+				time.Sleep(100 * time.Millisecond)
 			}
-		}
-		n.SetSlow(others[2], false)
-		n.within(2*time.Second, "the one good voter leads", func() bool { return n.status().Leader == others[2] })
-	})
-}
-
-func TestALeaderThatStopsGracefullyLeavesASuccessor(t *testing.T) {
-	simulate(t, fiveBoxes, func(n *network) {
-		leader := n.status().Leader
-		n.SetSlow(leader, true)
+			return true
+		})
+		time.Sleep(3 * time.Second)
 		n.at(leader).AwaitHandover(n.Context())
-		if now := n.at(leader).Status().Leader; now == leader {
-			n.Errorf("%s still leads", leader)
+		if now := n.at(leader).Status().Leader; now != others[2] {
+			n.Errorf("%s leads, and not %s", now, others[2])
 		}
+		n.SetFilter(nil)
+		time.Sleep(time.Second) // for the messages that are held up
 	})
 }
 
@@ -54,7 +66,6 @@ func TestALeaderWithNoHeirStopsWithoutWaiting(t *testing.T) {
 	simulate(t, fiveBoxes, func(n *network) {
 		leader := n.status().Leader
 		n.kill(without(n.all, leader)...)
-		n.SetSlow(leader, true)
 		began := time.Now()
 		n.at(leader).AwaitHandover(n.Context())
 		if took := time.Since(began); took > 0 {

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -44,6 +45,8 @@ type voterStatus struct {
 	Short bool `cbor:"11,keyasint,omitempty"`
 	// Sighted is nil until it has sat.
 	Sighted *sighting `cbor:"12,keyasint,omitempty"`
+	// Syncs is how long its disk takes to save an entry and then to apply it.
+	Syncs time.Duration `cbor:"13,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.

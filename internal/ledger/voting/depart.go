@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
@@ -69,6 +70,7 @@ func (n *node) proposeOnceUnseated(ctx context.Context, box roster.Box, p *propo
 			leading = n.leaderState != nil
 			voterSet, settled := n.settledVoterSet()
 			if _, seated := voterSet.SeatOf(box); settled && !seated {
+				p.offered = time.Now() // the wait for the seat was no commit's
 				n.propose(p)
 				proposed = true
 			}

@@ -11,61 +11,50 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/sys/sleep"
-	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// The lead is a role like any other: a box that is slow, or is stopping, gives it to one that is not. See journal/handing-over.md.
+// A leader hands over only when that cures something: it is stopping or is to lose its seat, its
+// disk alone is slow, or its commits are (see slowcommits.go). What other boxes think of it counts
+// for nothing, since the load that makes it late would go with the lead. See
+// journal/handing-over.md.
 
 const (
-	// A leader hands over no sooner than leastInOffice, by when the orders that the last one held have reached it.
-	// Otherwise voters that all want to leave would pass the lead round for ever.
+	// A leader hands over no sooner than leastInOffice, by when the orders that the last one held
+	// have reached it. Otherwise voters that all want to leave would pass the lead round for ever.
 	leastInOffice = time.Second
-	// handoverEvery spaces the attempts. Raft takes no proposal during one, and gives it up after an election's time.
+	// handoverEvery spaces the attempts. Raft takes no proposal during one, and gives it up after
+	// an election's time.
 	handoverEvery = 2 * electionTicks * tickEvery
 	// handoverTime is how long a box that is stopping waits for another to lead.
 	handoverTime = leastInOffice + handoverEvery
 	// An heir has been heard within heirSilence, in which it should have answered twice.
 	heirSilence = 3 * replica.RenewEvery / 2
-	// A voter that was too slow to lead finds no fault with its heirs for forbearance. If they are slow too, the load goes with the lead.
-	forbearance = 2 * time.Minute
-	// A tick behind the others' disks counts for lagPerTick prompt ones. From slowDiskLag, which takes a second, a leader's disk is the slow one.
+	// A tick behind the others' disks counts for lagPerTick prompt ones. From slowDiskLag, which
+	// takes a second, a leader's disk is the slow one.
 	lagPerTick  = 8
 	slowDiskLag = 4 * lagPerTick
+	// waitsPerSync is how often one write to the disk may wait for the processor as well.
+	waitsPerSync = 8
+	// A follower's answer time loses one part in answerRecovery at each answer, which is half in
+	// about 10 s. A box that runs in snatches is often prompt by chance.
+	answerRecovery = 16
 )
 
-// A followerReport goes with each answer to a heartbeat, in two fields that Raft doesn't use there.
-type followerReport struct {
-	findsLeaderSlow bool
-	// remoteness is the sum of its round trips to the other voters.
-	remoteness time.Duration
-}
-
-func (n *node) addReport(answer *raftpb.Message) {
-	var remoteness time.Duration
-	for _, box := range n.voter.Replica.Catalog.Summary().VoterSet.Voters() {
-		member, _ := n.voter.Replica.Catalog.Roster().Lookup(box)
-		rtt, isMeasured := n.voter.Net.RTT(member.Site)
-		if !isMeasured && box != n.voter.Net.Self().Box {
-			rtt = peer.UnmeasuredRTT
-		}
-		remoteness += rtt
+// noteAnswer times a follower's answer to a probe, whose token says when it was asked.
+func (n *node) noteAnswer(m raftpb.Message) {
+	lead := n.leaderState
+	if lead == nil || m.Type != raftpb.MsgHeartbeatResp {
+		return
 	}
-	answer.Reject = n.links.latest[n.boxOf(answer.To)].Slow && !n.voter.wasLatelyUnfit()
-	answer.RejectHint = uint64(remoteness)
-}
-
-func (v *Voter) wasLatelyUnfit() bool {
-	found := v.foundUnfit.Load()
-	return found != nil && time.Since(*found) < forbearance
-}
-
-func (n *node) noteReport(m raftpb.Message) {
-	if m.Type == raftpb.MsgHeartbeatResp && n.leaderState != nil {
-		n.leaderState.reports[m.From] = followerReport{findsLeaderSlow: m.Reject, remoteness: time.Duration(m.RejectHint)}
+	asked, isOfThisTerm := lead.askedAt(m.Context)
+	if isOfThisTerm {
+		was := lead.answerTimes[m.From]
+		lead.answerTimes[m.From] = max(was-was/answerRecovery, time.Since(asked))
 	}
 }
 
-// noteDiskLag runs at each of a leader's ticks. Every confirmation waits for its disk, so one that is slow alone must not lead.
+// noteDiskLag runs at each of a leader's ticks. Every confirmation waits for the leader's disk, so
+// one that is slow alone must not lead.
 func (n *node) noteDiskLag() {
 	lead := n.leaderState
 	if n.isOutpaced() && n.awaitsDisk() {
@@ -75,35 +64,36 @@ func (n *node) noteDiskLag() {
 	}
 }
 
+// awaitsDisk reports whether a write has taken a tick more than this box's lateness explains.
 func (n *node) awaitsDisk() bool {
-	return n.saving.hasTaken(tickEvery) || n.applying.hasTaken(tickEvery)
+	usual := tickEvery + waitsPerSync*n.voter.Lateness()
+	return n.saving.hasTaken(usual) || n.applying.hasTaken(usual)
 }
 
-// isUnfitToLead goes by this box's own word, or by that of most of the other voters. One of them alone may be the slow one.
-func (n *node) isUnfitToLead() bool {
-	others := 0
-	complaints := 0
-	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
-		if seat.Learner || seat.ID == n.disk.id {
-			continue
-		}
-		others++
-		if n.leaderState.reports[seat.ID].findsLeaderSlow {
-			complaints++
-		}
+// reviewLead runs at each of a leader's ticks, and hands over if there is cause.
+func (n *node) reviewLead() {
+	n.noteDiskLag()
+	n.noteCommitTime()
+	switch {
+	case n.voter.isStopping.Load():
+		n.handOver(n.fitHeirs(), "this box is stopping")
+	case n.leaderState.diskLag >= slowDiskLag && !n.awaitsDisk(): // a hung one is for waitOutStall
+		hasSlowDiskToo := func(seat catalog.Seat) bool { return n.committing.others[seat.ID] == 0 }
+		n.handOver(slices.DeleteFunc(n.fitHeirs(), hasSlowDiskToo), "this box's disk is slow")
+	default:
+		n.handOver(n.fasterHeirs(), "its commits are slow, and that box's would not be")
 	}
-	hasSlowDisk := n.leaderState.diskLag >= slowDiskLag && !n.awaitsDisk() // one that has hung is for waitOutStall
-	return 2*complaints > others || hasSlowDisk || n.links.latest[n.voter.Net.Self().Box].Slow
 }
 
-// fitHeirs lists the voters that could lead at once, and would do it well.
+// fitHeirs lists the voters that could lead at once.
 func (n *node) fitHeirs() []catalog.Seat {
 	matched := n.matched()
 	committed := n.raft.BasicStatus().Commit
 	var heirs []catalog.Seat
 	for _, seat := range n.voter.Replica.Catalog.Summary().VoterSet.Seats {
-		isReady := !seat.Learner && time.Since(n.heard[seat.ID]) < heirSilence && matched[seat.ID]+nearlyCaughtUp >= committed
-		member, _ := n.voter.Replica.Catalog.Roster().Lookup(seat.Box) // its site-mates don't find a metered box slow
+		isHeard := time.Since(n.heard[seat.ID]) < heirSilence
+		isReady := !seat.Learner && isHeard && matched[seat.ID]+nearlyCaughtUp >= committed
+		member, _ := n.voter.Replica.Catalog.Roster().Lookup(seat.Box)
 		if seat.ID != n.disk.id && isReady && !member.Metered && !n.links.latest[seat.Box].Unfit() {
 			heirs = append(heirs, seat)
 		}
@@ -111,14 +101,21 @@ func (n *node) fitHeirs() []catalog.Seat {
 	return heirs
 }
 
-// handOver gives the lead to the most central of some voters. If that fails it tries the next, since the first may have died a moment ago.
+// handOver gives the lead to whichever of some voters has been answering soonest. If that fails it
+// tries the next, since the first may have died a moment ago.
 func (n *node) handOver(heirs []catalog.Seat, why string) {
 	lead := n.leaderState
-	if lead == nil || len(heirs) == 0 || time.Since(lead.began) < leastInOffice || time.Since(lead.handedOver) < handoverEvery {
+	if lead == nil || len(heirs) == 0 {
 		return
 	}
+	if time.Since(lead.began) < leastInOffice || time.Since(lead.handedOver) < handoverEvery {
+		return
+	}
+	answerTime := func(seat catalog.Seat) time.Duration {
+		return cmp.Or(lead.answerTimes[seat.ID], time.Hour)
+	}
 	slices.SortStableFunc(heirs, func(a, b catalog.Seat) int {
-		return cmp.Compare(lead.reports[a.ID].remoteness, lead.reports[b.ID].remoteness)
+		return cmp.Compare(answerTime(a), answerTime(b))
 	})
 	heir := heirs[lead.handovers%len(heirs)]
 	lead.handovers++
@@ -127,9 +124,10 @@ func (n *node) handOver(heirs []catalog.Seat, why string) {
 	n.raft.TransferLeader(heir.ID)
 }
 
-// AwaitHandover is for a box that stands aside because it is stopping. It returns once its going would cause no election:
-// at once if it only follows, or if nobody could take its place.
+// AwaitHandover tells a voter that its box is stopping. It returns once the box's going would cause
+// no election: at once if it only follows, or if nobody could take its place.
 func (v *Voter) AwaitHandover(ctx context.Context) {
+	v.isStopping.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
 	n := v.node.Load()

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -33,7 +34,9 @@ type leaderState struct {
 	unplaced []*proposal    // appended, at indexes not yet known
 	accepted []*proposal    // in the log's order
 	dating   dating
-	reports  map[uint64]followerReport // each seat's latest
+	pace     commitPace
+	// answerTimes has the longest that each seat has lately taken to answer a probe.
+	answerTimes map[uint64]time.Duration
 	// diskLag rises at each tick that finds it waiting for its disk while most voters are ahead, and falls at any other.
 	diskLag int
 	// handovers counts its attempts to hand over, the last of them at handedOver.
@@ -51,6 +54,7 @@ type proposal struct {
 	command []byte
 	term    uint64 // unless zero, the only one in which it may be appended
 	index   uint64
+	offered time.Time
 	outcome chan Receipt // closed without a receipt if its fate is unknown
 }
 
@@ -75,6 +79,7 @@ func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Com
 		return Receipt{}, notLeading
 	}
 	p := &proposal{command: c.Entry(v.Replica.Catalog.Summary().Format), term: earlier.Term, outcome: make(chan Receipt, 1)}
+	p.offered = time.Now()
 	queue := n.proposals
 	if c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke {
 		defer v.leavers.add(c.Member.Box, c.Op)()
@@ -156,7 +161,7 @@ func (n *node) trackLeadership() {
 		n.leadTerm.Store(0)
 	}
 	if leading && n.leaderState == nil {
-		n.leaderState = &leaderState{term: status.Term, began: time.Now(), reports: map[uint64]followerReport{}}
+		n.leaderState = &leaderState{term: status.Term, began: time.Now(), answerTimes: map[uint64]time.Duration{}}
 		n.leadTerm.Store(status.Term)
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()
@@ -213,6 +218,13 @@ func (lead *leaderState) token(asked time.Time) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(nil, lead.term), int64(asked.Sub(lead.began)))
 }
 
+// askedAt reads a token.
+func (lead *leaderState) askedAt(token []byte) (asked time.Time, isOfThisTerm bool) {
+	rest, isOfThisTerm := bytes.CutPrefix(token, binary.AppendUvarint(nil, lead.term))
+	since, _ := binary.Varint(rest)
+	return lead.began.Add(time.Duration(since)), isOfThisTerm
+}
+
 func (lead *leaderState) noteReads(states []raft.ReadState) {
 	for _, s := range states {
 		for i, p := range lead.probes {
@@ -244,6 +256,8 @@ func (n *node) settle() {
 		p := lead.accepted[0]
 		p.outcome <- Receipt{Position: object.Version(p.index), Term: lead.term}
 		lead.accepted = lead.accepted[1:]
+		lead.pace.took = time.Since(p.offered)
+		lead.pace.ended = time.Now()
 	}
 }
 

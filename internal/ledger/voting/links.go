@@ -50,7 +50,8 @@ func (n *node) refreshLinks() {
 	}
 }
 
-// watchLinks answers refreshLinks, and keeps a follower's measure of its leader current.
+// watchLinks answers refreshLinks. It also probes a follower's leader, so that a connection that
+// has broken is soon known to be past mending.
 func (n *node) watchLinks(ctx context.Context) {
 	net := n.voter.Net
 	var probed time.Time

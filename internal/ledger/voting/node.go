@@ -56,6 +56,7 @@ type node struct {
 	writes    chan raftpb.Message   // to the disk's goroutine, one batch at a time
 	applies   chan []raftpb.Message // to the applier, all that has gathered
 	elected   chan struct{}         // wakes dateTerms
+	slowTerms chan uint64           // wakes seekFasterLeader
 	done      chan struct{}
 
 	raft        *raft.RawNode
@@ -111,6 +112,7 @@ func newNode(v *Voter, disk *seatDisk) (*node, error) {
 		writes:    make(chan raftpb.Message, inboxMessages),
 		applies:   make(chan []raftpb.Message),
 		elected:   make(chan struct{}, 1),
+		slowTerms: make(chan uint64, 1),
 		done:      make(chan struct{}),
 		links:     newLinkWatch(),
 		boxes:     map[uint64]roster.Box{},
@@ -137,6 +139,7 @@ func (n *node) run(ctx context.Context) error {
 	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.watchLinks(ctx) })
+	wg.Go(func() { n.seekFasterLeader(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {
 		_ = n.raft.Campaign() // it would anyway, after a timeout
@@ -159,7 +162,7 @@ func (n *node) run(ctx context.Context) error {
 			applies = n.applies
 		}
 		offered := proposals
-		if n.leaderState != nil && n.leaderState.dating == dateUnread {
+		if n.leaderState != nil && (n.leaderState.dating == dateUnread || len(n.fasterHeirs()) > 0) {
 			offered = nil
 		}
 		select {
@@ -222,11 +225,7 @@ func (n *node) tick() error {
 		n.ledAt = time.Now()
 		n.leaderState.ticks++
 		n.leaderTick()
-		n.noteDiskLag()
-		if n.isUnfitToLead() {
-			n.voter.foundUnfit.Store(new(time.Now()))
-			n.handOver(n.fitHeirs(), "this box is slow, or is stopping")
-		}
+		n.reviewLead()
 	case leader != raft.None:
 		n.ledAt = n.heard[leader]
 		if time.Since(n.ledAt) > 2*electionTicks*(tickEvery+n.clock.excess) {
@@ -308,7 +307,8 @@ func (n *node) step(in inboundMessage) {
 		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
 	}
 	n.noteLateVote(in.message)
-	n.noteReport(in.message)
+	n.noteAnswer(in.message)
+	n.voter.hearSlowMoveBar(in.message)
 	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
@@ -332,7 +332,9 @@ func (n *node) send(m raftpb.Message) {
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()
-		n.addReport(&m)
+	}
+	if carriesSlowMoveBar(m) {
+		m.RejectHint = uint64(n.voter.slowMoveBar())
 	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
 		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Body: body})

@@ -18,11 +18,23 @@ const (
 	hungAfter = 30 * time.Second
 )
 
-// diskWork is since when a goroutine has been waiting for the disk, if it is.
-type diskWork struct{ since atomic.Pointer[time.Time] }
+// diskWork times one goroutine's waits for the disk.
+type diskWork struct {
+	since atomic.Pointer[time.Time] // nil unless it is waiting
+	last  atomic.Int64              // the Duration of its last wait
+}
 
 func (w *diskWork) begin() { w.since.Store(new(time.Now())) }
-func (w *diskWork) end()   { w.since.Store(nil) }
+func (w *diskWork) end()   { w.last.Store(int64(time.Since(*w.since.Swap(nil)))) }
+
+// takes is the length of the last wait, or of the present one if that is longer already.
+func (w *diskWork) takes() time.Duration {
+	last := time.Duration(w.last.Load())
+	if since := w.since.Load(); since != nil {
+		return max(last, time.Since(*since))
+	}
+	return last
+}
 
 func (w *diskWork) hasTaken(d time.Duration) bool {
 	since := w.since.Load()

@@ -72,10 +72,11 @@ type Voter struct {
 	// vouchedAmid is how many tokens were known to be revoked when an operator last vouched, if one has.
 	vouchedAmid atomic.Pointer[int]
 	leavers     leavers
-	// foundUnfit is when it last led, and was too slow to.
-	foundUnfit atomic.Pointer[time.Time]
-	sighted    atomic.Pointer[sighting]
-	sync       func(*seatDisk) error // a test's may hang
+	isStopping  atomic.Bool
+	// slowMoveBarred is until when the lead may not move for slow commits.
+	slowMoveBarred atomic.Pointer[time.Time]
+	sighted        atomic.Pointer[sighting]
+	sync           func(*seatDisk) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them
 	disk       *seatDisk  // nil if it has no seat
@@ -99,6 +100,7 @@ func Open(c Config) (*Voter, error) {
 	}
 	v.vouched.Store(c.Recovered)
 	wire.Handle(c.Net, peer.KindLedgerLend, v.lend)
+	wire.Handle(c.Net, peer.KindLedgerRehearse, v.rehearse)
 	// A goroutine for each message would wait its turn behind every poll and handshake that is ready to run.
 	c.Net.HandleInline(peer.KindRaft, func(from roster.Member, m peer.Message) {
 		if n := v.node.Load(); n != nil && from.Trusted {
@@ -154,6 +156,9 @@ func (v *Voter) voterStatus() voterStatus {
 	s.Old = v.diskIsOld
 	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
 	s.Sighted = v.sighted.Load()
+	if n := v.node.Load(); n != nil {
+		s.Syncs = n.saving.takes() + n.applying.takes()
+	}
 	s.Clocks = reading{UptimeMs: time.Since(v.opened).Milliseconds(), UnixMs: v.Wall().UnixMilli()}
 	if v.disk != nil {
 		s.Seat = v.disk.id

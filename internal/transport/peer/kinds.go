@@ -25,6 +25,7 @@ const (
 	KindLedgerNews
 	KindLedgerHead
 	KindLedgerDate
+	KindLedgerRehearse
 )
 
 // The newest format of the ledger that a box's build knows.

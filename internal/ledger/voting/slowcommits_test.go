@@ -1,0 +1,105 @@
+package voting
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+func carriesEntries(m peer.Message) bool {
+	var decoded raftpb.Message
+	return m.Kind == peer.KindRaft && decoded.Unmarshal(m.Body) == nil && len(decoded.Entries) > 0
+}
+
+// delayEntries holds up the entries that some boxes send, as a thin link would, and all the
+// questions of some others.
+func delayEntries(t *testing.T, v *hangingVoter, by time.Duration, isThin, isStarved func(roster.Box) bool) {
+	v.world.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+		if isThin(from) && carriesEntries(m) {
+			sleep.For(t.Context(), by)
+		}
+		if isStarved(from) && from != to && m.Kind == peer.KindLedgerStanding {
+			sleep.For(t.Context(), 700*time.Millisecond)
+		}
+		return true
+	})
+}
+
+func nobody(roster.Box) bool    { return false }
+func everybody(roster.Box) bool { return true }
+
+// leadersDuring keeps the ledger busy, and lists the voters that lead it in turn.
+func leadersDuring(t *testing.T, voters []*hangingVoter, length time.Duration) []*hangingVoter {
+	var leaders []*hangingVoter
+	for began := time.Now(); time.Since(began) < length; time.Sleep(time.Second) {
+		for _, v := range voters {
+			if _, leading := v.Role(); !leading {
+				continue
+			}
+			if len(leaders) == 0 || leaders[len(leaders)-1] != v {
+				leaders = append(leaders, v)
+			}
+			_ = v.commit(t, 10*time.Second) // it is refused during a hand-over
+		}
+	}
+	return leaders
+}
+
+func TestALeaderWithSlowCommitsHandsOverToTheOnlyVoterThatRehearsesWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatVoters(t, 5)
+		first := commitAtAny(t, voters, time.Minute)
+		well := voters[4]
+		if well == first {
+			well = voters[3]
+		}
+		isFirst := func(box roster.Box) bool { return box == first.Net.Self().Box }
+		delayEntries(t, first, 3*time.Second, isFirst, func(box roster.Box) bool { return box != well.Net.Self().Box })
+		if leaders := leadersDuring(t, voters, slowFor-5*time.Second); len(leaders) != 1 {
+			t.Fatal("the lead moved before commits had been slow for long")
+		}
+		leaders := leadersDuring(t, voters, 25*time.Second)
+		if len(leaders) != 2 || leaders[1] != well {
+			t.Errorf("%d voters led, and the last was %s", len(leaders), leaders[len(leaders)-1].Net.Self().Box)
+		}
+	})
+}
+
+func TestTheLeadStaysUnlessAMoveWouldCureSlowCommits(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay     time.Duration
+		isStarved func(roster.Box) bool
+	}{
+		"commits are late but not slow": {delay: time.Second, isStarved: nobody},
+		"no voter would do better":      {delay: 3 * time.Second, isStarved: everybody},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				voters := seatVoters(t, 3)
+				delayEntries(t, commitAtAny(t, voters, time.Minute), c.delay, everybody, c.isStarved)
+				if leaders := leadersDuring(t, voters, 3*slowFor); len(leaders) != 1 {
+					t.Errorf("%d voters led", len(leaders))
+				}
+			})
+		})
+	}
+}
+
+func TestTheLeadMovesOnceInTenMinutesWhenWhoeverHasItIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatVoters(t, 3)
+		delayEntries(t, commitAtAny(t, voters, time.Minute), 3*time.Second, everybody, nobody)
+		if leaders := leadersDuring(t, voters, slowMoveEvery); len(leaders) != 2 {
+			t.Errorf("%d voters led in the first ten minutes", len(leaders))
+		}
+		if leaders := leadersDuring(t, voters, 3*slowFor); len(leaders) != 2 {
+			t.Errorf("%d voters led just afterwards", len(leaders))
+		}
+	})
+}
