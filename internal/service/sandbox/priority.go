@@ -8,7 +8,7 @@ import (
 
 // Reads come before services. But a low priority also puts a worker behind every other process on a busy machine, where even
 // a short call then takes seconds. So workers begin at the box's priority, and keep it while they use little of the machine
-// between them. One that compiles, or overdraws that allowance, is lowered for good: only root could raise it again.
+// between them. One that overdraws that allowance, by compiling or by running, is lowered for good: only root could raise it again.
 
 const (
 	// niceness gives the box about nine times a lowered worker's share of a contended core.

@@ -32,7 +32,7 @@ func compileProbe(t *testing.T) *Program {
 
 func expectAnswer(t *testing.T, p *Program) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*maxCompileTime)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	outcome, err := p.Run(ctx, guest.Run{Env: []byte("REQUEST_METHOD=GET\x00SERVER_PROTOCOL=HTTP/1.1\x00PATH_INFO=/state\x00")}, nil)
 	if err != nil || !strings.Contains(string(outcome.Stdout), "call 1") {

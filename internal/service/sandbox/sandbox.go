@@ -27,8 +27,9 @@ const (
 	maxCompiles = 2
 	// maxLoads bounds the modules that are in memory, on their way to a compiler or at one. An owner may have maxCompiles of them.
 	maxLoads = 2 * maxCompiles
-	// maxCompileTime is for the largest module on a small, busy box.
-	maxCompileTime = time.Minute
+	// maxCompileTime ends a compiler that is stuck. It is long because one that is only starved would
+	// otherwise start afresh, and never finish. maxLoadCPU is the limit on its work.
+	maxCompileTime = 15 * time.Minute
 )
 
 // Files answers a guest's questions about /objects.
@@ -107,13 +108,12 @@ func (s *Sandbox) load(ctx context.Context, load guest.Load) (*worker, guest.Don
 	if err != nil {
 		return nil, guest.Done{}, err
 	}
-	if load.Module != nil {
-		w.lower()
-	}
 	done, _, err := w.exchange(ctx, guest.BoxMessage{Load: &load}, maxLoadResidentBytes, nil)
 	switch {
 	case errors.Is(err, errTooBig):
 		err = UnfitError{object.Refuse(object.ServiceFailed, "the service can't be compiled: loading it takes too much memory")}
+	case errors.Is(err, errTooCostly):
+		err = UnfitError{object.Refuse(object.ServiceFailed, "the service can't be compiled: %v", err)}
 	case done.NotCommand:
 		err = NoService(done.Failure)
 	case done.Failure != "":

@@ -99,7 +99,7 @@ func TestOneOwnersSlowModulesLeaveAnotherTheCompilers(t *testing.T) {
 	for range maxCompiles {
 		<-fetching
 	}
-	patient, cancel := context.WithTimeout(t.Context(), 2*maxCompileTime)
+	patient, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	p, err := s.Compile(patient, "menus", func(context.Context) ([]byte, error) { return module, nil })
 	if err != nil {

@@ -20,10 +20,13 @@ const (
 	maxRunResidentBytes  = guest.MaxMemoryBytes + 256<<20
 	maxLoadResidentBytes = 1 << 30
 	watchEvery           = 25 * time.Millisecond
+	// maxLoadCPU is several times what the largest module takes to compile.
+	maxLoadCPU = 4 * time.Minute
 )
 
 var (
-	errTooBig = errors.New("it passed its memory limit")
+	errTooBig    = errors.New("it passed its memory limit")
+	errTooCostly = fmt.Errorf("it takes over %v of a processor's time", maxLoadCPU)
 	// errGone means that a worker never got an order, having been killed while it was idle.
 	errGone = errors.New("it was not running")
 )
@@ -38,6 +41,7 @@ type worker struct {
 	// charged is the CPU time that it has paid for.
 	charged   atomic.Int64
 	isLowered atomic.Bool
+	isLoading atomic.Bool
 	watchdog  watchdog
 }
 
@@ -81,6 +85,7 @@ func (w *worker) exchange(ctx context.Context, order guest.BoxMessage, maxReside
 	defer cancel(nil)
 	cancelKill := context.AfterFunc(ctx, func() { _ = w.process.Process.Kill() })
 	defer w.charge()
+	w.isLoading.Store(order.Load != nil)
 	w.watch(maxResidentBytes, cancel)
 	defer w.watch(0, nil)
 
@@ -148,6 +153,9 @@ func (w *worker) inspect() {
 	}
 	if w.residentBytes() > d.maxResidentBytes {
 		d.stop(errTooBig)
+	}
+	if used, _ := processorTime(w.process.Process.Pid); w.isLoading.Load() && used > maxLoadCPU {
+		d.stop(errTooCostly)
 	}
 	w.charge()
 	time.AfterFunc(watchEvery, w.inspect)
