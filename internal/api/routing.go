@@ -9,6 +9,8 @@ import (
 // A Routing goes with a call to which a site's rule has led, so that one release's rule runs no later release's module.
 type Routing struct {
 	Release object.Version
+	// URI is the path and query that the client sent, before the rule changed them.
+	URI string
 	// IsOutdated is set, in place of an answer, once this box has such a later release. Nothing has run, and the request has its whole body.
 	IsOutdated bool
 }

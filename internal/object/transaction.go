@@ -19,7 +19,7 @@ type Transaction struct {
 	Answers  Version     `cbor:"5,keyasint,omitempty"`
 }
 
-// A ReceiptID is a hash of a service's name and an Idempotency-Key.
+// A ReceiptID is a hash of a service's name, or a site's path, and an Idempotency-Key.
 type ReceiptID [16]byte
 
 // A Receipt says that a call has taken effect.

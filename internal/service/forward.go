@@ -73,6 +73,8 @@ type call struct {
 	Right  private.Right    `cbor:"166,keyasint,omitzero"`
 	// Release is set if one of its rules has led to the call.
 	Release object.Version `cbor:"180,keyasint,omitempty"`
+	// SiteURI is what the client asked for, if a site's rule has led to the call.
+	SiteURI []byte `cbor:"181,keyasint,omitempty"`
 }
 
 // isOutdatedBy reports whether a module is of a later release than the rule that led to the call.

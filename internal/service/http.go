@@ -87,7 +87,8 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		}
 		jar.Confirmed(position)
 	}
-	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name), Release: api.RoutingOf(r.Context()).Release}
+	routing := api.RoutingOf(r.Context())
+	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name), Release: routing.Release, SiteURI: []byte(routing.URI)}
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err

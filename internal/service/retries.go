@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/auth/private"
@@ -21,36 +22,55 @@ const (
 var errRanBesideRetry = object.Refuse(object.NotNow,
 	"another call with this Idempotency-Key took effect while this one ran, and both may have sent their requests; try again for its answer")
 
-// idempotencyKey is nil if the request has none. Its link is left out, since a retry may need a new one.
-func (c *call) idempotencyKey() *transact.Key {
+// receipts are the IDs that a call's Idempotency-Key has: one at its service, and one at the site's
+// path that led there, if any, because a deploy may lead that path to another service.
+func (c *call) receipts() []object.ReceiptID {
 	key := c.variable(keyVariable)
 	if key == "" {
 		return nil
 	}
-	asSent := c.variable("REQUEST_URI")
-	uri, query, _ := strings.Cut(asSent, "?")
+	ids := []object.ReceiptID{transact.ReceiptOf(c.Name, key)}
+	if len(c.SiteURI) > 0 {
+		path, _, _ := strings.Cut(string(c.SiteURI), "?")
+		ids = append(ids, transact.ReceiptAtPath(c.Name.Bucket(), path, key))
+	}
+	return ids
+}
+
+// idempotencyKey is nil if the request has none.
+func (c *call) idempotencyKey() (key transact.Key) {
+	ids := c.receipts()
+	if ids == nil {
+		return nil
+	}
+	body := object.Sum(c.Stdin)
+	uris := []string{c.variable("REQUEST_URI"), string(c.SiteURI)}
+	for i, id := range ids {
+		key = append(key, transact.Scope{ID: id, Request: c.hashRequest(uris[i], body)})
+	}
+	return key
+}
+
+// hashRequest leaves out the URI's signed link, since a retry may need a new one.
+func (c *call) hashRequest(uri string, body object.Hash) object.Hash {
+	uri, query, _ := strings.Cut(uri, "?")
 	if rest := private.WithoutLink(query); rest != "" {
 		uri += "?" + rest
 	}
-	body := object.Sum(c.Stdin)
-	hashWith := func(uri string) object.Hash {
-		request := body[:]
-		for _, part := range []string{c.variable("REQUEST_METHOD"), uri, c.variable("HTTP_AUTHORIZATION"), c.variable("HTTP_COOKIE")} {
-			request = append(append(request, part...), 0)
-		}
-		return object.Sum(request)
+	request := body[:]
+	for _, part := range []string{c.variable("REQUEST_METHOD"), uri, c.variable("HTTP_AUTHORIZATION"), c.variable("HTTP_COOKIE")} {
+		request = append(append(request, part...), 0)
 	}
-	return &transact.Key{ID: transact.ReceiptOf(c.Name, key), Request: hashWith(uri), WithLink: hashWith(asSent)}
+	return object.Sum(request)
 }
 
-// isRetry reports whether this box knows that a call with the same key has taken effect, whatever has become of the service and its bucket since.
+// isRetry reports whether this box knows that a call with the same key has taken effect, whatever
+// has become of the service and its bucket since.
 func (s *Services) isRetry(c *call) bool {
-	key := c.variable(keyVariable)
-	if key == "" {
-		return false
-	}
-	_, found := s.Catalog.Receipt(transact.ReceiptOf(c.Name, key))
-	return found
+	return slices.ContainsFunc(c.receipts(), func(id object.ReceiptID) bool {
+		_, found := s.Catalog.Receipt(id)
+		return found
+	})
 }
 
 // replay gives a retry the first answer, which only a trusted box can unseal.

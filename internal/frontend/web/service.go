@@ -112,6 +112,7 @@ func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *hosted, rou
 	target := &url.URL{RawPath: "/-/run/" + called}
 	target.Path, _ = url.PathUnescape(target.RawPath) // the rules have escaped it
 	target.RawQuery = strings.Trim(strings.TrimPrefix(route.Query, "?")+"&"+r.URL.RawQuery, "&")
+	routing.URI = r.URL.RequestURI()
 	call := r.WithContext(api.WithRouting(r.Context(), routing))
 	call.URL = target
 	least, _ := reply.MinVersion(first(r.Header, reply.HeaderMinVersion))

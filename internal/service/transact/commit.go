@@ -129,7 +129,8 @@ func (g group) contents() (t object.Transaction, files []*file) {
 	}
 	for _, m := range g.members {
 		if m.leavesReceipt() {
-			t.Receipts = append(t.Receipts, m.key.ID, m.key.stepID(m.key.step))
+			t.Receipts = append(t.Receipts, m.key.receipts(Scope.effectID)...)
+			t.Receipts = append(t.Receipts, m.key.receipts(Scope.neededID)...)
 		}
 	}
 	return t, files

@@ -45,7 +45,7 @@ func folderAfter(removals int, hasFile bool) (l folderLedger) {
 	return l
 }
 
-func beginRun(t *testing.T, ledger Ledger, key *Key) *Call {
+func beginRun(t *testing.T, ledger Ledger, key Key) *Call {
 	c, err := New(Config{Ledger: ledger}).Begin(t.Context(), "app", key, Caller{Permit: func() error { return nil }}, true)
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +87,7 @@ func (fullLedger) Usage(string) (int64, int64) { return 1, 1 }
 func (fullLedger) Receipt(object.ReceiptID) (object.Receipt, bool) { return object.Receipt{}, false }
 
 func TestACallWithAKeyMayRemoveAFileAtAFullQuota(t *testing.T) {
-	c := beginRun(t, fullLedger{}, &Key{})
+	c := beginRun(t, fullLedger{}, Key{{}})
 	m := newMember(t.Context(), c, Changes{Removed: []string{"s/old"}}, nil)
 	c.bucket.form([]*member{m})
 	if m.err != nil && object.AsRefusal(m.err).Reason != object.NoRoom {

@@ -46,7 +46,7 @@ type member struct {
 	isTorn  bool
 	writes  map[string]*write
 	appends map[string][]byte
-	key     *Key
+	key     Key
 	answer  []byte
 	size    size
 
@@ -173,8 +173,8 @@ func (q *queue) bearingOn(subject object.Subject) overlay {
 }
 
 // test gives a *Conflict unless a run would have read the same after some writes on a snapshot.
-func (b *bucket) test(reads map[object.Subject]reading, key *Key, isTorn bool, base snapshot, earlier overlay) (verdict error) {
-	if key != nil && earlier.receipts[key.ID] {
+func (b *bucket) test(reads map[object.Subject]reading, key Key, isTorn bool, base snapshot, earlier overlay) (verdict error) {
+	if slices.ContainsFunc(key, func(s Scope) bool { return earlier.receipts[s.ID] }) {
 		verdict = errVague // it is a retry of a call that has yet to be settled
 	}
 	for subject, then := range reads {

@@ -3,6 +3,7 @@ package transact
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -26,22 +27,27 @@ var (
 	errSuperseded   = object.Refuse(object.NotNow, "another call with this Idempotency-Key has overtaken this one; try again")
 )
 
-func (k *Key) stepID(step int) object.ReceiptID {
-	return ReceiptOf("", fmt.Sprintf("%x step %d", k.ID, step))
+func (s Scope) stepID(step int) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d", s.ID, step))
 }
 
-func (k *Key) leaseID(step int, period int64) object.ReceiptID {
-	return ReceiptOf("", fmt.Sprintf("%x step %d period %d", k.ID, step, period))
+// neededID is the receipt of the step that this try needs.
+func (s Scope) neededID() object.ReceiptID { return s.stepID(s.step) }
+
+func (s Scope) leaseID(step int, period int64) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d period %d", s.ID, step, period))
 }
 
-func (k *Key) conflictID(step int) object.ReceiptID {
-	return ReceiptOf("", fmt.Sprintf("%x step %d conflict", k.ID, step))
+func (s Scope) conflictID(step int) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x step %d conflict", s.ID, step))
 }
 
 // endID is the receipt by which a try says that it has an outcome for its client.
-func (k *Key) endID(client *Client) object.ReceiptID {
-	return ReceiptOf("", fmt.Sprintf("%x end %q %d %d", k.ID, client.Box, client.Process, client.ID))
+func (s Scope) endID(client *Client) object.ReceiptID {
+	return ReceiptOf("", fmt.Sprintf("%x end %q %d %d", s.ID, client.Box, client.Process, client.ID))
 }
+
+func (m *Manager) hasAny(ids []object.ReceiptID) bool { return slices.ContainsFunc(ids, m.has) }
 
 func (m *Manager) has(id object.ReceiptID) bool {
 	_, found := m.Ledger.Receipt(id)
@@ -50,18 +56,22 @@ func (m *Manager) has(id object.ReceiptID) bool {
 
 func (m *Manager) period() int64 { return m.Ledger.Now().UnixNano() / int64(leasePeriod) }
 
-// nextStep is one that no try has taken, as far as this box knows.
-func (m *Manager) nextStep(key *Key) int {
-	free := 0
-	for m.has(key.stepID(free)) {
-		free = 2*free + 1
+// atNextStep gives a key the steps that no try has taken, as far as this box knows.
+func (m *Manager) atNextStep(key Key) Key {
+	key = slices.Clone(key)
+	for i, scope := range key {
+		free := 0
+		for m.has(scope.stepID(free)) {
+			free = 2*free + 1
+		}
+		key[i].step = sort.Search(free, func(step int) bool { return !m.has(scope.stepID(step)) })
 	}
-	return sort.Search(free, func(step int) bool { return !m.has(key.stepID(step)) })
+	return key
 }
 
 // isSuperseded reports whether a try can no longer have an effect.
-func (m *Manager) isSuperseded(key *Key) bool {
-	return key != nil && (m.has(key.ID) || m.has(key.stepID(key.step)))
+func (m *Manager) isSuperseded(key Key) bool {
+	return m.hasAny(key.receipts(Scope.effectID)) || m.hasAny(key.receipts(Scope.neededID))
 }
 
 // CheckKey refuses a run for the sake of another try with its key.
@@ -69,37 +79,39 @@ func (c *Call) CheckKey(ctx context.Context) error {
 	if c.bucket.isSuperseded(c.key) {
 		return errSuperseded
 	}
-	if c.key == nil || c.key.step == 0 {
-		return nil
-	}
-	now := c.bucket.period()
-	for period := now - leasePeriods; period <= now+1; period++ { // the other box's date may be a little ahead
-		if c.bucket.has(c.key.leaseID(c.key.step-1, period)) {
-			return errStillRunning
+	for _, scope := range c.key {
+		if scope.step == 0 {
+			continue
 		}
-	}
-	if !c.mayFollowSteps(ctx) {
-		return errSuperseded
+		now := c.bucket.period()
+		for period := now - leasePeriods; period <= now+1; period++ { // the other box's date may be a little ahead
+			if c.bucket.has(scope.leaseID(scope.step-1, period)) {
+				return errStillRunning
+			}
+		}
+		if !c.mayFollowSteps(ctx, scope) {
+			return errSuperseded
+		}
 	}
 	return nil
 }
 
 // mayFollowSteps judges the steps that a try's box had not heard of when it came. It may be a prompt retry, or have lain at a paused box since before them.
 // So none may be a 409's, or have an outcome for this same client, and the client must still be waiting.
-func (c *Call) mayFollowSteps(ctx context.Context) bool {
+func (c *Call) mayFollowSteps(ctx context.Context, scope Scope) bool {
 	client := c.caller.Client
 	var latest object.Version
-	for step := c.key.step - 1; step >= 0 && client != nil; step-- {
-		taken, _ := c.bucket.Ledger.Receipt(c.key.stepID(step))
+	for step := scope.step - 1; step >= 0 && client != nil; step-- {
+		taken, _ := c.bucket.Ledger.Receipt(scope.stepID(step))
 		if taken.Position <= client.Fence {
 			break
 		}
-		if c.bucket.has(c.key.conflictID(step)) {
+		if c.bucket.has(scope.conflictID(step)) {
 			return false
 		}
 		latest = max(latest, taken.Position)
 	}
-	return latest == 0 || !c.bucket.has(c.key.endID(client)) && c.caller.Look(ctx, *client, latest).IsWaiting
+	return latest == 0 || !c.bucket.has(scope.endID(client)) && c.caller.Look(ctx, *client, latest).IsWaiting
 }
 
 // leaseKey makes this the only try that may send requests.
@@ -107,19 +119,25 @@ func (c *Call) leaseKey(ctx context.Context) error {
 	if c.key == nil || c.hasLease {
 		return nil
 	}
-	err := c.takeStep(ctx, c.key.leaseID(c.key.step, c.bucket.period()))
+	period := c.bucket.period()
+	err := c.takeStep(ctx, func(s Scope) object.ReceiptID { return s.leaseID(s.step, period) })
 	c.hasLease = err == nil
 	return err
 }
 
-func (c *Call) takeStep(ctx context.Context, also ...object.ReceiptID) error {
-	step := object.Transaction{Receipts: append(also, c.key.stepID(c.key.step))}
+// takeStep takes the next step in each scope. also, unless nil, gives a further receipt for each.
+func (c *Call) takeStep(ctx context.Context, also func(Scope) object.ReceiptID) error {
+	step := object.Transaction{Receipts: c.key.receipts(Scope.neededID)}
+	if also != nil {
+		step.Receipts = append(c.key.receipts(also), step.Receipts...)
+	}
 	_, err := c.bucket.Ledger.Transact(caller.Itself(ctx), c.bucket.name, step)
 	switch {
 	case err == nil:
-		next := *c.key // a queue may still refer to the old one
-		next.step++
-		c.key = &next
+		c.key = slices.Clone(c.key) // a queue may still refer to the old one
+		for i := range c.key {
+			c.key[i].step++
+		}
 		return nil
 	case object.AsRefusal(err).Reason == object.Conflict:
 		return errSuperseded
@@ -129,9 +147,9 @@ func (c *Call) takeStep(ctx context.Context, also ...object.ReceiptID) error {
 
 func (c *Call) endLease(ctx context.Context) error {
 	if c.caller.Client == nil {
-		return c.takeStep(ctx)
+		return c.takeStep(ctx, nil)
 	}
-	return c.takeStep(ctx, c.key.endID(c.caller.Client))
+	return c.takeStep(ctx, func(s Scope) object.ReceiptID { return s.endID(c.caller.Client) })
 }
 
 // Conclude follows a call's last run, and gives its outcome. A conflict stands only once no earlier try can take effect.
@@ -139,7 +157,7 @@ func (c *Call) Conclude(ctx context.Context, outcome error) error {
 	switch {
 	case c.key == nil || c.IsRetry():
 	case outcome != nil && object.AsRefusal(outcome).Reason == object.Conflict:
-		err := c.takeStep(ctx, c.key.conflictID(c.key.step))
+		err := c.takeStep(ctx, func(s Scope) object.ReceiptID { return s.conflictID(s.step) })
 		if err != nil {
 			return err
 		}

@@ -44,13 +44,13 @@ var errConflict = object.Refuse(object.Conflict, "nothing was written")
 func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 	ledger := newReceiptLedger()
 	for range 10 { // the key can still be used after each
-		first := beginRun(t, ledger, &Key{})
+		first := beginRun(t, ledger, Key{{}})
 		g, _ := first.bucket.form([]*member{newMember(t.Context(), first, Changes{Removed: []string{"s/seat"}}, nil)})
 		if len(g.members) != 1 || first.CheckKey(t.Context()) != nil {
 			t.Fatal("the first try was refused")
 		}
 		onItsWay, _ := g.contents()
-		if err := beginRun(t, ledger, &Key{}).Conclude(t.Context(), errConflict); !errors.Is(err, errConflict) {
+		if err := beginRun(t, ledger, Key{{}}).Conclude(t.Context(), errConflict); !errors.Is(err, errConflict) {
 			t.Fatalf("the retry got %v", err)
 		}
 		if _, err := ledger.Transact(t.Context(), "app", onItsWay); err == nil {
@@ -64,9 +64,9 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 
 func TestATryThatBeginsAfterAConflictRunsOnlyIfItCameAfterItToo(t *testing.T) {
 	ledger := newReceiptLedger()
-	_ = beginRun(t, ledger, &Key{}).Conclude(t.Context(), errConflict)
+	_ = beginRun(t, ledger, Key{{}}).Conclude(t.Context(), errConflict)
 	for fence, want := range map[object.Version]error{ledger.Position(): nil, ledger.Position() - 1: errSuperseded} {
-		late := beginRun(t, ledger, &Key{})
+		late := beginRun(t, ledger, Key{{}})
 		late.caller.Client = &Client{Fence: fence}
 		late.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence { return Presence{Fence: at} }
 		if err := late.CheckKey(t.Context()); !errors.Is(err, want) {
@@ -81,8 +81,8 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 		"dies": func(_ *Call, l *receiptLedger) { l.now = l.now.Add(leasePeriod) },
 	} {
 		ledger := newReceiptLedger()
-		sender := beginRun(t, ledger, &Key{})
-		rival := beginRun(t, ledger, &Key{})
+		sender := beginRun(t, ledger, Key{{}})
+		rival := beginRun(t, ledger, Key{{}})
 		if err := errors.Join(sender.leaseKey(t.Context()), sender.leaseKey(t.Context())); err != nil {
 			t.Fatal(err)
 		}
@@ -90,11 +90,11 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 			t.Errorf("a try that began with it got %v", err)
 		}
 		ledger.now = ledger.now.Add(leasePeriods * leasePeriod)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); !errors.Is(err, errStillRunning) {
+		if err := beginRun(t, ledger, Key{{}}).CheckKey(t.Context()); !errors.Is(err, errStillRunning) {
 			t.Errorf("a try that began later got %v", err)
 		}
 		end(sender, ledger)
-		if err := beginRun(t, ledger, &Key{}).CheckKey(t.Context()); err != nil {
+		if err := beginRun(t, ledger, Key{{}}).CheckKey(t.Context()); err != nil {
 			t.Errorf("once the first %s, a try gets %v", ending, err)
 		}
 	}
@@ -102,7 +102,7 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 
 // lateTry is for a client that is still waiting, at a box that had yet to hear of the ledger's last entry.
 func lateTry(t *testing.T, ledger *receiptLedger, client uint64) *Call {
-	try := beginRun(t, ledger, &Key{})
+	try := beginRun(t, ledger, Key{{}})
 	try.caller.Client = &Client{ID: client, Fence: ledger.Position() - 1}
 	try.caller.Look = func(_ context.Context, _ Client, at object.Version) Presence {
 		return Presence{Fence: at, IsWaiting: true}

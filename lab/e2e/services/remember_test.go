@@ -104,6 +104,7 @@ func TestServicesThatWrite(t *testing.T) {
 		{"a retry is given the first answer", retriesCountOnce},
 		{"an ordinary box forwards a long body", longBodiesAreForwarded},
 		{"a site's rule leads to a service", rulesLeadToAService},
+		{"a retry is not run again by a module that a deploy has renamed", retriesOutlastARenaming},
 		{"a box that is cut off refuses to read or write", cutsRefuse},
 		{"a full quota refuses all of a call", quotasRefuse},
 	} {
@@ -243,6 +244,29 @@ func rulesLeadToAService(n town) {
 		n.expect(ask(http.MethodGet, "/s/card?env,PATH_INFO"), "/card")
 		harness.Must(n.t, ask(http.MethodGet, "/other/x").Refuses(http.StatusNotFound))
 		harness.Must(n.t, ask(http.MethodPost, "/page").Refuses(http.StatusMethodNotAllowed))
+	}
+}
+
+func retriesOutlastARenaming(n town) {
+	deploy := func(module string) {
+		n.command("deploy", harness.WriteFolder(n.t, map[string][]byte{
+			"_redirects": []byte("/till/* /" + module + "/" + module + "/:splat 200\n"),
+			module:       servicetest.Script(n.t),
+		}), "app")
+	}
+	n.command("bucket", "app", "--host", "app.example")
+	sell := func(b *harness.Box, steps, key string) harness.Answer {
+		return harness.Do(http.MethodPost, b.URL+"/till/seat?"+steps, nil, "Host", "app.example", "Idempotency-Key", key)
+	}
+	for _, module := range []string{"till-1.wasm", "till-2.wasm"} {
+		deploy(module)
+		for _, b := range []*harness.Box{n.Box("s0-0"), n.Box("s2-1")} {
+			harness.Within(n.t, firstCompile, module+" answers", func() error {
+				return says(sell(b, "env,PATH_INFO", ""), "/"+module+"/seat")
+			})
+			n.expect(sell(b, "add,s/sold,1", "one seat"), "1")
+			harness.Must(n.t, sell(b, "add,s/sold,2", "one seat").Refuses(http.StatusUnprocessableEntity))
+		}
 	}
 }
 
