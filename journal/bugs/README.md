@@ -80,6 +80,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | bug | what went wrong |
 | --- | --- |
 | [deploy-publishes-what-an-included-ignore-list-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` misread an ignore list, and published what it covered |
+| [deploy-that-renames-a-service-runs-a-retry-again](deploy-that-renames-a-service-runs-a-retry-again.md) | a retry was run again once a deploy had led its path to another module |
+| [encoder-gives-its-token-to-anyone](encoder-gives-its-token-to-anyone.md) | the guide's ffmpeg command checked no certificate |
 
 ## Ended with format 5
 
