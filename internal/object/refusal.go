@@ -34,6 +34,9 @@ type Refusal struct {
 	Version Version
 	// Stale is set if the name may have been published since, for all that the box can tell.
 	Stale bool
+	// Later is set on a NotNow if the box's site-mates would do no better, so that the client waits
+	// before it asks any. It is this box's own judgement, and does not travel between boxes.
+	Later bool
 	// Redirect is where the bucket's origin sends readers of the name. A frontend that can't pass it on goes by Reason.
 	Redirect *Redirect
 }
@@ -51,6 +54,11 @@ func (r *Refusal) Error() string { return r.Detail }
 // Refuse makes a Refusal.
 func Refuse(reason Reason, format string, args ...any) error {
 	return &Refusal{Reason: reason, Detail: fmt.Sprintf(format, args...)}
+}
+
+// RefuseUntilLater makes a NotNow that is Later.
+func RefuseUntilLater(format string, args ...any) error {
+	return &Refusal{Reason: NotNow, Detail: fmt.Sprintf(format, args...), Later: true}
 }
 
 // AsRefusal finds the Refusal in err. Any other failure is NotNow, which promises nothing.

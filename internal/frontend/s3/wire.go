@@ -61,7 +61,7 @@ func (c *call) sendStatus(status int, root xml.StartElement, document any) error
 func (c *call) refuse(err error) {
 	f := fault.Of(err)
 	if f.Status == http.StatusServiceUnavailable {
-		c.w.Header().Set("Retry-After", "1")
+		reply.AskToRetry(c.w, object.AsRefusal(err))
 	}
 	c.sendStatus(f.Status, xml.StartElement{Name: xml.Name{Local: "Error"}}, struct {
 		Code, Message, Resource string

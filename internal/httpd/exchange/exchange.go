@@ -56,7 +56,9 @@ type Exchange struct {
 	isMultiplexed, isRead bool
 	// isDirect is set if a Reader has the request.
 	isDirect, isSigned bool
-	held, vouched      atomic.Int64
+	// try is the number that the client gave this try, or zero.
+	try           uint8
+	held, vouched atomic.Int64
 	// layUnread is how long before opened the request had reached the box, at least.
 	layUnread time.Duration
 
@@ -109,6 +111,7 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	reader := x.port.reader
 	x.isDirect = x.isRead && reader != nil && len(r.Path) > 0 && r.Path[0] == '/' && reader.Takes(r.Path)
 	x.rationed = rationed
+	x.try = r.try()
 	if x.isRead && rationed > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
 		return false
 	}

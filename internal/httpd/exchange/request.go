@@ -4,7 +4,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+
+	"harborline.example/tidewater/internal/httpd/reply"
 )
 
 const (
@@ -59,6 +62,16 @@ func (r *Request) SetLine(method, target string) bool {
 
 // IsRead reports whether the request is a GET or HEAD with no body.
 func (r *Request) IsRead() bool { return r.Body == nil && (r.Head || r.Method == http.MethodGet) }
+
+// try reads the number of a client's try. It is zero if that is absent or no number.
+func (r *Request) try() uint8 {
+	text := r.First(reply.HeaderTry)
+	if text == "" {
+		return 0
+	}
+	try, _ := strconv.ParseUint(text, 10, 8) // one that is too large gives the largest
+	return uint8(try)
+}
 
 // nameBit is one of 64, by a name's length and its first letter in either case.
 func nameBit(name string) uint64 {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -63,7 +64,11 @@ func (x *Exchange) Err() error {
 
 // Value answers admission.Unread, once for each request. It may be asked long after the request was read, as of one that
 // was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
+// It also answers api.TryKey, so every door knows a retry.
 func (x *Exchange) Value(key any) any {
+	if key == (api.TryKey{}) {
+		return int(x.try)
+	}
 	if key == (admission.Unread{}) && x.isRead && !x.isAged.Swap(true) {
 		return x.unread()
 	}

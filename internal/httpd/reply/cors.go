@@ -13,7 +13,8 @@ import (
 const HeaderDecodedLength = "Tidewater-Decoded-Length"
 
 // OwnHeaders are exposed by every rule, since the JavaScript client needs them.
-const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + "," + HeaderDecodedLength + ",Content-Encoding,ETag,Location"
+const OwnHeaders = HeaderVersion + "," + HeaderSource + "," + HeaderStale + "," + HeaderDeletion + "," + HeaderRerouted + "," + HeaderDecodedLength +
+	"," + HeaderRetry + ",Retry-After,Content-Encoding,ETag,Location"
 
 // defaultMaxAgeSeconds is how long a browser may keep a preflight's answer, for a bucket without rules: a day.
 const defaultMaxAgeSeconds = "86400"
@@ -70,7 +71,7 @@ func Preflight(w http.ResponseWriter, r *http.Request, methods string, rules []o
 	headers := strings.FieldsFunc(asked, func(c rune) bool { return c == ',' || c == ' ' })
 	// The JavaScript client needs these, which can only narrow what a read gets, or delay it.
 	headers = slices.DeleteFunc(headers, func(name string) bool {
-		return strings.EqualFold(name, HeaderMinVersion) || strings.EqualFold(name, HeaderSeen) || strings.EqualFold(name, "Prefer")
+		return slices.Contains([]string{HeaderMinVersion, HeaderSeen, HeaderTry, "Prefer"}, http.CanonicalHeaderKey(name))
 	})
 	rule := CORS(h.Set, rules, origin, r.Header.Get("Access-Control-Request-Method"), headers...)
 	switch {

@@ -19,6 +19,10 @@ const (
 	HeaderStale    = "Tidewater-Stale"
 	HeaderDeletion = "Tidewater-Deletion"
 	HeaderRerouted = "Tidewater-Rerouted"
+	// HeaderRetry is "later" on a 503 that the box's site-mates would give too.
+	HeaderRetry = "Tidewater-Retry"
+	// HeaderTry numbers a client's tries at one request, from the second on.
+	HeaderTry = "Tidewater-Try"
 )
 
 // Status is the HTTP status for a reason.
@@ -74,7 +78,7 @@ func (p Prepared) Send(w http.ResponseWriter) {
 	status := Status(p.refusal.Reason)
 	switch status {
 	case http.StatusServiceUnavailable:
-		set(w, "Retry-After", "1")
+		AskToRetry(w, p.refusal)
 	case http.StatusUnauthorized:
 		w.Header().Set("Www-Authenticate", `Bearer realm="tidewater"`)
 	}
@@ -85,6 +89,14 @@ func (p Prepared) Send(w http.ResponseWriter) {
 		w.Header().Set(HeaderStale, "1")
 	}
 	p.body.send(w, status, problemType)
+}
+
+// AskToRetry adds the headers of a 503, which say when to try again, and where.
+func AskToRetry(w http.ResponseWriter, refusal *object.Refusal) {
+	set(w, "Retry-After", "1")
+	if refusal.Later {
+		set(w, HeaderRetry, "later")
+	}
 }
 
 // LastAnswer is all of a "not now" in HTTP/1.1, for a connection whose request is not even parsed. Any page may read it.
