@@ -32,6 +32,8 @@ type gate struct {
 	lastChange func(fenceView, *Command) object.Version
 	// fencedFrom is the format in which the kind was given its fence.
 	fencedFrom Format
+	// since is the format that added the kind. Before it, the kind is refused like an unknown one.
+	since Format
 	// isOrder is set if it changes something that has no version, and so leaves a mark under its orderKey.
 	isOrder bool
 }
@@ -93,7 +95,7 @@ func hasRevokedToken(v *tables.View, c *Command) bool {
 func (s *step) refusalAtGate(c *Command) object.Reason {
 	switch {
 	case s.Format < Format5:
-	case c.Guard() == 0:
+	case c.Guard() == 0 || s.Format < gates[c.Op].since:
 		return object.Malformed
 	case hasRevokedToken(&s.View, c):
 		return object.Unauthenticated

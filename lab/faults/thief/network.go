@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	protocol    = "tidewater/4"
+	protocol    = "tidewater/5"
 	connectTime = 2 * time.Second
 	redialGap   = time.Second
 	// claimedRTT makes every site seem to be next door.
