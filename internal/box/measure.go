@@ -1,6 +1,9 @@
 package box
 
 import (
+	"slices"
+	"strconv"
+
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/metrics"
 )
@@ -38,6 +41,7 @@ func (b *box) measureLedger(p *metrics.Page) {
 	p.Flag("ledger_fresh", "Whether the box has lately had news that traces to the leader.", ledger.Fresh)
 	p.Flag("ledger_leader", "Whether this box leads the voters.", ledger.Fresh && ledger.Leader == b.self.Box)
 	p.Gauge("ledger_position", "The newest position in the ledger that the box has.", float64(ledger.Position))
+	p.Flag("ledger_voter", "Whether this box is a voter.", slices.Contains(ledger.Voters, b.self.Box))
 	p.Gauge("ledger_voters", "Voters in the network.", float64(len(ledger.Voters)))
 	p.Gauge("ledger_records", "Unreleased versions and deletions in the network.", float64(ledger.Records))
 	p.Gauge("ledger_object_bytes", "Bytes of the network's unreleased versions, counted once each.", float64(ledger.Bytes))
@@ -137,13 +141,18 @@ func (b *box) measureMesh(p *metrics.Page) {
 	p.Counter("home_spliced_bytes_total", "Bytes that it has carried on them.", uint64(mesh.SplicedBytes))
 	sentBytes := map[bool]int64{}
 	byPart := map[string]int64{}
+	byKind := map[int]int64{}
 	var messages int64
 	for _, row := range mesh.Sent {
 		messages += row.Messages
+		byKind[int(row.Kind)] += row.Messages
 		sentBytes[row.Remote] += row.Bytes
 		byPart[row.Kind.Part()] += row.Bytes
 	}
 	p.Counter("peer_messages_total", "Requests, notices and answers sent to other boxes.", uint64(messages))
+	for kind, sent := range byKind {
+		p.Counter("peer_kind_messages_total", "The same, by the number of their kind.", uint64(sent), "kind", strconv.Itoa(kind))
+	}
 	for part, bytes := range byPart {
 		p.Counter("peer_part_bytes_total", "The bytes sent to other boxes, by what they were for.", uint64(bytes), "part", part)
 	}

@@ -2,6 +2,7 @@
 //
 //	go run ./lab/scale -boxes 500 -scenario cut
 //	go run ./lab/scale -boxes 4000 -against 500 -scenario dead
+//	go run ./lab/scale -boxes 1000 -against 250 -scenario starved
 //	go run ./lab/scale small.json large.json   # compares two runs that were given -figures
 //
 // The mesh, the ledger, custody, placement and the read path are the production code. Disks, TLS and the frontends are
@@ -83,11 +84,7 @@ func compare(smallPath, largePath string) error {
 
 // build compiles this command again, with the patches.
 func build(binary, scratch string, shortLog bool) error {
-	patches, err := allPatches(shortLog)
-	if err != nil {
-		return err
-	}
-	changes, err := overlay.Write(scratch, patches)
+	changes, err := overlay.Write(scratch, allPatches(shortLog))
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,7 @@ package main
 
 import (
 	_ "embed"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 
 	"harborline.example/tidewater/lab/overlay"
 )
@@ -21,25 +18,12 @@ var (
 	packsSource string
 )
 
-func allPatches(shortLog bool) ([]overlay.Patch, error) {
-	_, project, err := overlay.Roots()
-	if err != nil {
-		return nil, err
-	}
-	kinds, err := os.ReadFile(filepath.Join(project, "internal/transport/peer/kinds.go"))
-	if err != nil {
-		return nil, err
-	}
+func allPatches(shortLog bool) []overlay.Patch {
 	patches := slices.Concat(simulatedCPUs(), standInTLS(), sharedStorage())
-	patches = append(patches, overlay.Patch{
-		File: filepath.Join(project, "lab/scale/world/kinds.go"),
-		Old:  `const kindsSource = ""`,
-		New:  "const kindsSource = " + strconv.Quote(string(kinds)),
-	})
 	if shortLog {
 		patches = append(patches, shortenedLog()...)
 	}
-	return patches, nil
+	return patches
 }
 
 // simulatedCPUs puts each goroutine on a box's CPU, for which it queues whenever it wakes. It was written against Go 1.26.

@@ -8,11 +8,7 @@ import (
 
 // A patch replaces some source text, so tidying that text can leave it with nothing to replace.
 func TestEveryPatchStillApplies(t *testing.T) {
-	patches, err := allPatches(true)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = overlay.Write(t.TempDir(), patches)
+	_, err := overlay.Write(t.TempDir(), allPatches(true))
 	if err != nil {
 		t.Error(err)
 	}

@@ -62,8 +62,8 @@ func Simulate(f func()) {
 	runInBubble(f)
 }
 
-// SetCores changes the machine's speed, for work that is charged from now on.
-func (m *Machine) SetCores(cores float64) { m.cpu.Cores = cores }
+// SetCores changes the machine's speed, for the work that is queued too.
+func (m *Machine) SetCores(cores float64) { m.cpu.SetCores(cores) }
 
 // Enter moves the calling goroutine, and those that it starts, onto the machine until it calls leave.
 func (m *Machine) Enter() (leave func()) {

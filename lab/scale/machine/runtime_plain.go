@@ -14,6 +14,7 @@ type cpu struct {
 func (*cpu) Spent() (chargedNs, hostNs int64) { return 0, 0 }
 func (*cpu) Charge(int64) int64               { return 0 }
 func (*cpu) Spend(int64)                      {}
+func (*cpu) SetCores(float64)                 {}
 
 func currentCPU() *cpu   { return nil }
 func enter(*cpu)         {}

@@ -44,7 +44,8 @@ type box struct {
 	hasReaders  bool
 
 	// run is nil while the box is down.
-	run atomic.Pointer[run]
+	run        atomic.Pointer[run]
+	isStarting atomic.Bool
 	// sentBefore is what its earlier runs sent. Only the scenario's goroutine uses it.
 	sentBefore sentByKind
 }
@@ -161,6 +162,9 @@ func (w *world) kill(boxes []*box) {
 	var runs []*run
 	for _, b := range boxes {
 		r := b.run.Swap(nil)
+		if r == nil { // two faults may strike one box
+			continue
+		}
 		b.sentBefore = b.sentBefore.plus(sentBy(r.mesh), 1)
 		r.process.Kill()
 		runs = append(runs, r)

@@ -201,9 +201,9 @@ func (w *world) keepPublishing(random *rand.Rand) {
 		for range probesPerPublish {
 			probed = append(probed, w.boxes[random.IntN(len(w.boxes))])
 		}
-		through := w.trusted[turn%len(w.trusted)]
+		through := w.publishers[turn%len(w.publishers)]
 		if w.Busiest > 0 && random.Float64() < w.Busiest {
-			through = w.trusted[0]
+			through = w.publishers[0]
 		}
 		go w.publish(through, o, w.pool.draw(random), probed)
 	}

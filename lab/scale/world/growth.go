@@ -2,6 +2,7 @@ package world
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -29,6 +30,10 @@ func Load(path string) (Figures, error) {
 // Work is the CPU that was charged, which has a price for every message, byte, dial, handshake and wake-up.
 // The busiest box is shown but not judged, since a larger town also has larger stadiums.
 func CompareSizes(out io.Writer, small, large Figures) error {
+	return errors.Join(compareGroups(out, small, large), compareRoles(out, small, large))
+}
+
+func compareGroups(out io.Writer, small, large Figures) error {
 	fmt.Fprintf(out, "\nA box's work in each second, among %d and among %d\n", small.Options.Boxes, large.Options.Boxes)
 	table := newTable(out)
 	defer table.Flush()
@@ -36,7 +41,7 @@ func CompareSizes(out io.Writer, small, large Figures) error {
 	var grown []string
 	for i, phase := range large.Phases {
 		for _, g := range phase.Groups {
-			was, found := small.Phases[i].group(g.Name)
+			was, found := groupNamed(small.Phases[i].Groups, g.Name)
 			if !found {
 				continue
 			}
@@ -56,10 +61,10 @@ func CompareSizes(out io.Writer, small, large Figures) error {
 	return nil
 }
 
-func (p Phase) group(name string) (Group, bool) {
-	i := slices.IndexFunc(p.Groups, func(g Group) bool { return g.Name == name })
+func groupNamed(groups []Group, name string) (Group, bool) {
+	i := slices.IndexFunc(groups, func(g Group) bool { return g.Name == name })
 	if i < 0 {
 		return Group{}, false
 	}
-	return p.Groups[i], true
+	return groups[i], true
 }

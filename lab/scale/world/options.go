@@ -28,6 +28,10 @@ type Options struct {
 	Flood         float64
 	Patience      time.Duration
 
+	Starve       float64
+	StarvedCores float64
+	KillVoters   bool
+
 	Cores    float64
 	Narrower float64
 
@@ -62,6 +66,9 @@ func Flags(f *flag.FlagSet) *Options {
 	f.Float64Var(&o.Reads, "reads", 10, "reads a second at each such box, half of them for cold objects")
 	f.Float64Var(&o.Flood, "flood", 0, "what that rises to in an overload (default: the scenario's own)")
 	f.DurationVar(&o.Patience, "patience", 27*time.Second, "how long readers ask a box to hold a read that it can't serve")
+	f.Float64Var(&o.Starve, "starve", 0, "also starve this `share` of the boxes in the fault")
+	f.Float64Var(&o.StarvedCores, "starved-cores", starvedCores, "what a starved box is left with")
+	f.BoolVar(&o.KillVoters, "kill-voters", false, "also cut every voter's power for the fault")
 	f.Float64Var(&o.Cores, "cores", 0, "each box's cores (default: 2, or the scenario's own)")
 	f.Float64Var(&o.Narrower, "narrower", 1, "divide every link's speed by this")
 	f.StringVar(&o.Watch, "watch", "", "print this `box`'s log, or with \"all\" every box's warnings")

@@ -36,6 +36,8 @@ type recorder struct {
 	figures  Figures
 	outcomes []*outcomes // of each period
 	latest   map[*box]reading
+	// seats is the latest that a trusted box has told of the voters.
+	seats seats
 }
 
 func newRecorder(w *world, victims []*box) *recorder {
@@ -82,6 +84,8 @@ func (r *recorder) recordUntil(name string, act func(), isOver func() bool) {
 	began := time.Now()
 	r.latest = r.readAll()
 	before := r.latest
+	r.watchSeats()
+	roles := r.world.roles(r.seats)
 	for ; !isOver(); act = nil {
 		r.recordPeriod(name, act)
 	}
@@ -89,6 +93,11 @@ func (r *recorder) recordUntil(name string, act func(), isOver func() bool) {
 	for _, group := range groupNames() {
 		if len(r.groups[group]) > 0 {
 			phase.Groups = append(phase.Groups, groupOf(group, r.groups[group], before, r.latest, time.Since(began)))
+		}
+	}
+	for _, role := range roleNames() {
+		if len(roles[role]) > 0 {
+			phase.Roles = append(phase.Roles, groupOf(role, roles[role], before, r.latest, time.Since(began)))
 		}
 	}
 	r.figures.Phases = append(r.figures.Phases, phase)
@@ -105,6 +114,7 @@ func (r *recorder) recordPeriod(phase string, act func()) {
 	}
 	for second := time.Second; second <= period; second += time.Second {
 		time.Sleep(time.Until(began.Add(second)))
+		r.watchSeats()
 		p.Behind = w.promises.checkPositions(w.boxes)
 		p.LagMs = max(p.LagMs, w.promises.longestLag(w.boxes).Milliseconds())
 	}

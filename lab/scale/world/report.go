@@ -15,12 +15,13 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/lab/bench/kinds"
 )
 
 const (
 	// usualSlack is how far above the calm p99 a period's may be, and still be usual. A small sample's p99 wanders by a third.
 	usualSlack = 1.5
-	kindsShown = 6
+	kindsShown = 10
 	// Outside a fault, inTimeShare of the publishes must be acknowledged within acknowledgedIn.
 	inTimeShare    = 0.99
 	acknowledgedIn = time.Second
@@ -35,9 +36,11 @@ type Figures struct {
 	UsualP99Ms                 int64
 	RecoveredS, RecoveryLimitS float64
 	Snapshots, RosterChanges   int64
-	Failures                   map[string]int
-	Violations                 map[promise]int
-	Examples                   []string
+	// LeadMoves counts the changes of leader that were seen, looking once a second.
+	LeadMoves  int
+	Failures   map[string]int
+	Violations map[promise]int
+	Examples   []string
 }
 
 // A Period is 5 s.
@@ -62,8 +65,9 @@ type Period struct {
 
 // A Phase is a part of the run.
 type Phase struct {
-	Name   string
-	Groups []Group
+	Name string
+	// Groups divides the boxes by what befalls them, and Roles by what they do as the phase begins.
+	Groups, Roles []Group
 }
 
 func (f *Figures) judgeRecovery(s scenario) {
@@ -126,7 +130,7 @@ func (f *Figures) save(path string) error {
 func (f *Figures) print(out io.Writer) {
 	f.printPeriods(out)
 	f.printPhases(out)
-	f.printKinds(out)
+	f.printRoles(out)
 	fmt.Fprintf(out, "\nThe usual p99 of %d ms was back %.0f s after the fault's end. %d snapshots were taken.\n", f.UsualP99Ms, f.RecoveredS, f.Snapshots)
 	inTime, all := f.calmPublishes()
 	fmt.Fprintf(out, "Outside the fault, %d of %d publishes were acknowledged in %v. The roster changed %d times.\n", inTime, all, acknowledgedIn, f.RosterChanges)
@@ -173,25 +177,12 @@ func (f *Figures) printPhases(out io.Writer) {
 	}
 }
 
-func (f *Figures) printKinds(out io.Writer) {
-	fmt.Fprintln(out, "\nThe commonest messages that a box sends in each second, with their KB")
-	names := kindNames()
-	for _, phase := range f.Phases {
-		for _, g := range phase.Groups {
-			fmt.Fprintf(out, "  %s, %s: %s\n", phase.Name, g.Name, g.Kinds.describe(names))
-			if g.Most.CPUMs > 3*g.Mean.CPUMs {
-				fmt.Fprintf(out, "      %s: %s\n", g.Busiest, g.BusiestKinds.describe(names))
-			}
-		}
-	}
-}
-
-func (s sentByKind) describe(names map[peer.Kind]string) string {
-	kinds := slices.SortedFunc(maps.Keys(s), func(a, b peer.Kind) int { return cmp.Compare(s[b].Messages, s[a].Messages) })
+func (s sentByKind) describe() string {
+	commonest := slices.SortedFunc(maps.Keys(s), func(a, b peer.Kind) int { return cmp.Compare(s[b].Messages, s[a].Messages) })
 	var parts []string
-	for _, kind := range kinds[:min(len(kinds), kindsShown)] {
+	for _, kind := range commonest[:min(len(commonest), kindsShown)] {
 		if s[kind].Messages >= 0.05 {
-			parts = append(parts, fmt.Sprintf("%s %.1f (%.1f)", cmp.Or(names[kind], fmt.Sprint(kind)), s[kind].Messages, s[kind].KB))
+			parts = append(parts, fmt.Sprintf("%s %.1f (%.1f)", kinds.Name(kind), s[kind].Messages, s[kind].KB))
 		}
 	}
 	return strings.Join(parts, ", ")

@@ -10,6 +10,8 @@ const (
 	usualColdShare = 0.5
 	// targetColdShare is nearer to what riders ask for.
 	targetColdShare = 0.1
+	// trustedAtAnySize is five voters and eight other boxes.
+	trustedAtAnySize = 13
 )
 
 // A scenario is one fault, which strikes a calm network and then ends.
@@ -19,7 +21,11 @@ type scenario struct {
 	recovery time.Duration
 	// These are the defaults of their options.
 	cores, flood, publishes, busiest, changes float64
-	trustedOneIn                              int
+	starve                                    float64
+	trusted, trustedOneIn                     int
+	killsVoters                               bool
+	// isAboutVoters has no voter take publishes, so that what the network asks of one stands out.
+	isAboutVoters bool
 	// coldCaches leaves out the reads before the fault. The usual p99 is then the one at the end of the run.
 	coldCaches bool
 	// hasStream adds a live stream, which is watched wherever there are readers.
@@ -79,6 +85,33 @@ func scenarios() map[string]scenario {
 			begin:        (*world).beginTargetFaults,
 			end:          (*world).endTargetFaults,
 		},
+		// The next two have no fault but that of their options. They outlast the grace for repair.
+		"starved": {
+			fault:         45 * time.Second,
+			after:         15 * time.Second,
+			recovery:      10 * time.Second,
+			publishes:     10,
+			busiest:       0.5,
+			starve:        0.2,
+			trusted:       trustedAtAnySize,
+			isAboutVoters: true,
+			victims:       (*world).nobody,
+			begin:         (*world).doNothing,
+			end:           (*world).doNothing,
+		},
+		"leaderless": {
+			fault:         75 * time.Second,
+			after:         25 * time.Second,
+			recovery:      15 * time.Second,
+			publishes:     10,
+			busiest:       0.5,
+			killsVoters:   true,
+			trusted:       trustedAtAnySize,
+			isAboutVoters: true,
+			victims:       (*world).nobody,
+			begin:         (*world).doNothing,
+			end:           (*world).doNothing,
+		},
 		"restart": {
 			fault:    5 * time.Second,
 			after:    45 * time.Second,
@@ -107,6 +140,10 @@ func scenarios() map[string]scenario {
 		},
 	}
 }
+
+func (w *world) nobody() []*box { return nil }
+
+func (w *world) doNothing([]*box) {}
 
 func (w *world) usualLoad([]*box) {
 	w.load.Store(&load{readsPerSecond: w.Reads, coldShare: usualColdShare})
@@ -164,6 +201,13 @@ func (w *world) restart(boxes []*box) {
 	random := w.random(4)
 	for _, b := range boxes {
 		time.AfterFunc(time.Duration(random.Int64N(int64(time.Second))), func() {
+			if !b.isStarting.CompareAndSwap(false, true) {
+				return
+			}
+			defer b.isStarting.Store(false)
+			if b.run.Load() != nil { // two faults may strike one box
+				return
+			}
 			b.host.SetDead(false)
 			w.start(b, false)
 			w.promises.setInReach([]*box{b}, true)

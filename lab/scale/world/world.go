@@ -4,6 +4,7 @@
 //	box, disk         one box, wired as package box wires it but for the frontends
 //	objects, clients  what is published and read
 //	scenarios, target what goes wrong
+//	starve, roles     starved boxes and dead voters, and the work of each role
 //	promises          what must hold meanwhile
 //	tally, work       the readers' waits, and each box's work
 //	record            takes those every 5 s
@@ -12,6 +13,7 @@ package world
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -21,6 +23,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,8 +55,11 @@ type world struct {
 	sites   []*site
 	boxes   []*box
 	trusted []*box
-	objects []*named
-	pool    pool
+	// publishers are the trusted boxes that take publishes.
+	publishers []*box
+	starved    []*box
+	objects    []*named
+	pool       pool
 
 	contents      contents
 	promises      *promises
@@ -76,7 +82,12 @@ func Run(o Options) error {
 	o.Publishes = cmp.Or(o.Publishes, s.publishes, usualPublishes)
 	o.Busiest = cmp.Or(o.Busiest, s.busiest)
 	o.Changes = cmp.Or(o.Changes, s.changes)
-	o.Trusted = cmp.Or(o.Trusted, max(fewestTrusted, o.Boxes/cmp.Or(s.trustedOneIn, o.Boxes)))
+	o.Starve = cmp.Or(o.Starve, s.starve)
+	o.KillVoters = o.KillVoters || s.killsVoters
+	if o.Starve < 0 || o.Starve > 1 || o.StarvedCores <= 0 {
+		return errors.New("-starve takes a share from 0 to 1, and -starved-cores more than 0")
+	}
+	o.Trusted = cmp.Or(o.Trusted, s.trusted, max(fewestTrusted, o.Boxes/cmp.Or(s.trustedOneIn, o.Boxes)))
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), mostThreads))
 	debug.SetGCPercent(heapGrowthPercent)
 	debug.SetMemoryLimit(int64(o.MemoryGB * 1e9))
@@ -118,7 +129,8 @@ func (w *world) play() Figures {
 	if w.scenario.victims != nil {
 		victims = w.scenario.victims(w)
 	}
-	r := newRecorder(w, victims)
+	w.starved = w.chooseStarved()
+	r := newRecorder(w, slices.Concat(victims, w.starved))
 	if w.Grow > 0 {
 		w.grow(r)
 	} else {
@@ -127,6 +139,7 @@ func (w *world) play() Figures {
 		w.switchOn()
 	}
 
+	w.publishers = w.choosePublishers()
 	w.load.Store(new(load))
 	if !w.scenario.coldCaches {
 		w.usualLoad(nil)
@@ -146,8 +159,15 @@ func (w *world) play() Figures {
 
 	w.began = time.Now().Add(calm) // times are counted from the fault
 	r.record(phaseCalm, calm, nil)
-	r.record(phaseFault, w.Fault, func() { w.scenario.begin(w, victims) })
-	r.record(phaseJustAfter, justAfter, func() { w.scenario.end(w, victims) })
+	var endAddedFaults func()
+	r.record(phaseFault, w.Fault, func() {
+		endAddedFaults = w.beginAddedFaults()
+		w.scenario.begin(w, victims)
+	})
+	r.record(phaseJustAfter, justAfter, func() {
+		w.scenario.end(w, victims)
+		endAddedFaults()
+	})
 	r.record(phaseLater, w.After-justAfter, nil)
 	return r.finish()
 }

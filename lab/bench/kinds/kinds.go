@@ -1,23 +1,28 @@
-package world
+// Package kinds names the kinds of message between boxes, which have only numbers on the wire.
+package kinds
 
 import (
+	"cmp"
 	"go/ast"
 	"go/constant"
 	"go/parser"
 	"go/token"
 	"go/types"
+	"strconv"
 	"strings"
+	"sync"
 
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// kindsSource is internal/transport/peer/kinds.go, which the command puts here as it builds the simulation.
-const kindsSource = ""
+// Name is a kind's name, or its number if package peer has no name for it.
+func Name(kind peer.Kind) string { return cmp.Or(names()[kind], strconv.Itoa(int(kind))) }
 
-// kindNames has the name of each kind of message.
-func kindNames() map[peer.Kind]string {
+var names = sync.OnceValue(readNames)
+
+func readNames() map[peer.Kind]string {
 	files := token.NewFileSet()
-	kinds, err := parser.ParseFile(files, "", kindsSource, 0)
+	kinds, err := parser.ParseFile(files, "", peer.KindsSource, 0)
 	if err != nil {
 		return nil
 	}
