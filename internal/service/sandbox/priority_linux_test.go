@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/servicetest"
 )
 
 func TestWorkersMayUseAQuarterOfTheCoresAtTheBoxsPriority(t *testing.T) {
@@ -38,4 +39,18 @@ func TestAWorkerThatSpinsIsLoweredInTheMiddleOfItsOrder(t *testing.T) {
 		}
 	}
 	t.Error("it kept the box's priority")
+}
+
+func TestACompilerKeepsTheBoxsPriorityWhileTheAllowanceLasts(t *testing.T) {
+	s := newSandbox(t)
+	s.allowance.cores = 1000
+	module := servicetest.Probe(t)
+	p, err := s.Compile(t.Context(), "app", func(context.Context) ([]byte, error) { return module, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	if p.idle[0].isLowered.Load() {
+		t.Error("it was lowered")
+	}
 }

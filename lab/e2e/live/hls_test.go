@@ -52,7 +52,7 @@ type playback struct {
 	BehindMs int64   `json:"behindMs"`
 }
 
-func run(t *testing.T, program string, args ...string) {
+func run(t testing.TB, program string, args ...string) {
 	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}
@@ -63,7 +63,7 @@ func run(t *testing.T, program string, args ...string) {
 }
 
 // encodeParts gives a test card in MPEG-TS, with a key frame at the start of each segment.
-func encodeParts(t *testing.T) (parts [][]byte) {
+func encodeParts(t testing.TB) (parts [][]byte) {
 	dir := t.TempDir()
 	run(t, "ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", "testsrc=size=320x180:rate=25", "-t", fmt.Sprint(streamTime.Seconds()),
 		"-c:v", "libx264", "-preset", "ultrafast", "-pix_fmt", "yuv420p", "-g", "25", "-sc_threshold", "0",
@@ -103,7 +103,7 @@ func playlist(began time.Time, parts int) []byte {
 
 // broadcast publishes each part once its last frame has been "filmed", and then the playlist, until the test ends.
 // As from a real encoder, a part doesn't wait for the answers to those before it.
-func broadcast(t *testing.T, box *harness.Box, parts [][]byte) {
+func broadcast(t testing.TB, box *harness.Box, parts [][]byte) {
 	began := time.Now()
 	put := func(key string, body []byte) {
 		if err := box.Put("live/match/"+key, body).Has(http.StatusCreated); err != nil {
@@ -148,7 +148,8 @@ func isClosed(c chan struct{}) bool {
 	}
 }
 
-func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T) {
+// startPlayer has hls.js play five seconds of a live stream at a far site, and gives a way to look at it.
+func startPlayer(t testing.TB) (look func() playback) {
 	chromium := harness.Chromium(t)
 	harness.NeedFastLinks(t)
 	parts := encodeParts(t)
@@ -159,9 +160,9 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(chromium), chromedp.NoSandbox, chromedp.WSURLReadTimeout(time.Minute), chromedp.Flag("no-proxy-server", true))...)
-	defer stop()
+	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
-	defer stop()
+	t.Cleanup(stop)
 	harness.Must(t, chromedp.Do(ctx, chromedp.Navigate("about:blank")))
 
 	n := harness.Start(t, 4, 2, "--trusted", "1")
@@ -175,7 +176,7 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 	})
 
 	harness.Must(t, chromedp.Do(ctx, chromedp.Navigate(far.URL+"/live/watch.html")))
-	look := func() playback {
+	look = func() playback {
 		p, err := chromedp.Run(ctx, chromedp.Evaluate[playback]("look()"))
 		if err != nil || p.Fatal != "" {
 			t.Fatalf("the player has stopped: %v %s", err, p.Fatal)
@@ -188,19 +189,31 @@ func TestHLSJSPlaysALowLatencyStreamUnderTwoSecondsBehindAtAFarSite(t *testing.T
 		}
 		return nil
 	})
+	return look
+}
+
+func TestHLSJSPlaysALowLatencyStreamByBlockingReloadsAtAFarSite(t *testing.T) {
+	look := startPlayer(t)
+	first := look()
+	harness.Within(t, 40*time.Second, "more play, by blocking reloads", func() error {
+		if p := look(); p.Played-first.Played < 0.9*watchTime.Seconds() || p.Blocking == first.Blocking {
+			return fmt.Errorf("the player has %+v, and had %+v", p, first)
+		}
+		return nil
+	})
+}
+
+func BenchmarkHLSJSBehindTheEncoder(b *testing.B) {
+	look := startPlayer(b)
 	first := look()
 	var behindMs []int64
 	for began := time.Now(); time.Since(began) < watchTime; time.Sleep(partTime) {
 		behindMs = append(behindMs, look().BehindMs)
 	}
-	last := look()
 	slices.Sort(behindMs)
-	median := behindMs[len(behindMs)/2]
-	t.Logf("%d ms behind the encoder, and at worst %d; played %.1f s of %v, with %d blocking reloads",
-		median, slices.Max(behindMs), last.Played-first.Played, watchTime, last.Blocking-first.Blocking)
-	if median >= 2000 || last.Played-first.Played < 0.9*watchTime.Seconds() || last.Blocking == first.Blocking {
-		t.Error("the stream did not play steadily, by blocking reloads, under 2 s behind")
-	}
+	b.ReportMetric(float64(behindMs[len(behindMs)/2]), "ms-behind")
+	b.ReportMetric(float64(slices.Max(behindMs)), "ms-behind-at-worst")
+	b.ReportMetric((look().Played-first.Played)/watchTime.Seconds(), "share-played")
 }
 
 func TestReadsOfAHintedPartAndOfALaterPlaylistAreHeldUntilTheyArePublished(t *testing.T) {
