@@ -18,7 +18,7 @@ var (
 	ErrUnsure = errors.New("the write may or may not have happened")
 	// ErrStale ends a listing that came from a box that is out of touch, because no other would give it.
 	// Such a box's word that a name is deleted matches it too, as well as ErrNotFound.
-	ErrStale = errors.New("the answer may be out of date, since no box that is in touch with the network gave it")
+	ErrStale = errors.New("the answer may be out of date, since no box that is in touch with the network gave it, or a recovery has yet to be confirmed")
 )
 
 const (

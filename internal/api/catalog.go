@@ -64,3 +64,9 @@ func AwaitSettings(ctx context.Context, catalog Catalog) error {
 	catalog.Fresh(ctx)
 	return catalog.Regained(ctx)
 }
+
+// IsListingInDoubt reports whether a recovery, which no operator has confirmed, may have given up
+// names that a bucket's listing would have. What is in lost+found is adopted anew after one.
+func IsListingInDoubt(catalog Catalog, bucket string) bool {
+	return bucket != object.LostFound && catalog.IsUnconfirmed(0)
+}

@@ -15,6 +15,17 @@ type Routing struct {
 	IsOutdated bool
 }
 
+// RouteOf is the route of a call to one of a bucket's services, at the host name in a Host header.
+func (r *Routing) RouteOf(hosts Hosts, header, bucket string) object.Route {
+	if r.Release != 0 {
+		return object.Route{Host: HostIn(header), Bucket: bucket, Release: r.Release}
+	}
+	if BucketAtHost(hosts, header) != bucket {
+		bucket = ""
+	}
+	return object.RouteAt(HostIn(header), bucket)
+}
+
 type routingKey struct{}
 
 // WithRouting attaches a Routing to a call's context.

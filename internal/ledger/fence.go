@@ -81,7 +81,13 @@ func (l *Ledger) withCaller(ctx context.Context, c catalog.Command) (_ catalog.C
 	if c.Guard() == catalog.ByWaiting && !fence.IsAwaited {
 		return c, caller.ErrLeft
 	}
+	if !l.catalog.RoutesHold(who.Routes) {
+		return c, object.ErrRouteChanged
+	}
 	c.Tokens = who.Tokens
+	if l.Format() >= catalog.Format6 {
+		c.Routes = who.Routes
+	}
 	if (isClient || sender != nil) && c.TakesFence(l.Format()) {
 		c.Fence = &fence
 		c.Basis = who.Basis

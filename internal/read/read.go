@@ -149,8 +149,10 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		e.LinkPatience = r.Locator.Patience()
 		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
-			if deletion := object.AsRefusal(step.Err); q.Version == 0 && deletion.Reason == object.NotFound && deletion.Version != 0 {
-				deletion.Stale = deletion.Stale || r.Catalog.IsUnconfirmed(deletion.Version)
+			// A recovery may have given up the first publish of a name that has no record.
+			if absence := object.AsRefusal(step.Err); q.Version == 0 && absence.Reason == object.NotFound {
+				newest, _ := choices.known.Newest(q.Name)
+				absence.Stale = absence.Stale || r.Catalog.IsUnconfirmed(newest.Version)
 			}
 			return refusal(step, choices.finding.Silent)
 		case version.Serve:

@@ -95,13 +95,18 @@ func (s *Services) lookAtClient(ctx context.Context, client transact.Client, pos
 }
 
 func (s *Services) callerOf(c *call) transact.Caller {
-	return transact.Caller{Token: c.Right.Token, Permit: func() error { return s.permit(c) }, Client: c.Client, Look: s.lookAtClient}
+	return transact.Caller{Token: c.Right.Token, Route: c.Route, Permit: func() error { return s.permit(c) }, Client: c.Client, Look: s.lookAtClient}
 }
 
-// permit refuses a call whose token has been revoked. A box that describes no client names no token either.
+// permit refuses a call whose token has been revoked, or whose route no longer holds.
+// A box that describes no client names no token either.
 func (s *Services) permit(c *call) error {
 	if c.Client == nil {
 		return nil
+	}
+	owner, _ := s.Catalog.BucketAt(c.Route.Host)
+	if !c.Route.Holds(owner, s.Catalog.Bucket(owner)) {
+		return object.ErrRouteChanged
 	}
 	return s.Gate.CheckToken(c.Name, c.Right)
 }

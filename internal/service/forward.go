@@ -75,6 +75,8 @@ type call struct {
 	Release object.Version `cbor:"180,keyasint,omitempty"`
 	// SiteURI is what the client asked for, if a site's rule has led to the call.
 	SiteURI []byte `cbor:"181,keyasint,omitempty"`
+	// Route is what the client's box took the host name for. It is tested as Right is.
+	Route object.Route `cbor:"182,keyasint,omitzero"`
 }
 
 // isOutdatedBy reports whether a module is of a later release than the rule that led to the call.

@@ -89,6 +89,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	routing := api.RoutingOf(r.Context())
 	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name), Release: routing.Release, SiteURI: []byte(routing.URI)}
+	c.Route = routing.RouteOf(s.Catalog, r.Host, name.Bucket())
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {
 		return err

@@ -87,6 +87,7 @@ func (b *Box) Open(_ context.Context, q api.Query) (api.Answer, error) {
 		return api.Answer{}, &object.Refusal{Reason: object.NotFound, Detail: "deleted", Version: rec.Version, Stale: b.cutOff}
 	}
 	a := api.Answer{Record: rec, Span: object.Span{Length: rec.Size}, Source: api.FromBox}
+	a.Stale = q.Version == 0 && b.IsUnconfirmed(rec.Version)
 	if q.Span != nil {
 		a.Span = q.Span(rec)
 	}

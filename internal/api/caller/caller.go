@@ -7,6 +7,7 @@ package caller
 
 import (
 	"context"
+	"slices"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -15,6 +16,8 @@ import (
 type Caller struct {
 	// Tokens are the IDs of those that the change rests on. It is refused if one of them has been revoked.
 	Tokens []string
+	// Routes are the host names that it came by. It is refused if one of them no longer holds.
+	Routes []object.Route
 	// Fence looks at the client, given a position that the box has just reached. If it is nil, the change needs no client to wait for it.
 	Fence func(position object.Version) object.Fence
 	// Check, if set, tests whatever else the request assumes, by this box's catalogue. It runs after Fence. So an assumption
@@ -88,6 +91,16 @@ func BasedOn(ctx context.Context, basis object.Basis, check func() error) contex
 	c, _ := Of(ctx)
 	c.Basis = basis
 	return Assuming(With(ctx, c), check)
+}
+
+// Via has a context's changes rest on a route too, unless that is zero.
+func Via(ctx context.Context, route object.Route) context.Context {
+	c, _ := Of(ctx)
+	if route == (object.Route{}) || slices.Contains(c.Routes, route) {
+		return ctx
+	}
+	c.Routes = append(slices.Clip(c.Routes), route)
+	return With(ctx, c)
 }
 
 // Unattended has a context's changes made whether or not their client waits. They still rest on its tokens.

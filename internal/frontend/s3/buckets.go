@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -66,6 +67,9 @@ func (c *call) needBucket(needs need) error {
 func (c *call) needCurrent() error {
 	if _, err := api.Confirm(c.ctx, c.Catalog); err != nil {
 		return err
+	}
+	if api.IsListingInDoubt(c.Catalog, c.bucket) {
+		c.w.Header().Set(reply.HeaderStale, "1")
 	}
 	return c.Keyring.Recheck(c.grant) // the box may have caught up since it took the key
 }

@@ -85,7 +85,7 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 		err = cmp.Or(check(object.Name(subject).Bucket()), err)
 	}
 	err = cmp.Or(fe.cfg.Keyring.Recheck(grant), err)
-	if !fresh {
+	if !fresh || api.IsListingInDoubt(fe.cfg.Catalog, object.Name(subject).Bucket()) {
 		w.Header().Set(reply.HeaderStale, "1")
 	}
 	if err == nil {

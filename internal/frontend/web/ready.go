@@ -31,6 +31,7 @@ type ReadyLedger interface {
 	CaughtUp(context.Context) error
 	Fresh(context.Context) bool
 	Position() object.Version
+	IsUnconfirmed(object.Version) bool
 	// SettingsStamp is equal to an earlier one only if no bucket's settings, release or host names have changed since.
 	SettingsStamp() any
 	Newest(object.Name) (object.Record, bool)
@@ -119,14 +120,15 @@ func (r *ReadyAnswers) find(ctx context.Context, a *ask, l *lookup) *readyAnswer
 	return nil
 }
 
-// isNewest reports whether the entries up to a position have left an answer's name and bytes alone.
+// isNewest reports whether the entries up to a position have left an answer's name and bytes
+// alone, and put them in no doubt.
 func (r *ReadyAnswers) isNewest(ready *readyAnswer, position object.Version) bool {
 	if ready.position.Load() == uint64(position) {
 		return true
 	}
 	newest, _ := r.ledger.Newest(ready.name)
 	_, isKept := r.ledger.Lookup(ready.stored.Version)
-	if newest.Version != ready.version || !isKept {
+	if newest.Version != ready.version || !isKept || r.ledger.IsUnconfirmed(ready.version) {
 		return false
 	}
 	ready.position.Store(uint64(position))

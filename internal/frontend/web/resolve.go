@@ -142,7 +142,9 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		// The path may make sense at a host name that the box has yet to hear of, so catch up before refusing it.
 		l.query = api.Query{}
 		err = cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
-		fe.cfg.Catalog.Fresh(ctx)
+		if !fe.cfg.Catalog.Fresh(ctx) && a.site.Bucket == "" && object.IsHostName(a.site.Host) {
+			_, _ = fe.peek(ctx, api.Query{Name: "any/name", OnlySettings: true}) // an opinion tells of new host names
+		}
 		return err
 	}
 	fe.tellOrigin(a, &l.query)
@@ -170,7 +172,29 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	default:
 		l.answer, err = fe.openInPlace(ctx, a, l)
 	}
+	if fe.restsOnDoubt(&a.target) {
+		err = markStale(&l.answer, err)
+	}
 	return err
+}
+
+// restsOnDoubt reports whether a recovery may have given up a name that a path has passed over.
+func (fe *Frontend) restsOnDoubt(t *site.Target) bool {
+	return slices.ContainsFunc(t.Passed, func(f site.File) bool {
+		newest, _ := fe.cfg.Catalog.Newest(f.Name)
+		return fe.cfg.Catalog.IsUnconfirmed(newest.Version)
+	})
+}
+
+// markStale marks a read's answer, or its 404.
+func markStale(answer *api.Answer, err error) error {
+	answer.Stale = true
+	if !isNotFound(err) {
+		return err
+	}
+	absence := *object.AsRefusal(err)
+	absence.Stale = true
+	return &absence
 }
 
 func (fe *Frontend) hasPassedPrivate(t *site.Target) bool {

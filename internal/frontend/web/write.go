@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -21,6 +22,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		return err
 	}
 	site := fe.siteAt(r.Host)
+	ctx = caller.Via(ctx, object.RouteAt(site.Host, site.Bucket))
 	name, err := object.ParseName(site.Name(path))
 	if err != nil {
 		return err
@@ -58,7 +60,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 		}
 		fe.cfg.Catalog.Fresh(ctx)
 		if fe.siteAt(r.Host).Bucket != site.Bucket {
-			return object.Refuse(object.NotNow, "this box has just heard that the host name stands for another bucket, so nothing was published; try again")
+			return object.ErrRouteChanged
 		}
 		return fe.cfg.Keyring.Recheck(grant)
 	}

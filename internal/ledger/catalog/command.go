@@ -106,6 +106,8 @@ type Command struct {
 	Basis object.Basis `cbor:"15,keyasint,omitzero"`
 	// Tokens are the IDs of those that the request rests on. See refusalAtGate.
 	Tokens []string `cbor:"14,keyasint,omitempty"`
+	// Routes are the host names that it came by, from Format6. The gate tests those too.
+	Routes []object.Route `cbor:"16,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.

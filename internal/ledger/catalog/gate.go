@@ -8,8 +8,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// Every request passes one gate as it is applied. Its Tokens must not have been revoked, and what it would
-// replace must be no newer than its Fence. A kind of request that has no row in gates is refused.
+// Every request passes one gate as it is applied. Its Tokens must not have been revoked, its Routes
+// must hold, and what it would replace must be no newer than its Fence. A kind of request that has
+// no row in gates is refused.
 
 // A Guard is what a kind of request needs of its caller.
 type Guard uint8
@@ -101,6 +102,8 @@ func (s *step) refusalAtGate(c *Command) object.Reason {
 		return object.Unauthenticated
 	case c.IsFetch() && !c.Record.Origin.IsFrom(s.buckets.byName[c.Record.Name.Bucket()].Origin):
 		return object.NotNow
+	case s.Format >= Format6 && !s.buckets.routesHold(c.Routes):
+		return object.Conflict
 	}
 	return 0
 }

@@ -90,6 +90,9 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 		if o := r.try("c0", api.Query{Name: "b/map"}); o.err == nil || object.AsRefusal(o.err).Reason != object.NotNow {
 			t.Errorf("knowing that it was behind, it answered with version %d (%v)", o.Record.Version, o.err)
 		}
+		if o := r.try("c0", api.Query{Name: "b/map", Version: old.Version}); !refusedFor(o, object.NotNow) {
+			t.Errorf("knowing that it was behind, it answered a read by number (%v)", o.err)
+		}
 		time.AfterFunc(300*time.Millisecond, func() { close(late.caughtUp) })
 		if o := r.get("c0", "b/map"); o.Record.Version != newest.Version || o.Stale {
 			t.Errorf("a read that waited for it to catch up got version %d (stale %v)", o.Record.Version, o.Stale)

@@ -223,9 +223,6 @@ func (e Evidence) UntilLastSearch() time.Duration {
 }
 
 func choose(q Query, c Catalog, e Evidence) Step {
-	if q.Version != 0 {
-		return exact(q, c, e)
-	}
 	position := c.Position()
 	if !e.Fresh && e.late(position) && !e.isSpared(q, c) {
 		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
@@ -234,6 +231,9 @@ func choose(q Query, c Catalog, e Evidence) Step {
 		if e.knowsBetter(position) {
 			return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 		}
+	}
+	if q.Version != 0 {
+		return exact(q, c, e)
 	}
 	if seen := max(q.MinVersion, q.MinPosition); seen > position {
 		return e.catchUp(position, seen)

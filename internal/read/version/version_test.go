@@ -244,7 +244,12 @@ func TestScripts(t *testing.T) {
 			Query:    Query{Version: 1},
 			Evidence: behind(time.Hour),
 			history:  "p",
-		}, []line{{begins, "serve 1"}}},
+		}, []line{{begins, "wait"}, {isTold(object.Unchanged), "serve 1"}}},
+		"a version by its number is refused once its name is known to have changed": {read{
+			Query:    Query{Version: 1},
+			Evidence: behind(time.Hour),
+			history:  "p",
+		}, []line{{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
 		"and has no stand-in": {read{Query: Query{Version: 2}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1}), "not now"}}},
 		"one just ahead may exist": {read{

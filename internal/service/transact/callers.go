@@ -29,6 +29,8 @@ type Caller struct {
 	// Token, if set, is the ID of the one that its right rests on. Permit refuses if that right has ended.
 	Token  string
 	Permit func() error
+	// Route, unless zero, is the host name that it came by. Permit tests that too.
+	Route object.Route
 	// Client is nil if the client's box did not describe it. Otherwise Look asks that box about it, given a position
 	// that the ledger has reached. It gives the zero Presence if it learns nothing.
 	Client *Client
@@ -76,7 +78,11 @@ func (b *bucket) onBehalf(ctx context.Context, g group) context.Context {
 			tokens = append(tokens, m.caller.Token)
 		}
 	}
-	return caller.With(ctx, caller.Caller{Tokens: tokens, Check: func() error { return b.vetCallers(ctx, g) }})
+	named := caller.With(ctx, caller.Caller{Tokens: tokens, Check: func() error { return b.vetCallers(ctx, g) }})
+	for _, m := range g.members {
+		named = caller.Via(named, m.caller.Route)
+	}
+	return named
 }
 
 // vetCallers sets err in the members that may no longer write.
