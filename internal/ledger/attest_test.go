@@ -2,9 +2,9 @@ package ledger_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -76,8 +75,14 @@ func TestABoxThatCountsAQuotaDifferentlyAcknowledgesNothingThatTheOthersRefuse(t
 	}
 }
 
+// withDisks gives the boxes disks, by whose size an ordinary one's word is limited.
+func withDisks(s shape) shape {
+	s.diskBytes = 1 << 30
+	return s
+}
+
 func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
+	simulate(t, withDisks(threeVotersAndAHolder), func(n *network) {
 		time.Sleep(ticketsEnd) // so that no election is near its ticket
 		publisher := n.at(n.all[0])
 		ticket := publisher.Ticket(30 * time.Second)
@@ -106,9 +111,8 @@ func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
 }
 
 // The thief says just what the honest holder of the test above does.
-func TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork(t *testing.T) {
-	var symptom error
-	simulate(t, threeVotersAndAHolder, func(n *network) {
+func TestAnErasedVersionThatAStolenBoxOffersIsAdoptedOnlyAsItsOwnFileAndOnce(t *testing.T) {
+	simulate(t, withDisks(threeVotersAndAHolder), func(n *network) {
 		time.Sleep(ticketsEnd)
 		publisher := n.all[0]
 		ticket := n.at(publisher).Ticket(30 * time.Second)
@@ -130,7 +134,9 @@ func TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork(t *testing
 			return slices.DeleteFunc(n.at(leader).Versions(object.LostFound+"/", "", 0, 100), func(r object.Record) bool { return r.Deleted })
 		}
 		for _, found := range lie() {
-			symptom = fmt.Errorf("it is back as %s", found.Name)
+			if !strings.HasPrefix(found.Name.Key(), "-/"+loneHolder+"/") {
+				n.Errorf("it is back as %s, which passes for a publisher's", found.Name)
+			}
 			_, err = n.at(publisher).Erase(n.Context(), found.Name, found.Version)
 			n.require(err)
 		}
@@ -138,5 +144,4 @@ func TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork(t *testing
 			n.Error("it came back a second time")
 		}
 	})
-	knownbug.Expect(t, "stolen-box-has-a-released-version-adopted", symptom)
 }

@@ -3,25 +3,28 @@ package ledger_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
 )
 
-func TestAnUpgradeThatShutsOutABoxIsNotWholeUntilThatBoxHasBeenUpgraded(t *testing.T) {
+func TestAnUpgradeFromTheLastReleaseTakesWritesAndWaitsForASilentBoxUntilItIsFinished(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
-		laggard := n.all[len(n.all)-1]
-		others := without(n.all, laggard)
-		time.Sleep(time.Second)
-		n.within(10*time.Second, "the boxes are level", func() bool {
-			return n.each(n.all, func(r *run) bool { return r.Position() == n.status().Position })
-		})
-		n.kill(n.all...)
+		others := without(n.all, loneHolder)
+		n.stopWithAQuota()
 		n.leaveAsUpgraded("", nil)
-		n.start(others...)
-		n.within(time.Minute, "the upgrade is finished", func() bool { return n.at(others[0]).FinishUpgrade(n.Context()) == nil })
-		time.Sleep(time.Minute)
-		if !n.each(others, func(r *run) bool { return !r.IsUpgraded() }) {
-			n.Errorf("every box is said to be upgraded, though %s has not answered", laggard)
+		for _, box := range n.all {
+			n.leaveUnattested(box, true)
 		}
-		n.start(laggard)
-		n.within(time.Minute, "every box is upgraded", func() bool { return n.each(n.all, func(r *run) bool { return r.IsUpgraded() }) })
+		n.start(others...)
+		time.Sleep(time.Minute)
+		n.publish(others[0], "maps/meanwhile")
+		if format := n.at(others[0]).Format(); format != catalog.Format5 {
+			n.Errorf("format %d has begun, though %s has not answered", format, loneHolder)
+		}
+		n.require(n.at(others[0]).FinishUpgrade(n.Context()))
+		n.start(loneHolder)
+		n.within(time.Minute, "the newest format begins", func() bool {
+			return n.each(n.all, func(r *run) bool { return r.Format() == catalog.NewestFormat })
+		})
 	})
 }

@@ -64,7 +64,7 @@ func (u Unsigned) AdoptedAs() object.UploadID {
 
 // Adopt offers files to the leader, and returns once this box has those adoptions that were made. Outcomes says which.
 func (l *Ledger) Adopt(ctx context.Context, orphans []Orphan) error {
-	if l.Format() < catalog.Format4 || !l.HasLeader() {
+	if l.Format() < catalog.Format5 || !l.HasLeader() {
 		return object.Refuse(object.NotNow, "nothing is adopted without a leader, or before an upgrade has finished")
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
@@ -119,11 +119,16 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 	for _, o := range orphans {
 		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
 			r := intent.Record
-			disputed[r.Upload] = o.Disputed && l.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
-			r.Name = lostFoundName("", r.Name, intent.Provenance())
+			mayHaveDiffered := l.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
+			disputed[r.Upload] = o.Disputed && mayHaveDiffered && mayTakeWord(r.Size)
+			folder := ""
+			if disputed[r.Upload] {
+				folder = unsignedFolder(holder) // only the holder says that it was not erased
+			}
+			r.Name = lostFoundName(folder, r.Name, intent.Provenance())
 			uploads = append(uploads, intent.Provenance())
 			records = append(records, r)
-		} else if u := o.Unsigned; u != nil && mayTakeWord(*u) {
+		} else if u := o.Unsigned; u != nil && mayTakeWord(u.Size) {
 			name := lostFoundName(unsignedFolder(holder), u.Name, Provenance{Upload: u.AdoptedAs(), Version: u.Position})
 			uploads = append(uploads, Provenance{Upload: u.Upload})
 			records = append(records, object.Record{Name: name, Upload: u.AdoptedAs(), Size: u.Size, Root: u.Root, MD5: u.MD5})
@@ -150,12 +155,12 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 
 // allowUnsigned returns a function that says whether a holder's own word will do for one more file. An ordinary box may be
 // stolen. So its word counts only in a network that has had files from before intents, and only for so much.
-func (l *Ledger) allowUnsigned(holder roster.Member) func(Unsigned) bool {
+func (l *Ledger) allowUnsigned(holder roster.Member) func(size int64) bool {
 	isListed := false
 	bytesLeft := holder.DiskBytes / unsignedDiskDivisor
 	filesLeft := maxUnsignedFiles
-	return func(u Unsigned) bool {
-		isSound := u.Size >= 0 && u.Size <= object.MaxBytes
+	return func(size int64) bool {
+		isSound := size >= 0 && size <= object.MaxBytes
 		if !isSound || holder.Trusted || !l.catalog.Summary().Upgraded {
 			return isSound && holder.Trusted
 		}
@@ -167,11 +172,11 @@ func (l *Ledger) allowUnsigned(holder roster.Member) func(Unsigned) bool {
 				bytesLeft -= r.Size
 			}
 		}
-		if filesLeft == 0 || u.Size > bytesLeft {
+		if filesLeft == 0 || size > bytesLeft {
 			return false
 		}
 		filesLeft--
-		bytesLeft -= u.Size
+		bytesLeft -= size
 		return true
 	}
 }

@@ -18,11 +18,11 @@ func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *tes
 	adopted := s.do(catalog.Command{Op: catalog.OpAdopt, Until: 1, Record: object.Record{Name: name, Upload: object.UploadID{1}, Size: 60}})
 
 	mayTake := l.allowUnsigned(holder)
-	if mayTake(Unsigned{Size: 41}) || mayTake(Unsigned{Size: -1}) || !mayTake(Unsigned{Size: 30}) || mayTake(Unsigned{Size: 11}) {
+	if mayTake(41) || mayTake(-1) || !mayTake(30) || mayTake(11) {
 		t.Error("with 60 bytes adopted, it was not allowed just 40 more")
 	}
 	s.do(catalog.Command{Op: catalog.OpErase, Record: object.Record{Name: name, Version: adopted}})
-	if !l.allowUnsigned(holder)(Unsigned{Size: 100}) {
+	if !l.allowUnsigned(holder)(100) {
 		t.Error("a release made no room")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/transact"
 )
@@ -62,7 +61,6 @@ type emptyLedger struct{ transact.Ledger }
 func (emptyLedger) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
 func (emptyLedger) Forgotten(object.Name) object.Version     { return 0 }
 func (emptyLedger) Position() object.Version                 { return 1 }
-func (emptyLedger) Format() catalog.Format                   { return catalog.Format5 }
 
 func TestACallThatLooksAtItsStateOrAFolderIsStaleUntilARecoveryIsConfirmed(t *testing.T) {
 	looks := map[string]func(*files){

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -162,8 +161,6 @@ func (v *view) ChangeCustody(ctx context.Context, change object.CustodyChange) e
 	v.log.ChangeCustody(change)
 	return v.CatchUp(ctx)
 }
-
-func (v *view) Format() catalog.Format { return catalog.Format4 }
 
 func (v *view) HasCopysets() bool { return true }
 

@@ -26,12 +26,12 @@ type Log struct {
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64
 	// These are what trusted holders see of its format, its buckets and its time.
-	keeps, isUpgrading, allowsUnkept atomic.Bool
-	skipped                          atomic.Int64
-	members                          *roster.Roster
-	refuse                           func() (commit bool, err error)
-	newest                           map[object.Name]object.Version
-	settings                         sync.Map
+	keeps, allowsUnkept atomic.Bool
+	skipped             atomic.Int64
+	members             *roster.Roster
+	refuse              func() (commit bool, err error)
+	newest              map[object.Name]object.Version
+	settings            sync.Map
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.CopysetID

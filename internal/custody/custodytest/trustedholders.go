@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -71,16 +70,6 @@ func (v trustedHoldersView) Roster() *roster.Roster {
 		return v.alone
 	}
 	return v.view.Roster()
-}
-
-// SetUpgrading says whether trusted holders see the format before the newest.
-func (l *Log) SetUpgrading(is bool) { l.isUpgrading.Store(is) }
-
-func (v trustedHoldersView) Format() catalog.Format {
-	if v.log.isUpgrading.Load() {
-		return catalog.Format4
-	}
-	return catalog.Format5
 }
 
 func (v trustedHoldersView) Age(rec object.Record) time.Duration {

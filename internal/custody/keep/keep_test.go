@@ -493,42 +493,32 @@ func TestWhatARuleErasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
 }
 
 func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
-	for _, isUpgrading := range []bool{true, false} {
-		t.Run(fmt.Sprint("upgrading ", isUpgrading), func(t *testing.T) {
-			scenario(t, func(t *testing.T, n *custodytest.Network) {
-				n.Log.SetUpgrading(isUpgrading)
-				rec := publishUntil(t, n, 0, 2000)
-				time.Sleep(soon)
-				before := n.Back(trustedHolders[0])
-				n.Log.Erase(rec, false)
-				n.Restore(trustedHolders[0], before.WithSnapshot())
-				time.Sleep(later)
-				disk := n.Box(trustedHolders[0]).Disk
-				if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 || len(trash(n)[""]) != 1 {
-					t.Errorf("the trusted holder has %v, and %d boxes hold it", disk.Paths(), len(trash(n)[""]))
-				}
-			})
-		})
-	}
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		before := n.Back(trustedHolders[0])
+		n.Log.Erase(rec, false)
+		n.Restore(trustedHolders[0], before.WithSnapshot())
+		time.Sleep(later)
+		disk := n.Box(trustedHolders[0]).Disk
+		if len(disk.Files("kept/")) != 0 || len(disk.Files("released/")) != 1 || len(trash(n)[""]) != 1 {
+			t.Errorf("the trusted holder has %v, and %d boxes hold it", disk.Paths(), len(trash(n)[""]))
+		}
+	})
 }
 
-func TestACopyOfAVersionThatWasGivenUpUnseenIsAdoptedAtEitherFormat(t *testing.T) {
-	for _, isUpgrading := range []bool{true, false} {
-		t.Run(fmt.Sprint("upgrading ", isUpgrading), func(t *testing.T) {
-			scenario(t, func(t *testing.T, n *custodytest.Network) {
-				n.Log.SetUpgrading(isUpgrading)
-				fork := n.Fork()
-				fork.BeginKeeping()
-				rec := publishUntil(t, n, 0, 2000)
-				time.Sleep(soon)
-				n.Follow(fork, trustedHolders[0])
-				time.Sleep(later)
-				b := n.Box(trustedHolders[0])
-				isAdopted := slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root && b.Floor.Verify(found) == nil })
-				if len(b.Disk.Files("kept/")) != 0 || !isAdopted {
-					t.Errorf("the trusted holder has %v", b.Disk.Paths())
-				}
-			})
-		})
-	}
+func TestACopyOfAVersionThatWasGivenUpUnseenIsAdopted(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		fork := n.Fork()
+		fork.BeginKeeping()
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		n.Follow(fork, trustedHolders[0])
+		time.Sleep(later)
+		b := n.Box(trustedHolders[0])
+		isAdopted := slices.ContainsFunc(fork.Records(), func(found object.Record) bool { return found.Root == rec.Root && b.Floor.Verify(found) == nil })
+		if len(b.Disk.Files("kept/")) != 0 || !isAdopted {
+			t.Errorf("the trusted holder has %v", b.Disk.Paths())
+		}
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -23,7 +22,7 @@ const trashRepairInterval = 15 * time.Second
 func (k *TrustedHolder) spreadTrashToTwoSites(ctx context.Context) {
 	var recent []trashFile
 	for sleep.For(ctx, trashRepairInterval) {
-		if !k.isActive() || k.isUnsure() || k.isLeaving() || k.cfg.Ledger.Format() < catalog.Format5 { // an earlier build doesn't say what it holds
+		if !k.isActive() || k.isUnsure() || k.isLeaving() {
 			continue
 		}
 		due := recent

@@ -20,7 +20,6 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -34,7 +33,6 @@ const tick = time.Second
 // Ledger is what a Trusted holder needs of *ledger.Ledger.
 type Ledger interface {
 	Roster() *roster.Roster
-	Format() catalog.Format
 	Bucket(name string) object.Bucket
 	Position() object.Version
 	PlaceOf(object.Version) ledger.Place

@@ -34,19 +34,21 @@ func (s Summary) Attestation() Attestation {
 	return *s.Attested
 }
 
-// AwaitsComparison reports whether the catalogue must match an attestation before anything rests on it. Builds from before Format4
-// saved theirs at different positions, and later ones replay the rest by other rules. In Format4 there are no attestations to wait for.
-func (s Summary) AwaitsComparison() bool {
-	return s.Format < Format4 || s.Upgraded && s.Format >= Format5
-}
+// AwaitsComparison reports whether the catalogue must match an attestation before anything rests
+// on it. Builds from before Format4 saved theirs at different positions, and later ones replay the
+// rest by other rules.
+func (s Summary) AwaitsComparison() bool { return s.Format < Format4 || s.Upgraded }
 
 // MayHaveDiffered reports whether a box can be believed, that its catalogue had another result at a position.
 func (s Summary) MayHaveDiffered(at object.Version) bool {
 	return s.Upgraded && at <= s.Attestation().First
 }
 
-// awaitsFirstAttestation holds sweeps back, since each would take catalogues that differ further apart.
-func (s *Summary) awaitsFirstAttestation() bool { return s.Attested == nil && s.AwaitsComparison() }
+// awaitsFirstAttestation holds sweeps back, since each would take catalogues that differ further
+// apart. Format4 had no attestations to wait for.
+func (s *Summary) awaitsFirstAttestation() bool {
+	return s.Attested == nil && s.AwaitsComparison() && s.Format != Format4
+}
 
 func (s *step) noteAttestation(key string) {
 	if key != attestedKey || s.Format < Format5 {

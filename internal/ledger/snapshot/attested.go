@@ -81,15 +81,8 @@ func (s *Service) giveManifest(hash tables.Hash) answer {
 	return answer{}
 }
 
-// A Candidate is one trusted box's checkpoint.
-type Candidate struct {
-	Manifest tables.Manifest
-	// HadMajority is set if the box may have acknowledged writes by it in mid-upgrade. Seats may have changed since.
-	HadMajority bool
-}
-
 // Survey gives the newest checkpoint of each of some trusted boxes that answers in time, and has one beyond a position.
-func (s *Service) Survey(ctx context.Context, boxes []roster.Box, after object.Version) (found []Candidate) {
+func (s *Service) Survey(ctx context.Context, boxes []roster.Box, after object.Version) (found []tables.Manifest) {
 	ctx, cancel := context.WithTimeout(ctx, holdTime)
 	defer cancel()
 	answers := make([]answer, len(boxes))
@@ -100,25 +93,8 @@ func (s *Service) Survey(ctx context.Context, boxes []roster.Box, after object.V
 	asking.Wait()
 	for _, a := range answers {
 		if a.Offer.position() > after {
-			found = append(found, Candidate{Manifest: a.Offer.Manifest, HadMajority: a.HadMajority})
+			found = append(found, a.Offer.Manifest)
 		}
 	}
 	return found
-}
-
-// Commonest gives the manifest that occurs most often. Of several, it gives the first that had a majority, or else the first.
-func Commonest(candidates []Candidate) (_ tables.Manifest, most int) {
-	counts := map[tables.Hash]int{}
-	for _, c := range candidates {
-		counts[c.Manifest.Hash()]++
-	}
-	var chosen Candidate
-	for _, c := range candidates {
-		count := counts[c.Manifest.Hash()]
-		if count > most || count == most && c.HadMajority && !chosen.HadMajority {
-			chosen = c
-			most = count
-		}
-	}
-	return chosen.Manifest, most
 }

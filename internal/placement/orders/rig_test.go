@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -102,7 +101,6 @@ func (w *town) takeCounts() (map[roster.Site]int, map[roster.Box]int) {
 
 func (b *box) name() roster.Box                       { return b.net.Self().Box }
 func (b *box) Roster() *roster.Roster                 { return b.members }
-func (*box) Format() catalog.Format                   { return catalog.Format4 }
 func (b *box) Watch(watcher func(ledger.Change))      { b.watcher = watcher }
 func (*box) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
 func (*box) Note(placement.Decision)                  {}

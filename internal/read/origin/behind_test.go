@@ -11,7 +11,6 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
@@ -36,8 +35,6 @@ func (f frozen) Usage(string) (usedBytes, quotaBytes int64) { return 0, 1 << 20 
 func (f frozen) RoomForFetched(string) int64 { return 1 << 20 }
 
 func (f frozen) RoomForQueries(string) int64 { return 1 << 20 }
-
-func (f frozen) Format() catalog.Format { return catalog.Format4 }
 
 func (f frozen) Age(object.Record) time.Duration { return f.age }
 

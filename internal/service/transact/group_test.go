@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/knownbug"
 )
@@ -29,7 +28,6 @@ func (l folderLedger) First(_, after string) (object.Record, bool) {
 func (folderLedger) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
 func (folderLedger) Forgotten(object.Name) object.Version     { return 0 }
 func (folderLedger) Position() object.Version                 { return 9 }
-func (folderLedger) Format() catalog.Format                   { return catalog.Format5 }
 func (folderLedger) Now() time.Time                           { return time.Now() }
 func (folderLedger) Usage(string) (int64, int64)              { return 0, 0 }
 
