@@ -33,6 +33,7 @@ const (
 	remembersLastCommit    rule = "a box remembers its last commit"
 	comparesPlaces         rule = "an unanswered write replaces only an earlier one"
 	sparesAnswered         rule = "an unanswered write replaces no answered one"
+	remembersRun           rule = "a box remembers what its unanswered writes replaced"
 )
 
 type stage uint8
@@ -60,6 +61,7 @@ type modelWrite struct {
 	isAnswered bool
 
 	phase                     phase
+	replaces                  uint8
 	isSeenToHaveLeft, isWoken bool
 }
 
@@ -67,6 +69,8 @@ type modelBox struct {
 	position, emptyAt uint8
 	// lastCommit is a version, or zero.
 	lastCommit uint8
+	// runReplaced is a version, and runLatest is the second in which a connection was opened.
+	runReplaced, runLatest uint8
 }
 
 type world struct {
@@ -146,7 +150,12 @@ func (v view) call(step func(*Turn)) {
 	if last := v.boxes[box].lastCommit; last != 0 && v.without != remembersLastCommit {
 		maker := view{world: v.world, number: v.at(last), without: v.without}
 		isAnswered := v.writes[maker.number].isAnswered && v.without != sparesAnswered
-		q.lastCommits.Add(modelName, commit{version: object.Version(last), place: maker.Place(), isAnswered: isAnswered})
+		made := commit{version: object.Version(last), place: maker.Place(), isAnswered: isAnswered}
+		made.run.latest.Opened = time.Unix(int64(v.boxes[box].runLatest), 0)
+		if v.without != remembersRun {
+			made.run.replaced = object.Version(v.boxes[box].runReplaced)
+		}
+		q.lastCommits.Add(modelName, made)
 	}
 	turns := map[int]*Turn{}
 	for i, m := range v.writes {
@@ -161,12 +170,18 @@ func (v view) call(step func(*Turn)) {
 		m.isSeenToHaveLeft = t.hasLeft.Load()
 		if i == v.number {
 			m.phase = t.phase
+			m.replaces = 0
+			if t.phase == committing {
+				m.replaces = uint8(t.replaces)
+			}
 		}
 		m.isWoken = m.phase == inLine && (m.isWoken || len(t.woken) > 0 && v.without != wakesNext)
 	}
 	own := &v.writes[v.number]
 	if last, _ := q.lastCommits.Peek(modelName); own.version != 0 && last.version == object.Version(own.version) {
 		v.boxes[box].lastCommit = own.version
+		v.boxes[box].runReplaced = uint8(last.run.replaced)
+		v.boxes[box].runLatest = uint8(last.run.latest.Opened.Unix())
 	}
 }
 
@@ -175,6 +190,7 @@ func (v view) turnOf(q *Queue, number int) *Turn {
 	peer := view{world: v.world, number: number, without: v.without}
 	t := &Turn{queue: q, name: modelName, peer: peer, place: peer.Place(), woken: make(chan struct{}, 1)}
 	t.hasLeft.Store(m.isSeenToHaveLeft)
+	t.replaces = object.Version(m.replaces)
 	if number == v.number || v.without != waitsForCommits {
 		t.phase = m.phase
 	}
@@ -287,8 +303,8 @@ func (e *exploration) apply(w *world, i int) {
 		m.stage = accepted
 		return
 	}
-	if m.hasLeft && w.length > m.leftAt {
-		e.judgeLateWrite(w, i, w.at(w.length))
+	for version := w.length; m.hasLeft && version > m.leftAt; version-- {
+		e.judgeLateWrite(w, i, w.at(version))
 	}
 	w.length++
 	m.stage = applied
@@ -296,7 +312,7 @@ func (e *exploration) apply(w *world, i int) {
 	m.leftAt = 0
 }
 
-// judgeLateWrite is for a write that replaces another which was committed after its own client had left.
+// judgeLateWrite is for a write that follows another which was committed after its own client had left.
 func (e *exploration) judgeLateWrite(w *world, late, replaced int) {
 	other := w.writes[replaced]
 	switch {
@@ -345,7 +361,7 @@ func TestInNoOrderOfEventsAtTwoBoxesDoesAnAbandonedWriteUndoALaterOne(t *testing
 func TestTheModelOfTwoBoxesFailsWithoutAnyOneRule(t *testing.T) {
 	for _, without := range []rule{
 		fenceFromBeforeOpening, fenceRisesBeforeAnswer, ledgerTestsFence, looksAgain,
-		waitsForCommits, wakesNext, remembersLastCommit, comparesPlaces, sparesAnswered,
+		waitsForCommits, wakesNext, remembersLastCommit, comparesPlaces, sparesAnswered, remembersRun,
 	} {
 		t.Run(string(without), func(t *testing.T) {
 			t.Parallel()

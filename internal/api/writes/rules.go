@@ -20,6 +20,34 @@ type commit struct {
 	// heard is when its request reached the box, and limit was its api.Peer's.
 	heard time.Time
 	limit object.Version
+	// run is the series of commits that this one ends, all but the last of them unanswered.
+	run run
+}
+
+// A run is a series of one box's commits of a name, each of which replaced the one before. A write
+// that follows the last of them comes after them all, and after whatever the first replaced.
+type run struct {
+	// replaced is the version that the first replaced.
+	replaced object.Version
+	// latest is the last of their places.
+	latest api.Place
+}
+
+// isUnansweredFor reports whether a write at a place may take it that nobody waited for the commit.
+// One that may have been answered gives way only to the next on its own connection.
+func (c commit) isUnansweredFor(next api.Place) bool {
+	return !c.isAnswered && (!c.mayBeAnswered || c.place.Opened.Equal(next.Opened))
+}
+
+// runAfter gives the run that a write at a place ends, by replacing a version.
+func runAfter(last commit, replaced object.Version, own api.Place) run {
+	if last.version == 0 || last.version != replaced || !last.isUnansweredFor(own) {
+		return run{replaced: replaced, latest: own}
+	}
+	if last.run.latest.Before(own) {
+		last.run.latest = own
+	}
+	return last.run
 }
 
 // heldUpFence is for a write whose client seems to wait, but which an outage has given a limit. It lets the write replace the box's last
@@ -31,12 +59,12 @@ func heldUpFence(limit object.Version, heard time.Time, last commit) object.Fenc
 	return object.Fence{Position: limit, IsAwaited: true}
 }
 
-// unansweredFence is for a write whose client has left, and whose connection was last seen open at a position.
-// It lets the write replace the box's last commit too, if nobody waited for that either, and it was sent first.
-// One that may have been answered gives way only to the next on its own connection.
+// unansweredFence is for a write whose client has left, and whose connection was last seen open at
+// a position. It lets the write replace the box's last run too, if nobody waited for any of that,
+// all of it was sent first, and it began on a version that this write could have replaced itself.
+// An earlier write's client may have stayed longer, and so have replaced what this one may not.
 func unansweredFence(seenOpen object.Version, own api.Place, last commit) object.Fence {
-	isUnanswered := !last.isAnswered && (!last.mayBeAnswered || last.place.Opened.Equal(own.Opened))
-	if isUnanswered && last.place.Before(own) {
+	if last.isUnansweredFor(own) && last.run.latest.Before(own) && last.run.replaced <= seenOpen {
 		return object.Fence{Position: max(seenOpen, last.version)}
 	}
 	return object.Fence{Position: seenOpen}

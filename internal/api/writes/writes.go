@@ -7,7 +7,7 @@
 //   - A client that is waiting gives the present position, as often as the ledger asks. But if a cut, a pause or a stall has held its
 //     write up, it may have left unseen, and gives the position from before that.
 //   - A client that has left gives the last position at which its connection was seen open. Its write may also replace this box's
-//     unanswered write from an earlier place.
+//     unanswered writes from earlier places, if it could have replaced what they did.
 //
 // So of writes that are proposed together only one can pass, and a box commits those of a name one at a time.
 //
@@ -82,6 +82,9 @@ type Turn struct {
 	phase phase
 	// limit is the peer's, at the last look.
 	limit object.Version
+	// replaces is the name's newest version at the last look. The ledger turns the write back if a
+	// newer one comes first.
+	replaces object.Version
 	// movedAt is when the ledger last decided one of the box's writes of this name.
 	movedAt time.Time
 	// stallLook is nil once the bytes are saved. stalledAt is the position at which they had stalled, or zero.
@@ -209,19 +212,20 @@ func (t *Turn) look() (fence object.Fence, mustWait bool, err error) {
 	isNext := nextToCommit(q.open[t.name]) == t
 	t.limit = fence.Position
 	last, _ := q.lastCommits.Peek(t.name)
+	newest, isKnown := q.catalog.Newest(t.name)
+	t.replaces = newest.Version
 	if fence.IsAwaited && t.limit < position {
 		heard, _ := t.peer.Heard()
 		fence = heldUpFence(t.limit, heard, last)
 	}
 	if !fence.IsAwaited {
 		fence = unansweredFence(min(t.limit, t.peer.Fence()), t.place, last)
-		// Until it is next, the newest may be of a commit that is under way, which this write will be allowed to replace.
-		newest, isKnown := q.catalog.Newest(t.name)
 		if !isKnown {
 			// The ledger tests a name that has no record by the last that its bucket forgot. An encoder that never stops
 			// sending is never seen waiting, so its own expired segments would turn back all its next.
 			fence.Position = max(fence.Position, min(t.limit, t.peer.SeenOpen()))
 		}
+		// Until it is next, the newest may be of a commit that is under way, which this write will be allowed to replace.
 		if last.version > fence.Position || isNext && !fence.Admits(newest) {
 			t.leaveLineLocked()
 			return fence, false, t.errOvertaken()
@@ -258,6 +262,7 @@ func (t *Turn) Committed(version object.Version) {
 	if last, _ := q.lastCommits.Peek(t.name); version > last.version {
 		name := object.Name(strings.Clone(string(t.name))) // or it would keep its request's whole line
 		made.limit = t.limit
+		made.run = runAfter(last, t.replaces, t.place)
 		q.lastCommits.Add(name, made)
 	}
 	now := time.Now()
